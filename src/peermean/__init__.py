@@ -1,0 +1,1 @@
+"""Private, attack-resistant averages and joint prices on a peer-to-peer network."""

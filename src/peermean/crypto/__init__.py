@@ -1,0 +1,1 @@
+"""Field arithmetic, proofs, secret sharing and signatures, as pure functions."""

@@ -1,0 +1,29 @@
+"""Errors that a member's own request can cause. The HTTP API maps each class to a status code."""
+
+
+class PeermeanError(Exception):
+    """Base class of every error that is reported to the user without a traceback."""
+
+
+class InvalidInputError(PeermeanError):
+    """A file, specification or argument is malformed or out of range."""
+
+
+class NotFoundError(PeermeanError):
+    """The session or result is not known to this node."""
+
+
+class ForbiddenError(PeermeanError):
+    """The roster does not allow this member to perform the operation."""
+
+
+class ConflictError(PeermeanError):
+    """The operation contradicts the session's state or a differencing lock."""
+
+
+class LimitExceededError(PeermeanError):
+    """The request is past a documented limit."""
+
+
+class UnavailableError(PeermeanError):
+    """The node cannot serve the request now; a retry may succeed."""

@@ -1,0 +1,1 @@
+"""Framed links between members over mutual TLS 1.3."""

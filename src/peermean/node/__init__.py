@@ -1,0 +1,1 @@
+"""The node process: event loop, store, HTTP API and dashboard."""

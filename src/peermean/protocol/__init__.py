@@ -1,0 +1,1 @@
+"""The session protocol, as state machines without sockets, clock or disk."""

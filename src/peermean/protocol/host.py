@@ -1,0 +1,41 @@
+"""What the protocol needs from its environment. A node and the simulator each implement it."""
+
+from collections.abc import Callable
+from typing import Protocol
+
+
+class Host(Protocol):
+    """Network, disk, time and randomness of one member under one roster. No method blocks on a peer."""
+
+    def send_frame(self, peer: int, frame: bytes) -> None:
+        """Queue `frame` for the member with index `peer`, and connect to it if necessary.
+
+        Frames arrive in order. If any may have been lost, the host later calls `Engine.handle_link_loss`.
+        """
+
+    def write(self, key: str, value: bytes) -> None:
+        """Queue a write. Writes of one engine call commit atomically, and all writes commit in order."""
+
+    def delete_prefix(self, prefix: str) -> None:
+        """Queue the deletion of every key that starts with `prefix`, ordered with the writes."""
+
+    def read(self, key: str) -> bytes | None:
+        """Return the latest value of `key`, including queued writes and deletions."""
+
+    def list_keys(self, prefix: str) -> list[str]:
+        """Return the sorted keys that start with `prefix`, including queued writes and deletions."""
+
+    def call_when_durable(self, callback: Callable[[], None]) -> None:
+        """Call `callback`, never synchronously, once every write queued so far is on stable storage."""
+
+    def call_later(self, delay_seconds: float, callback: Callable[[], None]) -> None:
+        """Call `callback` once, after at least `delay_seconds`."""
+
+    def get_monotonic_seconds(self) -> float:
+        """Return a monotonic time, for timeouts."""
+
+    def get_unix_seconds(self) -> float:
+        """Return the wall-clock time. Only `closes_at` and displayed times depend on it."""
+
+    def generate_random_bytes(self, size: int) -> bytes:
+        """Return `size` cryptographically secure random bytes."""

@@ -1,0 +1,128 @@
+"""The contract between a session and the state machines of its steps."""
+
+from collections.abc import Callable, Mapping
+from typing import TYPE_CHECKING, Any, Protocol
+
+import msgspec
+
+if TYPE_CHECKING:
+    from peermean.identity import Identity
+    from peermean.roster import Roster
+    from peermean.statistics.layout import Layout
+
+Callback = Callable[[], None]
+Handlers = Mapping[type["Message"], Callable[[int, Any], None]]
+
+
+class Message(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """Base class of peer messages. Each subclass declares a unique integer `tag`."""
+
+
+class ProtocolViolationError(Exception):
+    """A peer sent a message that no honest member sends. The session counts and drops the message."""
+
+
+class Context(Protocol):
+    """One member's view of one running session.
+
+    Delivery is at least once and in any order, so handlers are idempotent. Timeouts count ticks of a logical
+    clock: a tick is at least one round trip to most neighbors, and the clock slows down while this member
+    or the members near it have a backlog. Callbacks never run synchronously, nor after the session ends.
+    """
+
+    roster: "Roster"
+    identity: "Identity"
+    own_index: int
+    neighbors: tuple[int, ...]
+    session_id: bytes
+    layout: "Layout"
+    rotation_seed: bytes
+    """Public randomness that the organizer cannot choose. It selects coordinators and committees."""
+    memory: "PeerMemory"
+
+    def send(self, peer: int, message: Message) -> None:
+        """Deliver `message` to any member, this one included, and resend it after a link loss."""
+
+    def withdraw(self, message_type: type[Message], peer: int | None = None) -> None:
+        """Stop resending messages of `message_type` to `peer`, or to anyone, and free them."""
+
+    def send_to_collector(self, collector: int, message: Message) -> None:
+        """Deliver a small `message` that most members send to one collector, authenticated end to end.
+
+        It is relayed over neighbor links and can be lost, until the collector calls `poll_member`.
+        """
+
+    def poll_member(self, member: int) -> None:
+        """Make `member` use a direct link for its past and future `send_to_collector` calls to this one."""
+
+    def broadcast(self, message: Message, origin: int) -> None:
+        """Flood `message`, along the shortest paths from member `origin` if it is large.
+
+        The originator calls this, and so does each handler that has validated a received copy. The caller's
+        own handler is not invoked. A handler's `sender` is the last hop, so the message authenticates itself.
+        """
+
+    def is_down(self, peer: int) -> bool:
+        """Return whether `peer` has stopped answering probes. Asking starts probing a non-neighbor.
+
+        A change for any probed peer calls `Step.handle_peer_change`.
+        """
+
+    def call_after_ticks(self, tick_count: float, callback: Callback) -> None:
+        """Call `callback` once the logical clock has advanced by `tick_count`."""
+
+    def call_soon(self, callback: Callback) -> None:
+        """Call `callback` as a separate job, after the messages already queued for this session."""
+
+    def store(self, key: str, value: bytes) -> None:
+        """Write `value`. It survives restarts and is erased when the session ends."""
+
+    def load(self, key: str) -> bytes | None:
+        """Return the value last stored under `key`, if any."""
+
+    def call_when_durable(self, callback: Callback) -> None:
+        """Call `callback` once everything stored so far is on stable storage."""
+
+    def call_when_witnessed(self, callback: Callback) -> None:
+        """Call `callback` once everything stored so far is durable and a rollback of it is detectable.
+
+        It is never called in a session that this member may have joined and then forgotten. Every action
+        that is unsafe to repeat with different content, such as a vote, is released through it.
+        """
+
+    def generate_random_bytes(self, size: int) -> bytes:
+        """Return `size` secure random bytes."""
+
+    def extend_lifetime(self, tick_count: float) -> None:
+        """Keep the steps running for `tick_count` ticks from now, even if the outcome is stored earlier."""
+
+    def record_observation(self, member: int, description: str) -> None:
+        """Note misbehavior of `member` for this node's owner. It is neither published nor agreed."""
+
+
+class PeerMemory:
+    """What this member remembers about others across sessions. It affects speed, never results."""
+
+    def __init__(self) -> None:
+        self.late_members: set[int] = set()
+        """Members that answer probes but ran into a timeout. No step waits for them until they deliver."""
+        self.distrusted_members: dict[int, int] = {}
+        """Members whose mixing states are recomputed, with the number of sessions for which that holds."""
+
+
+class Step:
+    """Base class of the state machines that make up a session."""
+
+    def __init__(self, context: Context) -> None:
+        self.context = context
+
+    def get_handlers(self) -> Handlers:
+        """Return the method that handles each message type, called as `handler(sender, message)`."""
+        raise NotImplementedError
+
+    def handle_peer_change(self) -> None:
+        """React to a change of `Context.is_down` for some peer."""
+
+    def describe_delay(self) -> str | None:
+        """Return what this step lacks, naming the members, if it cannot progress until they return."""
+        return None

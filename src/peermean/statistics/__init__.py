@@ -1,0 +1,1 @@
+"""Session specifications, input encoding, and the statistics derived from exact sums."""

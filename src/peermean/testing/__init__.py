@@ -1,0 +1,1 @@
+"""Seeded simulator, cheater strategies, local cluster and history checker."""
