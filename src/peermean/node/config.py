@@ -1,0 +1,105 @@
+"""The configuration file of one node, in TOML.
+
+Relative paths are relative to the file's directory. The file holds the API token, so it has mode 0600.
+"""
+
+import os
+import secrets
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+import msgspec
+
+from peermean.errors import InvalidInputError
+
+CONFIG_FILE_NAME = "peermean.toml"
+DEFAULT_API_ADDRESS = "127.0.0.1:7401"
+DEFAULT_MAX_UPLOAD_BYTES = 32 * 1024 * 1024
+MINIMUM_TOKEN_LENGTH = 16
+
+
+class RecurringSession(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """A session that this organizer's node announces once in every period."""
+
+    spec_file: Path
+    """A session document. The node sets its `period` and `closes_at`."""
+    every: Literal["day", "week", "month", "quarter"]
+    open_hours: Annotated[float, msgspec.Meta(gt=0)]
+    """Time from the start of the period, in UTC, to `closes_at`."""
+
+
+class StandingSubmission(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """The owner's consent to submit a file to every open session of one topic."""
+
+    topic: str
+    file: Path
+    """`{period}` in the file name stands for the session's period."""
+    read_options: dict[str, Any] = {}
+    """The query parameters of `PUT /v1/sessions/ID/input` that describe the file's columns."""
+
+
+class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """Everything that `peermean node run` needs."""
+
+    key_file: Path
+    roster_directory: Path
+    """One `*.json` file for each roster version. The node notices new files while it runs."""
+    state_directory: Path
+    listen_address: str | None = None
+    """`HOST:PORT` for peer connections. Without it, the node only dials out."""
+    api_address: str = DEFAULT_API_ADDRESS
+    token: Annotated[str, msgspec.Meta(min_length=MINIMUM_TOKEN_LENGTH)]
+    max_upload_bytes: Annotated[int, msgspec.Meta(gt=0)] = DEFAULT_MAX_UPLOAD_BYTES
+    log_level: Literal["debug", "info", "warning", "error"] = "info"
+    recurring_sessions: tuple[RecurringSession, ...] = ()
+    standing_submissions: tuple[StandingSubmission, ...] = ()
+
+    def __post_init__(self) -> None:
+        for address in (self.listen_address, self.api_address):
+            if address is not None:
+                split_address(address)
+
+    @property
+    def api_url(self) -> str:
+        """The URL under which a client on the same host reaches the API."""
+        host, port = split_address(self.api_address)
+        host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host)
+        return f"http://[{host}]:{port}" if ":" in host else f"http://{host}:{port}"
+
+
+def split_address(address: str) -> tuple[str, int]:
+    """Split `HOST:PORT` or `[IPV6]:PORT`. Raise ValueError if `address` has another form."""
+    host, _, port = address.rpartition(":")
+    if not host or not port.isdecimal() or not 0 < int(port) < 65536:
+        raise ValueError(f"address {address!r} is not HOST:PORT with a port from 1 to 65535")
+    return host.strip("[]"), int(port)
+
+
+def generate_token() -> str:
+    """Return a fresh API token."""
+    return secrets.token_hex(24)
+
+
+def load_config(path: Path) -> NodeConfig:
+    """Read the configuration at `path`, and make its paths absolute."""
+    directory = path.absolute().parent
+
+    def decode_path(_: type, value: object) -> Path:
+        if not isinstance(value, str):
+            raise TypeError(f"Expected a path, got {value!r}")
+        return directory / Path(value).expanduser()
+
+    try:
+        return msgspec.toml.decode(path.read_bytes(), type=NodeConfig, dec_hook=decode_path)
+    except OSError as error:
+        raise InvalidInputError(f"cannot read configuration file {path}: {error.strerror}") from error
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InvalidInputError(f"invalid configuration file {path}: {error}") from error
+
+
+def save_config(config: NodeConfig, path: Path) -> None:
+    """Write `config` to `path`, readable only by its owner."""
+    fields = msgspec.to_builtins(config, enc_hook=str)
+    document = {name: value for name, value in fields.items() if value not in (None, (), [])}
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
+        file.write(msgspec.toml.encode(document))
