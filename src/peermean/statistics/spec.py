@@ -1,0 +1,214 @@
+"""The public description of a session: its catalog of lanes and the statistics to publish.
+
+Users write the JSON form (`decode_spec`). Peers exchange and hash a compact canonical form
+(`encode_spec`), in which the catalog is stored by column. Costs are fixed-point integers in units of
+10^-decimals everywhere except in the JSON form.
+"""
+
+import re
+from datetime import datetime
+from functools import cached_property
+from typing import Literal
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from peermean.errors import InvalidInputError
+
+ENCODING_VERSION = 1
+STATISTIC_NAMES = ("mean", "weighted_mean", "trimmed_mean", "median", "quartiles")
+RANK_STATISTIC_NAMES = frozenset({"trimmed_mean", "median", "quartiles"})
+
+IntegerArray = NDArray[np.int64]
+FloatArray = NDArray[np.float64]
+BooleanArray = NDArray[np.bool_]
+
+
+class LaneSpec(Struct, frozen=True, forbid_unknown_fields=True, gc=False):
+    """One lane and the public, inclusive range of its costs."""
+
+    lane: str
+    min: float
+    max: float
+
+
+class Constraint(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """`min <= sum of coefficient * price <= max` over the lanes in `terms`; None is unbounded."""
+
+    terms: dict[str, float]
+    min: float | None = None
+    max: float | None = None
+
+
+class Coupling(Struct, frozen=True, forbid_unknown_fields=True):
+    """Defines the price of the catalog lane `lane` as a linear combination of other prices.
+
+    Members state a private cost for `lane` as for any other, which couples the lanes in `terms`.
+    """
+
+    lane: str
+    terms: dict[str, float]
+
+
+class Objective(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """The family of private costs whose sum the announced prices minimize."""
+
+    type: Literal["quadratic", "curve"]
+    below_cost_penalty: float = 1.0
+    max_slope: float | None = None
+    grid_size: int = 12
+    couplings: tuple[Coupling, ...] = ()
+    constraints: tuple[Constraint, ...] = ()
+
+    @property
+    def is_tabulated(self) -> bool:
+        """Whether members contribute slopes on a grid rather than the coefficients of a parabola."""
+        return self.type == "curve" or self.below_cost_penalty != 1
+
+
+class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, dict=True):
+    """A session's parameters. `closes_at` is in Unix seconds; `noise` is a fraction of a lane's width."""
+
+    topic: str
+    period: str
+    lanes: tuple[LaneSpec, ...]
+    decimals: int = 2
+    statistics: tuple[str, ...] = ("mean",)
+    closes_at: float | None = None
+    max_volume: int | None = None
+    objective: Objective | None = None
+    noise: float = 0.0
+    trim_count: int = 2
+    bucket_count: int = 16
+
+    @property
+    def lane_count(self) -> int:
+        return len(self.lanes)
+
+    @property
+    def scale(self) -> int:
+        """Fixed-point units per unit of cost."""
+        return int(10**self.decimals)
+
+    @property
+    def needs_buckets(self) -> bool:
+        return not RANK_STATISTIC_NAMES.isdisjoint(self.statistics)
+
+    @property
+    def needs_curves(self) -> bool:
+        return self.objective is not None and self.objective.type == "curve"
+
+    @property
+    def needs_volumes(self) -> bool:
+        has_quadratic_objective = self.objective is not None and self.objective.type == "quadratic"
+        is_weighted = has_quadratic_objective or "weighted_mean" in self.statistics
+        return is_weighted and (self.max_volume or 1) > 1
+
+    @cached_property
+    def lane_names(self) -> list[str]:
+        return [lane.lane for lane in self.lanes]
+
+    @cached_property
+    def lane_indexes(self) -> dict[str, int]:
+        return {name: index for index, name in enumerate(self.lane_names)}
+
+    @cached_property
+    def minimums(self) -> IntegerArray:
+        """Each lane's minimum in fixed-point units."""
+        return self._convert_to_units([lane.min for lane in self.lanes])
+
+    @cached_property
+    def maximums(self) -> IntegerArray:
+        """Each lane's maximum in fixed-point units."""
+        return self._convert_to_units([lane.max for lane in self.lanes])
+
+    @cached_property
+    def noise_amplitudes(self) -> IntegerArray:
+        """The largest noise that a member adds to its cost on each lane, in fixed-point units."""
+        return np.ceil((self.maximums - self.minimums) * self.noise).astype(np.int64)
+
+    def _convert_to_units(self, values: list[float]) -> IntegerArray:
+        return np.rint(np.array(values, dtype=np.float64) * self.scale).astype(np.int64)
+
+
+class _EncodedSpec(Struct, array_like=True, forbid_unknown_fields=True):
+    version: int
+    parameters: SessionSpec
+    names: list[str]
+    minimums: bytes
+    maximums: bytes
+
+
+_encoder = msgspec.msgpack.Encoder(order="deterministic")
+_decoder = msgspec.msgpack.Decoder(_EncodedSpec)
+
+
+def decode_spec(json_bytes: bytes | str) -> SessionSpec:
+    """Parse the JSON form, where `closes_at` may also be an ISO 8601 time with a UTC offset."""
+    try:
+        document = msgspec.json.decode(json_bytes)
+    except (ValueError, msgspec.DecodeError, RecursionError) as error:
+        raise InvalidInputError(f"the session is not valid JSON: {error}") from error
+    if isinstance(document, dict) and isinstance(document.get("closes_at"), str):
+        document["closes_at"] = _parse_time(document["closes_at"])
+    try:
+        return msgspec.convert(document, SessionSpec)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"invalid session: {error}{_describe_lane(document, error)}") from error
+
+
+def validate_spec(spec: SessionSpec, member_count: int) -> None:
+    """Raise InvalidInputError or LimitExceededError unless `member_count` members can run `spec`."""
+    from peermean.statistics.validation import check_spec  # That module imports this one.
+
+    check_spec(spec, member_count)
+
+
+def encode_spec(spec: SessionSpec) -> bytes:
+    """Return the canonical encoding: equal specifications give equal bytes."""
+    # The round trip turns an integer in a float field into a float.
+    parameters = msgspec.msgpack.decode(
+        _encoder.encode(msgspec.structs.replace(spec, lanes=())), type=SessionSpec
+    )
+    minimums, maximums = spec.minimums.astype("<i8").tobytes(), spec.maximums.astype("<i8").tobytes()
+    return _encoder.encode(_EncodedSpec(ENCODING_VERSION, parameters, spec.lane_names, minimums, maximums))
+
+
+def decode_encoded_spec(data: bytes) -> SessionSpec:
+    """Invert `encode_spec`. Raise ValueError if `data` is malformed or not canonical."""
+    try:
+        encoded = _decoder.decode(data)
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise ValueError(f"malformed session encoding: {error}") from error
+    if not 0 <= encoded.parameters.decimals <= 18:
+        raise ValueError(f"decimals {encoded.parameters.decimals} is out of range")
+    bounds = np.stack([np.frombuffer(encoded.minimums, "<i8"), np.frombuffer(encoded.maximums, "<i8")])
+    if bounds.shape[1] != len(encoded.names) or np.any(np.abs(bounds.astype(np.float64)) > 2**53):
+        raise ValueError("the lane ranges do not match the lane names or exceed 53 bits")
+    minimums, maximums = (bounds / encoded.parameters.scale).tolist()
+    lanes = tuple(map(LaneSpec, encoded.names, minimums, maximums))
+    spec = msgspec.structs.replace(encoded.parameters, lanes=lanes)
+    if encode_spec(spec) != data:
+        raise ValueError(f"the session encoding is not canonical for version {ENCODING_VERSION}")
+    return spec
+
+
+def _parse_time(text: str) -> float:
+    try:
+        time = datetime.fromisoformat(text)
+    except ValueError as error:
+        raise InvalidInputError(f"closes_at {text!r} is neither Unix seconds nor an ISO 8601 time") from error
+    if time.tzinfo is None:
+        raise InvalidInputError(f"closes_at {text!r} needs a UTC offset, such as Z or -06:00")
+    return time.timestamp()
+
+
+def _describe_lane(document: object, error: msgspec.ValidationError) -> str:
+    """Name the lane at which `error` occurred, because its message only gives the index."""
+    match = re.search(r"at `\$\.lanes\[(\d+)\][.\w]*`$", str(error))
+    if match is None or not isinstance(document, dict):
+        return ""
+    lane = document["lanes"][int(match[1])]
+    return f" (lane {lane['lane']!r})" if isinstance(lane, dict) and "lane" in lane else ""

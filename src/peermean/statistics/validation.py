@@ -1,0 +1,162 @@
+"""The rules and limits that a session specification must satisfy. Every node applies the same ones."""
+
+import math
+from collections import Counter
+
+import numpy as np
+
+from peermean.errors import InvalidInputError, LimitExceededError
+from peermean.statistics.spec import STATISTIC_NAMES, Objective, SessionSpec
+
+MAX_LANE_COUNT = 50_000
+MAX_NAME_LENGTH = 200
+MAX_DECIMALS = 9
+MAX_MAGNITUDE_UNITS = 2**44
+MAX_VOLUME = 10**9
+MAX_MEMBER_COUNT = 100_000
+MAX_TABLE_SIZE = 64
+MAX_TABLE_CELL_COUNT = 640_000
+MAX_PENALTY = 100
+MAX_TERM_COUNT = 100_000
+MAX_COEFFICIENT = 1e6
+
+
+def check_spec(spec: SessionSpec, member_count: int) -> None:
+    """Raise InvalidInputError or LimitExceededError at the first rule that `spec` violates."""
+    if member_count > MAX_MEMBER_COUNT:
+        raise LimitExceededError(f"{member_count} members exceed the limit of {MAX_MEMBER_COUNT}")
+    _check_name("topic", spec.topic)
+    _check_name("period", spec.period)
+    _check_interval("decimals", spec.decimals, 0, MAX_DECIMALS)
+    _check_interval("noise", spec.noise, 0, 1)
+    if spec.closes_at is not None:
+        _check_interval("closes_at (Unix seconds)", spec.closes_at, 0, 10**11)
+    _check_lane_names(spec)
+    _check_ranges(spec)
+    _check_statistics(spec)
+    if spec.objective is not None:
+        _check_objective(spec, spec.objective)
+        _check_exposure(spec, spec.objective)
+
+
+def _check_name(field: str, name: str) -> None:
+    if not name.strip() or not name.isprintable():
+        raise InvalidInputError(f"{field} {name[:MAX_NAME_LENGTH]!r} is empty or has unprintable characters")
+    if len(name) > MAX_NAME_LENGTH:
+        raise LimitExceededError(f"{field} {name[:40]!r}... is longer than {MAX_NAME_LENGTH} characters")
+
+
+def _check_interval(field: str, value: float, minimum: float, maximum: float) -> None:
+    if not minimum <= value <= maximum:
+        raise InvalidInputError(f"{field} must be between {minimum} and {maximum}, not {value}")
+
+
+def _check_lane_names(spec: SessionSpec) -> None:
+    if not spec.lanes:
+        raise InvalidInputError("lanes must list at least one lane")
+    if spec.lane_count > MAX_LANE_COUNT:
+        raise LimitExceededError(f"{spec.lane_count} lanes exceed the limit of {MAX_LANE_COUNT}")
+    for name in spec.lane_names:
+        _check_name("lane", name)
+    if len(set(spec.lane_names)) < spec.lane_count:
+        name, count = Counter(spec.lane_names).most_common(1)[0]
+        raise InvalidInputError(f"lane {name!r} is listed {count} times")
+
+
+def _check_ranges(spec: SessionSpec) -> None:
+    bounds = np.array([[lane.min for lane in spec.lanes], [lane.max for lane in spec.lanes]], np.float64)
+
+    def describe_first(is_invalid: np.ndarray) -> str:
+        lane = spec.lanes[int(np.argmax(is_invalid))]
+        return f"lane {lane.lane!r}: the range from min {lane.min} to max {lane.max}"
+
+    if (is_invalid := ~(np.isfinite(bounds).all(axis=0) & (bounds[0] <= bounds[1]))).any():
+        raise InvalidInputError(f"{describe_first(is_invalid)} is empty or not finite")
+    limit = MAX_MAGNITUDE_UNITS / spec.scale
+    if (is_invalid := (np.abs(bounds) > limit).any(axis=0)).any():
+        raise LimitExceededError(f"{describe_first(is_invalid)} exceeds {limit} at {spec.decimals} decimals")
+    units = bounds * spec.scale
+    if (is_invalid := (np.abs(units - np.rint(units)) > 1e-6 + 1e-15 * np.abs(units)).any(axis=0)).any():
+        raise InvalidInputError(f"{describe_first(is_invalid)} has more than {spec.decimals} decimals")
+
+
+def _check_statistics(spec: SessionSpec) -> None:
+    for name in spec.statistics:
+        if name not in STATISTIC_NAMES:
+            raise InvalidInputError(f"unknown statistic {name!r}; choose from {', '.join(STATISTIC_NAMES)}")
+    if len(set(spec.statistics)) < len(spec.statistics):
+        raise InvalidInputError(f"statistics {list(spec.statistics)} lists a name twice")
+    if not spec.statistics and spec.objective is None:
+        raise InvalidInputError("the session needs at least one statistic or an objective")
+    if spec.max_volume is not None:
+        _check_interval("max_volume", spec.max_volume, 1, MAX_VOLUME)
+    elif "weighted_mean" in spec.statistics:
+        raise InvalidInputError("weighted_mean needs max_volume, the public cap on a member's volume")
+    _check_interval("trim_count", spec.trim_count, 1, MAX_MEMBER_COUNT)
+    _check_table_size("bucket_count", spec.bucket_count, spec.lane_count, is_used=spec.needs_buckets)
+    if spec.trim_count < 2 and {"mean", "trimmed_mean"} <= set(spec.statistics):
+        raise InvalidInputError(
+            "mean and trimmed_mean with trim_count 1 would expose the highest cost on a lane, because their "
+            "difference depends on two costs only; use a trim_count of at least 2 or drop mean"
+        )
+
+
+def _check_table_size(field: str, size: int, lane_count: int, is_used: bool) -> None:
+    _check_interval(field, size, 2, MAX_TABLE_SIZE)
+    if is_used and size * lane_count > MAX_TABLE_CELL_COUNT:
+        raise LimitExceededError(
+            f"{field} {size} times {lane_count} lanes exceeds the limit of {MAX_TABLE_CELL_COUNT}"
+        )
+
+
+def _check_objective(spec: SessionSpec, objective: Objective) -> None:
+    _check_interval("below_cost_penalty", objective.below_cost_penalty, 1 / MAX_PENALTY, MAX_PENALTY)
+    _check_table_size("grid_size", objective.grid_size, spec.lane_count, is_used=objective.is_tabulated)
+    if objective.type == "curve":
+        if objective.max_slope is None:
+            raise InvalidInputError("a curve objective needs max_slope, the public cap on a curve's slope")
+        _check_interval("max_slope", objective.max_slope, 1e-12, 1e18)
+        if objective.below_cost_penalty != 1 or spec.noise:
+            raise InvalidInputError("below_cost_penalty and noise do not apply to a curve objective")
+    elif objective.max_slope is not None:
+        raise InvalidInputError("max_slope applies only to a curve objective; use max_volume")
+    _check_linear_terms(spec, objective)
+
+
+def _check_linear_terms(spec: SessionSpec, objective: Objective) -> None:
+    rows = [(f"constraints[{index}]", row.terms) for index, row in enumerate(objective.constraints)]
+    rows += [(f"couplings[{index}]", row.terms) for index, row in enumerate(objective.couplings)]
+    if (term_count := sum(len(terms) for _, terms in rows)) > MAX_TERM_COUNT:
+        raise LimitExceededError(f"{term_count} constraint terms exceed the limit of {MAX_TERM_COUNT}")
+    for label, terms in rows:
+        if not terms:
+            raise InvalidInputError(f"{label} has no terms")
+        for name, coefficient in terms.items():
+            if name not in spec.lane_indexes:
+                raise InvalidInputError(f"{label} names the unknown lane {name!r}")
+            field = f"{label}: the absolute coefficient of lane {name!r}"
+            _check_interval(field, abs(coefficient), 1 / MAX_COEFFICIENT, MAX_COEFFICIENT)
+    for index, constraint in enumerate(objective.constraints):
+        limits = [limit for limit in (constraint.min, constraint.max) if limit is not None]
+        if not limits or not all(math.isfinite(limit) and abs(limit) < 1e24 for limit in limits):
+            raise InvalidInputError(f"constraints[{index}] needs a finite min or max")
+    for index, coupling in enumerate(objective.couplings):
+        if coupling.lane not in spec.lane_indexes or coupling.lane in coupling.terms:
+            raise InvalidInputError(
+                f"couplings[{index}]: lane {coupling.lane!r} must be in the catalog and not among its terms"
+            )
+
+
+def _check_exposure(spec: SessionSpec, objective: Objective) -> None:
+    """Refuse an asymmetric price beside the average with the same weights.
+
+    Their difference is a sum over the members above the price only, and that can be one member.
+    """
+    averages = {"weighted_mean"} if spec.needs_volumes else {"mean", "weighted_mean"}
+    exposing = sorted(averages.intersection(spec.statistics))
+    if objective.below_cost_penalty != 1 and exposing:
+        raise InvalidInputError(
+            f"{exposing[0]} and a price with below_cost_penalty {objective.below_cost_penalty} would expose "
+            f"the cost of a member that is alone on its side of the price; drop {exposing[0]} from statistics"
+            + ("" if spec.needs_volumes else " or set max_volume")
+        )
