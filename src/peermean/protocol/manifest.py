@@ -1,0 +1,355 @@
+"""The manifest: the agreed dealings V and entries S of a session, or its refusal.
+
+The encoding is columnar, so that a member checks the structure of 1,000 entries in a few array operations.
+`decode_manifest` enforces every rule that needs neither a signature nor an eigenvalue:
+
+- Each member has at most one entry, and its dealing is in V.
+- Each used mask belongs to a dealing in V, and each dealing in V belongs to an entry or has a used mask.
+  An issuer that certified several dealings appears with all of them, so it cannot exclude its users.
+- S has the policy's minimum of non-empty entries.
+- Exactly F + 1 lane-mask issuers are named. They have entries and a common neighbor.
+"""
+
+from collections.abc import Collection, Iterable
+from enum import IntEnum
+from functools import cached_property
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
+from peermean.protocol.certificates import Entry, Receipt
+from peermean.protocol.mixing.schedule import Schedule, check_schedule_limits
+from peermean.protocol.quorum import MemberMask, decode_bitmap, encode_bitmap, get_leader
+from peermean.protocol.step import ProtocolViolationError
+from peermean.roster import FAULT_BOUND, Roster
+
+LANE_MASK_ISSUER_COUNT = FAULT_BOUND + 1
+LANE_MASK_NEIGHBORHOOD_COUNT = 3
+
+
+class RefusalCause(IntEnum):
+    TOO_FEW_INPUTS = 0
+    TOO_MANY_ABSENT = 1
+
+
+class Refusal(msgspec.Struct, array_like=True, frozen=True):
+    """Why no valid manifest was found. It holds no free text, because the coordinator may be Byzantine."""
+
+    cause: RefusalCause
+    entry_count: int
+    input_count: int
+
+
+class Accusation(msgspec.Struct, array_like=True, frozen=True):
+    """Signed complaints of F + 1 neighbors, so at least one honest member saw `accused` cheat."""
+
+    accused: int
+    complaints: tuple[Receipt, ...]
+
+
+class ManifestColumns(msgspec.Struct, array_like=True, frozen=True):
+    """The wire form of a manifest. The defaults are those of a refusal."""
+
+    coordinator: int
+    refusal: Refusal | None = None
+    dealers: bytes = b""
+    entries: bytes = b""
+    empty_entries: bytes = b""
+    pruned_members: bytes = b""
+    """Four bitmaps: V, S, the members of S without input, and the members omitted for the privacy rule."""
+    dealing_digests: bytes = b""
+    """The first dealing of each member of V, in index order. It is the dealing of the member's entry."""
+    extra_dealings: tuple[tuple[int, bytes], ...] = ()
+    """Further dealings, as (issuer, digest) in ascending order."""
+    used_masks: bytes = b""
+    """One byte per entry and neighbor: 0 if the mask is unused, or k for the neighbor's k-th dealing."""
+    lane_mask_issuers: tuple[int, ...] = ()
+    schedule: Schedule | None = None
+    accusations: tuple[Accusation, ...] = ()
+
+
+class Manifest:
+    """A read-only view of `columns` under `roster`. Create it with `decode_manifest` or `build_manifest`."""
+
+    def __init__(self, roster: Roster, columns: ManifestColumns) -> None:
+        self.roster = roster
+        self.columns = columns
+        self.coordinator = columns.coordinator
+        self.lane_mask_issuers = columns.lane_mask_issuers
+        self.dealer_mask = self._decode_mask(columns.dealers)
+        self.entry_mask = self._decode_mask(columns.entries)
+        self.empty_mask = self._decode_mask(columns.empty_entries)
+        self.pruned_mask = self._decode_mask(columns.pruned_members)
+        self._dealer_ranks = np.cumsum(self.dealer_mask, dtype=np.int32) - 1
+        self._extra_digests: dict[int, tuple[bytes, ...]] = {}
+        for issuer, digest in columns.extra_dealings:
+            self._extra_digests[issuer] = (*self._extra_digests.get(issuer, ()), digest)
+
+    @cached_property
+    def digest(self) -> bytes:
+        return compute_digest("manifest", self.roster.roster_id, self.columns)
+
+    @cached_property
+    def used_masks(self) -> NDArray[np.uint8]:
+        """The `used_masks` column in the shape of `Roster.neighbor_array`, with zero rows outside S."""
+        matrix = np.zeros(self.roster.neighbor_array.shape, dtype=np.uint8)
+        matrix[self.entry_mask] = np.frombuffer(self.columns.used_masks, np.uint8).reshape(
+            -1, matrix.shape[1]
+        )
+        return matrix
+
+    @property
+    def schedule(self) -> Schedule:
+        if self.columns.schedule is None:
+            raise ValueError("a refusal has no mixing schedule")
+        return self.columns.schedule
+
+    @property
+    def counted(self) -> list[int]:
+        """The members whose input is in the result."""
+        counted: list[int] = np.flatnonzero(self.entry_mask & ~self.empty_mask).tolist()
+        return counted
+
+    @property
+    def refusal(self) -> str | None:
+        """The reason for the refusal, for users, or None if the session proceeds."""
+        refusal = self.columns.refusal
+        if refusal is None:
+            return None
+        coordinator = self.roster.members[self.coordinator].name
+        member_count = self.roster.member_count
+        absence = (
+            f"{member_count - refusal.entry_count} of {member_count} members were absent or sent invalid data"
+        )
+        if refusal.cause is RefusalCause.TOO_MANY_ABSENT:
+            reason = f"too many members absent to keep the inputs private: {absence}"
+        else:
+            reason = (
+                f"too few inputs: {refusal.input_count} of the required {self.roster.policy.minimum_inputs}"
+            )
+            if refusal.entry_count < member_count:
+                reason += f"; {absence}"
+        return f"{reason} (reported by coordinator {coordinator})"
+
+    def get_dealing_digests(self, member: int) -> tuple[bytes, ...]:
+        """Return the dealings of `member` in V. If it has an entry, the entry's dealing is the first."""
+        if not self.dealer_mask[member]:
+            return ()
+        offset = int(self._dealer_ranks[member]) * DIGEST_SIZE
+        return (
+            self.columns.dealing_digests[offset : offset + DIGEST_SIZE],
+            *self._extra_digests.get(member, ()),
+        )
+
+    def get_entry(self, member: int) -> Entry | None:
+        if not self.entry_mask[member]:
+            return None
+        used_dealings = tuple(
+            self.get_dealing_digests(issuer)[ordinal - 1] if ordinal else b""
+            for issuer, ordinal in zip(
+                self.roster.neighbors[member], self.used_masks[member].tolist(), strict=True
+            )
+        )
+        return Entry(
+            member, self.get_dealing_digests(member)[0], bool(self.empty_mask[member]), used_dealings
+        )
+
+    def is_mask_used(self, issuer: int, dealing_digest: bytes, user: int) -> bool:
+        """Return whether the entry of `user` uses its mask from that dealing. Such a mask is never opened."""
+        neighbors = self.roster.neighbors[user]
+        if issuer not in neighbors:
+            return False
+        ordinal = int(self.used_masks[user, neighbors.index(issuer)])
+        return ordinal > 0 and self.get_dealing_digests(issuer)[ordinal - 1] == dealing_digest
+
+    def get_exclusions(self) -> dict[int, str]:
+        """Return the reason for every member that is not counted."""
+        coordinator = self.roster.members[self.coordinator].name
+        accusations = {accusation.accused: accusation for accusation in self.columns.accusations}
+        exclusions = {}
+        for member in np.flatnonzero(~self.entry_mask | self.empty_mask).tolist():
+            if self.empty_mask[member]:
+                exclusions[member] = "no input"
+            elif member in accusations:
+                signers = (
+                    self.roster.members[receipt.signer].name for receipt in accusations[member].complaints
+                )
+                exclusions[member] = f"invalid contribution, reported by {', '.join(signers)}"
+            elif self.pruned_mask[member]:
+                exclusions[member] = f"omitted for the privacy rule by coordinator {coordinator}"
+            else:
+                exclusions[member] = f"absent, or omitted by coordinator {coordinator}"
+        return exclusions
+
+    def _decode_mask(self, bitmap: bytes) -> MemberMask:
+        if self.columns.refusal is not None:
+            return np.zeros(self.roster.member_count, dtype=np.bool_)
+        return decode_bitmap(bitmap, self.roster.member_count)
+
+
+def get_lane_mask_centers(roster: Roster, rotation_seed: bytes) -> list[int]:
+    """Return the vertices whose neighbors deal a lane mask."""
+    return [
+        get_leader(roster, rotation_seed, "lane mask", index) for index in range(LANE_MASK_NEIGHBORHOOD_COUNT)
+    ]
+
+
+def get_lane_mask_candidates(roster: Roster, rotation_seed: bytes) -> frozenset[int]:
+    """Return the members that deal a lane mask."""
+    centers = get_lane_mask_centers(roster, rotation_seed)
+    return frozenset(member for center in centers for member in roster.neighbors[center])
+
+
+def build_manifest(
+    roster: Roster,
+    entries: Iterable[Entry],
+    lane_mask_issuers: Iterable[int],
+    schedule: Schedule | None,
+    coordinator: int = 0,
+    pruned_members: Collection[int] = (),
+    accusations: Iterable[Accusation] = (),
+) -> Manifest:
+    """Return the manifest of `entries` and of the dealings that they use, without checking any rule."""
+    ordered_entries = sorted(entries, key=lambda entry: entry.member)
+    dealings = _list_dealings(roster, ordered_entries)
+    dealers = sorted(dealings)
+    used_masks = bytes(
+        dealings[issuer].index(digest) + 1 if digest else 0
+        for entry in ordered_entries
+        for issuer, digest in zip(roster.neighbors[entry.member], entry.used_dealings, strict=True)
+    )
+
+    def encode_members(members: Iterable[int]) -> bytes:
+        mask = np.zeros(roster.member_count, dtype=np.bool_)
+        mask[list(members)] = True
+        return encode_bitmap(mask)
+
+    columns = ManifestColumns(
+        coordinator=coordinator,
+        dealers=encode_members(dealers),
+        entries=encode_members(entry.member for entry in ordered_entries),
+        empty_entries=encode_members(entry.member for entry in ordered_entries if entry.is_empty),
+        pruned_members=encode_members(pruned_members),
+        dealing_digests=b"".join(dealings[dealer][0] for dealer in dealers),
+        extra_dealings=tuple((dealer, digest) for dealer in dealers for digest in dealings[dealer][1:]),
+        used_masks=used_masks,
+        lane_mask_issuers=tuple(sorted(lane_mask_issuers)),
+        schedule=schedule,
+        accusations=tuple(sorted(accusations, key=lambda accusation: accusation.accused)),
+    )
+    return Manifest(roster, columns)
+
+
+def _list_dealings(roster: Roster, entries: list[Entry]) -> dict[int, list[bytes]]:
+    """Return the digests per dealer: that of its entry first, the others in ascending order."""
+    dealings = {entry.member: [entry.dealing_digest] for entry in entries}
+    uncovered_dealings = {
+        (issuer, digest)
+        for entry in entries
+        for issuer, digest in zip(roster.neighbors[entry.member], entry.used_dealings, strict=True)
+        if digest and digest not in dealings.get(issuer, ())
+    }
+    for issuer, digest in sorted(uncovered_dealings):
+        dealings.setdefault(issuer, []).append(digest)
+    return dealings
+
+
+def encode_manifest(manifest: Manifest) -> bytes:
+    return msgspec.msgpack.encode(manifest.columns)
+
+
+def decode_manifest(roster: Roster, data: bytes) -> Manifest:
+    """Decode `data` and check the rules of the module docstring. Raise ProtocolViolationError if one fails."""
+    try:
+        columns = _decoder.decode(data)
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise ProtocolViolationError(f"malformed manifest: {error}") from error
+    _require(msgspec.msgpack.encode(columns) == data, "the encoding is not canonical")
+    _require(0 <= columns.coordinator < roster.member_count, "the coordinator is not a member")
+    if columns.refusal is not None:
+        _check_refusal(roster, columns, columns.refusal)
+        return Manifest(roster, columns)
+    _require(len(columns.extra_dealings) <= roster.neighbor_array.size, "there are more dealings than masks")
+    manifest = Manifest(roster, columns)
+    _check_entries(manifest)
+    _check_dealings(manifest)
+    _check_lane_mask_issuers(manifest)
+    _check_accusations(manifest)
+    _require(columns.schedule is not None, "the schedule is missing")
+    check_schedule_limits(manifest.schedule)
+    return manifest
+
+
+_decoder = msgspec.msgpack.Decoder(ManifestColumns)
+
+
+def _require(condition: bool | np.bool_, violation: str) -> None:
+    if not condition:
+        raise ProtocolViolationError(f"invalid manifest: {violation}")
+
+
+def _check_refusal(roster: Roster, columns: ManifestColumns, refusal: Refusal) -> None:
+    _require(columns == ManifestColumns(columns.coordinator, refusal), "a refusal has other columns")
+    _require(
+        0 <= refusal.input_count <= refusal.entry_count <= roster.member_count, "impossible refusal counts"
+    )
+
+
+def _check_entries(manifest: Manifest) -> None:
+    roster, entry_mask = manifest.roster, manifest.entry_mask
+    _require(not (entry_mask & ~manifest.dealer_mask).any(), "an entry has no dealing")
+    _require(not (manifest.empty_mask & ~entry_mask).any(), "an empty flag has no entry")
+    _require(not (manifest.pruned_mask & entry_mask).any(), "an omitted member has an entry")
+    input_count = int(np.count_nonzero(entry_mask & ~manifest.empty_mask))
+    _require(input_count >= roster.policy.minimum_inputs, f"only {input_count} inputs are counted")
+    mask_count = int(np.count_nonzero(entry_mask)) * roster.neighbor_array.shape[1]
+    _require(len(manifest.columns.used_masks) == mask_count, "used_masks has the wrong length")
+
+
+def _check_dealings(manifest: Manifest) -> None:
+    roster, columns = manifest.roster, manifest.columns
+    dealer_count = int(np.count_nonzero(manifest.dealer_mask))
+    _require(
+        len(columns.dealing_digests) == dealer_count * DIGEST_SIZE, "dealing_digests has the wrong length"
+    )
+    _require(
+        list(columns.extra_dealings) == sorted(set(columns.extra_dealings)), "extra_dealings is unsorted"
+    )
+    dealing_counts = manifest.dealer_mask.astype(np.int32)
+    for issuer, digest in columns.extra_dealings:
+        _require(
+            0 <= issuer < roster.member_count and manifest.dealer_mask[issuer], "an issuer is not a dealer"
+        )
+        _require(len(digest) == DIGEST_SIZE, "a digest has the wrong length")
+        _require(digest != manifest.get_dealing_digests(issuer)[0], "a dealing is listed twice")
+        dealing_counts[issuer] += 1
+    is_resolved = manifest.used_masks <= dealing_counts[roster.neighbor_array]
+    _require(is_resolved.all(), "a used mask has no dealing")
+    is_needed = np.zeros((roster.member_count, int(manifest.used_masks.max()) + 2), dtype=np.bool_)
+    is_needed[roster.neighbor_array, manifest.used_masks] = True
+    is_needed[:, 1] |= manifest.entry_mask
+    _require(
+        np.count_nonzero(is_needed[:, 1:]) == dealing_counts.sum(), "a dealing has neither entry nor user"
+    )
+
+
+def _check_lane_mask_issuers(manifest: Manifest) -> None:
+    roster, issuers = manifest.roster, manifest.lane_mask_issuers
+    _require(len(issuers) == len(set(issuers)) == LANE_MASK_ISSUER_COUNT, "wrong number of lane-mask issuers")
+    has_entries = all(0 <= issuer < roster.member_count and manifest.entry_mask[issuer] for issuer in issuers)
+    _require(has_entries, "a lane-mask issuer has no entry")
+    common_neighbors = set.intersection(*(set(roster.neighbors[issuer]) for issuer in issuers))
+    _require(bool(common_neighbors), "the lane-mask issuers have no common neighbor")
+
+
+def _check_accusations(manifest: Manifest) -> None:
+    roster, accusations = manifest.roster, manifest.columns.accusations
+    accused_members = [accusation.accused for accusation in accusations]
+    _require(accused_members == sorted(set(accused_members)), "accusations is unsorted")
+    for accusation in accusations:
+        _require(0 <= accusation.accused < roster.member_count, "an accused is not a member")
+        _require(not manifest.entry_mask[accusation.accused], "an accused has an entry")
+        signers = {complaint.signer for complaint in accusation.complaints}
+        _require(signers.issubset(roster.neighbors[accusation.accused]), "a complaint is not from a neighbor")
