@@ -1,0 +1,137 @@
+"""Vectors over the BabyBear field.
+
+A `FieldVector` holds canonical elements (below `MODULUS`) as uint32. No function modifies its
+arguments.
+"""
+
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+from blake3 import blake3
+from numpy import uint64
+from numpy.typing import ArrayLike, NDArray
+
+from peermean.crypto.modular import (
+    INPUT_MATRIX,
+    INPUT_VECTOR,
+    INTEGER,
+    VECTOR,
+    add_elements,
+    compile_kernel,
+    compute_inner_product,
+    compute_shoup_quotient,
+    multiply_shoup,
+)
+from peermean.crypto.modular import MODULUS as MODULUS
+
+FieldVector = NDArray[np.uint32]
+FieldMatrix = NDArray[np.uint32]
+
+ELEMENT_SIZE = 4
+_WIRE_TYPE = np.dtype("<u4")
+
+
+def reduce_integers(values: ArrayLike) -> FieldVector:
+    """Map signed 64-bit integers to their canonical field elements."""
+    return (np.asarray(values, dtype=np.int64) % MODULUS).astype(np.uint32)
+
+
+def add_vectors(left: FieldVector, right: FieldVector) -> FieldVector:
+    """Add elementwise, with numpy's broadcasting."""
+    total = left + right
+    return np.minimum(total, total - np.uint32(MODULUS), out=total)
+
+
+def subtract_vectors(left: FieldVector, right: FieldVector) -> FieldVector:
+    """Subtract elementwise, with numpy's broadcasting."""
+    difference = left - right
+    return np.minimum(difference, difference + np.uint32(MODULUS), out=difference)
+
+
+def sum_vectors(vectors: Iterable[FieldVector]) -> FieldVector:
+    """Add one or more arrays of the same shape."""
+    operands = list(vectors)
+    return combine_vectors([1] * len(operands), operands)
+
+
+def combine_vectors(
+    coefficients: Sequence[int] | NDArray[np.integer], vectors: Sequence[FieldVector] | FieldMatrix
+) -> FieldVector:
+    """Return the linear combination of one or more arrays of the same shape."""
+    if len(vectors) == 0:
+        raise ValueError("vectors must not be empty")
+    total = np.zeros(vectors[0].shape, np.uint32)
+    flat_total = total.ravel()
+    for coefficient, vector in zip(coefficients, vectors, strict=True):
+        if vector.shape != total.shape:
+            raise ValueError(f"vector has shape {vector.shape}, expected {total.shape}")
+        _add_multiple(flat_total, vector.ravel(), int(coefficient) % MODULUS)
+    return total
+
+
+def compute_inner_products(left: FieldMatrix, right: FieldMatrix) -> FieldMatrix:
+    """Return the matrix product of `left` and the transpose of `right`."""
+    if left.shape[1] != right.shape[1]:
+        raise ValueError(f"row lengths differ: {left.shape[1]} and {right.shape[1]}")
+    return _compute_inner_products(np.ascontiguousarray(left), np.ascontiguousarray(right))
+
+
+def expand_seed(seed: bytes, length: int) -> FieldVector:
+    """Derive `length` uniform elements from a 32-byte `seed`; a shorter result is a prefix.
+
+    The elements are the 31-bit words of the keyed BLAKE3 output stream that are below `MODULUS`.
+    """
+    stream = blake3(b"peermean/expand-seed", key=seed)
+    elements = np.empty(length, np.uint32)
+    filled_count = stream_offset = 0
+    while filled_count < length:
+        # One word in 16 is rejected, so the margin makes a second iteration rare.
+        byte_count = ELEMENT_SIZE * ((length - filled_count) * 13 // 12 + 12)
+        words = np.frombuffer(stream.digest(byte_count, seek=stream_offset), _WIRE_TYPE)
+        filled_count = _append_canonical_words(elements, filled_count, words)
+        stream_offset += byte_count
+    return elements
+
+
+def encode_vector(vector: FieldVector) -> bytes:
+    """Serialize as little-endian 32-bit words, in row-major order."""
+    return vector.astype(_WIRE_TYPE, copy=False).tobytes()
+
+
+def decode_vector(data: bytes | memoryview, length: int) -> FieldVector:
+    """Return a read-only view of `data`; raise ValueError unless it is `length` canonical elements."""
+    if len(data) != ELEMENT_SIZE * length:
+        raise ValueError(f"vector has {len(data)} bytes, expected {ELEMENT_SIZE * length}")
+    vector = np.frombuffer(data, _WIRE_TYPE)
+    if length and vector.max() >= MODULUS:
+        raise ValueError(f"vector has an element that is not below the modulus {MODULUS}")
+    return vector
+
+
+@compile_kernel(VECTOR, INPUT_VECTOR, INTEGER)
+def _add_multiple(total: FieldVector, vector: FieldVector, factor: int) -> None:
+    shoup_quotient = compute_shoup_quotient(factor)
+    for index in range(len(total)):
+        total[index] = add_elements(
+            total[index], multiply_shoup(vector[index], np.uint32(factor), shoup_quotient)
+        )
+
+
+@compile_kernel(INPUT_MATRIX, INPUT_MATRIX)
+def _compute_inner_products(left: FieldMatrix, right: FieldMatrix) -> FieldMatrix:
+    products = np.empty((len(left), len(right)), np.uint32)
+    for left_index in range(len(left)):
+        for right_index in range(len(right)):
+            products[left_index, right_index] = compute_inner_product(left[left_index], right[right_index])
+    return products
+
+
+@compile_kernel(VECTOR, INTEGER, INPUT_VECTOR)
+def _append_canonical_words(elements: FieldVector, filled_count: int, words: FieldVector) -> int:
+    for word in words:
+        if filled_count == len(elements):
+            break
+        candidate = word & 0x7FFFFFFF
+        elements[uint64(filled_count)] = candidate
+        filled_count += candidate < MODULUS
+    return filled_count

@@ -1,0 +1,137 @@
+"""The dimensions of a range proof, its soundness and its size, as functions of the circuit's shape.
+
+docs/range-proof.md derives the formulas.
+"""
+
+import bisect
+import math
+from dataclasses import dataclass
+from functools import lru_cache
+
+from peermean.crypto.extension import EXTENSION_DEGREE, EXTENSION_ORDER
+from peermean.crypto.field import ELEMENT_SIZE
+
+SECURITY_BITS = 100
+MAX_OUTPUT_LENGTH = 2**22
+
+NODE_SIZE = 28
+SALT_SIZE = 16
+NONCE_SIZE = 4
+EXTENSION_SIZE = EXTENSION_DEGREE * ELEMENT_SIZE
+# Three polynomials over the extension: one masks the proximity test and two mask the quotient.
+MASK_ROW_COUNT = 3 * EXTENSION_DEGREE
+
+_ROW_LENGTHS = (128, 256, 512, 1024, 2048, 4096, 8192)
+_TREE_DEPTHS = range(3, 10)
+_GRINDING_BITS = (8, 10, 12, 14)
+
+# The cost model of `estimate_cost`, in nanoseconds; journal/range-proof.md has the measurements.
+_VERIFIER_COUNT = 5
+_BYTE_COST = 20
+_CODEWORD_ELEMENT_COST = 4
+_LEAF_COST = 50
+_GRINDING_TRIAL_COST = 20
+_VERIFIER_PRODUCT_COST = 2
+
+
+@dataclass(frozen=True)
+class ProofParameters:
+    """`row_count` witness rows of `row_length` slots, opened at one leaf of each of `query_count` trees."""
+
+    row_count: int
+    row_length: int
+    query_count: int
+    tree_depth: int
+    grinding_bits: int
+
+    @property
+    def committed_row_count(self) -> int:
+        return self.row_count + MASK_ROW_COUNT
+
+    @property
+    def dimension(self) -> int:
+        """The number of coefficients of a row polynomial: the slots, and a random one per query."""
+        return self.row_length + self.query_count
+
+    @property
+    def column_count(self) -> int:
+        return self.query_count << self.tree_depth
+
+    @property
+    def quotient_length(self) -> int:
+        """The number of coefficients of a product of two rows divided by the vanishing polynomial."""
+        return 2 * self.dimension - 1 - self.row_length
+
+    @property
+    def quotient_domain_size(self) -> int:
+        return 1 << (self.quotient_length - 1).bit_length()
+
+    @property
+    def proof_size(self) -> int:
+        response_size = EXTENSION_SIZE * (1 + self.dimension + self.quotient_length)
+        opening_size = ELEMENT_SIZE * self.committed_row_count + SALT_SIZE + NODE_SIZE * self.tree_depth
+        return response_size + NONCE_SIZE + self.query_count * opening_size
+
+    @property
+    def is_zero_knowledge(self) -> bool:
+        """Whether the two halves of the quotient's mask overlap in at least `query_count` coefficients."""
+        return 2 * self.dimension - self.quotient_length >= self.query_count
+
+    @property
+    def soundness_bits(self) -> float:
+        """The negated base-2 logarithm of a forgery's success probability per hash evaluation."""
+        column_count = self.column_count
+        proximity_error = ((column_count + self.dimension) / (2 * column_count)) ** self.query_count
+        constraint_error = min((2 * self.dimension - 2) / column_count, 1.0) ** self.query_count
+        query_error = (proximity_error + constraint_error) / 2**self.grinding_bits
+        challenge_error = (MAX_OUTPUT_LENGTH + 4 * column_count + 2) / EXTENSION_ORDER
+        return -math.log2(query_error + challenge_error)
+
+    def estimate_cost(self) -> float:
+        """Estimate the nanoseconds to prove once, and to send and verify the proof 5 times."""
+        column_cost = _CODEWORD_ELEMENT_COST * self.committed_row_count + _LEAF_COST
+        prover_cost = self.column_count * column_cost + _GRINDING_TRIAL_COST * 2**self.grinding_bits
+        verifier_cost = _VERIFIER_PRODUCT_COST * self.query_count * self.dimension
+        return float(prover_cost + _VERIFIER_COUNT * (verifier_cost + _BYTE_COST * self.proof_size))
+
+
+def find_parameters(
+    block_shapes: tuple[tuple[int, int], ...], row_length: int, tree_depth: int, grinding_bits: int
+) -> ProofParameters | None:
+    """Return the secure parameters with the fewest queries, if the other arguments allow any.
+
+    `block_shapes` holds the lane count and the variable count of each block.
+    """
+    row_count = sum(
+        -(-lane_count // row_length) * variable_count for lane_count, variable_count in block_shapes
+    )
+    query_count = _find_query_count(row_length, tree_depth, grinding_bits)
+    if query_count is None:
+        return None
+    return ProofParameters(row_count, row_length, query_count, tree_depth, grinding_bits)
+
+
+@lru_cache(maxsize=256)
+def select_parameters(block_shapes: tuple[tuple[int, int], ...]) -> ProofParameters:
+    """Return the secure parameters of the lowest estimated cost."""
+    candidates = (
+        find_parameters(block_shapes, row_length, tree_depth, grinding_bits)
+        for row_length in _ROW_LENGTHS
+        for tree_depth in _TREE_DEPTHS
+        for grinding_bits in _GRINDING_BITS
+    )
+    return min(filter(None, candidates), key=ProofParameters.estimate_cost)
+
+
+@lru_cache(maxsize=1024)
+def _find_query_count(row_length: int, tree_depth: int, grinding_bits: int) -> int | None:
+    def is_sound(query_count: int) -> bool:
+        parameters = ProofParameters(0, row_length, query_count, tree_depth, grinding_bits)
+        return (
+            parameters.column_count >= parameters.quotient_domain_size
+            and parameters.soundness_bits >= SECURITY_BITS
+        )
+
+    query_counts = range(SECURITY_BITS - grinding_bits, min(row_length + 1, 2 * SECURITY_BITS) + 1)
+    index = bisect.bisect_left(query_counts, True, key=is_sound)
+    return query_counts[index] if index < len(query_counts) else None
