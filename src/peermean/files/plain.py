@@ -1,0 +1,49 @@
+"""Fast path for machine-written CSV: `lane,cost` or `lane,cost,volume`, unquoted, with plain numbers.
+
+It converts whole columns at once and is about ten times faster than the general reader. It reports no
+errors: a file that it declines goes to the general reader, which agrees with it on all other files.
+"""
+
+import re
+
+import numpy as np
+
+from peermean.errors import InvalidInputError
+from peermean.statistics.spec import SessionSpec
+from peermean.statistics.submission import Submission, validate_submission
+
+_MAX_DECIMALS = 7  # Keeps 11 digits times the scale within int64.
+# A lane is printable ASCII without quotes, commas or padding.
+_LANE_AND_COST = r"[!#-+\--~](?:[ !#-+\--~]*+(?<! )),[0-9]{1,9}+(?:\.[0-9]{1,2}+)?+"
+_PLAIN_FILE = re.compile(
+    rf"lane,cost\n(?:{_LANE_AND_COST}\n)++|lane,cost,volume\n(?:{_LANE_AND_COST},[0-9]{{1,9}}+\n)++".encode()
+)
+
+
+def read_plain_submission(data: bytes, spec: SessionSpec) -> Submission | None:
+    data = data.replace(b"\r\n", b"\n")
+    if spec.needs_curves or spec.decimals > _MAX_DECIMALS or not _PLAIN_FILE.fullmatch(data):
+        return None
+    header, _, body = data.decode("ascii").partition("\n")
+    width = header.count(",") + 1
+    cells = body[:-1].replace("\n", ",").split(",")
+    try:
+        indexes = np.array([spec.lane_indexes[name] for name in cells[0::width]])
+    except KeyError:
+        return None
+    # The pattern admits 11 significant digits, which float64 carries exactly through this rounding.
+    hundredths = np.rint(np.array(cells[1::width], np.float64) * 100).astype(np.int64)
+    present = np.zeros(spec.lane_count, np.bool_)
+    costs, volumes = np.zeros((2, spec.lane_count), np.int64)
+    present[indexes] = True
+    costs[indexes], remainders = np.divmod(hundredths * spec.scale, 100)
+    if remainders.any() or present.sum() < len(indexes):
+        return None
+    if spec.needs_volumes and width == 3:
+        volumes[indexes] = np.array(cells[2::width], np.int64)
+    submission = Submission(present, costs, volumes if spec.needs_volumes else None)
+    try:
+        validate_submission(spec, submission)
+    except InvalidInputError:
+        return None
+    return submission
