@@ -95,9 +95,8 @@ class Manifest:
     def used_masks(self) -> NDArray[np.uint8]:
         """The `used_masks` column in the shape of `Roster.neighbor_array`, with zero rows outside S."""
         matrix = np.zeros(self.roster.neighbor_array.shape, dtype=np.uint8)
-        matrix[self.entry_mask] = np.frombuffer(self.columns.used_masks, np.uint8).reshape(
-            -1, matrix.shape[1]
-        )
+        rows = np.frombuffer(self.columns.used_masks, dtype=np.uint8)
+        matrix[self.entry_mask] = rows.reshape(-1, self.roster.policy.degree)
         return matrix
 
     @property
@@ -261,7 +260,7 @@ def encode_manifest(manifest: Manifest) -> bytes:
 
 
 def decode_manifest(roster: Roster, data: bytes) -> Manifest:
-    """Decode `data` and check the rules of the module docstring. Raise ProtocolViolationError if one fails."""
+    """Decode `data`. Raise ProtocolViolationError if it breaks a rule of the module docstring."""
     try:
         columns = _decoder.decode(data)
     except (msgspec.DecodeError, RecursionError) as error:

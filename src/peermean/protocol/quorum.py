@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
+from peermean.crypto.multisignatures import VOTE_SIGNATURE_SIZE
 from peermean.protocol.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.step import Context, Handlers, Message, ProtocolViolationError, Step
 from peermean.roster import Roster
@@ -30,7 +31,6 @@ GRACE_TICKS = 8
 TOLERATED_UNCOVERED_COUNT = 2
 """Up to this many vertices, verifying evidence is cheaper than polling for more votes."""
 RETAINED_VOTES_PER_MEMBER = 4
-MAX_SIGNATURE_SIZE = 96
 LISTED_NAME_COUNT = 5
 
 
@@ -40,7 +40,7 @@ class QuorumCertificate(msgspec.Struct, array_like=True, frozen=True, gc=False):
     signature: bytes
 
 
-class Vote(Message, tag=40):
+class Vote(Message, tag=40, frozen=True):
     role: str
     digest: bytes
     signature: bytes
@@ -77,7 +77,7 @@ def compute_coverage(roster: Roster, signers: MemberMask) -> MemberMask:
 def find_uncovered_vertices(
     roster: Roster, certificate: QuorumCertificate, vertex_mask: MemberMask
 ) -> list[int]:
-    """Return the vertices of `vertex_mask` that have fewer than 2F + 1 signing neighbors, in ascending order."""
+    """Return the vertices of `vertex_mask` that have fewer than 2F + 1 signing neighbors."""
     coverage = compute_coverage(roster, decode_bitmap(certificate.signers, roster.member_count))
     vertices: list[int] = np.flatnonzero(vertex_mask & ~coverage).tolist()
     return vertices
@@ -172,7 +172,7 @@ class VoteCollector(Step):
     def _handle_vote(self, sender: int, vote: Vote) -> None:
         if vote.role != self.role:
             return
-        if len(vote.digest) != DIGEST_SIZE or len(vote.signature) > MAX_SIGNATURE_SIZE:
+        if len(vote.digest) != DIGEST_SIZE or len(vote.signature) > VOTE_SIGNATURE_SIZE:
             raise ProtocolViolationError("a vote has a field of the wrong size")
         if self._tally is not None and vote.digest == self._tally.digest:
             self._add_vote(self._tally, sender, vote.signature)
@@ -218,7 +218,7 @@ class VoteCollector(Step):
             tally.on_certificate(QuorumCertificate(encode_bitmap(signers), signature))
 
     def _is_complete(self, tally: _Tally) -> bool:
-        """Return whether to stop waiting. If votes have stalled short of coverage, poll for the useful ones."""
+        """Return whether to stop waiting. If votes stall short of coverage, poll for the useful ones."""
         roster = self.context.roster
         if len(tally.signatures) < roster.quorum:
             return False

@@ -2,7 +2,7 @@
 
 A member moves to a higher view when
 
-- F + 1 neighbors announce it, since one of them is honest, or its owner saw a certificate of it (`join_view`);
+- F + 1 neighbors announce it, since one of them is honest, or a certificate proves it (`join_view`);
 - its timeout expires. The timer starts only once this member and most of its neighbors are ready in the
   view, so a minority cannot run ahead and slow earlier steps cause no timeout. Each expiry doubles it;
 - the leader of its current view abdicates, or F + 1 neighbors of that leader report it as faulty.
@@ -26,13 +26,13 @@ VIEW_WINDOW = 8
 MAX_VIEW = 2**31
 
 
-class ViewNotice(Message, tag=41):
+class ViewNotice(Message, tag=41, frozen=True):
     role: str
     view: int
     is_ready: bool
 
 
-class SkipNotice(Message, tag=42):
+class SkipNotice(Message, tag=42, frozen=True):
     """The leader of `view` abdicates, or one of its neighbors reports it as faulty."""
 
     role: str
@@ -78,7 +78,7 @@ class ViewClock(Step):
         return {ViewNotice: self._handle_view_notice, SkipNotice: self._handle_skip_notice}
 
     def start(self, view: int = 0) -> None:
-        """Enter `view` or a higher one. A leader that is down is skipped from now on, even before `set_ready`."""
+        """Enter `view` or a higher one. A leader that is down is skipped even before `set_ready`."""
         if not self.is_running and not self._is_stopped:
             self.is_running = True
             self._enter_view(max(view, self.view))

@@ -1,0 +1,206 @@
+"""The coordinator's collection of reports, which must count every live honest member without waiting long.
+
+1. It waits for a quorum of reports, however long that takes.
+2. It waits for each other member until it has the member's report or entry certificate, F + 1 neighbors
+   suspect the member, the member does not answer probes, or `REPORT_TIMEOUT_TICKS` have passed.
+3. It fetches the certificate of each used dealing that no entry certificate implies, and drops the users of
+   those that nobody supplies. An honest user always has them.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+import numpy as np
+
+from peermean.protocol.agreement.evidence import EvidenceStore, check_evidence_size
+from peermean.protocol.agreement.messages import EvidenceRequest, Report
+from peermean.protocol.certificates import Entry, Receipt, compute_complaint_statement, verify_receipts
+from peermean.protocol.manifest import Accusation
+from peermean.protocol.quorum import STALL_TICKS, describe_missing_quorum
+from peermean.protocol.step import Context, Handlers, ProtocolViolationError, Step
+from peermean.roster import FAULT_BOUND
+
+POLL_AFTER_IDLE_TICKS = 3
+ASK_NEIGHBORS_AFTER_TICKS = 12
+REPORT_TIMEOUT_TICKS = 40
+ASK_ALL_AFTER_TICKS = 2
+FETCH_TIMEOUT_TICKS = 12
+
+CollectionCallback = Callable[[list[Entry], list[Accusation]], None]
+
+
+@dataclass
+class _Attempt:
+    on_complete: CollectionCallback
+    idle_ticks: int = 0
+    ticks_since_quorum: int = 0
+    fetch_ticks: int | None = None
+    """None until the wait for reports is over."""
+    polled_members: set[int] = field(default_factory=set)
+    sent_requests: set[tuple[int, EvidenceRequest]] = field(default_factory=set)
+    is_evaluation_queued: bool = False
+
+
+class ReportCollector(Step):
+    """Reports are kept whenever they arrive, because their senders can reach a view before its leader."""
+
+    def __init__(self, context: Context, store: EvidenceStore) -> None:
+        super().__init__(context)
+        self._store = store
+        self._attempt: _Attempt | None = None
+        self._has_reported = np.zeros(context.roster.member_count, dtype=np.bool_)
+        self._is_written_off = np.zeros(context.roster.member_count, dtype=np.bool_)
+        self._suspicions: defaultdict[int, set[int]] = defaultdict(set)
+        self._complaints: defaultdict[int, dict[int, Receipt]] = defaultdict(dict)
+
+    def get_handlers(self) -> Handlers:
+        return {Report: self._handle_report}
+
+    def collect(self, on_complete: CollectionCallback) -> None:
+        """Call `on_complete(entries, accusations)` once, never synchronously, unless cancelled."""
+        attempt = self._attempt = _Attempt(on_complete)
+        self.context.call_after_ticks(1, partial(self._handle_tick, attempt))
+        self.queue_evaluation()
+
+    def cancel(self) -> None:
+        if self._attempt is not None:
+            self._attempt = None
+            self.context.withdraw(EvidenceRequest)
+
+    def queue_evaluation(self) -> None:
+        attempt = self._attempt
+        if attempt is not None and not attempt.is_evaluation_queued and self._has_quorum():
+            attempt.is_evaluation_queued = True
+            self.context.call_soon(partial(self._evaluate, attempt))
+
+    def handle_peer_change(self) -> None:
+        self.queue_evaluation()
+
+    def describe_delay(self) -> str | None:
+        if self._attempt is None or self._has_quorum() or self._attempt.idle_ticks < REPORT_TIMEOUT_TICKS:
+            return None
+        return describe_missing_quorum(self.context.roster, self._has_reported)
+
+    def _has_quorum(self) -> bool:
+        return int(np.count_nonzero(self._has_reported)) >= self.context.roster.quorum
+
+    def _handle_report(self, sender: int, report: Report) -> None:
+        roster = self.context.roster
+        neighbors = roster.neighbors[sender]
+        named_members = [*report.suspects, *(accused for accused, _ in report.complaints)]
+        if len(named_members) > 2 * len(neighbors) or not set(named_members).issubset(neighbors):
+            raise ProtocolViolationError(
+                f"the report of member {sender} names members that are not its neighbors"
+            )
+        check_evidence_size(self.context, report.evidence)
+        self._store.add_evidence(report.evidence)
+        for accused, complaint in report.complaints:
+            statement = compute_complaint_statement(self.context.session_id, accused)
+            if complaint.signer != sender or not verify_receipts(roster, accused, statement, (complaint,), 1):
+                raise ProtocolViolationError(f"the complaint about member {accused} has an invalid signature")
+            self._complaints[accused][sender] = complaint
+        for suspect in report.suspects:
+            self._suspicions[suspect].add(sender)
+            self._is_written_off[suspect] = len(self._suspicions[suspect]) > FAULT_BOUND
+        if self._attempt is not None and not self._has_reported[sender]:
+            self._attempt.idle_ticks = 0
+        self._has_reported[sender] = True
+        self.queue_evaluation()
+
+    def _list_awaited_members(self, attempt: _Attempt) -> list[int]:
+        return [
+            member
+            for member in np.flatnonzero(~(self._has_reported | self._is_written_off)).tolist()
+            if member not in self._store.entries
+            and not (member in attempt.polled_members and self.context.is_down(member))
+        ]
+
+    def _handle_tick(self, attempt: _Attempt) -> None:
+        if attempt is not self._attempt:
+            return
+        self.context.call_after_ticks(1, partial(self._handle_tick, attempt))
+        if attempt.fetch_ticks is not None:
+            attempt.fetch_ticks += 1
+        elif self._has_quorum():
+            self._pursue_awaited_members(attempt)
+        elif self._is_dealing_over():
+            attempt.idle_ticks += 1
+            if attempt.idle_ticks >= STALL_TICKS:
+                self._poll_members(attempt, np.flatnonzero(~self._has_reported).tolist())
+        self.queue_evaluation()
+
+    def _is_dealing_over(self) -> bool:
+        """Return whether an honest member has reported, so that the other reports are due."""
+        report_count = int(np.count_nonzero(self._has_reported))
+        return (
+            bool(self._has_reported[self.context.own_index])
+            or report_count > self.context.roster.byzantine_bound
+        )
+
+    def _pursue_awaited_members(self, attempt: _Attempt) -> None:
+        attempt.idle_ticks += 1
+        attempt.ticks_since_quorum += 1
+        is_overdue = attempt.ticks_since_quorum >= ASK_NEIGHBORS_AFTER_TICKS
+        if is_overdue or attempt.idle_ticks >= POLL_AFTER_IDLE_TICKS:
+            self._poll_members(attempt, self._list_awaited_members(attempt))
+        if is_overdue:
+            for member in self._list_awaited_members(attempt):
+                holders = self._list_reported_neighbors(member)[: FAULT_BOUND + 1]
+                self._request_evidence(attempt, holders, EvidenceRequest(member, ()))
+
+    def _poll_members(self, attempt: _Attempt, members: list[int]) -> None:
+        for member in members:
+            if member not in attempt.polled_members and member != self.context.own_index:
+                attempt.polled_members.add(member)
+                self.context.poll_member(member)
+
+    def _list_reported_neighbors(self, member: int) -> list[int]:
+        return [
+            neighbor for neighbor in self.context.roster.neighbors[member] if self._has_reported[neighbor]
+        ]
+
+    def _request_evidence(self, attempt: _Attempt, peers: list[int], request: EvidenceRequest) -> None:
+        for peer in peers:
+            if (peer, request) not in attempt.sent_requests:
+                attempt.sent_requests.add((peer, request))
+                self.context.send(peer, request)
+
+    def _evaluate(self, attempt: _Attempt) -> None:
+        attempt.is_evaluation_queued = False
+        if attempt is not self._attempt:
+            return
+        if attempt.fetch_ticks is None:
+            if attempt.ticks_since_quorum < REPORT_TIMEOUT_TICKS and self._list_awaited_members(attempt):
+                return
+            attempt.fetch_ticks = 0
+        entries = {member: certificates[0].entry for member, certificates in self._store.entries.items()}
+        uncertified = self._find_uncertified_dealings(entries)
+        if uncertified and attempt.fetch_ticks < FETCH_TIMEOUT_TICKS:
+            for (issuer, digest), users in uncertified.items():
+                is_retry = attempt.fetch_ticks >= ASK_ALL_AFTER_TICKS
+                peers = [*users, *self._list_reported_neighbors(issuer)] if is_retry else users[:1]
+                self._request_evidence(attempt, peers, EvidenceRequest(issuer, (digest,)))
+            return
+        for user in {user for users in uncertified.values() for user in users}:
+            del entries[user]
+        self.cancel()
+        attempt.on_complete(list(entries.values()), self._list_accusations(entries))
+
+    def _find_uncertified_dealings(self, entries: dict[int, Entry]) -> dict[tuple[int, bytes], list[int]]:
+        """Return the users of each used dealing, as (issuer, digest), that has no known certificate."""
+        entry_digests = {member: entry.dealing_digest for member, entry in entries.items()}
+        users: defaultdict[tuple[int, bytes], list[int]] = defaultdict(list)
+        for user, entry in entries.items():
+            for issuer, digest in zip(self.context.roster.neighbors[user], entry.used_dealings, strict=True):
+                if digest and digest != entry_digests.get(issuer):
+                    users[issuer, digest].append(user)
+        return {key: users[key] for key in users if not self._store.is_dealing_certified(*key)}
+
+    def _list_accusations(self, entries: dict[int, Entry]) -> list[Accusation]:
+        return [
+            Accusation(accused, tuple(complaints.values())[: FAULT_BOUND + 1])
+            for accused, complaints in self._complaints.items()
+            if len(complaints) > FAULT_BOUND and accused not in entries
+        ]

@@ -1,0 +1,74 @@
+"""The coordinator's choice of a manifest from the certified entries that it has collected."""
+
+from collections.abc import Collection, Generator
+
+import msgspec
+import numpy as np
+
+from peermean.protocol.agreement.privacy import get_edge_mask, prune_entries
+from peermean.protocol.certificates import Entry
+from peermean.protocol.manifest import (
+    LANE_MASK_ISSUER_COUNT,
+    Accusation,
+    Manifest,
+    ManifestColumns,
+    Refusal,
+    RefusalCause,
+    build_manifest,
+    get_lane_mask_centers,
+)
+from peermean.protocol.mixing.schedule import ScheduleError, plan_schedule
+from peermean.protocol.quorum import MemberMask
+from peermean.roster import Roster
+
+
+def plan_manifest(
+    roster: Roster,
+    rotation_seed: bytes,
+    coordinator: int,
+    entries: Collection[Entry],
+    accusations: Collection[Accusation],
+) -> Generator[None, None, Manifest]:
+    """Return a valid manifest with as many of `entries` as possible, or a refusal.
+
+    It yields between expensive steps, so that the caller can run each as a separate job.
+    """
+    input_count = sum(not entry.is_empty for entry in entries)
+
+    def refuse(cause: RefusalCause) -> Manifest:
+        return Manifest(roster, ManifestColumns(coordinator, Refusal(cause, len(entries), input_count)))
+
+    if input_count < roster.policy.minimum_inputs:
+        return refuse(RefusalCause.TOO_FEW_INPUTS)
+    draft = build_manifest(roster, entries, (), None, coordinator, (), accusations)
+    yield
+    kept = yield from prune_entries(roster.neighbor_array, draft.entry_mask, get_edge_mask(draft))
+    if kept is None or np.count_nonzero(kept & ~draft.empty_mask) < roster.policy.minimum_inputs:
+        return refuse(RefusalCause.TOO_MANY_ABSENT)
+    issuers = select_lane_mask_issuers(roster, rotation_seed, kept)
+    if issuers is None:
+        return refuse(RefusalCause.TOO_MANY_ABSENT)
+    yield
+    pruned_members = np.flatnonzero(draft.entry_mask & ~kept).tolist()
+    if pruned_members:
+        kept_entries = [entry for entry in entries if kept[entry.member]]
+        draft = build_manifest(roster, kept_entries, (), None, coordinator, pruned_members, accusations)
+        yield
+    try:
+        schedule = plan_schedule(roster, draft.dealer_mask)
+    except ScheduleError:
+        return refuse(RefusalCause.TOO_MANY_ABSENT)
+    return Manifest(
+        roster, msgspec.structs.replace(draft.columns, lane_mask_issuers=issuers, schedule=schedule)
+    )
+
+
+def select_lane_mask_issuers(
+    roster: Roster, rotation_seed: bytes, entry_mask: MemberMask
+) -> tuple[int, ...] | None:
+    """Return F + 1 candidates with entries from one neighborhood, or None if no neighborhood has as many."""
+    for center in get_lane_mask_centers(roster, rotation_seed):
+        issuers = tuple(member for member in roster.neighbors[center] if entry_mask[member])
+        if len(issuers) >= LANE_MASK_ISSUER_COUNT:
+            return issuers[:LANE_MASK_ISSUER_COUNT]
+    return None
