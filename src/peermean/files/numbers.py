@@ -3,7 +3,7 @@
 A cell may have a sign or accounting parentheses, a currency, digit grouping, a decimal point or comma and an
 exponent. No value passes through binary floating point.
 
-`1,234` and `1.234` have two readings. They take the decimal separator that the column's other cells prove,
+`1,234` and `1.234` have two readings. They take the decimal separator that the file's other cells prove,
 or the one that the caller specifies; otherwise they are rejected.
 """
 
@@ -74,7 +74,7 @@ def _parse_readings(text: str) -> tuple[dict[DecimalSeparator, Decimal], str | N
 
 
 class NumberParser:
-    """Parses the cells of one column, which share a decimal separator and a currency."""
+    """Parses the numeric cells of one file, which share a decimal separator and a currency."""
 
     def __init__(self, cells: Iterable[str | Decimal], decimal_separator: DecimalSeparator | None) -> None:
         """`cells` is consumed only if a cell turns out to be ambiguous."""
@@ -108,7 +108,7 @@ class NumberParser:
 
     @cached_property
     def _inferred_separator(self) -> DecimalSeparator | None:
-        """The separator that the column's unambiguous cells use, or None if they use neither or both."""
+        """The separator that the file's unambiguous cells use, or None if they use neither or both."""
         separators: set[DecimalSeparator] = set()
         for cell in self._cells:
             if isinstance(cell, str) and len(readings := _parse_readings(cell)[0]) == 1:

@@ -67,7 +67,8 @@ class RecordReader:
         self.row_count = len(rows)
         value_count = len(self._value_columns)
         lane_slice = slice(value_count, value_count + len(self._options.lane_columns))
-        parsers = [self._create_parser(rows, column_index) for column_index in range(value_count)]
+        value_cells = (cell for _, cells in rows for cell in cells[:value_count])
+        parser = NumberParser(value_cells, self._options.decimal_separator)
         records: dict[int, list[Record]] = {}
         for row_number, cells in rows:
             if cells[0] == "":
@@ -75,7 +76,7 @@ class RecordReader:
             lane_index = self._resolve_lane(row_number, cells[lane_slice], cells[0])
             if lane_index is None:
                 continue
-            values = self._parse_values(row_number, lane_index, parsers, cells)
+            values = self._parse_values(row_number, lane_index, parser, cells[:value_count])
             if values is not None:
                 records.setdefault(lane_index, []).append((row_number, values))
         return records
@@ -93,9 +94,6 @@ class RecordReader:
                 f"no row has filter_value {options.filter_value!r} in column {options.filter_column!r}"
             )
         return rows
-
-    def _create_parser(self, rows: list[Row], column_index: int) -> NumberParser:
-        return NumberParser((cells[column_index] for _, cells in rows), self._options.decimal_separator)
 
     def _resolve_lane(self, row_number: int, lane_cells: list[Cell], first_value: Cell) -> int | None:
         name = self._options.lane_separator.join(map(str, lane_cells))
@@ -128,11 +126,11 @@ class RecordReader:
         return indexes
 
     def _parse_values(
-        self, row_number: int, lane_index: int, parsers: list[NumberParser], cells: list[Cell]
+        self, row_number: int, lane_index: int, parser: NumberParser, cells: list[Cell]
     ) -> list[Decimal] | None:
         values: list[Decimal] = []
         try:
-            for parser, cell in zip(parsers, cells, strict=False):
+            for cell in cells:
                 values.append(parser.parse_cell(cell))
         except NumberFormatError as error:
             self._errors.add_error(

@@ -1,0 +1,234 @@
+import io
+import random
+import re
+
+import openpyxl
+import pytest
+from msgspec.structs import replace
+
+from peermean.errors import InvalidInputError
+from peermean.files.options import ReadOptions, get_option_descriptions, parse_read_options
+from peermean.files.plain import read_plain_submission
+from peermean.files.submissions import describe_submission, preview_submission, read_submission
+from peermean.statistics.spec import LaneSpec, SessionSpec
+
+LANE_NAMES = ("CHI-ATL", "DAL-LAX", "São Paulo-Rio", "1001-2002")
+SPEC = SessionSpec("dry-van", "2027-01", tuple(LaneSpec(name, 400, 6000) for name in LANE_NAMES))
+WEIGHTED_SPEC = replace(SPEC, statistics=("weighted_mean",), max_volume=5000)
+EXPECTED_COSTS = {"CHI-ATL": 1873.25, "DAL-LAX": 950.0}
+
+
+def read_costs(data, spec=SPEC, **options):
+    data = data.encode() if isinstance(data, str) else data
+    submission = read_submission(data, spec, ReadOptions(**options))
+    return {lane.lane: lane.cost for lane in describe_submission(spec, submission)}
+
+
+def create_workbook(**worksheets):
+    workbook = openpyxl.Workbook(write_only=True)
+    for title, rows in worksheets.items():
+        worksheet = workbook.create_sheet(title)
+        for row in rows:
+            worksheet.append(row)
+    stream = io.BytesIO()
+    workbook.save(stream)
+    return stream.getvalue()
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "lane,cost\nCHI-ATL,1873.25\nDAL-LAX,950\n",
+        "\ufefflane,cost\r\nCHI-ATL,1873.25\r\nDAL-LAX,950.00",
+        "lane,cost\rCHI-ATL,1873.25\rDAL-LAX,950\r",
+        "sep=;\nlane;cost\nCHI-ATL;1.873,25 €\nDAL-LAX;950\n",
+        "lane\tcost\nCHI-ATL\t1,873.25\nDAL-LAX\t950\n",
+        'Rates, January\n\n Cost ,Note,LANE\n" $1,873.25 ","a, b", chi-atl \n,,\n\n$950.00,,Dal-Lax\n',
+        "lane,cost,volume\nCHI-ATL,1873.25,\nDAL-LAX,950\n1001-2002,,\nRETIRED,,\n",
+    ],
+)
+def test_spreadsheet_variants_give_the_same_costs(text):
+    assert read_costs(text) == EXPECTED_COSTS
+
+
+def test_header_without_rows_serves_no_lane():
+    assert read_costs("lane,cost\n") == {}
+
+
+@pytest.mark.parametrize(
+    ("row", "message"),
+    [
+        ("NYC-BOS,900", "row 3, lane 'NYC-BOS', cost '900': the lane is not in the session's catalog"),
+        (",900", "row 3, lane '', cost '900': lane is empty"),
+        ("DAL-LAX,6000.01", "row 3, lane 'DAL-LAX': cost 6000.01 is outside the range 400.00 to 6000.00"),
+        ("DAL-LAX,399.99", "row 3, lane 'DAL-LAX': cost 399.99 is outside the range"),
+        ("DAL-LAX,1e30", "row 3, lane 'DAL-LAX': cost 1000000000000000000000000000000 is outside the range"),
+        ("DAL-LAX,NaN", "row 3, lane 'DAL-LAX': cost 'NaN' is not a number"),
+        ("DAL-LAX,950.1234", "row 3, lane 'DAL-LAX': cost 950.1234 has more than 2 decimals"),
+        ("DAL-LAX,1,950.50", "row 3: the header has 2 fields, this row 3 ('DAL-LAX', '1', '950.50'); quote"),
+        ("DAL-LAX", "row 3: the header has 2 fields, this row 1 ('DAL-LAX')"),
+        ('DAL-LAX,"950', "row 3: malformed quoting"),
+        ("chi-atl,900", "rows 2, 3, lane 'CHI-ATL': duplicate lane, with cost 1873.25, 900"),
+    ],
+)
+def test_error_names_row_lane_and_value(row, message):
+    with pytest.raises(InvalidInputError, match=re.escape(message)):
+        read_costs(f"lane,cost\nCHI-ATL,1873.25\n{row}\n")
+
+
+@pytest.mark.parametrize(
+    ("data", "message"),
+    [
+        (b"", "the file is empty"),
+        (b"lane;rate\nCHI-ATL;900\n", "no header row has the column 'cost'; row 1 has 'lane', 'rate'"),
+        (b"lane,cost,Cost\nCHI-ATL,900,901\n", "the header has column 'cost' more than once"),
+        ("lane,cost\n".encode("utf-16"), "set encoding"),
+        (b"PK\x03\x04 truncated", "not a readable xlsx workbook"),
+    ],
+)
+def test_unreadable_file_names_the_cause(data, message):
+    with pytest.raises(InvalidInputError, match=re.escape(message)):
+        read_costs(data)
+
+
+def test_all_errors_are_reported_up_to_a_limit():
+    with pytest.raises(InvalidInputError) as raised:
+        read_costs("lane,cost\n" + "NYC-BOS,900\n" * 25)
+    lines = str(raised.value).splitlines()
+    assert lines[19].startswith("row 21,")
+    assert lines[20:] == ["and 5 more errors"]
+
+
+def test_encoding_option():
+    data = "lane,cost\nSão Paulo-Rio,900\n".encode("cp1252")
+    assert read_costs(data, encoding="cp1252") == {"São Paulo-Rio": 900}
+    with pytest.raises(InvalidInputError, match="encoding 'latin-99' is not a known"):
+        read_costs(data, encoding="latin-99")
+
+
+def test_lanes_that_differ_only_in_case_must_match_exactly():
+    spec = replace(SPEC, lanes=(LaneSpec("ab", 0, 9), LaneSpec("AB", 0, 9)))
+    assert read_costs("lane,cost\nAB,1\nab,2\n", spec) == {"AB": 1, "ab": 2}
+    with pytest.raises(InvalidInputError, match="lane 'Ab'"):
+        read_costs("lane,cost\nAb,1\n", spec)
+
+
+EXPORT = b"""Carrier,From,To,Rate,Loads
+A,CHI,ATL, $1000.00 ,1
+B,CHI,ATL, $9999.00 ,1
+A,CHI,ATL, $2000.01 ,6
+A,CHI,ATL, $500.00 ,1
+A,CHI,ATL, $700.00 ,2
+A,NYC,BOS, $700.00 ,2
+"""
+EXPORT_OPTIONS = ReadOptions(
+    origin_column="from",
+    destination_column="to",
+    cost_column="rate",
+    volume_column="loads",
+    filter_column="carrier",
+    filter_value="a",
+    unknown_lanes="skip",
+)
+
+
+@pytest.mark.parametrize(
+    ("rule", "cost", "volume"),
+    [
+        ("mean", 1050.0, 10),
+        ("weighted-mean", 1490.01, 10),
+        ("min", 500.0, 1),
+        ("max", 2000.01, 6),
+        ("first", 1000.0, 1),
+        ("last", 700.0, 2),
+    ],
+)
+def test_column_mapping_and_duplicate_rules(rule, cost, volume):
+    preview = preview_submission(EXPORT, WEIGHTED_SPEC, replace(EXPORT_OPTIONS, duplicates=rule))
+    assert [(lane.lane, lane.cost, lane.volume) for lane in preview.lanes] == [("CHI-ATL", cost, volume)]
+    assert (preview.row_count, preview.skipped_row_count, preview.merged_row_count) == (5, 1, 3)
+
+
+def test_filter_without_a_matching_row_is_rejected():
+    with pytest.raises(InvalidInputError, match="no row has filter_value 'C' in column 'carrier'"):
+        read_submission(EXPORT, SPEC, replace(EXPORT_OPTIONS, filter_value="C"))
+
+
+def test_rounding_option_rounds_ties_to_even():
+    text = "lane,cost\nCHI-ATL,1873.255\nDAL-LAX,1950.005\n"
+    assert read_costs(text, rounding="nearest") == {"CHI-ATL": 1873.26, "DAL-LAX": 1950.0}
+
+
+@pytest.mark.parametrize(
+    ("volume", "message"),
+    [
+        ("", "volume '' is not a number"),
+        ("0", "volume 0 is outside the range 1 to 5000"),
+        ("5001", "volume 5001 is outside the range 1 to 5000"),
+        ("2.5", "volume 2.5 has more than 0 decimals"),
+    ],
+)
+def test_invalid_volume_is_rejected(volume, message):
+    with pytest.raises(InvalidInputError, match=f"row 2, lane 'CHI-ATL': {message}"):
+        read_costs(f"lane,cost,volume\nCHI-ATL,900,{volume}\n", WEIGHTED_SPEC)
+
+
+def test_workbook_with_title_notes_and_binary_rounding_error():
+    rows = [
+        ["Rates"],
+        [],
+        [None, "Lane", "Cost"],
+        [None, "CHI-ATL", 1873.2500000000002],
+        [1, "DAL-LAX", "$950"],
+    ]
+    assert read_costs(create_workbook(Notes=[["Confidential"]], Rates=rows)) == EXPECTED_COSTS
+
+
+def test_workbook_with_numeric_origin_and_destination():
+    data = create_workbook(Rates=[["from", "to", "cost"], [1001, 2002.0, 900]])
+    assert read_costs(data, origin_column="from", destination_column="to") == {"1001-2002": 900}
+
+
+def test_workbook_with_two_candidate_worksheets_needs_the_sheet_option():
+    data = create_workbook(Old=[["lane", "cost"], ["CHI-ATL", 800]], New=[["lane", "cost"], ["CHI-ATL", 900]])
+    with pytest.raises(InvalidInputError, match="worksheets 'Old', 'New' all have the columns; set sheet"):
+        read_costs(data)
+    assert read_costs(data, sheet="New") == {"CHI-ATL": 900}
+
+
+def test_uncalculated_formula_is_not_read_as_an_empty_cell():
+    with pytest.raises(InvalidInputError, match="row 2, lane 'CHI-ATL': cost '#UNCALCULATED_FORMULA'"):
+        read_costs(create_workbook(Rates=[["lane", "cost"], ["CHI-ATL", "=450*2"]]))
+
+
+def test_options_from_query_parameters():
+    assert parse_read_options({"duplicates": "min", "sheet": None}) == ReadOptions(duplicates="min")
+    assert tuple(get_option_descriptions()) == ReadOptions.__struct_fields__
+    for parameters in (
+        {"duplicate": "min"},
+        {"duplicates": "sum"},
+        {"origin_column": "a"},
+        {"delimiter": ";;"},
+    ):
+        with pytest.raises(InvalidInputError, match=next(iter(parameters))):
+            parse_read_options(parameters)
+
+
+@pytest.mark.parametrize("spec", [SPEC, WEIGHTED_SPEC, replace(SPEC, decimals=1), replace(SPEC, decimals=4)])
+def test_fast_path_agrees_with_general_reader_on_mutated_files(spec):
+    generator = random.Random(1)
+    general_options = ReadOptions(delimiter=",")
+    accepted_count = 0
+    for _ in range(1500):
+        data = bytearray(b"lane,cost,volume\nCHI-ATL,1873.2,12\nDAL-LAX,950,7\n1001-2002,4000.10,1\n")
+        for _ in range(generator.randrange(3)):
+            index = generator.randrange(len(data))
+            data[index : index + generator.randrange(2)] = generator.choice(b'0159.,;" -\r\n\xff').to_bytes()
+        submission = read_plain_submission(bytes(data), spec)
+        try:
+            expected = read_submission(bytes(data), spec, general_options)
+        except InvalidInputError:
+            expected = None
+        assert submission is None or submission == expected
+        accepted_count += submission is not None
+    assert accepted_count > 500
