@@ -1,0 +1,249 @@
+"""The auditor's side of the audit: when to start, the table, the direct sum and the certificate."""
+
+import itertools
+from collections import Counter
+from collections.abc import Callable, Mapping
+from functools import partial
+
+import numpy as np
+
+from peermean.crypto.field import FieldVector, encode_vector, sum_vectors
+from peermean.protocol.audit.checks import (
+    AUDIT_ROLE,
+    ROW_LENGTH,
+    CandidateCheck,
+    Rows,
+    compute_auditor_statement,
+    compute_table_digest,
+    compute_vote_digest,
+    decode_rows,
+    get_auditor,
+)
+from peermean.protocol.audit.messages import (
+    AuditCertificate,
+    Candidate,
+    DirectSumRequest,
+    RowReport,
+    Table,
+    ValueReply,
+)
+from peermean.protocol.audit.value_fetcher import ValueFetcher
+from peermean.protocol.manifest import Manifest
+from peermean.protocol.quorum import (
+    MemberMask,
+    QuorumCertificate,
+    VoteCollector,
+    compute_coverage,
+    find_uncovered_vertices,
+)
+from peermean.protocol.step import Context, Handlers, Message, Step
+from peermean.roster import FAULT_BOUND
+
+TAKEOVER_TICKS = 16
+"""Per earlier auditor, counted from this member's own mixing result."""
+MIXING_TIMEOUT_TICKS = 100
+WATCHING_RANK_COUNT = 4
+ROW_TIMEOUT_TICKS = 3
+MAX_FETCHED_ROW_SHARE = 0.1
+
+
+class Auditor(Step):
+    """Every dealer has a rank in the rotation of auditors, and starts if the lower ranks do not finish."""
+
+    def __init__(
+        self, context: Context, on_direct_sum: Callable[[Mapping[int, FieldVector], FieldVector], None]
+    ) -> None:
+        super().__init__(context)
+        self.collector = VoteCollector(context, AUDIT_ROLE)
+        self._on_direct_sum = on_direct_sum
+        self._manifest: Manifest
+        self._fetcher: ValueFetcher | None = None
+        self._view: int | None = None
+        self._predecessors: list[int] = []
+        self._mixing_result: FieldVector | None = None
+        self._has_started = False
+        self._candidate: CandidateCheck | None = None
+        """Set while rows are being collected."""
+        self._rows: Rows
+        self._missing_rows: set[int] = set()
+        self._row_votes: Counter[tuple[int, bytes]] = Counter()
+        self._reporters: set[int] = set()
+
+    def get_handlers(self) -> Handlers:
+        return {RowReport: self._handle_row_report, ValueReply: self._handle_value_reply}
+
+    def start(self, manifest: Manifest) -> None:
+        self._manifest = manifest
+        self._fetcher = ValueFetcher(self.context, manifest)
+        self.context.call_after_ticks(MIXING_TIMEOUT_TICKS, partial(self._advance_rotation, 0))
+        self._find_own_view(WATCHING_RANK_COUNT)
+        self.handle_peer_change()
+
+    def stop(self) -> None:
+        self._has_started = True
+        self._candidate = None
+        self.collector.cancel()
+        if self._fetcher is not None:
+            self._fetcher.cancel()
+
+    def handle_mixing_result(self, result: FieldVector) -> None:
+        self._mixing_result = result
+        self.handle_peer_change()
+        self.context.call_after_ticks(TAKEOVER_TICKS, partial(self._advance_rotation, 1))
+
+    def handle_peer_change(self) -> None:
+        if self._view is not None and not self._has_started:
+            are_down = [self.context.is_down(member) for member in self._predecessors]
+            if all(are_down) and self._mixing_result is not None:
+                self._begin_audit()
+
+    def describe_delay(self) -> str | None:
+        return self._fetcher.describe_delay() if self._fetcher else None
+
+    def publish(self, message: Message) -> None:
+        self.context.broadcast(message, self.context.own_index)
+        self.context.send(self.context.own_index, message)
+
+    def _find_own_view(self, rank_count: int) -> None:
+        """Set the view and the predecessors if this member is among the first `rank_count` auditors."""
+        auditors = (
+            (view, get_auditor(self.context, view)) for view in range(self.context.roster.member_count)
+        )
+        dealers = ((view, member) for view, member in auditors if self._manifest.dealer_mask[member])
+        predecessors: list[int] = []
+        for view, member in itertools.islice(dealers, rank_count):
+            if member == self.context.own_index:
+                self._view, self._predecessors = view, predecessors
+                return
+            predecessors.append(member)
+
+    def _advance_rotation(self, rank: int) -> None:
+        if self._has_started or rank >= self.context.roster.member_count:
+            return
+        self._find_own_view(rank + 1)
+        if self._view is not None and len(self._predecessors) <= rank:
+            self._begin_audit()
+        else:
+            self.context.call_after_ticks(TAKEOVER_TICKS, partial(self._advance_rotation, rank + 1))
+
+    def _sign(self, kind: str, *parts: object) -> bytes:
+        return self.context.identity.sign(compute_auditor_statement(self.context.session_id, kind, *parts))
+
+    def _begin_audit(self) -> None:
+        self._has_started = True
+        if self._mixing_result is None:
+            self._begin_direct_sum()
+            return
+        self._candidate = self.publish_candidate(self._mixing_result, is_direct=False)
+        self._missing_rows = set(np.flatnonzero(self._manifest.dealer_mask).tolist())
+        self.context.call_after_ticks(ROW_TIMEOUT_TICKS, partial(self._check_row_progress, 0, 0))
+
+    def publish_candidate(self, vector: FieldVector, is_direct: bool) -> CandidateCheck:
+        assert self._view is not None
+        context, masked_sum = self.context, encode_vector(vector)
+        signature = self._sign("candidate", self._view, is_direct, masked_sum)
+        self.publish(Candidate(self._view, is_direct, masked_sum, signature))
+        self._rows = np.zeros((context.roster.member_count, ROW_LENGTH), dtype=np.uint32)
+        return CandidateCheck(context.session_id, context.layout, self._manifest, masked_sum)
+
+    def _handle_row_report(self, sender: int, report: RowReport) -> None:
+        candidate = self._candidate
+        if candidate is None or report.candidate_digest != candidate.digest or sender in self._reporters:
+            return
+        vertices = self.context.roster.neighbors[sender]
+        rows = decode_rows(report.rows, len(vertices))
+        self._reporters.add(sender)
+        for vertex, row in zip(vertices, rows, strict=True):
+            if vertex in self._missing_rows:
+                key = (vertex, row.tobytes())
+                self._row_votes[key] += 1
+                if self._row_votes[key] > FAULT_BOUND:
+                    self._set_row(vertex, row)
+
+    def _handle_value_reply(self, sender: int, reply: ValueReply) -> None:
+        if self._fetcher is not None:
+            self._fetcher.handle_reply(sender, reply)
+
+    def _check_row_progress(self, earlier_report_count: int, stall_count: int) -> None:
+        """Once reports stop arriving, fetch the values of the remaining rows."""
+        candidate = self._candidate
+        if candidate is None or self._fetcher is None:
+            return
+        stall_count += len(self._reporters) == earlier_report_count
+        is_nearly_complete = (
+            len(self._missing_rows) <= MAX_FETCHED_ROW_SHARE * self.context.roster.member_count
+        )
+        if stall_count >= (1 if is_nearly_complete else 4):
+            self._fetcher.fetch(
+                sorted(self._missing_rows),
+                lambda vertex, value, _: self._set_row(vertex, candidate.compute_row(value)),
+                on_complete=lambda: None,
+            )
+        else:
+            check = partial(self._check_row_progress, len(self._reporters), stall_count)
+            self.context.call_after_ticks(ROW_TIMEOUT_TICKS, check)
+
+    def _set_row(self, vertex: int, row: FieldVector) -> None:
+        candidate = self._candidate
+        if candidate is None or self._fetcher is None:
+            return
+        self._rows[vertex] = row
+        self._missing_rows.discard(vertex)
+        if self._missing_rows:
+            return
+        self._candidate = None
+        self._fetcher.cancel()
+        if candidate.is_sum_of(self._rows):
+            self.publish_table(candidate, self._rows, is_direct=False)
+        else:
+            self._begin_direct_sum()
+
+    def _begin_direct_sum(self) -> None:
+        assert self._view is not None
+        assert self._fetcher is not None
+        values: dict[int, FieldVector] = {}
+        self.publish(DirectSumRequest(self._view, self._sign("direct sum", self._view)))
+        self._fetcher.fetch(
+            np.flatnonzero(self._manifest.dealer_mask).tolist(),
+            lambda vertex, value, _: values.__setitem__(vertex, value),
+            partial(self._audit_direct_sum, values),
+            is_already_requested=True,
+        )
+
+    def _audit_direct_sum(self, values: dict[int, FieldVector]) -> None:
+        total = sum_vectors(list(values.values()))
+        self._on_direct_sum(values, total)
+        candidate = self.publish_candidate(total, is_direct=True)
+        for vertex, value in values.items():
+            self._rows[vertex] = candidate.compute_row(value)
+        self.publish_table(candidate, self._rows, is_direct=True)
+
+    def publish_table(self, candidate: CandidateCheck, rows: Rows, is_direct: bool) -> None:
+        assert self._view is not None
+        encoded_rows = encode_vector(rows.ravel())
+        signature = self._sign("table", self._view, is_direct, encoded_rows)
+        self.publish(Table(self._view, is_direct, encoded_rows, signature))
+        digests = (candidate.digest, compute_table_digest(encoded_rows))
+        self.collector.collect(
+            compute_vote_digest(*digests), partial(self._handle_quorum, *digests), self._find_uncovered
+        )
+
+    def _find_uncovered(self, signers: MemberMask) -> list[int]:
+        uncovered = self._manifest.dealer_mask & ~compute_coverage(self.context.roster, signers)
+        vertices: list[int] = np.flatnonzero(uncovered).tolist()
+        return vertices
+
+    def _handle_quorum(self, candidate_digest: bytes, table_digest: bytes, quorum: QuorumCertificate) -> None:
+        assert self._view is not None
+        assert self._fetcher is not None
+        view = self._view
+        vertices = find_uncovered_vertices(self.context.roster, quorum, self._manifest.dealer_mask)
+        evidence: dict[int, bytes] = {}
+
+        def publish_certificate() -> None:
+            ordered_evidence = tuple(evidence[vertex] for vertex in vertices)
+            self.publish(AuditCertificate(view, candidate_digest, table_digest, quorum, ordered_evidence))
+
+        self._fetcher.fetch(
+            vertices, lambda vertex, _, data: evidence.__setitem__(vertex, data), publish_certificate
+        )

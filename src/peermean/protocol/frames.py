@@ -1,0 +1,160 @@
+"""The frames that engines exchange. Session messages travel inside them, still encoded."""
+
+import msgspec
+
+from peermean.protocol.step import ProtocolViolationError
+
+
+class _Frame(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    pass
+
+
+class Probe(_Frame, tag=0):
+    """Asks for a `ProbeReply` at once. A changed `incarnation` reveals a restart of the sender."""
+
+    incarnation: bytes
+    load_level: int
+
+
+class ProbeReply(_Frame, tag=1):
+    incarnation: bytes
+    load_level: int
+
+
+class Direct(_Frame, tag=2):
+    """A session message from the peer at the other end of the link."""
+
+    session_id: bytes
+    body: msgspec.Raw
+
+
+class Gossip(_Frame, tag=3):
+    """A session message for every member, spreading from member `origin`."""
+
+    session_id: bytes
+    origin: int
+    body: msgspec.Raw
+
+
+class GossipOffer(_Frame, tag=4):
+    session_id: bytes
+    origin: int
+    digest: bytes
+
+
+class GossipRequest(_Frame, tag=5):
+    session_id: bytes
+    digest: bytes
+
+
+class Relayed(_Frame, tag=6):
+    """A session message on its way from `source` to `destination` over neighbor links."""
+
+    session_id: bytes
+    source: int
+    destination: int
+    remaining_hops: int
+    authenticator: bytes
+    body: msgspec.Raw
+
+
+class Poll(_Frame, tag=7):
+    """A collector asks for the receiver's messages over a direct link."""
+
+    session_id: bytes
+
+
+class Resend(_Frame, tag=8):
+    """The sender dropped frames of this session and can now accept them."""
+
+    session_id: bytes
+
+
+class Close(_Frame, tag=9):
+    """The organizer's signed end of the submission window."""
+
+    session_id: bytes
+    signature: bytes
+
+
+class Finished(_Frame, tag=10):
+    """The sender stores the outcome of this session and serves it on request."""
+
+    session_id: bytes
+
+
+class OutcomeRequest(_Frame, tag=11):
+    session_id: bytes
+
+
+class OutcomeReply(_Frame, tag=12):
+    session_id: bytes
+    outcome: bytes
+
+
+class Inventory(_Frame, tag=13):
+    """The number of announcements that the sender has per organizer, and its unfinished sessions."""
+
+    announcement_counts: dict[int, int]
+    unfinished_ids: tuple[bytes, ...]
+
+
+class AnnouncementRequest(_Frame, tag=14):
+    organizer: int
+    first_sequence: int
+
+
+class AnnouncementReply(_Frame, tag=15):
+    announcements: tuple[bytes, ...]
+
+
+class WitnessStore(_Frame, tag=16):
+    """Asks a neighbor to store the sender's signed progress record."""
+
+    counter: int
+    record: bytes
+
+
+class WitnessAcknowledgement(_Frame, tag=17):
+    counter: int
+
+
+class WitnessQuery(_Frame, tag=18):
+    nonce: bytes
+
+
+class WitnessAnswer(_Frame, tag=19):
+    """The stored progress record, `b""` if there never was one, or None if it may have been lost."""
+
+    nonce: bytes
+    record: bytes | None
+
+
+SessionFrame = Direct | Gossip | GossipOffer | GossipRequest | Poll | Resend
+Frame = (
+    SessionFrame
+    | Probe
+    | ProbeReply
+    | Relayed
+    | Close
+    | Finished
+    | OutcomeRequest
+    | OutcomeReply
+    | Inventory
+    | AnnouncementRequest
+    | AnnouncementReply
+    | WitnessStore
+    | WitnessAcknowledgement
+    | WitnessQuery
+    | WitnessAnswer
+)
+
+encode = msgspec.msgpack.Encoder().encode
+_frame_decoder: msgspec.msgpack.Decoder[Frame] = msgspec.msgpack.Decoder(Frame)
+
+
+def decode_frame(data: bytes) -> Frame:
+    try:
+        return _frame_decoder.decode(data)
+    except (ValueError, RecursionError) as error:
+        raise ProtocolViolationError(f"malformed frame: {error}") from error

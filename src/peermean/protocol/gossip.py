@@ -1,0 +1,119 @@
+"""Broadcast over neighbor links.
+
+A small message goes to every neighbor. A large one goes only to the children in the shortest-path tree from
+its origin, and the other neighbors get its digest. A member whose parent is down or slow requests the message
+from a neighbor that offered it, so each member usually receives one copy and no member can withhold it.
+"""
+
+from collections import Counter, defaultdict
+from functools import partial
+
+import msgspec
+from blake3 import blake3
+
+from peermean.protocol.frames import Gossip, GossipOffer, GossipRequest, encode
+from peermean.protocol.outbox import Outbox
+from peermean.protocol.step import Context, ProtocolViolationError
+
+MAX_FLOODED_BYTES = 1024
+MAX_DIGESTS_PER_PEER = 8192
+REQUEST_AFTER_TICKS = 1
+
+
+class Broadcaster:
+    def __init__(self, context: Context, outbox: Outbox) -> None:
+        self._context = context
+        self._outbox = outbox
+        self._holders: defaultdict[bytes, set[int]] = defaultdict(set)
+        self._seen_digests: set[bytes] = set()
+        self._forwarded_frames: dict[bytes, bytes] = {}
+        self._served_requests: set[tuple[int, bytes]] = set()
+        self._missing: dict[bytes, tuple[int, list[int]]] = {}
+        """Per offered digest: the peer that is expected to send it, and the other peers that offered it."""
+        self._digest_counts: Counter[int] = Counter()
+
+    def broadcast(self, body: bytes, origin: int) -> None:
+        digest = blake3(body).digest()
+        if digest in self._forwarded_frames:
+            return
+        context = self._context
+        self._mark_seen(digest)
+        frame = self._forwarded_frames[digest] = encode(Gossip(context.session_id, origin, msgspec.Raw(body)))
+        offer = encode(GossipOffer(context.session_id, origin, digest))
+        for neighbor in context.neighbors:
+            if neighbor in self._holders[digest]:
+                # The neighbor has the message, but needs the offer again if it restarts.
+                self._outbox.retain(neighbor, Gossip, offer)
+            elif len(body) <= MAX_FLOODED_BYTES or self._find_parent(neighbor, origin) == context.own_index:
+                self._outbox.send(neighbor, Gossip, frame)
+            else:
+                self._outbox.send(neighbor, Gossip, offer)
+
+    def accept_gossip(self, peer: int, frame: Gossip) -> bool:
+        """Return whether the message in `frame` is new."""
+        digest = blake3(memoryview(frame.body)).digest()
+        self._record_holder(peer, digest)
+        is_new = digest not in self._seen_digests
+        self._mark_seen(digest)
+        return is_new
+
+    def handle_offer(self, peer: int, frame: GossipOffer) -> None:
+        if not 0 <= frame.origin < self._context.roster.member_count or len(frame.digest) != 32:
+            raise ProtocolViolationError("gossip offer with an invalid origin or digest")
+        self._record_holder(peer, frame.digest)
+        if frame.digest in self._seen_digests:
+            return
+        if frame.digest in self._missing:
+            self._missing[frame.digest][1].append(peer)
+            return
+        parent = self._find_parent(self._context.own_index, frame.origin)
+        self._missing[frame.digest] = (parent, [peer])
+        if parent == peer or self._context.is_down(parent):
+            self._request_message(frame.digest)
+        self._schedule_request(frame.digest)
+
+    def handle_request(self, peer: int, frame: GossipRequest) -> None:
+        key = (peer, frame.digest)
+        if frame.digest in self._forwarded_frames and key not in self._served_requests:
+            self._served_requests.add(key)
+            self._outbox.send(peer, Gossip, self._forwarded_frames[frame.digest])
+
+    def handle_peer_change(self) -> None:
+        for digest, (expected_sender, _) in list(self._missing.items()):
+            if self._context.is_down(expected_sender):
+                self._request_message(digest)
+
+    def _find_parent(self, member: int, origin: int) -> int:
+        roster = self._context.roster
+        distances = roster.get_distances(origin).data
+        return min(roster.neighbors[member], key=lambda other: (distances[other], other ^ member))
+
+    def _record_holder(self, peer: int, digest: bytes) -> None:
+        if digest not in self._holders:
+            if peer not in self._context.neighbors or self._digest_counts[peer] >= MAX_DIGESTS_PER_PEER:
+                raise ProtocolViolationError("gossip from a non-neighbor or past the quota")
+            self._digest_counts[peer] += 1
+        self._holders[digest].add(peer)
+
+    def _mark_seen(self, digest: bytes) -> None:
+        self._seen_digests.add(digest)
+        self._missing.pop(digest, None)
+
+    def _schedule_request(self, digest: bytes) -> None:
+        self._context.call_after_ticks(REQUEST_AFTER_TICKS, partial(self._handle_request_timeout, digest))
+
+    def _handle_request_timeout(self, digest: bytes) -> None:
+        if digest in self._missing and self._request_message(digest):
+            self._schedule_request(digest)
+        else:
+            self._missing.pop(digest, None)
+
+    def _request_message(self, digest: bytes) -> bool:
+        """Request the message from the next peer that offered it. Return whether there was one."""
+        offerers = self._missing[digest][1]
+        if not offerers:
+            return False
+        peer = offerers.pop(0)
+        self._missing[digest] = (peer, offerers)
+        self._outbox.send(peer, GossipRequest, encode(GossipRequest(self._context.session_id, digest)))
+        return True

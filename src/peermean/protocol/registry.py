@@ -1,0 +1,129 @@
+"""The stored sessions of one member: announcements in order, their progress, and their outcomes."""
+
+from functools import lru_cache
+
+import msgspec
+
+from peermean.protocol.announcement import Announcement, decode_announcement
+from peermean.protocol.frames import encode
+from peermean.protocol.host import Host
+from peermean.roster import Roster
+from peermean.statistics.spec import SessionSpec, decode_encoded_spec
+
+MAX_UNFINISHED_SESSIONS = 256
+"""Per organizer."""
+
+
+class Observation(msgspec.Struct, frozen=True):
+    """Misbehavior that this member saw itself. It is not agreed with others."""
+
+    member: str
+    description: str
+
+
+class SessionRecord(msgspec.Struct):
+    session_id: bytes
+    organizer: int
+    sequence: int
+    topic: str
+    period: str
+    announced_at: float
+    closes_at: float | None
+    has_input: bool = False
+    close_signature: bytes | None = None
+    has_started: bool = False
+    finished_at: float | None = None
+    refusal: str | None = None
+    observations: list[Observation] = []
+
+
+def get_scratch_prefix(session_id: bytes) -> str:
+    """Return the prefix of the keys, such as shares and votes, that are erased when the session ends."""
+    return f"scratch/{session_id.hex()}/"
+
+
+class Registry:
+    """Only unfinished sessions stay in memory."""
+
+    def __init__(self, roster: Roster, host: Host) -> None:
+        self._roster = roster
+        self._host = host
+        stored_counts = host.read("announcement-counts")
+        self.announcement_counts: dict[int, int] = (
+            msgspec.msgpack.decode(stored_counts, type=dict[int, int]) if stored_counts else {}
+        )
+        records = sorted(self._read_records("unfinished/"), key=lambda record: record.announced_at)
+        self.unfinished = {record.session_id: record for record in records}
+        self.get_spec = lru_cache(maxsize=2)(self._read_spec)
+
+    def get_record(self, session_id: bytes) -> SessionRecord | None:
+        return self.unfinished.get(session_id) or self._read_record(f"finished/{session_id.hex()}")
+
+    def list_records(self) -> list[SessionRecord]:
+        records = [*self._read_records("finished/"), *self.unfinished.values()]
+        return sorted(records, key=lambda record: record.announced_at)
+
+    def save_record(self, record: SessionRecord) -> None:
+        state = "unfinished" if record.finished_at is None else "finished"
+        self._host.write(f"{state}/{record.session_id.hex()}", encode(record))
+
+    def has_room(self, organizer: int) -> bool:
+        count = sum(record.organizer == organizer for record in self.unfinished.values())
+        return count < MAX_UNFINISHED_SESSIONS
+
+    def add_announcement(self, announcement: Announcement, spec: SessionSpec) -> SessionRecord:
+        record = SessionRecord(
+            announcement.compute_session_id(self._roster),
+            announcement.organizer,
+            announcement.sequence,
+            spec.topic,
+            spec.period,
+            announced_at=self._host.get_unix_seconds(),
+            closes_at=spec.closes_at,
+        )
+        self.unfinished[record.session_id] = record
+        self.announcement_counts[record.organizer] = record.sequence + 1
+        self._host.write(f"announcement/{record.organizer}/{record.sequence}", encode(announcement))
+        self._host.write("announcement-counts", encode(self.announcement_counts))
+        self.save_record(record)
+        return record
+
+    def read_encoded_announcement(self, organizer: int, sequence: int) -> bytes:
+        return self._read_required(f"announcement/{organizer}/{sequence}")
+
+    def read_announcement(self, record: SessionRecord) -> Announcement:
+        return decode_announcement(self.read_encoded_announcement(record.organizer, record.sequence))
+
+    def finish_session(self, record: SessionRecord, outcome: bytes, refusal: str | None) -> None:
+        record.finished_at = self._host.get_unix_seconds()
+        record.refusal = refusal
+        del self.unfinished[record.session_id]
+        self._host.delete_prefix(f"unfinished/{record.session_id.hex()}")
+        self._host.write(f"outcome/{record.session_id.hex()}", outcome)
+        self.save_record(record)
+
+    def read_outcome(self, session_id: bytes) -> bytes | None:
+        return self._host.read(f"outcome/{session_id.hex()}")
+
+    def erase_stale_scratch(self) -> None:
+        """Erase the shares of sessions that finished shortly before the process ended."""
+        for key_id in {key.split("/")[1] for key in self._host.list_keys("scratch/")}:
+            if bytes.fromhex(key_id) not in self.unfinished:
+                self._host.delete_prefix(get_scratch_prefix(bytes.fromhex(key_id)))
+
+    def _read_spec(self, organizer: int, sequence: int) -> SessionSpec:
+        announcement = decode_announcement(self.read_encoded_announcement(organizer, sequence))
+        return decode_encoded_spec(announcement.encoded_spec)
+
+    def _read_required(self, key: str) -> bytes:
+        value = self._host.read(key)
+        if value is None:
+            raise KeyError(key)
+        return value
+
+    def _read_record(self, key: str) -> SessionRecord | None:
+        stored = self._host.read(key)
+        return msgspec.msgpack.decode(stored, type=SessionRecord) if stored else None
+
+    def _read_records(self, prefix: str) -> list[SessionRecord]:
+        return [record for key in self._host.list_keys(prefix) if (record := self._read_record(key))]

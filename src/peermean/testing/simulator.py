@@ -1,0 +1,338 @@
+"""A seeded simulation of a whole network, running the production engine on a virtual clock, network and disk.
+
+One seed gives one trace. A link delivers in order, like TCP: a partition holds frames back, and a reset or a
+crash loses them and is reported to both ends. Delays differ per frame, so links overtake each other. A write
+is lost in a crash unless its commit had completed.
+"""
+
+import heapq
+import itertools
+import random
+from collections import defaultdict
+from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass, field
+from functools import lru_cache, partial
+
+from peermean.identity import Identity
+from peermean.protocol.engine import Engine
+from peermean.protocol.outcome import Result, compute_result
+from peermean.protocol.witness import GENESIS_RECORDS
+from peermean.roster import Policy, Roster, create_local_roster
+from peermean.statistics.spec import SessionSpec
+from peermean.statistics.submission import Submission
+
+Callback = Callable[[], None]
+UNIX_EPOCH_SECONDS = 1_800_000_000.0
+
+
+class SimulationTimeoutError(Exception):
+    """The awaited condition did not hold within the virtual time limit."""
+
+
+@lru_cache(maxsize=8)
+def create_members(member_count: int, degree: int, seed: int) -> tuple[list[Identity], Roster]:
+    generator = random.Random(seed)
+    names = [f"member-{index:04d}" for index in range(member_count)]
+    identities = [Identity.from_seed(name, generator.randbytes(32)) for name in names]
+    addresses = [f"127.0.0.1:{1024 + index}" for index in range(member_count)]
+    policy = Policy(degree=degree, organizers=(names[0],))
+    return identities, create_local_roster(identities, addresses, policy, generator.randbytes(32))
+
+
+class SimulatedHost:
+    """Implements `Host` for one run of one member. It stops acting when the member crashes."""
+
+    def __init__(self, simulation: "Simulation", node: "SimulatedNode") -> None:
+        self._simulation = simulation
+        self._node = node
+        self._records = dict(node.disk)
+        self._changes: dict[str, bytes | None] = {}
+        self._waiters: list[Callback] = []
+        self._is_committing = False
+
+    def send_frame(self, peer: int, frame: bytes) -> None:
+        self._simulation.transmit(self._node.index, peer, frame)
+
+    def write(self, key: str, value: bytes) -> None:
+        self._records[key] = self._changes[key] = bytes(value)
+        self._schedule_commit()
+
+    def delete_prefix(self, prefix: str) -> None:
+        for key in self.list_keys(prefix):
+            del self._records[key]
+            self._changes[key] = None
+        self._schedule_commit()
+
+    def read(self, key: str) -> bytes | None:
+        return self._records.get(key)
+
+    def list_keys(self, prefix: str) -> list[str]:
+        return sorted(key for key in self._records if key.startswith(prefix))
+
+    def call_when_durable(self, callback: Callback) -> None:
+        self._waiters.append(callback)
+        self._schedule_commit()
+
+    def call_later(self, delay_seconds: float, callback: Callback) -> None:
+        self._simulation.call_later(delay_seconds, partial(self._node.execute, self, callback))
+
+    def get_monotonic_seconds(self) -> float:
+        return self._simulation.now_seconds
+
+    def get_unix_seconds(self) -> float:
+        return UNIX_EPOCH_SECONDS + self._simulation.now_seconds + self._node.clock_skew_seconds
+
+    def generate_random_bytes(self, size: int) -> bytes:
+        return self._simulation.random.randbytes(size)
+
+    def _schedule_commit(self) -> None:
+        if not self._is_committing:
+            self._is_committing = True
+            self.call_later(self._simulation.random.uniform(0, self._node.max_commit_seconds), self._commit)
+
+    def _commit(self) -> None:
+        node = self._node
+        if self._changes and node.consume_commit():
+            return
+        for key, value in self._changes.items():
+            if value is None:
+                node.disk.pop(key, None)
+            else:
+                node.disk[key] = value
+        waiters, self._waiters, self._changes = self._waiters, [], {}
+        self._is_committing = False
+        for waiter in waiters:
+            waiter()
+
+
+class SimulatedNode:
+    """One member. Tests may replace `disk` while it is crashed, to simulate an old or empty disk."""
+
+    def __init__(self, simulation: "Simulation", index: int, engine_class: type[Engine]) -> None:
+        self.index = index
+        self.engine_class = engine_class
+        self.disk = dict(GENESIS_RECORDS)
+        self.clock_skew_seconds = 0.0
+        self.max_commit_seconds = 0.002
+        self.commits_until_crash: int | None = None
+        """If set, the member crashes during that many commits from now, and loses the commit."""
+        self.is_paused = False
+        self.host: SimulatedHost | None = None
+        self.engine: Engine
+        self._simulation = simulation
+        self._backlog: list[tuple[SimulatedHost, Callback]] = []
+
+    def start(self) -> None:
+        simulation = self._simulation
+        self.is_paused, self._backlog = False, []
+        self.host = SimulatedHost(simulation, self)
+        self.engine = self.engine_class(simulation.roster, simulation.identities[self.index], self.host)
+        self.execute(self.host, self.engine.start)
+
+    def execute(self, host: SimulatedHost | None, action: Callback) -> None:
+        """Run `action` and the jobs that it queues, unless `host` belongs to an earlier run."""
+        if host is None or host is not self.host:
+            return
+        if self.is_paused:
+            self._backlog.append((host, action))
+            return
+        action()
+        while host is self.host and self.engine.run_job():
+            pass
+
+    def resume(self) -> None:
+        self.is_paused = False
+        backlog, self._backlog = self._backlog, []
+        for host, action in backlog:
+            self.execute(host, action)
+
+    def consume_commit(self) -> bool:
+        """Return whether the member crashes in this commit."""
+        if self.commits_until_crash is None:
+            return False
+        self.commits_until_crash -= 1
+        if self.commits_until_crash > 0:
+            return False
+        self.commits_until_crash = None
+        self._simulation.crash(self.index)
+        return True
+
+
+@dataclass
+class _Link:
+    """One direction of a connection. Frames of an earlier generation are lost."""
+
+    generation: int = 0
+    last_arrival_seconds: float = 0.0
+    held_frames: list[bytes] = field(default_factory=list)
+
+
+class Simulation:
+    def __init__(
+        self,
+        member_count: int,
+        seed: int,
+        degree: int = 8,
+        cheaters: Mapping[int, type[Engine]] | None = None,
+        roster_seed: int = 0,
+        max_delay_seconds: float = 0.005,
+    ) -> None:
+        self.random = random.Random(seed)
+        self.now_seconds = 0.0
+        self.max_delay_seconds = max_delay_seconds
+        self.identities, self.roster = create_members(member_count, degree, roster_seed)
+        self.frame_listeners: list[Callable[[int, int, bytes], None]] = []
+        """Called with source, destination and content of every frame that is sent."""
+        self._events: list[tuple[float, int, Callback]] = []
+        self._event_order = itertools.count()
+        self._links: defaultdict[tuple[int, int], _Link] = defaultdict(_Link)
+        self._blocked_links: set[tuple[int, int]] = set()
+        self.nodes = [SimulatedNode(self, i, (cheaters or {}).get(i, Engine)) for i in range(member_count)]
+        for node in self.nodes:
+            node.start()
+
+    # Time
+
+    def call_later(self, delay_seconds: float, callback: Callback) -> None:
+        heapq.heappush(self._events, (self.now_seconds + delay_seconds, next(self._event_order), callback))
+
+    def run_for(self, duration_seconds: float) -> None:
+        end_seconds = self.now_seconds + duration_seconds
+        while self._events and self._events[0][0] <= end_seconds:
+            self.now_seconds, _, callback = heapq.heappop(self._events)
+            callback()
+        self.now_seconds = end_seconds
+
+    def run_until(
+        self, predicate: Callable[[], object], timeout_seconds: float = 120.0, step_seconds: float = 0.02
+    ) -> None:
+        deadline_seconds = self.now_seconds + timeout_seconds
+        while not predicate():
+            if self.now_seconds > deadline_seconds:
+                raise SimulationTimeoutError(
+                    f"the condition did not hold within {timeout_seconds} virtual seconds"
+                )
+            self.run_for(step_seconds)
+
+    # Owners
+
+    def list_live_members(self) -> list[int]:
+        return [node.index for node in self.nodes if node.host is not None and not node.is_paused]
+
+    def announce(self, spec: SessionSpec, organizer: int = 0) -> str:
+        """Announce `spec`, and return its ID once the organizer has stored it."""
+        node = self.nodes[organizer]
+        session_ids: list[str] = []
+        self.run_until(lambda: node.engine.is_ready)
+        node.execute(node.host, lambda: node.engine.announce_session(spec, session_ids.append))
+        self.run_until(lambda: session_ids, step_seconds=0.002)
+        return session_ids[0]
+
+    def get_status(self, member: int, session_id: str) -> str | None:
+        """Return the session's status on `member`, or None if it does not know the session."""
+        statuses = self.nodes[member].engine.list_sessions()
+        return next((status.status for status in statuses if status.id == session_id), None)
+
+    def submit(
+        self, member: int, session_id: str, submission: Submission, allow_repeat: bool = False
+    ) -> None:
+        """Wait until `member` knows the session, then submit. The write is durable a commit later."""
+        node = self.nodes[member]
+        self.run_until(lambda: self.get_status(member, session_id))
+        node.execute(node.host, lambda: node.engine.submit_input(session_id, submission, allow_repeat))
+
+    def close(self, session_id: str, organizer: int = 0) -> None:
+        node = self.nodes[organizer]
+        node.execute(node.host, lambda: node.engine.close_session(session_id))
+
+    def wait_until_final(
+        self, session_id: str, members: Collection[int], timeout_seconds: float = 120.0
+    ) -> None:
+        pending = set(members)
+
+        def update_pending() -> bool:
+            pending.difference_update(
+                [member for member in pending if self.get_status(member, session_id) in ("done", "refused")]
+            )
+            return not pending
+
+        self.run_until(update_pending, timeout_seconds, step_seconds=0.05)
+
+    def get_result(self, member: int, session_id: str) -> Result:
+        return compute_result(self.roster, self.nodes[member].engine.get_outcome(session_id))
+
+    # Faults
+
+    def pause(self, member: int) -> None:
+        self.nodes[member].is_paused = True
+
+    def resume(self, member: int) -> None:
+        self.nodes[member].resume()
+
+    def crash(self, member: int) -> None:
+        self.nodes[member].host = None
+        for source, destination in list(self._links):
+            if source == member:
+                self.reset_link(source, destination)
+
+    def restart(self, member: int) -> None:
+        self.crash(member)
+        self.nodes[member].start()
+
+    def reset_link(self, first: int, second: int) -> None:
+        """Lose the frames in flight in both directions."""
+        for source, destination in ((first, second), (second, first)):
+            link = self._links[source, destination]
+            link.generation += 1
+            link.held_frames.clear()
+            node = self.nodes[source]
+            self.call_later(
+                0, partial(node.execute, node.host, partial(self._report_loss, node, destination))
+            )
+
+    def partition(
+        self, sources: Collection[int], destinations: Collection[int], one_way: bool = False
+    ) -> None:
+        self._blocked_links.update(itertools.product(sources, destinations))
+        if not one_way:
+            self._blocked_links.update(itertools.product(destinations, sources))
+
+    def heal(self) -> None:
+        blocked_links, self._blocked_links = self._blocked_links, set()
+        for source, destination in sorted(blocked_links & self._links.keys()):
+            link = self._links[source, destination]
+            frames, link.held_frames = link.held_frames, []
+            for frame in frames:
+                self._enqueue_frame(source, destination, frame)
+
+    # Network
+
+    def transmit(self, source: int, destination: int, frame: bytes) -> None:
+        if self.nodes[source].host is None:
+            return
+        for listener in self.frame_listeners:
+            listener(source, destination, frame)
+        if (source, destination) in self._blocked_links:
+            self._links[source, destination].held_frames.append(frame)
+        else:
+            self._enqueue_frame(source, destination, frame)
+
+    def _enqueue_frame(self, source: int, destination: int, frame: bytes) -> None:
+        link = self._links[source, destination]
+        arrival_seconds = self.now_seconds + self.max_delay_seconds * (0.2 + 0.8 * self.random.random())
+        link.last_arrival_seconds = max(link.last_arrival_seconds, arrival_seconds)
+        deliver = partial(self._deliver_frame, source, destination, link.generation, frame)
+        heapq.heappush(self._events, (link.last_arrival_seconds, next(self._event_order), deliver))
+
+    def _deliver_frame(self, source: int, destination: int, generation: int, frame: bytes) -> None:
+        if self._links[source, destination].generation != generation:
+            return
+        node = self.nodes[destination]
+        if node.host is None:
+            self.reset_link(source, destination)
+        else:
+            node.execute(node.host, partial(node.engine.receive_frame, source, frame))
+
+    @staticmethod
+    def _report_loss(node: SimulatedNode, peer: int) -> None:
+        node.engine.handle_link_loss(peer)
