@@ -91,7 +91,7 @@ def validate_submission(spec: SessionSpec, submission: Submission) -> None:
         _check_slopes(spec, submission, spec.objective.grid_size, spec.objective.max_slope)
 
 
-def _check_array(name: str, array: np.ndarray, shape: tuple[int, ...], dtype: type[np.generic]) -> None:
+def _check_array(name: str, array: np.ndarray, shape: tuple[int, ...], dtype: type) -> None:
     if array.shape != shape or not np.issubdtype(array.dtype, dtype):
         raise InvalidInputError(
             f"{name} must be a {dtype.__name__} array of shape {shape}, not {array.dtype} {array.shape}"

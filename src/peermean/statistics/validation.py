@@ -4,6 +4,7 @@ import math
 from collections import Counter
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from peermean.errors import InvalidInputError, LimitExceededError
 from peermean.statistics.spec import STATISTIC_NAMES, Objective, SessionSpec
@@ -12,7 +13,7 @@ MAX_LANE_COUNT = 50_000
 MAX_NAME_LENGTH = 200
 MAX_DECIMALS = 9
 MAX_MAGNITUDE_UNITS = 2**44
-MAX_VOLUME = 10**9
+MAX_VOLUME = 10**7
 MAX_MEMBER_COUNT = 100_000
 MAX_TABLE_SIZE = 64
 MAX_TABLE_CELL_COUNT = 640_000
@@ -66,7 +67,7 @@ def _check_lane_names(spec: SessionSpec) -> None:
 def _check_ranges(spec: SessionSpec) -> None:
     bounds = np.array([[lane.min for lane in spec.lanes], [lane.max for lane in spec.lanes]], np.float64)
 
-    def describe_first(is_invalid: np.ndarray) -> str:
+    def describe_first(is_invalid: ArrayLike) -> str:
         lane = spec.lanes[int(np.argmax(is_invalid))]
         return f"lane {lane.lane!r}: the range from min {lane.min} to max {lane.max}"
 

@@ -1,0 +1,136 @@
+"""Placement of values in the vector that a session adds up.
+
+A channel is one field element per lane of a block. No member can prove more than `capacity` in it, so
+its sum over all members never wraps. A wider value is split into several channels. The first takes the
+most significant bits, as many as fit: a separate sum of the least significant bits says almost nothing
+about the costs, whereas one of the top few bits would count the members with extreme costs.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from peermean.crypto.circuit import CircuitBuilder
+from peermean.crypto.expression import Expression, Variable
+from peermean.crypto.field import MODULUS, FieldVector
+from peermean.statistics.gadgets import BoundedInteger, LaneBlock, compute_bit_lengths
+from peermean.statistics.spec import FloatArray, IntegerArray
+
+
+@dataclass
+class Channel:
+    """`expression` on the first `length` lanes of `block`; it is zero on the others.
+
+    The channel counts 2^`shifts` times in its value, and is opened with the lane's group number `slot`.
+    """
+
+    block: LaneBlock
+    expression: Expression
+    slot: int
+    length: int
+    shifts: IntegerArray | int = 0
+    offset: int = 0
+
+    @property
+    def lanes(self) -> IntegerArray:
+        return self.block.lanes[: self.length]
+
+    @property
+    def positions(self) -> slice:
+        return slice(self.offset, self.offset + self.length)
+
+
+def compute_capacity(member_count: int) -> int:
+    """Return the largest value that every member can add to one element without wrapping."""
+    return (MODULUS - 1) // member_count
+
+
+def compute_counter_multipliers(member_count: int) -> list[int]:
+    """Return the powers of `member_count + 1` at which one element holds counters of members."""
+    multipliers = [1]
+    while multipliers[-1] * (member_count + 1) ** 2 <= MODULUS:
+        multipliers.append(multipliers[-1] * (member_count + 1))
+    return multipliers
+
+
+def split_integer(block: LaneBlock, integer: BoundedInteger, capacity: int, slot: int) -> list[Channel]:
+    """Split `integer` lane by lane, so that only the wide lanes at the block's start get more channels."""
+    weights, maximums = integer.compute_weights(), integer.maximums
+    channels: list[Channel] = []
+    length = len(block.lanes)
+    while True:
+        if maximums.max() <= capacity:
+            return [*channels, Channel(block, block.combine_digits(integer.digits, weights), slot, length)]
+        shifts = compute_bit_lengths(maximums // (capacity + 1))
+        expression = block.combine_digits(integer.digits, weights >> shifts)
+        channels.append(Channel(block, expression, slot, length, shifts[:length]))
+        weights &= (1 << shifts) - 1
+        maximums = weights.sum(axis=0)
+        length = int(np.flatnonzero(maximums)[-1]) + 1
+
+
+def split_digits(
+    block: LaneBlock, digits: list[Variable], maximum: int, capacity: int, slot: int
+) -> list[Channel]:
+    """Split the binary number `digits`, which other constraints bound by `maximum`."""
+    channels = []
+    while digits:
+        shift = (maximum // (capacity + 1)).bit_length()
+        channels.append(Channel(block, block.combine_digits(digits[shift:]), slot, len(block.lanes), shift))
+        digits, maximum = digits[:shift], (1 << shift) - 1
+    return channels
+
+
+def read_channels(channels: list[Channel], total: FieldVector, lane_count: int) -> FloatArray:
+    """Return the value of `channels` on each lane. It is exact below 2^53."""
+    values = np.zeros(lane_count)
+    for channel in channels:
+        values[channel.lanes] += np.ldexp(total[channel.positions].astype(np.float64), channel.shifts)
+    return values
+
+
+class Placement:
+    """Assigns the positions of `channels` and of the packed contributor counts, and adds the outputs.
+
+    An output spans its whole block, so one that uses only some lanes overlaps its neighbors with zeros.
+    Short channels therefore come first, and the counts lie between full channels.
+    """
+
+    def __init__(
+        self, builder: CircuitBuilder, blocks: list[LaneBlock], channels: list[Channel], member_count: int
+    ) -> None:
+        self._builder = builder
+        self._radix = member_count + 1
+        self._lanes = np.concatenate([block.lanes for block in blocks])
+        self._multipliers = compute_counter_multipliers(member_count)
+        self._count_length = -(-len(self._lanes) // len(self._multipliers))
+        *leading, last = sorted(channels, key=lambda channel: channel.length == len(channel.block.lanes))
+        end = 0
+        for channel in leading:
+            end = self._add_channel(channel, end)
+        self._count_offset = max(end, *(len(block.lanes) for block in blocks))
+        self._add_counts(blocks)
+        self._add_channel(last, self._count_offset + self._count_length)
+
+    def read_counts(self, total: FieldVector) -> IntegerArray:
+        """Return the number of contributors on each lane, in catalog order."""
+        elements = total[self._count_offset : self._count_offset + self._count_length]
+        counters = elements // np.array(self._multipliers)[:, np.newaxis] % self._radix
+        counts = np.empty(len(self._lanes), np.int64)
+        counts[self._lanes] = counters.ravel()[: len(counts)]
+        return counts
+
+    def _add_channel(self, channel: Channel, offset: int) -> int:
+        channel.offset = offset
+        self._builder.add_output(channel.expression, offset)
+        return offset + channel.length
+
+    def _add_counts(self, blocks: list[LaneBlock]) -> None:
+        """Count the i-th lane in counter `i // count_length` of element `i % count_length`."""
+        start = 0
+        for block in blocks:
+            counter_indexes = np.arange(start, start + len(block.lanes)) // self._count_length
+            for index in range(counter_indexes[0], counter_indexes[-1] + 1):
+                counter = block.presence * ((counter_indexes == index) * self._multipliers[index])
+                self._builder.add_output(counter, self._count_offset + start - index * self._count_length)
+            start += len(block.lanes)

@@ -1,0 +1,22 @@
+"""The public prices at which a lane's range is divided into buckets or its curves are tabulated."""
+
+import numpy as np
+
+from peermean.statistics.spec import FloatArray, SessionSpec
+
+
+def compute_grid(spec: SessionSpec, point_count: int) -> FloatArray:
+    """Return `point_count` ascending prices (rows) for each lane (columns), in fixed-point units.
+
+    The grid runs from the lane's minimum to its maximum. Errors matter relative to the price, so a
+    non-negative range is divided evenly in the fourth root of the price. That is close to geometric
+    spacing, and square roots, unlike logarithms, are rounded identically on every machine.
+    """
+    widths = (spec.maximums - spec.minimums).astype(np.float64)
+    fractions = (np.arange(point_count) / (point_count - 1))[:, np.newaxis]
+    starts = np.clip(spec.minimums / np.maximum(widths, 1), 1 / 16, 16)
+    first_roots, last_roots = np.sqrt(np.sqrt(starts)), np.sqrt(np.sqrt(starts + 1))
+    graded = np.square(np.square(first_roots + fractions * (last_roots - first_roots))) - starts
+    grid: FloatArray = spec.minimums + widths * np.where(spec.minimums < 0, fractions, graded)
+    grid[0], grid[-1] = spec.minimums, spec.maximums
+    return grid

@@ -1,0 +1,149 @@
+"""The vector that a session adds up: its circuit, which parts get opened, and the results that follow.
+
+Contributor counts are public as soon as the masked sum is. Every other value belongs to a group, whose
+lane mask is opened only if the lane has enough contributors and a statistic needs that group.
+"""
+
+import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
+
+from peermean.crypto.circuit import CircuitBuilder, Witness
+from peermean.crypto.field import FieldVector
+from peermean.statistics.channels import Placement
+from peermean.statistics.component import Component, Frame, Inputs, Totals
+from peermean.statistics.gadgets import LaneBlock
+from peermean.statistics.means import MeanSums
+from peermean.statistics.ranks import BucketCounts
+from peermean.statistics.results import Columns, LaneResult, build_lane_results, describe_statistic
+from peermean.statistics.spec import BooleanArray, IntegerArray, SessionSpec
+from peermean.statistics.submission import Submission
+
+PUBLIC_GROUP = -1
+BLINDING_GROUP = -2
+
+
+class Layout:
+    """A deterministic function of a valid specification and the roster's parameters."""
+
+    def __init__(self, spec: SessionSpec, member_count: int, contributor_threshold: int) -> None:
+        self.spec = spec
+        self._contributor_threshold = max(contributor_threshold, 1)
+        builder = CircuitBuilder()
+        self._blocks = [LaneBlock(builder, lanes) for lanes in _partition_lanes(spec)]
+        frame = Frame(spec, member_count, self._blocks)
+        self._components = self._add_components(frame)
+        channels = [channel for component in self._components for channel in component.channels]
+        self._placement = Placement(builder, self._blocks, channels, member_count)
+        self.circuit = builder.build()
+        self.length = self.circuit.output_length
+        self.group_count = frame.slot_count * spec.lane_count
+        self.position_groups: NDArray[np.int32] = np.full(self.length, PUBLIC_GROUP, np.int32)
+        self.position_groups[self.circuit.blinding_positions] = BLINDING_GROUP
+        for channel in channels:
+            self.position_groups[channel.positions] = channel.slot * spec.lane_count + channel.lanes
+
+    @property
+    def needs_price_agreement(self) -> bool:
+        """Whether `decode_lanes` needs `prices` from a solver, on which the nodes must agree first."""
+        return False
+
+    def build_witness(self, submission: Submission | None, random_seed: bytes) -> Witness:
+        """Encode a valid `submission` for `circuit`, or None for `circuit.empty_circuit`.
+
+        `random_seed` is secret and determines the noise.
+        """
+        if submission is None:
+            return self.circuit.empty_circuit.create_witness()
+        volumes = submission.volumes if self.spec.needs_volumes and submission.volumes is not None else 1
+        inputs = Inputs(
+            present=submission.present,
+            costs=submission.costs.astype(np.int64) + self._generate_noise(random_seed),
+            volumes=np.where(submission.present, volumes, 0).astype(np.int64),
+            slopes=submission.slopes,
+        )
+        witness = self.circuit.create_witness()
+        for block in self._blocks:
+            witness[block.presence] = inputs.present[block.lanes]
+        for component in self._components:
+            component.assign_witness(witness, inputs)
+        return witness
+
+    def read_counts(self, partial_sum: FieldVector) -> IntegerArray:
+        """Return the number of contributors on each lane. No group needs to be opened."""
+        return self._placement.read_counts(partial_sum)
+
+    def select_groups(self, partial_sum: FieldVector, opened_groups: BooleanArray) -> BooleanArray:
+        """Return the groups to open next, given the sum with `opened_groups` unmasked; none at the end."""
+        totals = self._read_totals(partial_sum, opened_groups)
+        is_needed = np.vstack([component.select_groups(totals) for component in self._components])
+        return (is_needed & totals.is_published & ~totals.is_opened).ravel()
+
+    def decode_lanes(
+        self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes = b""
+    ) -> list[LaneResult]:
+        """Return the results after the last stage. `prices` is the agreed proposal, if one is needed."""
+        totals = self._read_totals(total, opened_groups)
+        columns = self._compute_mean_columns(totals, byzantine_bound)
+        if self._buckets is not None:
+            columns |= self._buckets.compute_columns(totals, byzantine_bound)
+        counts = self.read_counts(total)
+        return build_lane_results(self.spec.lane_names, counts, totals.is_published, columns, self.spec.scale)
+
+    def _add_components(self, frame: Frame) -> list[Component]:
+        spec, objective = self.spec, self.spec.objective
+        has_mean = "mean" in spec.statistics
+        has_weighted_mean = "weighted_mean" in spec.statistics or bool(
+            objective and not objective.is_tabulated
+        )
+        self._means = MeanSums(frame, has_mean, has_weighted_mean) if has_mean or has_weighted_mean else None
+        self._buckets = BucketCounts(frame, self._means if has_mean else None) if spec.needs_buckets else None
+        return [component for component in (self._means, self._buckets) if component is not None]
+
+    def _generate_noise(self, random_seed: bytes) -> IntegerArray | int:
+        """Return uniform integers of at most each lane's noise amplitude, in either direction."""
+        if not self.spec.noise:
+            return 0
+        stream = blake3(random_seed, derive_key_context="peermean cost noise").digest(
+            8 * self.spec.lane_count
+        )
+        amplitudes = self.spec.noise_amplitudes
+        noise: IntegerArray = np.frombuffer(stream, "<i8") % (2 * amplitudes + 1) - amplitudes
+        return noise
+
+    def _read_totals(self, vector: FieldVector, opened_groups: BooleanArray) -> Totals:
+        counts = self.read_counts(vector)
+        is_published = counts >= self._contributor_threshold
+        is_opened = opened_groups.reshape(-1, self.spec.lane_count)
+        return Totals(vector, is_opened, is_published, np.where(is_published, counts, 1))
+
+    def _compute_mean_columns(self, totals: Totals, byzantine_bound: int) -> Columns:
+        columns: Columns = {}
+        if self._means is None:
+            return columns
+        readers = {"mean": self._means.read_mean, "weighted_mean": self._means.read_weighted_mean}
+        for name in filter(readers.__contains__, self.spec.statistics):
+            average = readers[name](totals)
+            columns |= describe_statistic(
+                name,
+                average.compute_values(),
+                average.compute_interval,
+                totals.counts,
+                byzantine_bound,
+                False,
+            )
+        return columns
+
+
+def build_layout(spec: SessionSpec, member_count: int, contributor_threshold: int) -> Layout:
+    """Return the layout of `spec`, which must have passed `validate_spec` for `member_count`."""
+    return Layout(spec, member_count, contributor_threshold)
+
+
+def _partition_lanes(spec: SessionSpec) -> list[IntegerArray]:
+    """Return the wider and the narrower half of the lanes, each by descending width.
+
+    The narrower half needs fewer digits, and two blocks let the packed counts lie between their channels.
+    """
+    order = np.argsort(spec.minimums - spec.maximums, kind="stable")
+    return np.array_split(order, min(2, spec.lane_count))
