@@ -1,0 +1,145 @@
+"""BLS12-381 multi-signatures with signatures in G1, keys in G2 and proofs of possession.
+
+Points are encoded uncompressed, and a collector adds votes without subgroup checks. That is sound
+because every verification checks the subgroup of the sum. Keys are checked once, together with their
+proofs of possession. blst performs the operations on secret keys, in constant time; arkworks performs
+the public ones, because only its binding decodes unchecked points. See journal/roster.md.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+from functools import cache, cached_property, lru_cache
+
+import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
+from py_arkworks_bls12381 import GT, G1Point, G2Point
+from pyblst import BlstP1Element, BlstP2Element
+
+VOTE_KEY_SIZE = 192
+VOTE_SIGNATURE_SIZE = 96
+
+_GROUP_ORDER = 0x73EDA753299D7D483339D80809A1D80553BDA402FFFE5BFEFFFFFFFF00000001
+_VOTE_DOMAIN = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+_POSSESSION_DOMAIN = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
+_NEGATED_GENERATOR = -G2Point()
+
+
+class VoteSecretKey:
+    """A BLS key pair, derived from a 32-byte seed."""
+
+    def __init__(self, seed: bytes) -> None:
+        self._scalar = int.from_bytes(blake3(seed).digest(64)) % (_GROUP_ORDER - 1) + 1
+
+    @cached_property
+    def public_key(self) -> bytes:
+        compressed = _get_blst_generator().scalar_mul(self._scalar).compress()
+        return G2Point.from_compressed_bytes_unchecked(compressed).to_xy_bytes_be()
+
+    def sign(self, digest: bytes) -> bytes:
+        return self._sign_message(digest, _VOTE_DOMAIN)
+
+    def prove_possession(self) -> bytes:
+        return self._sign_message(self.public_key, _POSSESSION_DOMAIN)
+
+    def _sign_message(self, message: bytes, domain: bytes) -> bytes:
+        compressed = BlstP1Element().hash_to_group(message, domain).scalar_mul(self._scalar).compress()
+        return G1Point.from_compressed_bytes_unchecked(compressed).to_xy_bytes_be()
+
+
+def verify_possession(public_key: bytes, proof: bytes) -> bool:
+    """Return whether `public_key` is a valid key whose owner produced `proof`."""
+    try:
+        key = G2Point.from_xy_bytes_be(public_key)
+        signature = _decode_signature(proof)
+    except ValueError:
+        return False
+    return _check_pairing(G1Point.hash_to_curve(public_key, _POSSESSION_DOMAIN), key, signature)
+
+
+def aggregate_signatures(signatures: Iterable[bytes]) -> bytes:
+    """Add signatures or aggregates. Raise ValueError if one is not a point on the curve."""
+    return sum(map(_decode_signature, signatures), G1Point.identity()).to_xy_bytes_be()
+
+
+class VoteKeys:
+    """The vote keys of one roster. The caller has verified each key's proof of possession."""
+
+    def __init__(self, public_keys: Sequence[bytes]) -> None:
+        self._keys = [G2Point.from_xy_bytes_unchecked_be(public_key) for public_key in public_keys]
+        self._total_key = sum(self._keys, G2Point.identity())
+
+    def verify(self, digest: bytes, signers: NDArray[np.bool_], signature: bytes) -> bool:
+        """Return whether `signature` aggregates the votes for `digest` of exactly the mask `signers`."""
+        if signers.shape != (len(self._keys),) or len(signature) != VOTE_SIGNATURE_SIZE:
+            return False
+        if 2 * np.count_nonzero(signers) > len(self._keys):
+            key = self._total_key - self._sum_keys(np.flatnonzero(~signers).tolist())
+        else:
+            key = self._sum_keys(np.flatnonzero(signers).tolist())
+        return _verify_vote(digest, key, signature)
+
+    def select_valid(self, digest: bytes, signatures: Mapping[int, bytes]) -> tuple[NDArray[np.bool_], bytes]:
+        """Drop invalid votes from `signatures` (by member index); return the signer mask and the sum."""
+        points: dict[int, G1Point] = {}
+        for signer, signature in signatures.items():
+            try:
+                points[signer] = _decode_signature(signature)
+            except ValueError:
+                continue
+        valid_signers = self._bisect_votes(digest, points, sorted(points))
+        mask = np.zeros(len(self._keys), dtype=np.bool_)
+        mask[valid_signers] = True
+        return mask, _sum_signatures(points, valid_signers).to_xy_bytes_be()
+
+    def _bisect_votes(
+        self, digest: bytes, points: Mapping[int, G1Point], signers: list[int], is_known_invalid: bool = False
+    ) -> list[int]:
+        if not is_known_invalid and _check_pairing(
+            _hash_vote(digest), self._sum_keys(signers), _sum_signatures(points, signers)
+        ):
+            return signers
+        if len(signers) <= 1:
+            return []
+        middle = len(signers) // 2
+        left = self._bisect_votes(digest, points, signers[:middle])
+        return left + self._bisect_votes(digest, points, signers[middle:], len(left) == middle)
+
+    def _sum_keys(self, indexes: Iterable[int]) -> G2Point:
+        return sum(map(self._keys.__getitem__, indexes), G2Point.identity())
+
+
+@cache
+def _get_blst_generator() -> BlstP2Element:
+    return BlstP2Element().uncompress(G2Point().to_compressed_bytes())
+
+
+def _decode_signature(signature: bytes) -> G1Point:
+    if len(signature) != VOTE_SIGNATURE_SIZE:
+        raise ValueError(f"signature has {len(signature)} bytes, expected {VOTE_SIGNATURE_SIZE}")
+    return G1Point.from_xy_bytes_unchecked_be(signature)
+
+
+def _sum_signatures(points: Mapping[int, G1Point], signers: Iterable[int]) -> G1Point:
+    return sum(map(points.__getitem__, signers), G1Point.identity())
+
+
+@lru_cache(maxsize=64)
+def _hash_vote(digest: bytes) -> G1Point:
+    return G1Point.hash_to_curve(digest, _VOTE_DOMAIN)
+
+
+@lru_cache(maxsize=128)
+def _verify_vote(digest: bytes, key: G2Point, signature: bytes) -> bool:
+    """Cached, because one certificate can arrive in several messages."""
+    try:
+        return _check_pairing(_hash_vote(digest), key, _decode_signature(signature))
+    except ValueError:
+        return False
+
+
+def _check_pairing(message: G1Point, key: G2Point, signature: G1Point) -> bool:
+    return (
+        key != G2Point.identity()
+        and signature.is_in_subgroup()
+        and GT.pairing_check([message, signature], [key, _NEGATED_GENERATOR])
+    )

@@ -1,0 +1,49 @@
+"""Typed JSON documents on disk: keys, join requests, roster drafts, approvals and rosters."""
+
+import os
+import tempfile
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from peermean.errors import InvalidInputError
+
+Document = TypeVar("Document")
+
+
+def load_document(path: Path, document_type: type[Document], description: str) -> Document:
+    """Read `path`. `description` names the expected kind of file in error messages."""
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=document_type)
+    except OSError as error:
+        raise InvalidInputError(f"cannot read the {description} {path}: {error.strerror}") from error
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InvalidInputError(f"{path} is not a valid {description}: {error}") from error
+
+
+def save_document(document: msgspec.Struct, path: Path, mode: int = 0o644) -> None:
+    try:
+        _write_file_atomically(path, msgspec.json.format(msgspec.json.encode(document)) + b"\n", mode)
+    except OSError as error:
+        raise InvalidInputError(f"cannot write {path}: {error.strerror}") from error
+
+
+def _write_file_atomically(path: Path, data: bytes, mode: int = 0o644) -> None:
+    """Replace `path` with `data`. Readers see the old or the new content, also after a power loss."""
+    descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=".", suffix=".partial")
+    try:
+        with os.fdopen(descriptor, "wb") as file:
+            file.write(data)
+            file.flush()
+            os.fchmod(descriptor, mode)
+            os.fsync(descriptor)
+        os.replace(temporary_path, path)
+    except BaseException:
+        os.unlink(temporary_path)
+        raise
+    directory_descriptor = os.open(path.parent, os.O_RDONLY)
+    try:
+        os.fsync(directory_descriptor)
+    finally:
+        os.close(directory_descriptor)

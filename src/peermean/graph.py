@@ -1,0 +1,186 @@
+"""Random regular graphs that every machine derives identically from a seed.
+
+The generator is the pairing model with repair: it joins two random stubs, and if that would create a loop,
+a double edge or a triangle, it splits a random edge between them instead. The same procedure completes a
+partial graph after a roster change, so that few links move. Graphs with fewer than `8 * degree` vertices
+may contain triangles. Randomness comes from BLAKE3, because library generators change between versions.
+"""
+
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+from blake3 import blake3
+from numpy.typing import NDArray
+
+from peermean.crypto.hashing import compute_digest
+
+FAULT_BOUND = 2
+"""F: the largest number of Byzantine neighbors that any member may have."""
+
+UNREACHABLE = 255
+TRIANGLE_FREE_VERTICES_PER_DEGREE = 8
+MAX_CONSECUTIVE_FAILURES = 10_000
+
+Neighbors = tuple[tuple[int, ...], ...]
+
+
+class _RandomStream:
+    _BLOCK_SIZE = 4096
+
+    def __init__(self, domain: str, seed: bytes | int) -> None:
+        self._hasher = blake3(compute_digest(domain, seed))
+        self._offset = 0
+        self._words: list[int] = []
+
+    def draw_index(self, bound: int) -> int:
+        if not self._words:
+            block = self._hasher.digest(self._BLOCK_SIZE, seek=self._offset)
+            self._offset += self._BLOCK_SIZE
+            self._words = np.frombuffer(block, dtype="<u8").tolist()
+        return self._words.pop() % bound
+
+
+class _GraphBuilder:
+    def __init__(self, vertex_count: int, degree: int, seed: bytes | int) -> None:
+        if not 0 < degree < vertex_count or vertex_count * degree % 2:
+            raise ValueError(f"no regular graph has {vertex_count} vertices and degree {degree}")
+        self._degree = degree
+        self._random = _RandomStream("graph", seed)
+        self._avoids_triangles = vertex_count >= TRIANGLE_FREE_VERTICES_PER_DEGREE * degree
+        self._adjacency: list[set[int]] = [set() for _ in range(vertex_count)]
+        self._edges: list[tuple[int, int]] = []
+
+    def add_edge(self, first: int, second: int) -> None:
+        self._adjacency[first].add(second)
+        self._adjacency[second].add(first)
+        self._edges.append((first, second))
+
+    def insert_vertex(self, vertex: int) -> None:
+        """Connect `vertex` by splitting random edges, so that its neighbors are unpredictable."""
+        for _ in range(MAX_CONSECUTIVE_FAILURES):
+            if len(self._adjacency[vertex]) + 2 > self._degree:
+                return
+            self._split_random_edge(vertex, vertex)
+
+    def complete_graph(self) -> Neighbors:
+        stubs = [
+            vertex
+            for vertex, neighbors in enumerate(self._adjacency)
+            for _ in range(self._degree - len(neighbors))
+        ]
+        failure_count = 0
+        while stubs:
+            first, second = self._pop_random_stub(stubs), self._pop_random_stub(stubs)
+            if self._can_connect(first, second):
+                self.add_edge(first, second)
+            elif not self._split_random_edge(first, second):
+                stubs += (first, second)
+                failure_count += 1
+                self._avoids_triangles &= failure_count < MAX_CONSECUTIVE_FAILURES
+                continue
+            failure_count = 0
+        return tuple(tuple(sorted(neighbors)) for neighbors in self._adjacency)
+
+    def _pop_random_stub(self, stubs: list[int]) -> int:
+        index = self._random.draw_index(len(stubs))
+        stubs[index], stubs[-1] = stubs[-1], stubs[index]
+        return stubs.pop()
+
+    def _can_connect(self, first: int, second: int) -> bool:
+        if first == second or second in self._adjacency[first]:
+            return False
+        return not self._avoids_triangles or self._adjacency[first].isdisjoint(self._adjacency[second])
+
+    def _split_random_edge(self, first: int, second: int) -> bool:
+        """Try to replace a random edge (start, end) by (first, start) and (second, end)."""
+        if not self._edges:
+            return False
+        index, is_reversed = divmod(self._random.draw_index(2 * len(self._edges)), 2)
+        start, end = self._edges[index][::-1] if is_reversed else self._edges[index]
+        if not (self._can_connect(first, start) and self._can_connect(second, end)):
+            return False
+        self._edges[index] = self._edges[-1]
+        self._edges.pop()
+        self._adjacency[start].remove(end)
+        self._adjacency[end].remove(start)
+        self.add_edge(first, start)
+        self.add_edge(second, end)
+        return True
+
+
+def generate_graph(vertex_count: int, degree: int, seed: bytes | int) -> Neighbors:
+    """Return the sorted neighbors of each vertex."""
+    return _GraphBuilder(vertex_count, degree, seed).complete_graph()
+
+
+def update_graph(previous: Neighbors, previous_indexes: Sequence[int | None], seed: bytes | int) -> Neighbors:
+    """Return a regular graph that keeps most edges of `previous`.
+
+    `previous_indexes[vertex]` is the index of `vertex` in `previous`, or None for a new vertex.
+    """
+    builder = _GraphBuilder(len(previous_indexes), len(previous[0]), seed)
+    indexes = {old: new for new, old in enumerate(previous_indexes) if old is not None}
+    for old, new in indexes.items():
+        for neighbor in previous[old]:
+            if neighbor > old and neighbor in indexes:
+                builder.add_edge(new, indexes[neighbor])
+    for vertex, old_index in enumerate(previous_indexes):
+        if old_index is None:
+            builder.insert_vertex(vertex)
+    return builder.complete_graph()
+
+
+def is_regular_graph(neighbors: Neighbors, degree: int) -> bool:
+    """Return whether `neighbors` holds sorted rows of a simple, undirected graph of the given `degree`."""
+    return all(
+        len(row) == degree
+        and row == tuple(sorted(set(row) - {vertex}))
+        and all(0 <= neighbor < len(neighbors) and vertex in neighbors[neighbor] for neighbor in row)
+        for vertex, row in enumerate(neighbors)
+    )
+
+
+def compute_distances(neighbor_array: NDArray[np.int32], origin: int) -> NDArray[np.uint8]:
+    """Return the read-only hop count from `origin` to every vertex."""
+    distances = np.full(len(neighbor_array), UNREACHABLE, dtype=np.uint8)
+    distances[origin] = 0
+    for distance in range(1, UNREACHABLE):
+        candidates = neighbor_array[distances == distance - 1].ravel()
+        frontier = candidates[distances[candidates] == UNREACHABLE]
+        if not frontier.size:
+            break
+        distances[frontier] = distance
+    distances.flags.writeable = False
+    return distances
+
+
+def place_cheaters(
+    neighbors: Sequence[Sequence[int]], count: int | None, seed: bytes | int, excluded: Iterable[int] = (0,)
+) -> list[int]:
+    """Choose `count` random vertices outside `excluded`, with at most F among the neighbors of any vertex.
+
+    `count=None` gives a maximal set. Raise ValueError if no greedy attempt finds `count` vertices.
+    """
+    random = _RandomStream("cheater placement", seed)
+    candidates = sorted(set(range(len(neighbors))).difference(excluded))
+    largest_count = 0
+    for _ in range(50):
+        chosen = _place_greedily(neighbors, sorted(candidates, key=lambda _: random.draw_index(2**63)))
+        if count is None or len(chosen) >= count:
+            return sorted(chosen[:count])
+        largest_count = max(largest_count, len(chosen))
+    raise ValueError(
+        f"cannot place {count} cheaters among {len(neighbors)} members with at most {FAULT_BOUND} "
+        f"per neighborhood; the largest placement found has {largest_count}"
+    )
+
+
+def _place_greedily(neighbors: Sequence[Sequence[int]], candidates: Iterable[int]) -> list[int]:
+    cheater_counts = [0] * len(neighbors)
+    chosen = []
+    for vertex in candidates:
+        if all(cheater_counts[neighbor] < FAULT_BOUND for neighbor in neighbors[vertex]):
+            chosen.append(vertex)
+            for neighbor in neighbors[vertex]:
+                cheater_counts[neighbor] += 1
+    return chosen

@@ -1,0 +1,87 @@
+"""A member's public record. The member signs it, and it serves as the request to join a roster."""
+
+import re
+from functools import lru_cache
+
+import msgspec
+from nacl.bindings import crypto_scalarmult
+from nacl.exceptions import CryptoError
+
+from peermean.crypto.hashing import compute_digest
+from peermean.crypto.multisignatures import verify_possession
+from peermean.crypto.signatures import verify_signature
+from peermean.crypto.tls_certificates import encode_certificate_body
+from peermean.errors import InvalidInputError
+
+MAX_MEMBER_COUNT = 16_384
+EXCHANGE_KEY_SIZE = 32
+
+_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
+_ADDRESS_PATTERN = re.compile(r"(?:\[([0-9A-Fa-f:.]+)\]|([A-Za-z0-9._-]{1,253})):([0-9]{1,5})")
+
+
+class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=False):
+    name: str
+    address: str | None
+    """The `host:port` that peers dial, or None for an outbound-only member."""
+    signing_key: bytes
+    exchange_key: bytes
+    vote_key: bytes
+    possession_proof: bytes
+    certificate_signature: bytes
+    signature: bytes = b""
+
+    def compute_statement(self) -> bytes:
+        """Return the digest that `signature` signs: that of all other fields."""
+        return compute_digest("member record", msgspec.structs.astuple(self)[:-1])
+
+    def compute_fingerprint(self) -> str:
+        """Return a short digest of the public keys, for comparison over an independent channel."""
+        return compute_digest("member keys", self.signing_key, self.exchange_key, self.vote_key)[:16].hex()
+
+
+def validate_name(name: str) -> None:
+    if not _NAME_PATTERN.fullmatch(name):
+        raise InvalidInputError(
+            f"name {name!r} must have 1 to 64 ASCII letters, digits, '.', '_' or '-', "
+            "and start with a letter or digit"
+        )
+
+
+def parse_address(address: str) -> tuple[str, int]:
+    """Split `host:port` or `[IPv6 address]:port`."""
+    match = _ADDRESS_PATTERN.fullmatch(address)
+    if match is None or int(match[3]) > 65_535:
+        raise InvalidInputError(f"address {address!r} must have the form host:port, with a port up to 65535")
+    return match[1] or match[2], int(match[3])
+
+
+@lru_cache(maxsize=2 * MAX_MEMBER_COUNT)
+def verify_member(member: Member) -> None:
+    """Raise InvalidInputError unless `member` is well formed and signed by the owner of its keys.
+
+    Successes are cached, so further roster versions and forked processes pay only for new records.
+    """
+    validate_name(member.name)
+    if member.address is not None:
+        parse_address(member.address)
+    key = member.signing_key
+    if not verify_signature(key, member.compute_statement(), member.signature):
+        raise InvalidInputError(f"the record of member {member.name} has an invalid signature")
+    if not verify_signature(key, encode_certificate_body(key), member.certificate_signature):
+        raise InvalidInputError(f"member {member.name} has an invalid certificate_signature")
+    if not _is_valid_exchange_key(member.exchange_key):
+        raise InvalidInputError(f"member {member.name} has an invalid exchange_key")
+    if not verify_possession(member.vote_key, member.possession_proof):
+        raise InvalidInputError(f"member {member.name} has an invalid vote_key or possession_proof")
+
+
+def _is_valid_exchange_key(exchange_key: bytes) -> bool:
+    """Reject points of small order, with which X25519 fails for every secret key."""
+    if len(exchange_key) != EXCHANGE_KEY_SIZE:
+        return False
+    try:
+        crypto_scalarmult(bytes(EXCHANGE_KEY_SIZE), exchange_key)
+    except CryptoError:
+        return False
+    return True
