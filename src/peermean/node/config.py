@@ -11,6 +11,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 
 from peermean.errors import InvalidInputError
+from peermean.member import parse_address
 
 CONFIG_FILE_NAME = "peermean.toml"
 DEFAULT_API_ADDRESS = "127.0.0.1:7401"
@@ -43,7 +44,7 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
 
     key_file: Path
     roster_directory: Path
-    """One `*.json` file for each roster version. The node notices new files while it runs."""
+    """One `roster-*.json` file for each roster version. The node notices new files while it runs."""
     state_directory: Path
     listen_address: str | None = None
     """`HOST:PORT` for peer connections. Without it, the node only dials out."""
@@ -57,22 +58,14 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     def __post_init__(self) -> None:
         for address in (self.listen_address, self.api_address):
             if address is not None:
-                split_address(address)
+                parse_address(address)
 
     @property
     def api_url(self) -> str:
         """The URL under which a client on the same host reaches the API."""
-        host, port = split_address(self.api_address)
+        host, port = parse_address(self.api_address)
         host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(host, host)
         return f"http://[{host}]:{port}" if ":" in host else f"http://{host}:{port}"
-
-
-def split_address(address: str) -> tuple[str, int]:
-    """Split `HOST:PORT` or `[IPV6]:PORT`. Raise ValueError if `address` has another form."""
-    host, _, port = address.rpartition(":")
-    if not host or not port.isdecimal() or not 0 < int(port) < 65536:
-        raise ValueError(f"address {address!r} is not HOST:PORT with a port from 1 to 65535")
-    return host.strip("[]"), int(port)
 
 
 def generate_token() -> str:
@@ -93,7 +86,7 @@ def load_config(path: Path) -> NodeConfig:
         return msgspec.toml.decode(path.read_bytes(), type=NodeConfig, dec_hook=decode_path)
     except OSError as error:
         raise InvalidInputError(f"cannot read configuration file {path}: {error.strerror}") from error
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+    except (msgspec.DecodeError, UnicodeDecodeError, InvalidInputError) as error:
         raise InvalidInputError(f"invalid configuration file {path}: {error}") from error
 
 

@@ -1,0 +1,57 @@
+"""The entry point of the `peermean` command.
+
+A command imports the protocol only when it runs, because loading the compiled kernels takes about a second.
+"""
+
+import sys
+from importlib.metadata import version
+from typing import Annotated
+
+import typer
+
+from peermean import errors
+from peermean.cli import cluster, demo, node, results, sessions
+from peermean.cli.common import ExitCode, escape_text
+from peermean.client import SessionRefusedError, WaitTimeoutError
+
+EXIT_CODES: dict[type[errors.PeermeanError], ExitCode] = {
+    errors.InvalidInputError: ExitCode.INVALID_INPUT,
+    errors.NotFoundError: ExitCode.NOT_FOUND,
+    errors.ForbiddenError: ExitCode.FORBIDDEN,
+    errors.ConflictError: ExitCode.CONFLICT,
+    errors.LimitExceededError: ExitCode.LIMIT_EXCEEDED,
+    errors.UnavailableError: ExitCode.UNAVAILABLE,
+    SessionRefusedError: ExitCode.REFUSED,
+    WaitTimeoutError: ExitCode.TIMEOUT,
+}
+
+app = typer.Typer(no_args_is_help=True, pretty_exceptions_enable=False, add_completion=False)
+app.add_typer(sessions.app, name="session")
+app.add_typer(node.app, name="node")
+app.add_typer(cluster.app, name="cluster")
+app.command("verify")(results.verify_result)
+app.command("demo")(demo.run_demo)
+sessions.app.command("result")(results.show_result)
+sessions.app.command("propose-ranges")(results.propose_next_ranges)
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        print(f"peermean {version('peermean')}")
+        raise typer.Exit
+
+
+@app.callback()
+def parse_global_options(
+    _: Annotated[bool, typer.Option("--version", callback=_print_version, help="Print the version.")] = False,
+) -> None:
+    """Private, attack-resistant averages and joint prices on a peer-to-peer network."""
+
+
+def main() -> None:
+    try:
+        app()
+    except errors.PeermeanError as error:
+        print(f"error: {escape_text(str(error))}", file=sys.stderr)
+        codes = (code for error_class, code in EXIT_CODES.items() if isinstance(error, error_class))
+        sys.exit(next(codes, ExitCode.FAILURE))

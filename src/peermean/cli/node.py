@@ -1,0 +1,89 @@
+"""`peermean node`: run a node and inspect it."""
+
+from importlib.metadata import version
+from typing import Annotated
+
+import typer
+
+from peermean.cli.common import (
+    DEFAULT_CONFIG_FILE,
+    ConfigOption,
+    JsonOption,
+    escape_text,
+    print_json,
+    print_table,
+)
+from peermean.client import Client
+from peermean.node.config import load_config
+from peermean.node.openapi import build_openapi_document
+
+app = typer.Typer(no_args_is_help=True, help="Run and inspect your node.")
+
+
+@app.command("run")
+def run_configured_node(config_file: ConfigOption = DEFAULT_CONFIG_FILE) -> None:
+    """Run the node in the foreground until SIGTERM or SIGINT. It logs JSON lines to stderr."""
+    config = load_config(config_file)
+    from peermean.node.runtime import run_node
+
+    run_node(config)
+
+
+@app.command("status")
+def show_status(config_file: ConfigOption = DEFAULT_CONFIG_FILE, as_json: JsonOption = False) -> None:
+    """Show the node's readiness, roster, warnings and neighbors."""
+    with Client.from_config(config_file) as client:
+        node, health = client.get_node(), client.get_health()
+    if as_json:
+        print_json(node)
+        return
+    roster = node.rosters[-1]
+    print(f"Member:  {node.name}{' (organizer)' if node.is_organizer else ''}")
+    print(f"Health:  {health.status}")
+    print(f"Roster:  version {roster.version}, {roster.member_count} members")
+    for warning in filter(None, (node.storage_error, *node.warnings)):
+        print(f"Warning: {escape_text(warning)}")
+    print()
+    print_table(("neighbor", "health"), node.neighbors.items())
+
+
+@app.command("report")
+def show_report(
+    session_count: Annotated[
+        int, typer.Option("--sessions", help="Number of latest sessions to cover.")
+    ] = 20,
+    config_file: ConfigOption = DEFAULT_CONFIG_FILE,
+    as_json: JsonOption = False,
+) -> None:
+    """List the members that were absent or accused in recent sessions: candidates for suspension."""
+    with Client.from_config(config_file) as client:
+        report = client.get_report(session_count)
+    if as_json:
+        print_json(report)
+        return
+    print(f"{len(report.members)} members were absent or accused in the last {report.session_count} sessions")
+    rows = [
+        (
+            member.name,
+            f"{member.absent_count} of {member.session_count}",
+            "yes" if member.is_persistently_absent else "no",
+            len(member.accusations),
+            "; ".join(member.observations),
+        )
+        for member in report.members
+    ]
+    if rows:
+        print_table(("member", "absent", "persistently", "certified accusations", "seen by this node"), rows)
+
+
+@app.command("dashboard")
+def print_dashboard_url(config_file: ConfigOption = DEFAULT_CONFIG_FILE) -> None:
+    """Print the dashboard's URL. It contains the API token."""
+    config = load_config(config_file)
+    print(f"{config.api_url}/#token={config.token}")
+
+
+@app.command("openapi")
+def print_openapi() -> None:
+    """Print the OpenAPI description of the HTTP API."""
+    print_json(build_openapi_document(version("peermean")))

@@ -1,0 +1,53 @@
+"""Progress displays. They write to stderr, and animate only on a terminal."""
+
+import math
+import time
+from contextlib import AbstractContextManager
+
+from rich.console import Console
+from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn, TimeElapsedColumn
+
+from peermean.cli.common import escape_text
+from peermean.client import Client, WaitTimeoutError
+from peermean.node.documents import SessionInfo
+
+PHASES = ("submission", "queued", "contribution", "agreement", "mixing", "audit", "lanes", "finished")
+_REFRESH_SECONDS = 0.25
+
+
+def show_activity(description: str) -> AbstractContextManager[object]:
+    """Show a spinner while the context is active."""
+    return Console(stderr=True).status(description)
+
+
+def describe_state(session: SessionInfo) -> str:
+    phase = f" ({session.phase})" if session.status in ("running", "delayed") else ""
+    return escape_text(f"{session.status}{phase}{f': {session.reason}' if session.reason else ''}")
+
+
+def watch_session(client: Client, session_id: str, timeout_seconds: float | None) -> SessionInfo:
+    """Show the session's progress until it is final. The node may restart in the meantime."""
+    console = Console(stderr=True, markup=False, highlight=False)
+    columns = (
+        SpinnerColumn(),
+        BarColumn(),
+        TimeElapsedColumn(),
+        TextColumn("{task.description}", markup=False),
+    )
+    deadline = time.monotonic() + (math.inf if timeout_seconds is None else timeout_seconds)
+    previous_state = None
+    with Progress(*columns, console=console, transient=True, disable=not console.is_terminal) as progress:
+        task = progress.add_task("", total=len(PHASES) - 1)
+        while True:
+            try:
+                return client.wait_until_final(session_id, _REFRESH_SECONDS)
+            except WaitTimeoutError as error:
+                session = error.session
+            state = describe_state(session) if session else "waiting for the node"
+            if time.monotonic() >= deadline:
+                raise WaitTimeoutError(f"session {session_id} after {timeout_seconds:g} s: {state}", session)
+            completed = PHASES.index(session.phase) if session and session.phase in PHASES else None
+            progress.update(task, description=state, completed=completed)
+            if state != previous_state and not console.is_terminal:
+                console.print(state, soft_wrap=True)
+            previous_state = state

@@ -1,0 +1,166 @@
+"""Commands that read results: show or export one, verify one offline, and propose the next ranges."""
+
+from collections import defaultdict
+from collections.abc import Mapping
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated, Any
+
+import msgspec
+import typer
+
+from peermean.alliance.roster_directory import load_roster_directory
+from peermean.cli.common import (
+    DEFAULT_CONFIG_FILE,
+    ConfigOption,
+    JsonOption,
+    escape_text,
+    print_json,
+    print_table,
+    write_output,
+)
+from peermean.cli.progress import watch_session
+from peermean.cli.sessions import OutputOption, SessionArgument, TimeoutOption, resolve_session_id
+from peermean.client import Client, SessionRefusedError, check_not_refused, read_file
+from peermean.errors import InvalidInputError, PeermeanError
+from peermean.files.results import export_result, tabulate_lanes
+from peermean.roster import Roster, load_roster
+
+_BOUND_SUFFIXES = ("_influence", "_lower", "_upper", "_tolerance")
+
+
+class ResultFormat(StrEnum):
+    TABLE = "table"
+    CSV = "csv"
+    XLSX = "xlsx"
+    JSON = "json"
+    OUTCOME = "outcome"
+
+
+class VerificationError(PeermeanError):
+    """An outcome's certificates are invalid, or a result differs from its outcome."""
+
+
+def show_result(
+    session: SessionArgument,
+    file_format: Annotated[
+        ResultFormat | None,
+        typer.Option(
+            "--format", help="Default: the extension of --output, or table. `verify` reads outcome."
+        ),
+    ] = None,
+    output_file: OutputOption = None,
+    should_wait: Annotated[bool, typer.Option("--wait", help="Wait until the session is final.")] = False,
+    timeout_seconds: TimeoutOption = None,
+    config_file: ConfigOption = DEFAULT_CONFIG_FILE,
+    as_json: JsonOption = False,
+) -> None:
+    """Show or export a session's result."""
+    file_format = _choose_format(ResultFormat.JSON if as_json else file_format, output_file)
+    with Client.from_config(config_file) as client:
+        session_id = resolve_session_id(client, session)
+        if should_wait or timeout_seconds is not None:
+            watch_session(client, session_id, timeout_seconds)
+        if file_format is ResultFormat.OUTCOME:
+            write_output(client.get_outcome(session_id), output_file)
+            return
+        check_not_refused(client.get_session(session_id))
+        document = msgspec.json.decode(client.export_result(session_id))
+    if file_format is ResultFormat.TABLE:
+        _print_result(document)
+    else:
+        write_output(export_result(document, file_format), output_file)
+
+
+def verify_result(
+    outcome_file: Annotated[Path, typer.Argument(help="From `session result --format outcome`.")],
+    roster_path: Annotated[Path, typer.Option("--roster", help="A roster file, or a roster directory.")],
+    result_file: Annotated[
+        Path | None, typer.Option("--result", help="A JSON or CSV export that must match the outcome.")
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Check an outcome's certificates offline. It needs no node and no key."""
+    from peermean.protocol.outcome import render_result
+
+    outcome = read_file(outcome_file)
+    roster, refusal = _verify_outcome(outcome, roster_path)
+    if refusal is not None:
+        raise SessionRefusedError(f"the outcome is valid, and certifies a refusal: {refusal}")
+    document = msgspec.json.decode(render_result(roster, outcome))
+    if result_file is not None and not _is_export_of(read_file(result_file), document):
+        raise VerificationError(f"{result_file} differs from the certified result")
+    if as_json:
+        print_json(document)
+        return
+    print(f"Valid: certified under roster version {roster.version} ({roster.roster_id.hex()[:16]})")
+    for name, value in document.items():
+        print(escape_text(f"{name}: {len(value) if isinstance(value, list | dict) else value}"))
+
+
+def propose_next_ranges(
+    sessions: Annotated[list[str], typer.Argument(metavar="SESSION...", help="Done sessions, oldest first.")],
+    period: Annotated[str, typer.Option(help="The next session's period.")],
+    output_file: OutputOption = None,
+    config_file: ConfigOption = DEFAULT_CONFIG_FILE,
+) -> None:
+    """Write the last session's JSON with ranges narrowed around earlier results, for `session create`."""
+    from peermean.statistics.ranges import propose_ranges
+
+    with Client.from_config(config_file) as client:
+        session_ids = [resolve_session_id(client, session) for session in sessions]
+        results = [msgspec.json.decode(client.export_result(session_id)) for session_id in session_ids]
+        spec = propose_ranges(client.get_spec(session_ids[-1]), results)
+    spec = msgspec.structs.replace(spec, period=period, closes_at=None)
+    write_output(msgspec.json.format(msgspec.json.encode(spec)) + b"\n", output_file)
+
+
+def _choose_format(file_format: ResultFormat | None, output_file: Path | None) -> ResultFormat:
+    if output_file is None:
+        if file_format in (ResultFormat.XLSX, ResultFormat.OUTCOME):
+            raise InvalidInputError(f"format {file_format} is binary and needs --output")
+        return file_format or ResultFormat.TABLE
+    name = file_format or output_file.suffix.lower().lstrip(".")
+    if name not in set(ResultFormat) - {ResultFormat.TABLE}:
+        raise InvalidInputError(
+            f"--output {output_file} needs the extension or --format csv, xlsx, json or outcome"
+        )
+    return ResultFormat(name)
+
+
+def _print_result(document: Mapping[str, Any]) -> None:
+    header, *rows = tabulate_lanes(document)
+    indexes = [index for index, name in enumerate(header) if not str(name).endswith(_BOUND_SUFFIXES)]
+    print_table(
+        [str(header[index]) for index in indexes], ([row[index] for index in indexes] for row in rows)
+    )
+    print(f"\nCounted: {len(document['counted'])} members")
+    names_by_reason = defaultdict(list)
+    for name, reason in document["excluded"].items():
+        names_by_reason[reason].append(name)
+    for reason, names in names_by_reason.items():
+        print(escape_text(f"Excluded ({reason}): {', '.join(names)}"))
+
+
+def _verify_outcome(outcome: bytes, roster_path: Path) -> tuple[Roster, str | None]:
+    """Return the roster version that certifies `outcome`, and the reason if the session was refused."""
+    from peermean.protocol.outcome import verify_outcome
+    from peermean.protocol.step import ProtocolViolationError
+
+    rosters = load_roster_directory(roster_path) if roster_path.is_dir() else [load_roster(roster_path)]
+    if not rosters:
+        raise InvalidInputError(f"directory {roster_path} holds no roster")
+    failures = []
+    for roster in reversed(rosters):
+        try:
+            return roster, verify_outcome(roster, outcome).manifest.refusal
+        except ProtocolViolationError as error:
+            failures.append(f"under roster version {roster.version}: {error}")
+    raise VerificationError(f"the outcome is invalid {'; '.join(failures)}")
+
+
+def _is_export_of(data: bytes, document: Mapping[str, Any]) -> bool:
+    try:
+        return bool(msgspec.json.decode(data) == document)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return data.splitlines() == export_result(document, "csv").splitlines()

@@ -1,0 +1,207 @@
+"""`peermean session`: announce, submit to, close and follow sessions through the member's own node."""
+
+import functools
+import inspect
+from collections.abc import Callable
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+import msgspec
+import typer
+
+from peermean.cli.common import (
+    DEFAULT_CONFIG_FILE,
+    ConfigOption,
+    JsonOption,
+    escape_text,
+    print_json,
+    print_table,
+    write_output,
+)
+from peermean.cli.progress import describe_state, watch_session
+from peermean.client import Client, check_not_refused, read_file
+from peermean.errors import InvalidInputError, NotFoundError
+from peermean.files.options import ReadOptions, get_option_descriptions, parse_read_options
+from peermean.files.submissions import SubmissionPreview
+from peermean.node.documents import SessionInfo
+from peermean.statistics.spec import decode_spec
+
+SESSION_ID_LENGTH = 64
+SHORT_ID_LENGTH = 12
+
+app = typer.Typer(no_args_is_help=True, help="Run sessions through your node.")
+
+SessionArgument = Annotated[
+    str, typer.Argument(metavar="SESSION", help="A session's id, or a unique prefix.")
+]
+OutputOption = Annotated[Path | None, typer.Option("--output", "-o", help="File to write; default: stdout.")]
+TimeoutOption = Annotated[float | None, typer.Option("--timeout", min=0, help="Seconds to wait at most.")]
+
+
+def resolve_session_id(client: Client, prefix: str) -> str:
+    if len(prefix) == SESSION_ID_LENGTH and prefix.isalnum():
+        return prefix
+    matches = [session.id for session in client.list_sessions() if session.id.startswith(prefix)]
+    if not matches:
+        raise NotFoundError(f"the node knows no session whose id starts with {prefix!r}")
+    if len(matches) > 1:
+        raise InvalidInputError(f"{len(matches)} sessions have an id that starts with {prefix!r}")
+    return matches[0]
+
+
+def _add_read_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Replace the keyword parameter `options` of `command` with one flag for each field of ReadOptions."""
+    descriptions = get_option_descriptions()
+
+    @functools.wraps(command, assigned=("__name__", "__doc__"))
+    def run_command(**arguments: Any) -> None:
+        options = parse_read_options({name: arguments.pop(name) for name in descriptions})
+        command(**arguments, options=options)
+
+    parameters = [value for name, value in inspect.signature(command).parameters.items() if name != "options"]
+    for name, description in descriptions.items():
+        annotation = Annotated[str | None, typer.Option(help=description, rich_help_panel="Reading the file")]
+        parameters.append(
+            inspect.Parameter(name, inspect.Parameter.KEYWORD_ONLY, default=None, annotation=annotation)
+        )
+    run_command.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
+    run_command.__annotations__ = {parameter.name: parameter.annotation for parameter in parameters}
+    return run_command
+
+
+@app.command("create")
+def create_session(
+    spec_file: Annotated[Path, typer.Argument(help="The session as JSON: topic, period, lanes, statistics.")],
+    period: Annotated[str | None, typer.Option(help="Replaces the file's period.")] = None,
+    closes_at: Annotated[str | None, typer.Option(help="ISO 8601 time at which submissions end.")] = None,
+    config_file: ConfigOption = DEFAULT_CONFIG_FILE,
+    as_json: JsonOption = False,
+) -> None:
+    """Announce a session and print its id. Only an organizer can."""
+    document = msgspec.to_builtins(decode_spec(read_file(spec_file)))
+    document |= {name: value for name, value in (("period", period), ("closes_at", closes_at)) if value}
+    with Client.from_config(config_file) as client:
+        session_id = client.create_session(document)
+    if as_json:
+        print_json({"id": session_id})
+    else:
+        print(session_id)
+
+
+@app.command("list")
+def list_sessions(config_file: ConfigOption = DEFAULT_CONFIG_FILE, as_json: JsonOption = False) -> None:
+    """List the sessions that the node knows, oldest first."""
+    with Client.from_config(config_file) as client:
+        sessions = client.list_sessions()
+    if as_json:
+        print_json(sessions)
+        return
+    rows = (
+        (
+            item.id[:SHORT_ID_LENGTH],
+            item.topic,
+            item.period,
+            "yes" if item.has_input else "no",
+            describe_state(item),
+        )
+        for item in sessions
+    )
+    print_table(("id", "topic", "period", "submitted", "status"), rows)
+
+
+@app.command("template")
+def write_template(
+    session: SessionArgument,
+    output_file: OutputOption = None,
+    config_file: ConfigOption = DEFAULT_CONFIG_FILE,
+) -> None:
+    """Write a file with the session's lanes and empty costs: CSV, or xlsx if --output ends in .xlsx."""
+    is_workbook = output_file is not None and output_file.suffix.lower() == ".xlsx"
+    file_format: Literal["csv", "xlsx"] = "xlsx" if is_workbook else "csv"
+    with Client.from_config(config_file) as client:
+        write_output(client.get_template(resolve_session_id(client, session), file_format), output_file)
+
+
+@app.command("submit")
+@_add_read_options
+def submit_file(
+    session: SessionArgument,
+    file: Annotated[Path, typer.Argument(help="CSV, TSV or xlsx with the columns lane and cost.")],
+    is_dry_run: Annotated[bool, typer.Option("--dry-run", help="Only show what would be submitted.")] = False,
+    allow_repeat: Annotated[
+        bool, typer.Option("--allow-repeat", help="Submit repeated data, although that can reveal it.")
+    ] = False,
+    config_file: ConfigOption = DEFAULT_CONFIG_FILE,
+    as_json: JsonOption = False,
+    *,
+    options: ReadOptions,
+) -> None:
+    """Submit your costs. Until the session closes, submitting again replaces them."""
+    with Client.from_config(config_file) as client:
+        session_id = resolve_session_id(client, session)
+        if is_dry_run:
+            (print_json if as_json else _print_preview)(client.preview_file(session_id, file, options))
+            return
+        receipt = client.submit_file(session_id, file, options, allow_repeat)
+    if as_json:
+        print_json(receipt)
+    else:
+        print(f"Submitted {receipt.lane_count} lanes to session {session_id[:SHORT_ID_LENGTH]}")
+
+
+@app.command("close")
+def close_session(
+    session: SessionArgument, config_file: ConfigOption = DEFAULT_CONFIG_FILE, as_json: JsonOption = False
+) -> None:
+    """End the submission window now. Only the session's organizer can."""
+    with Client.from_config(config_file) as client:
+        _print_session(client.close_session(resolve_session_id(client, session)), as_json)
+
+
+@app.command("status")
+def show_status(
+    session: SessionArgument, config_file: ConfigOption = DEFAULT_CONFIG_FILE, as_json: JsonOption = False
+) -> None:
+    """Show a session's current status."""
+    with Client.from_config(config_file) as client:
+        _print_session(client.get_session(resolve_session_id(client, session)), as_json)
+
+
+@app.command("watch")
+def watch_progress(
+    session: SessionArgument,
+    timeout_seconds: TimeoutOption = None,
+    config_file: ConfigOption = DEFAULT_CONFIG_FILE,
+    as_json: JsonOption = False,
+) -> None:
+    """Show progress until the session is done or refused."""
+    with Client.from_config(config_file) as client:
+        final_session = watch_session(client, resolve_session_id(client, session), timeout_seconds)
+    _print_session(final_session, as_json)
+    check_not_refused(final_session)
+
+
+def _print_session(session: SessionInfo, as_json: bool) -> None:
+    if as_json:
+        print_json(session)
+        return
+    lines = [
+        f"Session:   {session.id}",
+        f"Topic:     {session.topic}, period {session.period}",
+        f"Status:    {describe_state(session)}",
+        f"Submitted: {'yes' if session.has_input else 'no'}",
+    ]
+    if session.finished_at is not None:
+        lines.append(f"Finished:  {datetime.fromtimestamp(session.finished_at, UTC):%Y-%m-%d %H:%M:%S} UTC")
+    lines += [f"Observed:  {item.member}: {item.description}" for item in session.observations]
+    print(escape_text("\n".join(lines)))
+
+
+def _print_preview(preview: SubmissionPreview) -> None:
+    print_table(("lane", "cost", "volume"), ((lane.lane, lane.cost, lane.volume) for lane in preview.lanes))
+    print(
+        f"\nDry run: {len(preview.lanes)} lanes from {preview.row_count} rows "
+        f"({preview.skipped_row_count} skipped, {preview.merged_row_count} merged, "
+        f"{preview.rounded_value_count} rounded). Nothing was submitted."
+    )

@@ -1,0 +1,271 @@
+"""A typed client for the HTTP API of a node.
+
+    with Client.from_config("peermean.toml") as client:
+        client.submit_file(session_id, "costs.xlsx")
+        result = client.wait_for_result(session_id)
+
+Methods raise the classes of `peermean.errors`. Every write is idempotent, so it is safe to repeat a call that
+raised UnavailableError.
+"""
+
+import functools
+import math
+import ssl
+import time
+from collections.abc import Mapping
+from http import HTTPStatus
+from os import PathLike
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Literal, Self, TypeVar
+
+import httpx
+import msgspec
+
+from peermean.errors import ForbiddenError, InvalidInputError, NotFoundError, PeermeanError, UnavailableError
+from peermean.files.options import DEFAULT_OPTIONS, ReadOptions
+from peermean.files.results import export_dataframe
+from peermean.files.submissions import SubmissionPreview, SubmittedLane
+from peermean.node.config import load_config
+from peermean.node.documents import (
+    ERROR_STATUSES,
+    CreatedSession,
+    ErrorDocument,
+    Health,
+    NodeInfo,
+    ParticipationReport,
+    SessionInfo,
+    SessionList,
+    SessionResult,
+    StoredInput,
+    SubmissionReceipt,
+)
+from peermean.statistics.spec import SessionSpec
+
+if TYPE_CHECKING:
+    import pandas
+
+DEFAULT_TIMEOUT_SECONDS = 150.0
+_LONG_POLL_SECONDS = 10.0
+_RETRY_INTERVAL_SECONDS = 0.2
+_ERROR_CLASSES: dict[int, type[PeermeanError]] = {
+    **{status: error_class for error_class, status in ERROR_STATUSES.items()},
+    HTTPStatus.UNAUTHORIZED: ForbiddenError,
+}
+
+T = TypeVar("T")
+FileSource = bytes | str | PathLike[str]
+"""The content of a file, or its path."""
+
+
+class SessionRefusedError(PeermeanError):
+    """The members agreed to end the session without a result."""
+
+
+class WaitTimeoutError(PeermeanError, TimeoutError):
+    """The session did not reach the awaited state in time. It continues.
+
+    `session` is its last state, or None if the node did not answer or does not know it.
+    """
+
+    def __init__(self, message: str, session: SessionInfo | None) -> None:
+        super().__init__(message)
+        self.session = session
+
+
+class Client:
+    """A connection to one node. `timeout_seconds` applies to each request."""
+
+    def __init__(self, api_url: str, token: str, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> None:
+        self.api_url = api_url
+        try:
+            self._http = httpx.Client(
+                base_url=api_url,
+                headers={"Authorization": f"Bearer {token}"},
+                timeout=timeout_seconds,
+                verify=_get_tls_context(),
+                trust_env=False,  # A proxy from the environment would see the token and the costs.
+            )
+        except (httpx.InvalidURL, UnicodeEncodeError) as error:
+            raise InvalidInputError(f"invalid API URL {api_url!r} or token: {error}") from error
+
+    @classmethod
+    def from_config(cls, path: str | PathLike[str]) -> Self:
+        """Connect to the node with the configuration file at `path`."""
+        config = load_config(Path(path))
+        return cls(config.api_url, config.token)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._http.close()
+
+    def create_session(self, spec: SessionSpec | Mapping[str, Any]) -> str:
+        """Announce a session and return its identifier. Only an organizer's node can."""
+        body = self._request("POST", "/v1/sessions", msgspec.json.encode(spec), "application/json")
+        return msgspec.json.decode(body, type=CreatedSession).id
+
+    def submit_file(
+        self,
+        session_id: str,
+        file: FileSource,
+        options: ReadOptions = DEFAULT_OPTIONS,
+        allow_repeat: bool = False,
+    ) -> SubmissionReceipt:
+        """Submit or correct this member's CSV, TSV or xlsx file."""
+        query = msgspec.to_builtins(options) | {"allow_repeat": allow_repeat}
+        body = self._request("PUT", f"/v1/sessions/{session_id}/input", _read_source(file), query=query)
+        return msgspec.json.decode(body, type=SubmissionReceipt)
+
+    def preview_file(
+        self, session_id: str, file: FileSource, options: ReadOptions = DEFAULT_OPTIONS
+    ) -> SubmissionPreview:
+        """Return what `submit_file` would submit, without submitting it."""
+        query = msgspec.to_builtins(options)
+        body = self._request("POST", f"/v1/sessions/{session_id}/preview", _read_source(file), query=query)
+        return msgspec.json.decode(body, type=SubmissionPreview)
+
+    def close_session(self, session_id: str) -> SessionInfo:
+        """End the submission window. Only the node that announced the session can."""
+        return msgspec.json.decode(
+            self._request("POST", f"/v1/sessions/{session_id}/close"), type=SessionInfo
+        )
+
+    def get_session(self, session_id: str, wait_seconds: float = 0.0) -> SessionInfo:
+        """Return the session's state, as soon as it is final or after `wait_seconds`."""
+        return self._get(f"/v1/sessions/{session_id}", SessionInfo, wait=wait_seconds)
+
+    def list_sessions(self) -> list[SessionInfo]:
+        return self._get("/v1/sessions", SessionList).sessions
+
+    def get_spec(self, session_id: str) -> SessionSpec:
+        return self._get(f"/v1/sessions/{session_id}/spec", SessionSpec)
+
+    def get_input(self, session_id: str) -> list[SubmittedLane]:
+        """Return this member's stored submission."""
+        return self._get(f"/v1/sessions/{session_id}/input", StoredInput).lanes
+
+    def get_template(self, session_id: str, file_format: Literal["csv", "xlsx"] = "csv") -> bytes:
+        """Return a file with the catalog's lanes and empty costs."""
+        return self._request("GET", f"/v1/sessions/{session_id}/template", query={"format": file_format})
+
+    def get_result(self, session_id: str) -> SessionResult:
+        """Return the result. Raise ConflictError unless the session is done."""
+        return self._get(f"/v1/sessions/{session_id}/result", SessionResult)
+
+    def export_result(self, session_id: str, file_format: Literal["json", "csv", "xlsx"] = "json") -> bytes:
+        return self._request("GET", f"/v1/sessions/{session_id}/result", query={"format": file_format})
+
+    def get_dataframe(self, session_id: str) -> "pandas.DataFrame":
+        """Return the result with one row per lane. It needs the extra `peermean[pandas]`."""
+        return export_dataframe(msgspec.json.decode(self.export_result(session_id)))
+
+    def get_outcome(self, session_id: str) -> bytes:
+        """Return the certified outcome, for `peermean verify`."""
+        return self._request("GET", f"/v1/sessions/{session_id}/outcome")
+
+    def wait_for_announcement(self, session_id: str, timeout_seconds: float = math.inf) -> SessionInfo:
+        """Return once the node knows the session."""
+        return self._wait(session_id, timeout_seconds, until_final=False)
+
+    def wait_until_final(self, session_id: str, timeout_seconds: float = math.inf) -> SessionInfo:
+        """Return once the session is done or refused. The node may restart in the meantime."""
+        return self._wait(session_id, timeout_seconds, until_final=True)
+
+    def wait_for_result(self, session_id: str, timeout_seconds: float = math.inf) -> SessionResult:
+        """Like `wait_until_final`, but return the result or raise SessionRefusedError."""
+        check_not_refused(self.wait_until_final(session_id, timeout_seconds))
+        return self.get_result(session_id)
+
+    def get_node(self) -> NodeInfo:
+        return self._get("/v1/node", NodeInfo)
+
+    def get_health(self) -> Health:
+        """Return the node's health. Raise UnavailableError only if the node does not answer."""
+        response = self._send(self._http.build_request("GET", "/health"))
+        try:
+            return msgspec.json.decode(response.content, type=Health)
+        except msgspec.DecodeError:
+            raise UnavailableError(f"the server at {self.api_url} is not a peermean node") from None
+
+    def get_report(self, session_count: int = 20) -> ParticipationReport:
+        """Return the members that were absent or accused in the last `session_count` finished sessions."""
+        return self._get("/v1/report", ParticipationReport, sessions=session_count)
+
+    def get_metrics(self) -> dict[str, float]:
+        """Return each Prometheus sample, by its name and labels."""
+        lines = self._request("GET", "/metrics").decode().splitlines()
+        samples = (line.rpartition(" ") for line in lines if not line.startswith("#"))
+        return {name: float(value) for name, _, value in samples}
+
+    def _wait(self, session_id: str, timeout_seconds: float, until_final: bool) -> SessionInfo:
+        deadline = time.monotonic() + timeout_seconds
+        while True:
+            wait_seconds = max(0.0, min(_LONG_POLL_SECONDS, deadline - time.monotonic()))
+            session: SessionInfo | None
+            try:
+                session = self.get_session(session_id, wait_seconds if until_final else 0.0)
+                if session.is_final or not until_final:
+                    return session
+                state = ": ".join(filter(None, (session.status, session.reason)))
+            except (NotFoundError, UnavailableError) as error:
+                session, state = None, str(error)
+                time.sleep(_RETRY_INTERVAL_SECONDS)
+            if time.monotonic() >= deadline:
+                raise WaitTimeoutError(f"session {session_id} after {timeout_seconds:g} s: {state}", session)
+
+    def _get(self, path: str, document_type: type[T], **query: float) -> T:
+        return msgspec.json.decode(self._request("GET", path, query=query), type=document_type)
+
+    def _request(
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        content_type: str = "application/octet-stream",
+        query: Mapping[str, Any] | None = None,
+    ) -> bytes:
+        headers = {} if body is None else {"Content-Type": content_type}
+        response = self._send(
+            self._http.build_request(method, path, content=body, params=query, headers=headers)
+        )
+        if response.is_success:
+            return response.content
+        try:
+            message = msgspec.json.decode(response.content, type=ErrorDocument).error
+        except msgspec.DecodeError:
+            message = f"{method} {response.url} returned status {response.status_code}"
+        raise _ERROR_CLASSES.get(response.status_code, PeermeanError)(message)
+
+    def _send(self, request: httpx.Request) -> httpx.Response:
+        try:
+            return self._http.send(request)
+        except httpx.TransportError as error:
+            raise UnavailableError(f"no answer from the node at {self.api_url}: {error}") from error
+
+
+def check_not_refused(session: SessionInfo) -> None:
+    """Raise SessionRefusedError if `session` was refused."""
+    if session.status == "refused":
+        raise SessionRefusedError(f"session {session.id} was refused: {session.reason}")
+
+
+def read_file(path: Path) -> bytes:
+    """Read a file that the user named. Raise InvalidInputError if that fails."""
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        raise InvalidInputError(f"cannot read {path}: {error.strerror}") from error
+
+
+def _read_source(file: FileSource) -> bytes:
+    return file if isinstance(file, bytes) else read_file(Path(file))
+
+
+@functools.cache
+def _get_tls_context() -> ssl.SSLContext:
+    """Share one context, because loading the trusted certificates takes longer than a request."""
+    return ssl.create_default_context()

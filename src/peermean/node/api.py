@@ -1,0 +1,151 @@
+"""The HTTP API through which a node serves its owner. `node/openapi.py` describes each route."""
+
+import asyncio
+from http import HTTPStatus
+from typing import TypeVar
+
+import msgspec
+from aiohttp import web
+from prometheus_client import CONTENT_TYPE_LATEST
+
+from peermean.errors import InvalidInputError, LimitExceededError
+from peermean.files.export import MEDIA_TYPES
+from peermean.files.options import parse_read_options
+from peermean.files.results import export_result
+from peermean.files.submissions import describe_submission, preview_submission
+from peermean.files.templates import export_template
+from peermean.node.documents import (
+    CreatedSession,
+    ReportQuery,
+    ResultQuery,
+    SessionList,
+    StatusQuery,
+    StoredInput,
+    SubmissionQuery,
+    TemplateQuery,
+)
+from peermean.node.metrics import render_metrics
+from peermean.node.middleware import create_authentication, translate_errors
+from peermean.node.node import SOFTWARE_VERSION, Node
+from peermean.node.openapi import ENDPOINTS, build_openapi_document
+from peermean.node.participation import build_participation_report
+from peermean.statistics.spec import decode_spec
+
+Query = TypeVar("Query", bound=msgspec.Struct)
+
+
+def create_application(node: Node) -> web.Application:
+    application = web.Application(
+        middlewares=[create_authentication(node.config.token), translate_errors],
+        client_max_size=node.config.max_upload_bytes + 1,
+    )
+    handlers = _Handlers(node)
+    for endpoint in ENDPOINTS:
+        application.router.add_route(endpoint.method, endpoint.path, getattr(handlers, endpoint.operation))
+    return application
+
+
+class _Handlers:
+    """One method for each operation of `ENDPOINTS`."""
+
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._sessions = node.sessions
+
+    async def get_health(self, request: web.Request) -> web.Response:
+        health = self._node.get_health()
+        if health.status == "ready":
+            return _encode_response(health)
+        document = {"status": health.status, "error": f"the node is not ready: {health.status}"}
+        return _encode_response(document, HTTPStatus.SERVICE_UNAVAILABLE)
+
+    async def get_metrics(self, request: web.Request) -> web.Response:
+        return web.Response(body=render_metrics(self._node), headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+    async def get_openapi(self, request: web.Request) -> web.Response:
+        return _encode_response(build_openapi_document(SOFTWARE_VERSION))
+
+    async def get_node(self, request: web.Request) -> web.Response:
+        return _encode_response(self._node.describe())
+
+    async def get_report(self, request: web.Request) -> web.Response:
+        session_count = _parse_query(request, ReportQuery).sessions
+        return _encode_response(await build_participation_report(self._sessions, session_count))
+
+    async def list_sessions(self, request: web.Request) -> web.Response:
+        return _encode_response(SessionList(self._sessions.list_sessions()))
+
+    async def create_session(self, request: web.Request) -> web.Response:
+        spec = decode_spec(await self._read_body(request))
+        return _encode_response(CreatedSession(await self._sessions.announce_session(spec)))
+
+    async def get_session(self, request: web.Request) -> web.Response:
+        timeout_seconds = _parse_query(request, StatusQuery).wait
+        return _encode_response(
+            await self._sessions.wait_for_session(request.match_info["id"], timeout_seconds)
+        )
+
+    async def get_spec(self, request: web.Request) -> web.Response:
+        spec = self._sessions.get_spec(request.match_info["id"])
+        return _encode_response(
+            {"decimals": spec.decimals, "statistics": spec.statistics, **msgspec.to_builtins(spec)}
+        )
+
+    async def get_template(self, request: web.Request) -> web.Response:
+        file_format = _parse_query(request, TemplateQuery).format
+        spec = self._sessions.get_spec(request.match_info["id"])
+        template = await asyncio.to_thread(export_template, spec, file_format)
+        return web.Response(body=template, content_type=MEDIA_TYPES[file_format])
+
+    async def preview_input(self, request: web.Request) -> web.Response:
+        options = parse_read_options(request.query)
+        data = await self._read_body(request)
+        spec = self._sessions.get_spec(request.match_info["id"])
+        return _encode_response(await asyncio.to_thread(preview_submission, data, spec, options))
+
+    async def submit_input(self, request: web.Request) -> web.Response:
+        allow_repeat = _parse_query(request, SubmissionQuery).allow_repeat
+        options = parse_read_options({**request.query, "allow_repeat": None})
+        data = await self._read_body(request)
+        receipt = await self._sessions.submit_file(request.match_info["id"], data, options, allow_repeat)
+        return _encode_response(receipt)
+
+    async def get_input(self, request: web.Request) -> web.Response:
+        session_id = request.match_info["id"]
+        spec, submission = self._sessions.get_spec(session_id), self._sessions.get_submission(session_id)
+        return _encode_response(StoredInput(describe_submission(spec, submission)))
+
+    async def close_session(self, request: web.Request) -> web.Response:
+        await self._sessions.close_session(request.match_info["id"])
+        return _encode_response(self._sessions.get_session(request.match_info["id"]))
+
+    async def get_result(self, request: web.Request) -> web.Response:
+        file_format = _parse_query(request, ResultQuery).format
+        body = await self._sessions.render_result(request.match_info["id"])
+        if file_format != "json":
+            body = await asyncio.to_thread(export_result, msgspec.json.decode(body), file_format)
+        return web.Response(body=body, content_type=MEDIA_TYPES[file_format])
+
+    async def get_outcome(self, request: web.Request) -> web.Response:
+        return web.Response(body=self._sessions.get_outcome(request.match_info["id"]))
+
+    async def _read_body(self, request: web.Request) -> bytes:
+        limit = self._node.config.max_upload_bytes
+        error = LimitExceededError(f"the request body exceeds max_upload_bytes ({limit})")
+        if (request.content_length or 0) > limit:
+            raise error
+        try:
+            return await request.read()
+        except web.HTTPRequestEntityTooLarge:
+            raise error from None
+
+
+def _parse_query(request: web.Request, query_type: type[Query]) -> Query:
+    try:
+        return msgspec.convert(dict(request.query), query_type, strict=False)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"invalid query parameter: {error}") from error
+
+
+def _encode_response(document: object, status: HTTPStatus = HTTPStatus.OK) -> web.Response:
+    return web.Response(body=msgspec.json.encode(document), status=status, content_type="application/json")

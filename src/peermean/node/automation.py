@@ -1,0 +1,92 @@
+"""Recurring sessions and standing submissions, which the owner enables in the configuration file.
+
+Both are derived from the node's sessions on every run and keep no state of their own, so a restart neither
+repeats nor skips an action. A standing submission never replaces an input or overrides a differencing lock.
+"""
+
+import logging
+import re
+from collections.abc import Awaitable
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+import msgspec
+
+from peermean.errors import InvalidInputError, PeermeanError
+from peermean.files.options import parse_read_options
+from peermean.node.config import NodeConfig, RecurringSession, StandingSubmission
+from peermean.node.documents import SessionInfo
+from peermean.node.sessions import SessionService
+from peermean.statistics.spec import decode_spec
+
+_SAFE_PERIOD = re.compile(r"\w[\w. -]*")
+
+logger = logging.getLogger(__name__)
+
+
+def get_period(every: str, now: datetime) -> tuple[str, datetime]:
+    """Return the name and the start of the day, ISO week, month or quarter that contains `now`."""
+    midnight = now.replace(hour=0, minute=0, second=0, microsecond=0)
+    if every == "day":
+        return f"{now:%Y-%m-%d}", midnight
+    if every == "week":
+        return f"{now:%G-W%V}", midnight - timedelta(days=now.weekday())
+    if every == "month":
+        return f"{now:%Y-%m}", midnight.replace(day=1)
+    quarter_index = (now.month - 1) // 3
+    return f"{now.year}-Q{quarter_index + 1}", midnight.replace(month=3 * quarter_index + 1, day=1)
+
+
+def get_source_file(source: StandingSubmission, period: str) -> Path:
+    """Return the file to submit. The organizer chooses `period`, so it must not name another directory."""
+    if "{period}" in source.file.name and not _SAFE_PERIOD.fullmatch(period):
+        raise InvalidInputError(f"period {period!r} cannot be part of a file name")
+    return source.file.with_name(source.file.name.replace("{period}", period))
+
+
+class Automation:
+    """`errors` describes each action that is due and has failed."""
+
+    def __init__(self, config: NodeConfig, sessions: SessionService) -> None:
+        self.errors: dict[str, str] = {}
+        self._config = config
+        self._sessions = sessions
+        self._previous_errors: dict[str, str] = {}
+
+    async def run_due_actions(self) -> None:
+        if not self._config.recurring_sessions and not self._config.standing_submissions:
+            return
+        self._previous_errors, self.errors = self.errors, {}
+        sessions = self._sessions.list_sessions()
+        for rule in self._config.recurring_sessions:
+            await self._run_action(f"recurring session {rule.spec_file}", self._announce(rule, sessions))
+        sources = {source.topic: source for source in self._config.standing_submissions}
+        for session in sessions:
+            if session.status == "open" and not session.has_input and session.topic in sources:
+                action = self._submit(sources[session.topic], session)
+                await self._run_action(f"standing submission to session {session.id}", action)
+
+    async def _run_action(self, name: str, action: Awaitable[None]) -> None:
+        try:
+            await action
+        except (PeermeanError, OSError) as error:
+            self.errors[name] = f"{name}: {error}"
+            if self._previous_errors.get(name) != self.errors[name]:
+                # The message can quote a cost, so it goes to the API and not to the log.
+                logger.warning("automatic action failed; see `peermean node status`", extra={"action": name})
+
+    async def _announce(self, rule: RecurringSession, sessions: list[SessionInfo]) -> None:
+        now = datetime.now(UTC)
+        period, start = get_period(rule.every, now)
+        closes_at = start + timedelta(hours=rule.open_hours)
+        if now >= closes_at:
+            return
+        spec = decode_spec(rule.spec_file.read_bytes())
+        if not any((session.topic, session.period) == (spec.topic, period) for session in sessions):
+            spec = msgspec.structs.replace(spec, period=period, closes_at=closes_at.timestamp())
+            await self._sessions.announce_session(spec)
+
+    async def _submit(self, source: StandingSubmission, session: SessionInfo) -> None:
+        data = get_source_file(source, session.period).read_bytes()
+        options = parse_read_options(source.read_options)
+        await self._sessions.submit_file(session.id, data, options, allow_repeat=False)

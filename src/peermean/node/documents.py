@@ -1,0 +1,155 @@
+"""The JSON documents of the HTTP API. The server encodes them, and the client and OpenAPI reuse the types."""
+
+from http import HTTPStatus
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta
+
+from peermean import errors
+from peermean.files.submissions import SubmittedLane
+from peermean.protocol.registry import Observation
+from peermean.statistics.results import LaneResult
+
+FINAL_STATUSES = ("done", "refused")
+MAX_WAIT_SECONDS = 300.0
+
+ERROR_STATUSES: dict[type[errors.PeermeanError], HTTPStatus] = {
+    errors.InvalidInputError: HTTPStatus.BAD_REQUEST,
+    errors.ForbiddenError: HTTPStatus.FORBIDDEN,
+    errors.NotFoundError: HTTPStatus.NOT_FOUND,
+    errors.ConflictError: HTTPStatus.CONFLICT,
+    errors.LimitExceededError: HTTPStatus.REQUEST_ENTITY_TOO_LARGE,
+    errors.UnavailableError: HTTPStatus.SERVICE_UNAVAILABLE,
+}
+
+
+class ErrorDocument(msgspec.Struct, frozen=True):
+    """The body of every 4xx and 5xx response."""
+
+    error: str
+
+
+class CreatedSession(msgspec.Struct, frozen=True):
+    """The identifier of an announced session."""
+
+    id: str
+
+
+class SessionInfo(msgspec.Struct, frozen=True, kw_only=True):
+    """One node's view of a session. Only the statuses `done` and `refused` are final."""
+
+    id: str
+    topic: str
+    period: str
+    status: Literal["open", "running", "delayed", "refused", "done"]
+    reason: str | None
+    phase: str
+    has_input: bool
+    finished_at: float | None
+    observations: list[Observation]
+    roster_version: int
+
+    @property
+    def is_final(self) -> bool:
+        return self.status in FINAL_STATUSES
+
+
+class SessionList(msgspec.Struct, frozen=True):
+    """Every session that the node knows."""
+
+    sessions: list[SessionInfo]
+
+
+class SubmissionReceipt(msgspec.Struct, frozen=True):
+    """Confirms that a submission of `lane_count` served lanes is on stable storage."""
+
+    id: str
+    lane_count: int
+
+
+class StoredInput(msgspec.Struct, frozen=True):
+    """The lanes that this member has submitted."""
+
+    lanes: list[SubmittedLane]
+
+
+class SessionResult(msgspec.Struct, frozen=True):
+    """The result of a session, identical on every honest node. `excluded` maps members to reasons."""
+
+    id: str
+    topic: str
+    period: str
+    counted: list[str]
+    excluded: dict[str, str]
+    lanes: list[LaneResult]
+
+
+class Health(msgspec.Struct, frozen=True):
+    """Whether the node can serve its owner. `starting` means that it awaits answers from its neighbors."""
+
+    status: Literal["ready", "starting", "storage-failure", "not-a-member"]
+
+
+class RosterInfo(msgspec.Struct, frozen=True):
+    """An installed roster version."""
+
+    version: int
+    id: str
+    member_count: int
+
+
+class NodeInfo(msgspec.Struct, frozen=True, kw_only=True):
+    """The state of the node. `neighbors` maps each neighbor to its health."""
+
+    name: str
+    version: str
+    ready: bool
+    is_organizer: bool
+    storage_error: str | None
+    warnings: list[str]
+    rosters: list[RosterInfo]
+    neighbors: dict[str, str]
+
+
+class MemberRecord(msgspec.Struct, frozen=True, kw_only=True):
+    """One member's absences and accusations in the reported sessions.
+
+    `accusations` are part of certified results. `observations` are this node's own, and prove nothing.
+    """
+
+    name: str
+    session_count: int
+    absent_count: int
+    is_persistently_absent: bool
+    accusations: list[str]
+    observations: list[str]
+
+
+class ParticipationReport(msgspec.Struct, frozen=True):
+    """The members that were absent, accused or observed misbehaving in the latest finished sessions."""
+
+    session_count: int
+    members: list[MemberRecord]
+
+
+class StatusQuery(msgspec.Struct, frozen=True):
+    wait: Annotated[
+        float, Meta(ge=0, le=MAX_WAIT_SECONDS, description="Seconds to wait for a final status.")
+    ] = 0.0
+
+
+class SubmissionQuery(msgspec.Struct, frozen=True):
+    allow_repeat: Annotated[bool, Meta(description="Accept data that repeats an earlier submission.")] = False
+
+
+class ResultQuery(msgspec.Struct, frozen=True):
+    format: Annotated[Literal["json", "csv", "xlsx"], Meta(description="File format.")] = "json"
+
+
+class TemplateQuery(msgspec.Struct, frozen=True):
+    format: Annotated[Literal["csv", "xlsx"], Meta(description="File format.")] = "csv"
+
+
+class ReportQuery(msgspec.Struct, frozen=True):
+    sessions: Annotated[int, Meta(ge=1, le=1000, description="Number of latest sessions to cover.")] = 20

@@ -1,0 +1,181 @@
+"""One engine for each roster version that lists this member, and the routing between them and the transport.
+
+The newest version takes announcements. An older one keeps its members connected until its sessions have
+ended, and afterwards serves its results to the owner and to the members that remain.
+
+A frame for a version that has not started is dropped. Once a version starts, each sender of a dropped frame
+receives the bare roster tag, which it treats as a link loss, so it resends.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+
+from peermean.identity import Identity
+from peermean.network.transport import Transport
+from peermean.node.documents import FINAL_STATUSES
+from peermean.node.host import ROSTER_TAG_SIZE, NodeHost, get_roster_tag
+from peermean.node.scheduler import Scheduler
+from peermean.node.store import NEW_MEMBER_KEY, Store
+from peermean.protocol.engine import Engine
+from peermean.protocol.witness import GENESIS_RECORDS
+from peermean.roster import Roster
+
+STARTED_KEY = "node/started"
+"""Present in the namespace of each version that has run on this disk."""
+
+STORAGE_CHECK_TIMEOUT_SECONDS = 20.0
+_POLL_INTERVAL_SECONDS = 0.1
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class RosterEngine:
+    """A running engine and its roster."""
+
+    roster: Roster
+    engine: Engine
+    is_drained: bool = False
+    """Whether the version is superseded and all of its sessions have ended."""
+
+
+class EngineGroup:
+    """The engines of one node, oldest first in `versions`, with their transport and scheduler."""
+
+    def __init__(
+        self,
+        identity: Identity,
+        listen_address: str | None,
+        store: Store,
+        engine_class: type[Engine],
+    ) -> None:
+        self.versions: list[RosterEngine] = []
+        self.status_listeners: list[Callable[[str], None]] = []
+        self.transport = Transport(identity, listen_address, self._receive_frame, self._handle_link_loss)
+        self.scheduler = Scheduler(self.transport.flush)
+        self._identity = identity
+        self._store = store
+        self._engine_class = engine_class
+        self._versions_by_tag: dict[bytes, RosterEngine] = {}
+        self.latest_roster: Roster | None = None
+        self._connected_names: set[str] = set()
+        self._dropped_frame_senders: set[str] = set()
+
+    @property
+    def current(self) -> RosterEngine | None:
+        """The engine of the newest roster, unless that roster omits this member."""
+        if self.versions and self.versions[-1].roster is self.latest_roster:
+            return self.versions[-1]
+        return None
+
+    async def install_rosters(self, rosters: Sequence[Roster]) -> None:
+        """Start the versions in `rosters`, oldest first, that are newer than the installed ones."""
+        is_first_call = self.latest_roster is None
+        is_new_member = self._store.read(NEW_MEMBER_KEY) is not None
+        is_disk_lost = is_first_call and not is_new_member and not any(map(self._has_started, rosters))
+        for roster in rosters:
+            if self.latest_roster is not None and roster.version <= self.latest_roster.version:
+                continue
+            if self._is_listed(roster):
+                is_unused = not self._has_started(roster) and (
+                    is_new_member or (not is_disk_lost and await self._check_previous_storage())
+                )
+                self._start_version(roster, needs_genesis=is_unused)
+            else:
+                self._supersede_versions(roster)
+                self._update_members()
+        if is_new_member and self.versions:
+            self._store.delete_prefix(NEW_MEMBER_KEY)
+
+    def release_drained_versions(self) -> None:
+        """Disconnect the members that only superseded versions without running sessions need."""
+        for version in self.versions:
+            if version is self.current or version.is_drained or not version.engine.is_ready:
+                continue
+            if all(status.status in FINAL_STATUSES for status in version.engine.list_sessions()):
+                version.is_drained = True
+                self._update_members()
+
+    def _is_listed(self, roster: Roster) -> bool:
+        index = roster.find_index(self._identity.name)
+        return index is not None and roster.members[index].signing_key == self._identity.signing_key
+
+    def _create_host(self, roster: Roster) -> NodeHost:
+        return NodeHost(roster, self._store, self.scheduler, self._send_frame)
+
+    def _has_started(self, roster: Roster) -> bool:
+        return self._create_host(roster).read(STARTED_KEY) is not None
+
+    async def _check_previous_storage(self) -> bool:
+        """Return whether the disk is known to be current, so that it would show a use of the next version."""
+        if not self.versions:
+            return False
+        engine = self.versions[-1].engine
+        for _ in range(round(STORAGE_CHECK_TIMEOUT_SECONDS / _POLL_INTERVAL_SECONDS)):
+            if engine.is_ready:
+                return engine.is_storage_intact
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        return False
+
+    def _start_version(self, roster: Roster, needs_genesis: bool) -> None:
+        host = self._create_host(roster)
+        host.write(STARTED_KEY, b"")
+        if needs_genesis:
+            for key, value in GENESIS_RECORDS.items():
+                host.write(key, value)
+        engine = self._engine_class(roster, self._identity, host)
+        for listener in self.status_listeners:
+            engine.add_status_listener(listener)
+        version = RosterEngine(roster, engine)
+        self._supersede_versions(roster)
+        self.versions.append(version)
+        self._versions_by_tag[get_roster_tag(roster)] = version
+        self._update_members()
+        self.scheduler.sources.append(engine)
+        engine.start()
+        self.scheduler.wake()
+        for name in self._dropped_frame_senders:
+            self._send_frame(name, get_roster_tag(roster))
+        logger.info("roster version started", extra={"version": roster.version})
+
+    def _supersede_versions(self, roster: Roster) -> None:
+        self.latest_roster = roster
+        for version in self.versions:
+            version.engine.accepts_announcements = False
+
+    def _update_members(self) -> None:
+        active = [version for version in self.versions if not version.is_drained]
+        members = {member.name: member for version in active for member in version.roster.members}
+        neighbor_names = {
+            version.roster.members[neighbor].name
+            for version in active
+            for neighbor in version.roster.neighbors[version.roster.get_index(self._identity.name)]
+        }
+        self._connected_names = set(members)
+        self.transport.set_members(list(members.values()), neighbor_names)
+
+    def _send_frame(self, name: str, frame: bytes) -> None:
+        if name in self._connected_names:
+            self.transport.send_frame(name, frame)
+
+    def _receive_frame(self, name: str, frame: bytes) -> None:
+        version = self._versions_by_tag.get(frame[:ROSTER_TAG_SIZE])
+        if version is None:
+            self._dropped_frame_senders.add(name)
+            return
+        peer = version.roster.find_index(name)
+        if peer is None:
+            return
+        self.scheduler.wake()
+        if len(frame) == ROSTER_TAG_SIZE:
+            version.engine.handle_link_loss(peer)
+        else:
+            version.engine.receive_frame(peer, frame[ROSTER_TAG_SIZE:])
+
+    def _handle_link_loss(self, name: str) -> None:
+        self.scheduler.wake()
+        for version in self.versions:
+            if (peer := version.roster.find_index(name)) is not None:
+                version.engine.handle_link_loss(peer)

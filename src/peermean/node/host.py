@@ -1,0 +1,74 @@
+"""The real network, disk, clock and randomness of the engine of one roster version.
+
+The versions share one transport and one store. A frame starts with the tag of its roster, and a key with the
+roster's prefix, except for the differencing locks, which hold across versions.
+"""
+
+import asyncio
+import os
+import time
+from collections.abc import Callable
+
+from peermean.node.scheduler import Scheduler
+from peermean.node.store import Store
+from peermean.roster import Roster
+
+ROSTER_TAG_SIZE = 4
+SHARED_KEY_PREFIX = "lock/"
+_TIMER_RESOLUTION_SECONDS = 0.0015  # libuv truncates the clock, and rounds the delay, to milliseconds.
+
+
+def get_roster_tag(roster: Roster) -> bytes:
+    """Return the bytes that start every frame sent under `roster`."""
+    return roster.roster_id[:ROSTER_TAG_SIZE]
+
+
+class NodeHost:
+    """Implements `protocol.host.Host`."""
+
+    def __init__(
+        self, roster: Roster, store: Store, scheduler: Scheduler, send_frame: Callable[[str, bytes], None]
+    ) -> None:
+        self._members = roster.members
+        self._tag = get_roster_tag(roster)
+        self._key_prefix = f"roster/{roster.roster_id[:8].hex()}/"
+        self._store = store
+        self._scheduler = scheduler
+        self._send_frame = send_frame
+        self._loop = asyncio.get_running_loop()
+
+    def send_frame(self, peer: int, frame: bytes) -> None:
+        self._send_frame(self._members[peer].name, self._tag + frame)
+
+    def write(self, key: str, value: bytes) -> None:
+        self._store.write(self._get_namespace(key) + key, value)
+
+    def delete_prefix(self, prefix: str) -> None:
+        self._store.delete_prefix(self._get_namespace(prefix) + prefix)
+
+    def read(self, key: str) -> bytes | None:
+        return self._store.read(self._get_namespace(key) + key)
+
+    def list_keys(self, prefix: str) -> list[str]:
+        namespace = self._get_namespace(prefix)
+        return [key.removeprefix(namespace) for key in self._store.list_keys(namespace + prefix)]
+
+    def call_when_durable(self, callback: Callable[[], None]) -> None:
+        self._store.call_when_durable(lambda: self._scheduler.run_callback(callback))
+
+    def call_later(self, delay_seconds: float, callback: Callable[[], None]) -> None:
+        self._loop.call_later(
+            delay_seconds + _TIMER_RESOLUTION_SECONDS, self._scheduler.run_callback, callback
+        )
+
+    def get_monotonic_seconds(self) -> float:
+        return time.monotonic()
+
+    def get_unix_seconds(self) -> float:
+        return time.time()
+
+    def generate_random_bytes(self, size: int) -> bytes:
+        return os.urandom(size)
+
+    def _get_namespace(self, key: str) -> str:
+        return "" if key.startswith(SHARED_KEY_PREFIX) else self._key_prefix

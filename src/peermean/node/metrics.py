@@ -1,0 +1,67 @@
+"""Prometheus metrics of a node. They count traffic and events, and never depend on a submission's values."""
+
+import time
+from collections import Counter
+from collections.abc import Iterator, Mapping
+
+import psutil
+from prometheus_client import generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from peermean.node.node import Node
+
+
+def render_metrics(node: Node) -> bytes:
+    """Return the metrics in the Prometheus text format."""
+    return generate_latest(_NodeCollector(node))
+
+
+class _NodeCollector(Collector):
+    def __init__(self, node: Node) -> None:
+        self._node = node
+
+    def collect(self) -> Iterator[Metric]:
+        yield from _collect_process_metrics()
+        node = self._node
+        transport, store = node.engines.transport, node.store
+        for name, description, count in (
+            ("peer_bytes_sent", "Bytes sent to peers, including TLS.", transport.bytes_sent),
+            ("peer_bytes_received", "Bytes received from peers, including TLS.", transport.bytes_received),
+            ("store_commits", "Transactions synchronized to disk.", store.commit_count),
+            ("store_bytes_written", "Bytes of committed values.", store.bytes_written),
+            ("job_failures", "Engine jobs that raised an exception.", node.engines.scheduler.failure_count),
+        ):
+            yield CounterMetricFamily(f"peermean_{name}", description, count)
+        is_ready = node.get_health().status == "ready"
+        yield GaugeMetricFamily("peermean_ready", "1 if the node serves its owner.", is_ready)
+        yield GaugeMetricFamily("peermean_storage_failing", "1 if commits fail.", store.error is not None)
+        yield _add_samples(
+            CounterMetricFamily("peermean_engine_events", "Protocol events.", labels=["event"]),
+            node.get_engine_counters(),
+        )
+        yield _add_samples(
+            GaugeMetricFamily("peermean_sessions", "Known sessions.", labels=["status"]),
+            Counter(session.status for session in node.sessions.list_sessions()),
+        )
+        yield _add_samples(
+            GaugeMetricFamily("peermean_neighbors", "Neighbors in the newest roster.", labels=["health"]),
+            Counter(node.get_neighbor_health().values()),
+        )
+
+
+def _collect_process_metrics() -> Iterator[Metric]:
+    process = psutil.Process()
+    memory = process.memory_full_info()
+    yield CounterMetricFamily("process_cpu_seconds", "User and system CPU time.", time.process_time())
+    yield GaugeMetricFamily("process_open_fds", "Open file descriptors.", process.num_fds())
+    yield GaugeMetricFamily("process_resident_memory_bytes", "Resident set size.", memory.rss)
+    yield GaugeMetricFamily(
+        "process_proportional_memory_bytes", "Proportional set size.", getattr(memory, "pss", memory.uss)
+    )
+
+
+def _add_samples(family: CounterMetricFamily | GaugeMetricFamily, counts: Mapping[str, int]) -> Metric:
+    for label, count in sorted(counts.items()):
+        family.add_metric([label], count)
+    return family

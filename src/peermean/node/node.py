@@ -1,0 +1,99 @@
+"""A node's parts over one open store: the engines, the owner's session operations and the periodic tasks."""
+
+import asyncio
+import logging
+from collections import Counter
+from collections.abc import Callable
+from importlib.metadata import version
+
+from peermean.identity import Identity
+from peermean.node.automation import Automation
+from peermean.node.config import NodeConfig
+from peermean.node.database import CorruptionError, Database
+from peermean.node.documents import Health, NodeInfo, RosterInfo
+from peermean.node.engines import EngineGroup
+from peermean.node.roster_watcher import RosterWatcher
+from peermean.node.sessions import SessionService
+from peermean.node.store import Store
+from peermean.protocol.engine import Engine
+
+MAINTENANCE_INTERVAL_SECONDS = 2.0
+SOFTWARE_VERSION = version("peermean")
+
+logger = logging.getLogger(__name__)
+
+
+class Node:
+    """Create it inside the event loop. It owns `database`, which `close` releases."""
+
+    def __init__(
+        self,
+        config: NodeConfig,
+        identity: Identity,
+        roster_watcher: RosterWatcher,
+        database: Database,
+        engine_class: type[Engine],
+        on_corruption: Callable[[CorruptionError], None],
+    ) -> None:
+        self.config = config
+        self.identity = identity
+        self.store = Store(database, on_corruption)
+        self.engines = EngineGroup(identity, config.listen_address, self.store, engine_class)
+        self.sessions = SessionService(self.engines, self.store)
+        self._roster_watcher = roster_watcher
+        self._automation = Automation(config, self.sessions)
+
+    async def start(self) -> None:
+        """Accept peer connections."""
+        await self.engines.transport.start()
+
+    async def run_maintenance(self) -> None:
+        """Install roster versions and run the owner's automation, until cancelled."""
+        while True:
+            self._roster_watcher.refresh()
+            await self.engines.install_rosters(self._roster_watcher.rosters)
+            self.engines.release_drained_versions()
+            if self.get_health().status == "ready":
+                await self._automation.run_due_actions()
+            await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
+
+    async def close(self) -> None:
+        """Stop the engines, disconnect, and commit what is queued."""
+        self.engines.scheduler.stop()
+        await self.engines.transport.close()
+        await self.store.close()
+
+    def get_health(self) -> Health:
+        current = self.engines.current
+        if self.store.error is not None:
+            return Health("storage-failure")
+        if current is None:
+            return Health("not-a-member" if self.engines.latest_roster else "starting")
+        return Health("ready" if current.engine.is_ready else "starting")
+
+    def get_neighbor_health(self) -> dict[str, str]:
+        current = self.engines.current
+        if current is None:
+            return {}
+        members = current.roster.members
+        return {members[index].name: health for index, health in current.engine.get_neighbor_health().items()}
+
+    def get_engine_counters(self) -> Counter[str]:
+        return sum((version.engine.counters for version in self.engines.versions), Counter())
+
+    def describe(self) -> NodeInfo:
+        current = self.engines.current
+        rejections = [f"roster file {name}: {error}" for name, error in self._roster_watcher.errors.items()]
+        return NodeInfo(
+            name=self.identity.name,
+            version=SOFTWARE_VERSION,
+            ready=self.get_health().status == "ready",
+            is_organizer=current is not None and self.identity.name in current.roster.policy.organizers,
+            storage_error=self.store.error,
+            warnings=rejections + list(self._automation.errors.values()),
+            rosters=[
+                RosterInfo(roster.version, roster.roster_id.hex(), roster.member_count)
+                for roster in self._roster_watcher.rosters
+            ],
+            neighbors=self.get_neighbor_health(),
+        )

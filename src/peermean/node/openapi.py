@@ -1,0 +1,177 @@
+"""The routes of the HTTP API. The server registers them, and their OpenAPI description derives from them."""
+
+import re
+from dataclasses import dataclass
+from typing import Any
+
+import msgspec
+
+from peermean.files.export import MEDIA_TYPES
+from peermean.files.options import ReadOptions
+from peermean.files.submissions import SubmissionPreview
+from peermean.node import documents
+from peermean.statistics.spec import SessionSpec
+
+_BINARY = "application/octet-stream"
+_SPREADSHEETS = (MEDIA_TYPES["csv"], MEDIA_TYPES["xlsx"])
+_SESSION = "/v1/sessions/{id}"
+
+
+@dataclass(frozen=True)
+class Endpoint:
+    """A body is listed as a JSON document's type, or as the media type of a file."""
+
+    method: str
+    path: str
+    operation: str
+    summary: str
+    responses: tuple[type | str, ...]
+    requests: tuple[type | str, ...] = ()
+    queries: tuple[type, ...] = ()
+
+
+ENDPOINTS = (
+    Endpoint(
+        "GET",
+        "/health",
+        "get_health",
+        "Status 200 if the node is ready, else 503. Needs no token.",
+        (documents.Health,),
+    ),
+    Endpoint("GET", "/metrics", "get_metrics", "Prometheus metrics.", ("text/plain",)),
+    Endpoint("GET", "/v1/openapi.json", "get_openapi", "This description.", (dict,)),
+    Endpoint(
+        "GET", "/v1/node", "get_node", "The node's state, rosters and neighbors.", (documents.NodeInfo,)
+    ),
+    Endpoint(
+        "GET",
+        "/v1/report",
+        "get_report",
+        "The members that were absent or accused in recent sessions.",
+        (documents.ParticipationReport,),
+        queries=(documents.ReportQuery,),
+    ),
+    Endpoint("GET", "/v1/sessions", "list_sessions", "Every known session.", (documents.SessionList,)),
+    Endpoint(
+        "POST",
+        "/v1/sessions",
+        "create_session",
+        "Announce a session. Only on an organizer's node.",
+        (documents.CreatedSession,),
+        (SessionSpec,),
+    ),
+    Endpoint(
+        "GET",
+        _SESSION,
+        "get_session",
+        "The session's status.",
+        (documents.SessionInfo,),
+        queries=(documents.StatusQuery,),
+    ),
+    Endpoint("GET", f"{_SESSION}/spec", "get_spec", "The session's catalog and parameters.", (SessionSpec,)),
+    Endpoint(
+        "GET",
+        f"{_SESSION}/template",
+        "get_template",
+        "A file with the catalog's lanes and empty costs.",
+        _SPREADSHEETS,
+        queries=(documents.TemplateQuery,),
+    ),
+    Endpoint(
+        "POST",
+        f"{_SESSION}/preview",
+        "preview_input",
+        "Read a file without submitting it.",
+        (SubmissionPreview,),
+        _SPREADSHEETS,
+        (ReadOptions,),
+    ),
+    Endpoint(
+        "PUT",
+        f"{_SESSION}/input",
+        "submit_input",
+        "Submit or correct this member's file.",
+        (documents.SubmissionReceipt,),
+        _SPREADSHEETS,
+        (documents.SubmissionQuery, ReadOptions),
+    ),
+    Endpoint("GET", f"{_SESSION}/input", "get_input", "This member's submission.", (documents.StoredInput,)),
+    Endpoint(
+        "POST",
+        f"{_SESSION}/close",
+        "close_session",
+        "End the submission window, on the organizer's node.",
+        (documents.SessionInfo,),
+    ),
+    Endpoint(
+        "GET",
+        f"{_SESSION}/result",
+        "get_result",
+        "The result, once the session is done.",
+        (documents.SessionResult, *_SPREADSHEETS),
+        queries=(documents.ResultQuery,),
+    ),
+    Endpoint(
+        "GET",
+        f"{_SESSION}/outcome",
+        "get_outcome",
+        "The certified outcome, for `peermean verify`.",
+        (_BINARY,),
+    ),
+)
+
+
+def build_openapi_document(version: str) -> dict[str, Any]:
+    """Return the OpenAPI 3.1 description of `ENDPOINTS`."""
+    bodies = (body for endpoint in ENDPOINTS for body in endpoint.requests + endpoint.responses)
+    types = [documents.ErrorDocument, *dict.fromkeys(body for body in bodies if isinstance(body, type))]
+    references, components = msgspec.json.schema_components(types, ref_template="#/components/schemas/{name}")
+    schemas = dict(zip(types, references, strict=True))
+    # `decode_spec` also accepts an ISO 8601 time.
+    components["SessionSpec"]["properties"]["closes_at"]["anyOf"].append(
+        {"type": "string", "format": "date-time"}
+    )
+    paths: dict[str, dict[str, Any]] = {}
+    for endpoint in ENDPOINTS:
+        paths.setdefault(endpoint.path, {})[endpoint.method.lower()] = _describe_operation(endpoint, schemas)
+    paths["/health"]["get"]["security"] = []
+    return {
+        "openapi": "3.1.0",
+        "info": {"title": "peermean node", "version": version},
+        "security": [{"token": []}],
+        "paths": paths,
+        "components": {
+            "schemas": components,
+            "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}},
+        },
+    }
+
+
+def _describe_operation(endpoint: Endpoint, schemas: dict[type, dict[str, Any]]) -> dict[str, Any]:
+    def describe_content(bodies: tuple[type | str, ...]) -> dict[str, Any]:
+        return dict(
+            (body, {}) if isinstance(body, str) else (MEDIA_TYPES["json"], {"schema": schemas[body]})
+            for body in bodies
+        )
+
+    path_parameters = [
+        {"name": name, "in": "path", "required": True, "schema": {"type": "string"}}
+        for name in re.findall(r"{(\w+)}", endpoint.path)
+    ]
+    query_parameters = [
+        {"name": name, "in": "query", "schema": schema}
+        for query in endpoint.queries
+        for name, schema in msgspec.json.schema(query)["$defs"][query.__name__]["properties"].items()
+    ]
+    operation: dict[str, Any] = {
+        "operationId": endpoint.operation,
+        "summary": endpoint.summary,
+        "parameters": path_parameters + query_parameters,
+        "responses": {
+            "200": {"description": "Success.", "content": describe_content(endpoint.responses)},
+            "default": {"description": "Failure.", "content": describe_content((documents.ErrorDocument,))},
+        },
+    }
+    if endpoint.requests:
+        operation["requestBody"] = {"required": True, "content": describe_content(endpoint.requests)}
+    return operation

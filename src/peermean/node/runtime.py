@@ -1,0 +1,114 @@
+"""The life cycle of a node process: start, clean shutdown on SIGTERM or SIGINT, recovery from corruption.
+
+A corrupt store is moved aside, and the node starts again with an empty one. The engines treat that as a lost
+disk: they fetch the results from their peers and abstain where they may have acted before.
+"""
+
+import asyncio
+import logging
+import signal
+from contextlib import AsyncExitStack
+
+import uvloop
+from aiohttp import web
+
+from peermean.errors import InvalidInputError, UnavailableError
+from peermean.identity import Identity
+from peermean.member import parse_address
+from peermean.node.api import create_application
+from peermean.node.config import NodeConfig
+from peermean.node.database import CorruptionError, Database, StorageError, quarantine_database
+from peermean.node.logs import configure_logging
+from peermean.node.node import Node
+from peermean.node.roster_watcher import RosterWatcher
+from peermean.protocol.engine import Engine
+
+API_SHUTDOWN_TIMEOUT_SECONDS = 1.0
+
+logger = logging.getLogger(__name__)
+
+
+def run_node(
+    config: NodeConfig, engine_class: type[Engine] = Engine, roster_watcher: RosterWatcher | None = None
+) -> None:
+    """Run a node until it receives a signal. A launcher passes a `roster_watcher` that it has loaded."""
+    configure_logging(config.log_level)
+    identity = Identity.load(config.key_file)
+    roster_watcher = roster_watcher or RosterWatcher(config.roster_directory)
+    roster_watcher.refresh()
+    if not roster_watcher.rosters:
+        raise InvalidInputError(f"roster_directory {config.roster_directory} holds no valid roster")
+    try:
+        uvloop.run(_Supervisor(config, identity, roster_watcher, engine_class).run())
+    except StorageError as error:
+        raise UnavailableError(f"cannot use state_directory {config.state_directory}: {error}") from error
+
+
+class _Supervisor:
+    def __init__(
+        self, config: NodeConfig, identity: Identity, rosters: RosterWatcher, engine_class: type[Engine]
+    ) -> None:
+        self._config = config
+        self._identity = identity
+        self._rosters = rosters
+        self._engine_class = engine_class
+        self._interruption = asyncio.Event()
+        self._is_stopping = False
+        self._corruption: CorruptionError | None = None
+
+    async def run(self) -> None:
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, self._request_stop)
+        while not self._is_stopping:
+            self._interruption.clear()
+            self._corruption = None
+            try:
+                await self._serve()
+            except CorruptionError as error:
+                self._corruption = error
+            if self._corruption is not None:
+                destination = quarantine_database(self._config.state_directory)
+                fields = {"error": str(self._corruption), "moved_to": destination}
+                logger.error("store is corrupt; rebuilding it from peers", extra=fields)
+        logger.info("node stopped")
+
+    def _request_stop(self) -> None:
+        self._is_stopping = True
+        self._interruption.set()
+
+    def _handle_corruption(self, error: CorruptionError) -> None:
+        self._corruption = error
+        self._interruption.set()
+
+    async def _serve(self) -> None:
+        config = self._config
+        database = Database(config.state_directory)
+        node = Node(
+            config, self._identity, self._rosters, database, self._engine_class, self._handle_corruption
+        )
+        async with AsyncExitStack() as resources:
+            resources.push_async_callback(node.close)
+            runner = web.AppRunner(
+                create_application(node), access_log=None, shutdown_timeout=API_SHUTDOWN_TIMEOUT_SECONDS
+            )
+            await runner.setup()
+            resources.push_async_callback(runner.cleanup)
+            try:
+                await node.start()
+                await web.TCPSite(runner, *parse_address(config.api_address)).start()
+            except OSError as error:
+                addresses = f"listen_address {config.listen_address} and api_address {config.api_address}"
+                raise UnavailableError(f"cannot listen on {addresses}: {error}") from error
+            logger.info("node started", extra={"member": self._identity.name, "api_url": config.api_url})
+            tasks = [
+                asyncio.create_task(node.run_maintenance()),
+                asyncio.create_task(self._wait_until_interrupted()),
+            ]
+            finished, pending = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            for task in pending:
+                task.cancel()
+            for task in finished:
+                task.result()
+
+    async def _wait_until_interrupted(self) -> None:
+        await self._interruption.wait()

@@ -1,0 +1,134 @@
+"""The owner's operations on sessions, across roster versions. A write returns once it is durable."""
+
+import asyncio
+import contextlib
+import logging
+from typing import TypeVar
+
+import msgspec
+
+from peermean.errors import ForbiddenError, NotFoundError, UnavailableError
+from peermean.files.options import ReadOptions
+from peermean.files.submissions import read_submission
+from peermean.node.documents import SessionInfo, SubmissionReceipt
+from peermean.node.engines import EngineGroup, RosterEngine
+from peermean.node.store import Store
+from peermean.protocol.outcome import render_result
+from peermean.statistics.spec import SessionSpec
+from peermean.statistics.submission import Submission
+
+ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 120
+_STORAGE_POLL_SECONDS = 1
+
+logger = logging.getLogger(__name__)
+T = TypeVar("T")
+
+
+class SessionService:
+    """Methods raise the classes of `peermean.errors`."""
+
+    def __init__(self, engines: EngineGroup, store: Store) -> None:
+        self._engines = engines
+        self._store = store
+        self._status_events: dict[str, asyncio.Event] = {}
+        engines.status_listeners.append(self._handle_status_change)
+
+    async def announce_session(self, spec: SessionSpec) -> str:
+        """Announce `spec` under the newest roster and return the session's identifier."""
+        self._check_storage()
+        if self._engines.current is None:
+            raise ForbiddenError("the newest roster does not list this member")
+        future: asyncio.Future[str] = asyncio.Future()
+        self._engines.scheduler.wake()
+        self._engines.current.engine.announce_session(spec, future.set_result)
+        return await self._wait_for_acknowledgement(future)
+
+    async def submit_file(
+        self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool
+    ) -> SubmissionReceipt:
+        """Parse `data` and make it this member's input, in place of any earlier one."""
+        submission = await asyncio.to_thread(read_submission, data, self.get_spec(session_id), options)
+        self._check_storage()
+        self._find_version(session_id).engine.submit_input(session_id, submission, allow_repeat)
+        await self._wait_until_durable()
+        return SubmissionReceipt(session_id, int(submission.present.sum()))
+
+    async def close_session(self, session_id: str) -> None:
+        """End the submission window."""
+        self._check_storage()
+        self._find_version(session_id).engine.close_session(session_id)
+        await self._wait_until_durable()
+
+    def get_spec(self, session_id: str) -> SessionSpec:
+        return self._find_version(session_id).engine.get_spec(session_id)
+
+    def get_submission(self, session_id: str) -> Submission:
+        submission = self._find_version(session_id).engine.get_submission(session_id)
+        if submission is None:
+            raise NotFoundError(f"this node holds no input for session {session_id}")
+        return submission
+
+    def get_session(self, session_id: str) -> SessionInfo:
+        version = self._find_version(session_id)
+        return _describe_session(version, version.engine.get_status(session_id))
+
+    def list_sessions(self) -> list[SessionInfo]:
+        return [
+            _describe_session(version, status)
+            for version in self._engines.versions
+            for status in version.engine.list_sessions()
+        ]
+
+    async def wait_for_session(self, session_id: str, timeout_seconds: float) -> SessionInfo:
+        """Return the session's state once it is final, or after `timeout_seconds`."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                while not self.get_session(session_id).is_final:
+                    await self._status_events.setdefault(session_id, asyncio.Event()).wait()
+        return self.get_session(session_id)
+
+    def get_outcome(self, session_id: str) -> bytes:
+        """Return the certified outcome, which anyone with the roster can verify."""
+        return self._find_version(session_id).engine.get_outcome(session_id)
+
+    async def render_result(self, session_id: str) -> bytes:
+        """Return the result as JSON."""
+        roster = self._find_version(session_id).roster
+        return await asyncio.to_thread(render_result, roster, self.get_outcome(session_id))
+
+    def _find_version(self, session_id: str) -> RosterEngine:
+        for version in reversed(self._engines.versions):
+            with contextlib.suppress(NotFoundError):
+                version.engine.get_status(session_id)
+                return version
+        raise NotFoundError(f"this node does not know session {session_id}")
+
+    def _handle_status_change(self, session_id: str) -> None:
+        event = self._status_events.pop(session_id, None)
+        if event is not None:
+            event.set()
+
+    def _check_storage(self) -> None:
+        if self._store.error is not None:
+            raise UnavailableError(f"the node cannot write to its disk: {self._store.error}")
+
+    async def _wait_until_durable(self) -> None:
+        future: asyncio.Future[None] = asyncio.Future()
+        self._engines.scheduler.wake()
+        self._store.call_when_durable(lambda: future.set_result(None))
+        await self._wait_for_acknowledgement(future)
+
+    async def _wait_for_acknowledgement(self, future: asyncio.Future[T]) -> T:
+        for _ in range(ACKNOWLEDGEMENT_TIMEOUT_SECONDS // _STORAGE_POLL_SECONDS):
+            await asyncio.wait([future], timeout=_STORAGE_POLL_SECONDS)
+            if future.done():
+                return future.result()
+            self._check_storage()
+        raise UnavailableError(
+            f"the write was not durable within {ACKNOWLEDGEMENT_TIMEOUT_SECONDS} s; retry it"
+        )
+
+
+def _describe_session(version: RosterEngine, status: object) -> SessionInfo:
+    fields = msgspec.to_builtins(status) | {"roster_version": version.roster.version}
+    return msgspec.convert(fields, SessionInfo)

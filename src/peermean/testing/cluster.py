@@ -1,0 +1,237 @@
+"""Creates, starts and stops the node processes that a cluster has on this host.
+
+cluster = create_cluster(directory, create_plan(24, cheaters={"drift": 2}))
+cluster.start()
+cluster.nodes[0].create_client().create_session(...)
+cluster.stop()
+"""
+
+import contextlib
+import fcntl
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+from collections.abc import Callable, Collection, Iterator
+from pathlib import Path
+
+import psutil
+
+from peermean.alliance.roster_directory import install_roster
+from peermean.errors import ConflictError, NotFoundError, UnavailableError
+from peermean.node.config import CONFIG_FILE_NAME, NodeConfig, save_config
+from peermean.node.store import initialize_state_directory
+from peermean.roster import FAULT_BOUND
+from peermean.testing.cluster_nodes import CLUSTER_FILE_NAME, ClusterNode, load_nodes, save_nodes
+from peermean.testing.cluster_plan import ClusterPlan
+
+READY_TIMEOUT_SECONDS = 300.0
+STOP_TIMEOUT_SECONDS = 30.0
+_POLL_INTERVAL_SECONDS = 0.05
+_LAUNCHER_MODULE = "peermean.testing.launcher"
+
+LAUNCHER_ENVIRONMENT = {
+    "OPENBLAS_NUM_THREADS": "1",
+    "OMP_NUM_THREADS": "1",
+    "NUMBA_NUM_THREADS": "1",
+    "MALLOC_ARENA_MAX": "1",
+    "MALLOC_MMAP_THRESHOLD_": str(4 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(8 << 20),
+}
+"""One thread per node, and an allocator that reuses message buffers instead of mapping each one afresh."""
+
+
+def create_cluster(directory: Path, plan: ClusterPlan, host_index: int = 0) -> "Cluster":
+    """Write the roster, and the keys, configuration and empty store of each node on host `host_index`."""
+    directory = directory.absolute()
+    if (directory / CLUSTER_FILE_NAME).exists():
+        raise ConflictError(f"directory {directory} already holds a cluster; restart it or choose another")
+    if plan.cheaters:
+        from peermean.testing.cheaters import get_engine_class
+
+        for strategy in plan.cheaters:
+            get_engine_class(strategy)
+    nodes = [_describe_node(directory, plan, index) for index in plan.get_indexes(host_index)]
+    install_roster(directory / "rosters", plan.roster)
+    for index, node in zip(plan.get_indexes(host_index), nodes, strict=True):
+        _write_node_files(plan, index, node)
+    save_nodes(directory, nodes)
+    return Cluster(directory)
+
+
+def _describe_node(directory: Path, plan: ClusterPlan, index: int) -> ClusterNode:
+    node_directory = directory / "nodes" / plan.get_name(index)
+    return ClusterNode(
+        name=plan.get_name(index),
+        api_url=plan.get_api_url(index),
+        token=plan.get_token(index),
+        state_directory=str(node_directory / "state"),
+        neighbors=[plan.get_name(neighbor) for neighbor in plan.roster.neighbors[index]],
+        cheater=plan.strategies.get(index),
+        config_file=str(node_directory / CONFIG_FILE_NAME),
+    )
+
+
+def _write_node_files(plan: ClusterPlan, index: int, node: ClusterNode) -> None:
+    config = NodeConfig(
+        key_file=Path("member.key"),
+        roster_directory=Path("../../rosters"),
+        state_directory=Path("state"),
+        listen_address=f"{plan.get_host(index)}:{plan.get_peer_port(index)}",
+        api_address=f"{plan.api_host}:{plan.get_api_port(index)}",
+        token=node.token,
+    )
+    config_file = Path(node.config_file)
+    initialize_state_directory(Path(node.state_directory))
+    plan.get_identity(index).save(config_file.parent / config.key_file)
+    save_config(config, config_file)
+
+
+class Cluster:
+    """A handle on the cluster in `directory`. The processes outlive it."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory.absolute()
+        self.nodes = load_nodes(self.directory)
+
+    def start(self, names: Collection[str] = (), timeout_seconds: float = READY_TIMEOUT_SECONDS) -> list[str]:
+        """Start the dead nodes among `names` (default: all), wait until they are ready and name them."""
+        if unknown_names := set(names) - {node.name for node in self.nodes}:
+            raise NotFoundError(f"the cluster has no node {', '.join(sorted(unknown_names))}")
+        started = self._launch_dead_nodes(set(names) or {node.name for node in self.nodes})
+        deadline = time.monotonic() + timeout_seconds
+        for node in started:
+            self._wait_until_ready(node, deadline)
+        return [node.name for node in started]
+
+    def stop(self) -> None:
+        """End every node, paused ones included: with SIGTERM, and with SIGKILL after a timeout."""
+        with self._lock_directory():
+            processes = _find_processes(self.nodes)
+            for signal_number in (signal.SIGTERM, signal.SIGKILL):
+                for node in self.nodes:
+                    node.send_signal(signal_number)
+                    node.send_signal(signal.SIGCONT)
+                if _wait_until(lambda: not any(map(_is_alive, processes)), STOP_TIMEOUT_SECONDS):
+                    return
+        raise UnavailableError(f"processes {[p.pid for p in processes if _is_alive(p)]} did not exit")
+
+    @contextlib.contextmanager
+    def _lock_directory(self) -> Iterator[None]:
+        with (self.directory / "cluster.lock").open("w") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            self.nodes = load_nodes(self.directory)
+            yield
+
+    def _launch_dead_nodes(self, names: set[str]) -> list[ClusterNode]:
+        with self._lock_directory():
+            dead_nodes = [node for node in self.nodes if node.name in names and _is_dead(node)]
+            if dead_nodes:
+                pids = self._run_launcher(dead_nodes)
+                for node in dead_nodes:
+                    node.pid = pids[node.name]
+                save_nodes(self.directory, self.nodes)
+        return dead_nodes
+
+    def _run_launcher(self, nodes: list[ClusterNode]) -> dict[str, int]:
+        log_path = self.directory / "launcher.log"
+        with log_path.open("ab") as log_file:
+            launcher = subprocess.Popen(
+                [
+                    sys.executable,
+                    "-P",
+                    "-m",
+                    _LAUNCHER_MODULE,
+                    self.directory,
+                    *(node.name for node in nodes),
+                ],
+                stdin=subprocess.DEVNULL,
+                stdout=subprocess.PIPE,
+                stderr=log_file,
+                env=LAUNCHER_ENVIRONMENT | os.environ,
+                start_new_session=True,
+            )
+        assert launcher.stdout is not None
+        with launcher.stdout:
+            line = launcher.stdout.readline()
+        if not line:
+            raise UnavailableError(f"the launcher failed: {_read_last_line(log_path)} (see {log_path})")
+        pids: dict[str, int] = json.loads(line)
+        return pids
+
+    def _wait_until_ready(self, node: ClusterNode, deadline: float) -> None:
+        """Wait for a cheater, or a node with too few running neighbors to become ready, only to listen."""
+        with node.create_client() as client:
+            while True:
+                with contextlib.suppress(UnavailableError):
+                    if client.get_health().status == "ready" or not self._can_become_ready(node):
+                        return
+                if node.get_running_pid() is None:
+                    raise UnavailableError(f"{node.name} exited: {_read_last_line(node.log_file)}")
+                if time.monotonic() > deadline:
+                    raise UnavailableError(f"{node.name} was not ready in time; see {node.log_file}")
+                time.sleep(_POLL_INTERVAL_SECONDS)
+
+    def _can_become_ready(self, node: ClusterNode) -> bool:
+        neighbors = [neighbor for neighbor in self.nodes if neighbor.name in node.neighbors]
+        unreliable_count = sum(
+            neighbor.cheater is not None or not _is_running(neighbor) for neighbor in neighbors
+        )
+        return node.cheater is None and unreliable_count <= FAULT_BOUND
+
+
+def _find_processes(nodes: list[ClusterNode]) -> set[psutil.Process]:
+    """Return the processes of `nodes` and their launchers."""
+    processes = set()
+    for pid in filter(None, (node.get_running_pid() for node in nodes)):
+        with contextlib.suppress(psutil.NoSuchProcess, psutil.AccessDenied):
+            process = psutil.Process(pid)
+            processes.add(process)
+            parent = psutil.Process(process.ppid())
+            if _LAUNCHER_MODULE in parent.cmdline():
+                processes.add(parent)
+    return processes
+
+
+def _is_alive(process: psutil.Process) -> bool:
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    return False
+
+
+def _is_running(node: ClusterNode) -> bool:
+    """Return whether the node has a process that is not paused."""
+    pid = node.get_running_pid()
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return pid is not None and psutil.Process(pid).status() != psutil.STATUS_STOPPED
+    return False
+
+
+def _is_dead(node: ClusterNode) -> bool:
+    """Return whether the node has no process. One that was just killed gets time to exit."""
+
+    def is_settled() -> bool:
+        if not _is_running(node):
+            return True
+        with node.create_client() as client, contextlib.suppress(UnavailableError):
+            client.get_health()
+            return True
+        return False
+
+    _wait_until(is_settled, STOP_TIMEOUT_SECONDS)
+    return node.get_running_pid() is None
+
+
+def _wait_until(predicate: Callable[[], bool], timeout_seconds: float) -> bool:
+    deadline = time.monotonic() + timeout_seconds
+    while not predicate():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(_POLL_INTERVAL_SECONDS)
+    return True
+
+
+def _read_last_line(path: Path) -> str:
+    return path.read_text(errors="replace").strip().rpartition("\n")[2] if path.exists() else "no log"

@@ -1,0 +1,86 @@
+"""Forks a cluster's nodes from one process that has loaded the code, the compiled kernels and the roster.
+
+    python -m peermean.testing.launcher DIRECTORY NAME...
+
+The nodes share those pages until they write to them. The launcher prints their pids as one line of JSON, then
+stays to reap them, and exits after the last one. A node draws all randomness from the kernel, so a fork
+duplicates no generator state.
+"""
+
+import contextlib
+import fcntl
+import gc
+import importlib
+import json
+import logging
+import os
+import sys
+from pathlib import Path
+from typing import NoReturn
+
+from peermean.errors import PeermeanError
+from peermean.node.config import load_config
+from peermean.node.roster_watcher import RosterWatcher
+from peermean.node.runtime import run_node
+from peermean.protocol.engine import Engine
+from peermean.testing.cluster_nodes import ClusterNode, load_nodes
+
+PRELOADED_MODULES = ("peermean.statistics.validation", "concurrent.futures.thread", "encodings.utf_8_sig")
+"""Modules that a node would otherwise import on first use, each into its own memory."""
+
+logger = logging.getLogger(__name__)
+
+
+def launch_nodes(directory: Path, names: set[str]) -> None:
+    nodes = [node for node in load_nodes(directory) if node.name in names]
+    engine_classes = {node.cheater: _get_engine_class(node.cheater) for node in nodes}
+    for module in PRELOADED_MODULES:
+        importlib.import_module(module)
+    rosters = RosterWatcher(load_config(Path(nodes[0].config_file)).roster_directory)
+    rosters.refresh()
+    gc.collect()
+    gc.freeze()  # The collector would otherwise write to every shared object.
+    pids = {node.name: _fork_node(node, engine_classes[node.cheater], rosters) for node in nodes}
+    print(json.dumps(pids), flush=True)
+    with contextlib.suppress(ChildProcessError):
+        while True:
+            os.wait()
+
+
+def _get_engine_class(strategy: str | None) -> type[Engine]:
+    if strategy is None:
+        return Engine
+    from peermean.testing.cheaters import get_engine_class
+
+    return get_engine_class(strategy)
+
+
+def _fork_node(node: ClusterNode, engine_class: type[Engine], rosters: RosterWatcher) -> int:
+    # The child inherits the locked descriptor and holds it until it exits.
+    with node.pid_file.open("w") as pid_file:
+        fcntl.flock(pid_file, fcntl.LOCK_EX)
+        pid = os.fork()
+        if pid == 0:
+            _run_child(node, engine_class, rosters)
+        pid_file.write(str(pid))
+    return pid
+
+
+def _run_child(node: ClusterNode, engine_class: type[Engine], rosters: RosterWatcher) -> NoReturn:
+    exit_code = 1
+    try:
+        with node.log_file.open("ab") as log_file:
+            os.dup2(log_file.fileno(), sys.stdout.fileno())
+            os.dup2(log_file.fileno(), sys.stderr.fileno())
+        run_node(load_config(Path(node.config_file)), engine_class, rosters)
+        exit_code = 0
+    except PeermeanError as error:
+        logger.error("node cannot run", extra={"error": str(error)})
+    except Exception:
+        logger.exception("node failed")
+    finally:
+        os._exit(exit_code)
+
+
+if __name__ == "__main__":
+    launch_nodes(Path(sys.argv[1]), set(sys.argv[2:]))
