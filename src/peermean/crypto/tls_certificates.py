@@ -6,6 +6,7 @@ member can choose a subject that shadows another member's in a trust store. The 
 """
 
 from peermean.crypto.hashing import compute_digest
+from peermean.crypto.signatures import PUBLIC_KEY_SIZE, SIGNATURE_SIZE
 
 _INTEGER, _BIT_STRING, _UTF8_STRING, _UTC_TIME, _GENERALIZED_TIME = 0x02, 0x03, 0x0C, 0x17, 0x18
 _SEQUENCE, _SET = 0x30, 0x31
@@ -41,6 +42,12 @@ def encode_certificate(public_key: bytes, signature: bytes) -> bytes:
     """Return the DER certificate, given the `signature` of its body."""
     body = encode_certificate_body(public_key)
     return _encode_der(_SEQUENCE, body, _ED25519_ALGORITHM, _encode_der(_BIT_STRING, b"\0", signature))
+
+
+def extract_public_key(certificate: bytes) -> bytes:
+    """Return the key of a certificate from `encode_certificate`; arbitrary bytes for any other input."""
+    end = -len(_ED25519_ALGORITHM + _encode_der(_BIT_STRING, b"\0", bytes(SIGNATURE_SIZE)))
+    return certificate[end - PUBLIC_KEY_SIZE : end]
 
 
 def _encode_der(tag: int, *parts: bytes) -> bytes:

@@ -1,0 +1,43 @@
+"""Every bound and timeout of the transport."""
+
+import resource
+from dataclasses import dataclass
+
+MAX_FRAME_SIZE = 16 * 2**20
+RESERVED_DESCRIPTOR_COUNT = 128
+
+
+@dataclass(frozen=True)
+class TransportLimits:
+    max_queued_bytes: int = 2 * MAX_FRAME_SIZE
+    """Unsent frames per peer. Further frames are dropped until the queue has drained."""
+    max_partial_frame_bytes: int = 8 * MAX_FRAME_SIZE
+    """Incompletely received frames of all unpinned peers together, checked at each maintenance."""
+    max_connections: int = 8192
+    """Above three quarters of this number, the least recently used unpinned links are closed."""
+    max_inbound_handshakes: int = 1024
+    max_dials: int = 256
+    """Concurrent dials to unpinned peers."""
+    handshake_timeout_seconds: float = 30.0
+    """For connecting plus the TLS handshake, and for the close handshake."""
+    handshake_grace_seconds: float = 3.0
+    """At `max_inbound_handshakes`, an inbound handshake older than this makes room for a new one."""
+    queue_timeout_seconds: float = 30.0
+    """Frames for a peer that stays unreachable for this long are dropped and reported as lost."""
+    idle_timeout_seconds: float = 120.0
+    unresponsive_timeout_seconds: int = 45
+    """The kernel closes a connection whose peer acknowledges neither data nor keepalives for this long."""
+    min_backoff_seconds: float = 0.1
+    max_backoff_seconds: float = 4.0
+    maintenance_interval_seconds: float = 1.0
+
+
+def reserve_descriptors(connection_count: int) -> int:
+    """Raise the soft descriptor limit for `connection_count` sockets; return how many it then allows."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    limit = connection_count + RESERVED_DESCRIPTOR_COUNT
+    if hard_limit != resource.RLIM_INFINITY:
+        limit = min(limit, hard_limit)
+    if soft_limit != resource.RLIM_INFINITY and soft_limit < limit:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
+    return limit - RESERVED_DESCRIPTOR_COUNT

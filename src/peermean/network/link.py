@@ -1,0 +1,224 @@
+"""One TCP connection with TLS and framing.
+
+TLS runs on memory buffers above a plain TCP transport. Compared with the event loop's own TLS, this needs
+no large buffer per connection and gives exact wire byte counts (journal/transport.md).
+
+Either end may start the close handshake. Each close frame acknowledges the data frames received so far, so
+closing an idle link is known to lose nothing.
+"""
+
+import asyncio
+import socket
+import ssl
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+from typing import Protocol, cast
+
+from peermean.network.framing import (
+    CLOSE_FRAME,
+    DATA_FRAME,
+    HEADER,
+    PING_FRAME,
+    FrameDecoder,
+    FramingError,
+    encode_frame,
+)
+
+MAX_RECORD_SIZE = 16_384
+# A memory buffer never shrinks, so the largest chunk that passes through it bounds a link's memory.
+CHUNK_SIZE = 4 * MAX_RECORD_SIZE
+
+
+@dataclass
+class TransportCounters:
+    bytes_sent: int = 0
+    """TCP payload, including TLS handshakes and record overhead."""
+    bytes_received: int = 0
+    frames_sent: int = 0
+    frames_received: int = 0
+    frames_dropped: int = 0
+    handshakes: int = 0
+    failed_handshakes: int = 0
+    link_losses: int = 0
+
+
+class LinkOwner(Protocol):
+    def handle_handshake(self, link: "Link") -> None:
+        """Authenticate the peer, and abort `link` if that fails. No frame is delivered earlier."""
+
+    def handle_frame(self, frame: bytes) -> None: ...
+
+    def handle_writable(self) -> None: ...
+
+    def handle_close(self, link: "Link") -> None:
+        """Called exactly once, never from within a method that the owner called."""
+
+
+class Link(asyncio.Protocol):
+    def __init__(
+        self,
+        owner: LinkOwner,
+        counters: TransportCounters,
+        context: ssl.SSLContext,
+        server_name: str | None,
+        unresponsive_timeout_seconds: int,
+    ) -> None:
+        """`server_name` is None on the accepting side."""
+        self.owner = owner
+        self.is_established = False
+        self.is_confirmed = False
+        """Whether the peer sent a frame. A TLS 1.3 dialer cannot know earlier that it was admitted."""
+        self.is_closing = False
+        self.is_writable = False
+        self.last_activity_seconds = time.monotonic()
+        """When the link was created, last carried data frames, or began to close."""
+        self.error: str | None = None
+        self.decoder = FrameDecoder()
+        self._counters = counters
+        self._unresponsive_timeout_seconds = unresponsive_timeout_seconds
+        self._incoming = ssl.MemoryBIO()
+        self._outgoing = ssl.MemoryBIO()
+        self.tls = context.wrap_bio(self._incoming, self._outgoing, server_name is None, server_name)
+        self._socket: asyncio.Transport | None = None
+        self._is_aborted = False
+        self._sent_count = 0
+        self._received_count = 0
+        self._acknowledged_count: int | None = None
+
+    @property
+    def is_lossless(self) -> bool:
+        """Whether the peer's close frame acknowledged every data frame that was sent."""
+        return self._acknowledged_count == self._sent_count
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._socket = cast(asyncio.Transport, transport)
+        if self._is_aborted:
+            self._socket.abort()
+            return
+        _enable_keepalive(transport.get_extra_info("socket"), self._unresponsive_timeout_seconds)
+        self.data_received(b"")
+
+    def data_received(self, data: bytes) -> None:
+        self._counters.bytes_received += len(data)
+        try:
+            for offset in range(0, len(data) or 1, CHUNK_SIZE):
+                self._incoming.write(memoryview(data)[offset : offset + CHUNK_SIZE])
+                if not self.is_established:
+                    self._continue_handshake()
+                if self.is_established and not self._is_aborted:
+                    self._deliver_frames(self._decrypt_records())
+        except (ssl.SSLError, FramingError) as error:
+            self._write_ciphertext()  # The TLS alert tells the peer why.
+            self.abort(str(error))
+
+    def pause_writing(self) -> None:
+        self.is_writable = False
+
+    def resume_writing(self) -> None:
+        self.is_writable = self.is_established and not self.is_closing
+        self.owner.handle_writable()
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self.is_writable, self.is_closing = False, True
+        self.error = self.error or str(error or "connection closed")
+        self.owner.handle_close(self)
+
+    def send_frames(self, frames: Sequence[bytes]) -> None:
+        parts: list[bytes] = []
+        for frame in frames:
+            parts += (HEADER.pack(len(frame)), frame)
+        self._sent_count += len(frames)
+        self._counters.frames_sent += len(frames)
+        self.last_activity_seconds = time.monotonic()
+        self._write_plaintext(b"".join(parts))
+
+    def send_ping(self) -> None:
+        if self.is_writable:
+            self._write_plaintext(encode_frame(PING_FRAME))
+
+    def set_reading_paused(self, is_paused: bool) -> None:
+        if self._socket is not None and not self._socket.is_closing():
+            if is_paused:
+                self._socket.pause_reading()
+            else:
+                self._socket.resume_reading()
+
+    def start_close(self) -> None:
+        """Stop sending, and keep receiving until the peer's close frame."""
+        if not self.is_closing:
+            self.is_writable, self.is_closing = False, True
+            self.last_activity_seconds = time.monotonic()
+            self._write_plaintext(encode_frame(CLOSE_FRAME, self._received_count.to_bytes(8)))
+
+    def abort(self, reason: str) -> None:
+        self.is_writable, self.is_closing, self._is_aborted = False, True, True
+        self.error = self.error or reason
+        if self._socket is not None:
+            self._socket.abort()
+
+    def _continue_handshake(self) -> None:
+        try:
+            self.tls.do_handshake()
+        except ssl.SSLWantReadError:
+            pass
+        else:
+            self.is_established = self.is_writable = not self._is_aborted
+            if self.is_established:
+                self.owner.handle_handshake(self)
+        self._write_ciphertext()
+
+    def _decrypt_records(self) -> bytes:
+        records = []
+        try:
+            while self._incoming.pending and (record := self.tls.read(MAX_RECORD_SIZE)):
+                records.append(record)
+        except ssl.SSLWantReadError:
+            return b"".join(records)
+        if self._incoming.pending:
+            raise FramingError("data after the TLS close_notify alert")
+        return b"".join(records)
+
+    def _deliver_frames(self, plaintext: bytes) -> None:
+        for frame_type, payload in self.decoder.decode_frames(plaintext):
+            if self._is_aborted or self._acknowledged_count is not None:
+                return
+            self.is_confirmed = True
+            if frame_type == DATA_FRAME:
+                self._received_count += 1
+                self._counters.frames_received += 1
+                if not self.is_closing:
+                    self.last_activity_seconds = time.monotonic()
+                self.owner.handle_frame(payload)
+            elif frame_type == CLOSE_FRAME and self._socket is not None:
+                self._acknowledged_count = int.from_bytes(payload)
+                self.start_close()
+                self._socket.close()
+
+    def _write_plaintext(self, plaintext: bytes) -> None:
+        try:
+            for offset in range(0, len(plaintext), CHUNK_SIZE):
+                self.tls.write(memoryview(plaintext)[offset : offset + CHUNK_SIZE])
+                self._write_ciphertext()
+        except ssl.SSLError as error:
+            self.abort(str(error))
+
+    def _write_ciphertext(self) -> None:
+        ciphertext = self._outgoing.read()
+        if ciphertext and self._socket is not None and not self._socket.is_closing():
+            self._counters.bytes_sent += len(ciphertext)
+            self._socket.write(ciphertext)
+
+
+def _enable_keepalive(connection: socket.socket, timeout_seconds: int) -> None:
+    """Detect a peer that vanished without closing, and keep NAT mappings open."""
+    interval_seconds = max(1, timeout_seconds // 3)
+    options = {
+        "TCP_KEEPIDLE": interval_seconds,
+        "TCP_KEEPINTVL": interval_seconds,
+        "TCP_USER_TIMEOUT": 1000 * timeout_seconds,
+    }
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for name, value in options.items():
+        if hasattr(socket, name):
+            connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)

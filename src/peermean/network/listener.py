@@ -1,0 +1,104 @@
+"""Inbound connections, from the accepted socket until the peer is authenticated."""
+
+import asyncio
+import time
+from collections.abc import Callable
+
+from peermean.member import Member, parse_address
+from peermean.network.link import Link
+from peermean.network.peer import PeerEnvironment
+from peermean.network.tls import LINK_PROTOCOL, PROBE_PROTOCOL, Authenticator
+
+ACCEPT_BACKLOG = 4096
+
+
+class Listener:
+    def __init__(
+        self,
+        authenticator: Authenticator,
+        environment: PeerEnvironment,
+        on_link: Callable[[Member, Link], None],
+    ) -> None:
+        self.probe_response = b""
+        self._authenticator = authenticator
+        self._environment = environment
+        self._limits = environment.limits
+        self._on_link = on_link
+        self._server: asyncio.Server | None = None
+        self._pending_links: dict[Link, float] = {}
+        """Handshakes and probes in progress with their start times, oldest first."""
+
+    async def start(self, address: str) -> int:
+        """Listen on `address` and return the bound port."""
+        self._server = await asyncio.get_running_loop().create_server(
+            self._create_link, *parse_address(address), backlog=ACCEPT_BACKLOG
+        )
+        return int(self._server.sockets[0].getsockname()[1])
+
+    def close(self) -> None:
+        if self._server is not None:
+            self._server.close()
+        for link in list(self._pending_links):
+            link.abort("closed locally")
+
+    def expire_handshakes(self, now_seconds: float) -> None:
+        while self._abort_oldest_handshake(now_seconds - self._limits.handshake_timeout_seconds):
+            pass
+
+    def handle_handshake(self, link: Link) -> None:
+        member = self._authenticator.find_member(link.tls.getpeercert(binary_form=True) or b"")
+        protocol = link.tls.selected_alpn_protocol()
+        if member is None or protocol not in (LINK_PROTOCOL, PROBE_PROTOCOL):
+            self._environment.counters.failed_handshakes += 1
+            link.abort("unknown certificate or protocol version")
+        elif protocol == PROBE_PROTOCOL:
+            link.send_frames([self.probe_response])
+            link.start_close()
+        else:
+            del self._pending_links[link]
+            self._on_link(member, link)
+
+    def handle_frame(self, frame: bytes) -> None:
+        """Ignore `frame`: a probe carries no requests."""
+
+    def handle_writable(self) -> None:
+        """Do nothing: the listener queues no frames."""
+
+    def handle_close(self, link: Link) -> None:
+        self._pending_links.pop(link, None)
+        self._environment.links.discard(link)
+        if not link.is_established:
+            self._environment.counters.failed_handshakes += 1
+
+    def _create_link(self) -> asyncio.Protocol:
+        environment, now_seconds = self._environment, time.monotonic()
+        is_full = (
+            len(self._pending_links) >= self._limits.max_inbound_handshakes
+            or len(environment.links) >= environment.max_connections
+        )
+        if is_full and not self._abort_oldest_handshake(now_seconds - self._limits.handshake_grace_seconds):
+            environment.counters.failed_handshakes += 1
+            return _RefusedConnection()
+        link = Link(
+            self,
+            environment.counters,
+            self._authenticator.context,
+            None,
+            self._limits.unresponsive_timeout_seconds,
+        )
+        self._pending_links[link] = now_seconds
+        environment.links.add(link)
+        return link
+
+    def _abort_oldest_handshake(self, started_before_seconds: float) -> bool:
+        link = next(iter(self._pending_links), None)
+        if link is None or self._pending_links[link] >= started_before_seconds:
+            return False
+        del self._pending_links[link]
+        link.abort("handshake timeout")
+        return True
+
+
+class _RefusedConnection(asyncio.Protocol):
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        transport.close()

@@ -1,0 +1,253 @@
+"""The send queue and the links of one remote member.
+
+A peer has at most one outbound and one inbound link. Simultaneous dials therefore need no tie-break: each
+end sends on the link that it established first, until that link closes, and receives on both.
+"""
+
+import asyncio
+import logging
+import random
+import ssl
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from peermean.member import Member, parse_address
+from peermean.network.framing import HEADER
+from peermean.network.limits import TransportLimits
+from peermean.network.link import CHUNK_SIZE, Link, TransportCounters
+from peermean.network.tls import LINK_PROTOCOL, get_certificate
+
+logger = logging.getLogger(__name__)
+_jitter_source = random.SystemRandom()
+
+
+@dataclass
+class PeerEnvironment:
+    """What all peers of one transport share."""
+
+    limits: TransportLimits
+    client_context: ssl.SSLContext
+    subject_name: str
+    on_frame: Callable[[str, bytes], None]
+    on_link_loss: Callable[[str], None]
+    dial_slots: asyncio.Semaphore
+    counters: TransportCounters = field(default_factory=TransportCounters)
+    links: set[Link] = field(default_factory=set)
+    """Every link with a socket or about to get one, established or not."""
+    max_connections: int = 0
+
+
+class Peer:
+    def __init__(self, member: Member, environment: PeerEnvironment) -> None:
+        self.member = member
+        self.is_pinned = False
+        self.is_persistent = False
+        """Whether a link is kept open even without frames."""
+        self.links: list[Link] = []
+        """The established links, oldest first. Frames are sent on the first."""
+        self.last_error: str | None = None
+        self._name = member.name
+        self._environment = environment
+        self._limits = environment.limits
+        self._queue: deque[bytes] = deque()
+        self._queued_bytes = 0
+        self._is_overflowing = False
+        self._waiting_since_seconds: float | None = None
+        self._is_reading_paused = False
+        self._inbound_link: Link | None = None
+        self._dial_task: asyncio.Task[None] | None = None
+        self._dial_result: asyncio.Future[None] | None = None
+        self._backoff_seconds = 0.0
+        self._is_closed = False
+
+    @property
+    def is_unused(self) -> bool:
+        return not (
+            self.links or self._queue or self._dial_task or self.is_persistent or self._is_reading_paused
+        )
+
+    @property
+    def is_evictable(self) -> bool:
+        return not (self.is_persistent or self._queue or self._is_reading_paused)
+
+    def enqueue_frame(self, frame: bytes) -> None:
+        size = HEADER.size + len(frame)
+        if self._is_overflowing or (
+            self._queue and self._queued_bytes + size > self._limits.max_queued_bytes
+        ):
+            # The loss is reported after the queue has drained: retransmissions would overflow it again.
+            self._is_overflowing = True
+            self._environment.counters.frames_dropped += 1
+        else:
+            self._queue.append(frame)
+            self._queued_bytes += size
+
+    def flush(self) -> None:
+        """Write queued frames until the link applies backpressure, or dial if there is no link."""
+        if not self.links:
+            self.start_dial()
+            return
+        link, queue = self.links[0], self._queue
+        while queue and link.is_writable:
+            frames, size = [], 0
+            while queue and size < CHUNK_SIZE:
+                frames.append(queue.popleft())
+                size += HEADER.size + len(frames[-1])
+            self._queued_bytes -= size
+            self._waiting_since_seconds = None
+            link.send_frames(frames)
+        if self._is_overflowing and not queue:
+            self._report_loss()
+
+    def expire_queue(self, now_seconds: float) -> None:
+        """Drop the queued frames if the peer has had no link for `queue_timeout_seconds`."""
+        if self.links or not self._queue:
+            self._waiting_since_seconds = None
+        elif self._waiting_since_seconds is None:
+            self._waiting_since_seconds = now_seconds
+        elif now_seconds - self._waiting_since_seconds > self._limits.queue_timeout_seconds:
+            self._environment.counters.frames_dropped += len(self._queue)
+            self._queue.clear()
+            self._queued_bytes = 0
+            self._waiting_since_seconds = None
+            self._report_loss()
+
+    def set_reading_paused(self, is_paused: bool) -> None:
+        if is_paused != self._is_reading_paused:
+            self._is_reading_paused = is_paused
+            for link in self.links:
+                link.set_reading_paused(is_paused)
+
+    def start_dial(self, delay_seconds: float = 0.0) -> None:
+        if self._dial_task is None and self._needs_dial():
+            self._dial_task = asyncio.get_running_loop().create_task(self._dial_until_linked(delay_seconds))
+
+    def adopt_inbound_link(self, link: Link) -> None:
+        """Take over an authenticated link. The peer dials only when it has no link, so others are suspect."""
+        if self._inbound_link is not None:
+            self._inbound_link.abort("replaced by a new connection")
+        self._inbound_link = link
+        link.owner = self
+        for suspect_link in (*self.links, link):
+            suspect_link.send_ping()
+        self._add_link(link)
+
+    def abort_links(self, reason: str) -> None:
+        for link in self.links:
+            link.abort(reason)
+
+    def close(self) -> None:
+        """Abort all activity for good, without callbacks."""
+        self._is_closed = True
+        self.abort_links("closed locally")
+        if self._dial_task is not None:
+            self._dial_task.cancel()
+
+    def handle_handshake(self, link: Link) -> None:
+        if self._is_closed or link.tls.getpeercert(binary_form=True) != get_certificate(self.member):
+            link.abort("the certificate differs from the roster")
+        elif link.tls.selected_alpn_protocol() != LINK_PROTOCOL:
+            link.abort(f"the peer does not support {LINK_PROTOCOL}")
+        else:
+            self._add_link(link)
+            self._finish_dial_attempt()
+
+    def handle_frame(self, frame: bytes) -> None:
+        self._environment.on_frame(self._name, frame)
+
+    def handle_writable(self) -> None:
+        self.flush()
+
+    def handle_close(self, link: Link) -> None:
+        self._environment.links.discard(link)
+        if link not in self.links:
+            self._finish_dial_attempt()
+            return
+        self.links.remove(link)
+        if link is self._inbound_link:
+            self._inbound_link = None
+        if self._is_closed:
+            return
+        if link.is_confirmed:
+            self._backoff_seconds = 0.0
+        if not link.is_lossless:
+            self._record_error(link.error)
+            self._backoff_seconds = max(self._backoff_seconds, self._limits.min_backoff_seconds)
+            self._report_loss()
+        self.flush()
+
+    def _add_link(self, link: Link) -> None:
+        self._environment.counters.handshakes += 1
+        self.links.append(link)
+        if self._is_reading_paused:
+            link.set_reading_paused(True)
+        self.flush()
+
+    def _report_loss(self) -> None:
+        self._is_overflowing &= bool(self._queue)
+        self._environment.counters.link_losses += 1
+        asyncio.get_running_loop().call_soon(self._environment.on_link_loss, self._name)
+
+    def _record_error(self, error: str | None) -> None:
+        if error != self.last_error:
+            logger.log(logging.INFO if self.is_pinned else logging.DEBUG, "link to %s: %s", self._name, error)
+        self.last_error = error
+
+    def _needs_dial(self) -> bool:
+        is_dialable = self.member.address is not None and not self._is_closed
+        return is_dialable and not self.links and (self.is_persistent or bool(self._queue))
+
+    async def _dial_until_linked(self, delay_seconds: float) -> None:
+        try:
+            while True:
+                await asyncio.sleep(delay_seconds + self._backoff_seconds * _jitter_source.uniform(0.5, 1.0))
+                delay_seconds = 0.0
+                if not self._needs_dial():
+                    return
+                self._backoff_seconds = min(
+                    max(2 * self._backoff_seconds, self._limits.min_backoff_seconds),
+                    self._limits.max_backoff_seconds,
+                )
+                if self.is_pinned:
+                    await self._dial_once()
+                else:
+                    async with self._environment.dial_slots:
+                        await self._dial_once()
+                if self.links:
+                    return
+        finally:
+            self._dial_task = None
+
+    async def _dial_once(self) -> None:
+        environment, loop = self._environment, asyncio.get_running_loop()
+        if self.member.address is None or not self._needs_dial():
+            return
+        if not self.is_pinned and len(environment.links) >= environment.max_connections:
+            self._record_error(f"max_connections ({environment.max_connections}) is reached")
+            return
+        link = Link(
+            self,
+            environment.counters,
+            environment.client_context,
+            environment.subject_name,
+            self._limits.unresponsive_timeout_seconds,
+        )
+        environment.links.add(link)
+        self._dial_result = loop.create_future()
+        try:
+            async with asyncio.timeout(self._limits.handshake_timeout_seconds):
+                await loop.create_connection(lambda: link, *parse_address(self.member.address))
+                await self._dial_result
+        except (OSError, UnicodeError) as error:
+            link.error = link.error or str(error) or "handshake timeout"
+        finally:
+            if link not in self.links:
+                link.abort("dial cancelled")
+                environment.links.discard(link)
+                environment.counters.failed_handshakes += 1
+                self._record_error(link.error)
+
+    def _finish_dial_attempt(self) -> None:
+        if self._dial_result is not None and not self._dial_result.done():
+            self._dial_result.set_result(None)

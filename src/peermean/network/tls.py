@@ -1,0 +1,82 @@
+"""Mutual TLS 1.3, pinned to the roster.
+
+The dialer names its own key in the server name extension. The acceptor aborts the handshake for an unknown
+key, and otherwise adds that member's certificate to its trust store, so a node parses only the certificates
+of members that connect. Both ends then compare the peer's certificate with the roster byte for byte.
+"""
+
+import secrets
+import ssl
+import tempfile
+from collections.abc import Iterable
+
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from peermean.crypto.tls_certificates import compute_subject_name, encode_certificate, extract_public_key
+from peermean.identity import Identity
+from peermean.member import Member
+
+LINK_PROTOCOL = "peermean/1"
+PROBE_PROTOCOL = "peermean-probe/1"
+
+# X509_V_FLAG_NO_CHECK_TIME, which the ssl module does not export.
+_NO_CHECK_TIME = 0x200000
+
+
+def get_certificate(member: Member) -> bytes:
+    return encode_certificate(member.signing_key, member.certificate_signature)
+
+
+def create_client_context(identity: Identity, protocol: str = LINK_PROTOCOL) -> ssl.SSLContext:
+    """Return a context without chain validation. The caller must pin the peer with `get_certificate`."""
+    context = _create_context(ssl.PROTOCOL_TLS_CLIENT, identity, [protocol])
+    context.verify_mode = ssl.CERT_NONE
+    return context
+
+
+class Authenticator:
+    """The acceptor's TLS context and the members that it admits."""
+
+    def __init__(self, identity: Identity) -> None:
+        self.context = _create_context(ssl.PROTOCOL_TLS_SERVER, identity, [LINK_PROTOCOL, PROBE_PROTOCOL])
+        self.context.verify_mode = ssl.CERT_REQUIRED
+        self.context.verify_flags = ssl.VerifyFlags(_NO_CHECK_TIME)
+        self.context.num_tickets = 0
+        self.context.sni_callback = self._trust_named_member
+        self._members_by_subject: dict[str, Member] = {}
+        self._trusted_subjects: set[str] = set()
+
+    def set_members(self, members: Iterable[Member]) -> None:
+        self._members_by_subject = {compute_subject_name(member.signing_key): member for member in members}
+
+    def find_member(self, certificate: bytes) -> Member | None:
+        member = self._members_by_subject.get(compute_subject_name(extract_public_key(certificate)))
+        return member if member is not None and get_certificate(member) == certificate else None
+
+    def _trust_named_member(self, _connection: object, subject: str | None, _context: object) -> int | None:
+        if subject is None or subject not in self._members_by_subject:
+            return ssl.ALERT_DESCRIPTION_ACCESS_DENIED
+        if subject not in self._trusted_subjects:
+            self.context.load_verify_locations(cadata=get_certificate(self._members_by_subject[subject]))
+            self._trusted_subjects.add(subject)
+        return None
+
+
+def _create_context(side: ssl._SSLMethod, identity: Identity, protocols: list[str]) -> ssl.SSLContext:
+    context = ssl.SSLContext(side)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.check_hostname = False
+    context.options &= ~ssl.OP_ENABLE_MIDDLEBOX_COMPAT
+    context.set_alpn_protocols(protocols)
+    # The ssl module loads keys only from files, so the key passes through one under a one-time password.
+    password = secrets.token_hex(32).encode()
+    encrypted_key = Ed25519PrivateKey.from_private_bytes(identity.signing_seed).private_bytes(
+        serialization.Encoding.PEM,
+        serialization.PrivateFormat.PKCS8,
+        serialization.BestAvailableEncryption(password),
+    )
+    with tempfile.NamedTemporaryFile(buffering=0) as file:
+        file.write(encrypted_key + ssl.DER_cert_to_PEM_cert(identity.certificate).encode())
+        context.load_cert_chain(file.name, password=password)
+    return context

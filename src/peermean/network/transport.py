@@ -1,0 +1,214 @@
+"""Authenticated, ordered frames between members, addressed by name.
+
+Frames to one peer arrive in order and at most once. Whenever one may have been lost, `on_link_loss` follows;
+order is not guaranteed across such a loss. Neither callback is called from within a method of `Transport`.
+
+Links to pinned peers (the neighbors) are permanent. Other links are dialed on demand and closed when idle.
+A member without an address cannot be dialed, so it keeps a link to every member that has one.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable, Iterable
+
+import msgspec
+
+from peermean.crypto.tls_certificates import compute_subject_name
+from peermean.identity import Identity
+from peermean.member import Member
+from peermean.network.limits import MAX_FRAME_SIZE, TransportLimits, reserve_descriptors
+from peermean.network.link import Link
+from peermean.network.listener import Listener
+from peermean.network.peer import Peer, PeerEnvironment
+from peermean.network.probe import RosterSummary
+from peermean.network.tls import Authenticator, create_client_context
+from peermean.roster import Roster
+
+SHUTDOWN_TIMEOUT_SECONDS = 0.5
+
+
+class Transport:
+    def __init__(
+        self,
+        identity: Identity,
+        listen_address: str | None,
+        on_frame: Callable[[str, bytes], None],
+        on_link_loss: Callable[[str], None],
+        limits: TransportLimits | None = None,
+    ) -> None:
+        self.listen_port: int | None = None
+        self._name = identity.name
+        self._listen_address = listen_address
+        self._limits = limits or TransportLimits()
+        self._environment = PeerEnvironment(
+            self._limits,
+            create_client_context(identity),
+            compute_subject_name(identity.signing_key),
+            on_frame,
+            on_link_loss,
+            asyncio.Semaphore(self._limits.max_dials),
+        )
+        self.counters = self._environment.counters
+        self._authenticator = Authenticator(identity)
+        self._listener = Listener(self._authenticator, self._environment, self._adopt_inbound_link)
+        self._members: dict[str, Member] = {}
+        self._pinned_names: frozenset[str] = frozenset()
+        self._peers: dict[str, Peer] = {}
+        self._unflushed_peers: dict[str, Peer] = {}
+        self._loop: asyncio.AbstractEventLoop | None = None
+        """Set while the transport runs."""
+        self._maintenance_timer: asyncio.TimerHandle | None = None
+
+    @property
+    def bytes_sent(self) -> int:
+        return self.counters.bytes_sent
+
+    @property
+    def bytes_received(self) -> int:
+        return self.counters.bytes_received
+
+    @property
+    def connection_count(self) -> int:
+        return len(self._environment.links)
+
+    def is_connected(self, name: str) -> bool:
+        return name in self._peers and bool(self._peers[name].links)
+
+    def set_members(
+        self, members: Iterable[Member], pinned_names: Iterable[str], latest_roster: Roster | None = None
+    ) -> None:
+        """Replace the admitted members. The last record of a name wins. Probes report `latest_roster`."""
+        self._members = {member.name: member for member in members}
+        self._pinned_names = frozenset(pinned_names)
+        self._authenticator.set_members(self._members.values())
+        if latest_roster is not None:
+            summary = RosterSummary(latest_roster.version, latest_roster.roster_id)
+            self._listener.probe_response = msgspec.msgpack.encode(summary)
+        for name, peer in list(self._peers.items()):
+            member = self._members.get(name)
+            if member is None:
+                self._peers.pop(name).close()
+            elif member != peer.member:
+                peer.member = member
+                peer.abort_links("the member's key or address changed")
+        if self._loop is not None:
+            self._update_persistent_peers()
+
+    async def start(self) -> None:
+        """Listen, and dial the pinned peers. Raise OSError if `listen_address` cannot be bound."""
+        self._environment.max_connections = reserve_descriptors(self._limits.max_connections)
+        if self._listen_address is not None:
+            self.listen_port = await self._listener.start(self._listen_address)
+        self._loop = asyncio.get_running_loop()
+        self._update_persistent_peers()
+        self.flush()
+        self._run_maintenance()
+
+    async def close(self) -> None:
+        """Send what the links accept at once, then close them. Peers see a link loss, as after a crash."""
+        self.flush()
+        self._loop = None
+        if self._maintenance_timer is not None:
+            self._maintenance_timer.cancel()
+        await asyncio.sleep(0)
+        self._listener.close()
+        for peer in self._peers.values():
+            peer.close()
+        self._members, self._peers = {}, {}
+        deadline_seconds = time.monotonic() + SHUTDOWN_TIMEOUT_SECONDS
+        while self._environment.links and time.monotonic() < deadline_seconds:
+            await asyncio.sleep(0.001)
+
+    def send_frame(self, name: str, frame: bytes) -> None:
+        """Queue `frame` until the end of the loop iteration or `flush`. Drop it if `name` is not admitted."""
+        if len(frame) > MAX_FRAME_SIZE:
+            raise ValueError(f"the frame has {len(frame)} bytes, more than MAX_FRAME_SIZE ({MAX_FRAME_SIZE})")
+        peer = self._peers.get(name) or self._create_peer(name)
+        if peer is None:
+            self.counters.frames_dropped += 1
+            return
+        peer.enqueue_frame(frame)
+        if not self._unflushed_peers and self._loop is not None:
+            self._loop.call_soon(self.flush)
+        self._unflushed_peers[name] = peer
+
+    def flush(self) -> None:
+        """Write the frames queued for each peer, together."""
+        if self._unflushed_peers and self._loop is not None:
+            peers, self._unflushed_peers = self._unflushed_peers, {}
+            for peer in peers.values():
+                peer.flush()
+
+    def pause_reading(self, name: str) -> None:
+        """Stop reading from `name`, also on later links. Frames of the current read are still delivered."""
+        if peer := self._peers.get(name) or self._create_peer(name):
+            peer.set_reading_paused(True)
+
+    def resume_reading(self, name: str) -> None:
+        if peer := self._peers.get(name):
+            peer.set_reading_paused(False)
+
+    def _create_peer(self, name: str) -> Peer | None:
+        if name not in self._members or name == self._name:
+            return None
+        peer = self._peers[name] = Peer(self._members[name], self._environment)
+        return peer
+
+    def _adopt_inbound_link(self, member: Member, link: Link) -> None:
+        if peer := self._peers.get(member.name) or self._create_peer(member.name):
+            peer.adopt_inbound_link(link)
+        else:
+            link.abort("the peer is this member, or is no longer admitted")
+
+    def _update_persistent_peers(self) -> None:
+        own_record = self._members.get(self._name)
+        is_outbound_only = self._listen_address is None or (own_record is not None and not own_record.address)
+        for name, member in self._members.items():
+            is_pinned = name in self._pinned_names
+            is_persistent = is_pinned or is_outbound_only or member.address is None
+            peer = self._peers.get(name) or (self._create_peer(name) if is_persistent else None)
+            if peer is not None:
+                peer.is_pinned, peer.is_persistent = is_pinned, is_persistent
+                # The end with the greater name waits, which usually saves the second connection.
+                is_first = is_outbound_only or self._name < name
+                peer.start_dial(0.0 if is_first else 2 * self._limits.min_backoff_seconds)
+
+    def _run_maintenance(self) -> None:
+        now_seconds = time.monotonic()
+        self._maintenance_timer = asyncio.get_running_loop().call_later(
+            self._limits.maintenance_interval_seconds, self._run_maintenance
+        )
+        self._listener.expire_handshakes(now_seconds)
+        for name, peer in list(self._peers.items()):
+            peer.expire_queue(now_seconds)
+            for link in peer.links:
+                if (
+                    link.is_closing
+                    and now_seconds - link.last_activity_seconds > self._limits.handshake_timeout_seconds
+                ):
+                    link.abort("close handshake timeout")
+            if peer.is_unused:
+                del self._peers[name]
+        self._evict_idle_links(now_seconds)
+        self._limit_partial_frames()
+
+    def _evict_idle_links(self, now_seconds: float) -> None:
+        links = [link for peer in self._peers.values() if peer.is_evictable for link in peer.links]
+        links.sort(key=lambda link: link.last_activity_seconds)
+        excess_count = self.connection_count - self._environment.max_connections * 3 // 4
+        for index, link in enumerate(links):
+            is_idle = now_seconds - link.last_activity_seconds > self._limits.idle_timeout_seconds
+            if not is_idle and index >= excess_count:
+                return
+            link.start_close()
+
+    def _limit_partial_frames(self) -> None:
+        links = [link for peer in self._peers.values() if not peer.is_pinned for link in peer.links]
+        excess_bytes = (
+            sum(link.decoder.buffered_size for link in links) - self._limits.max_partial_frame_bytes
+        )
+        while excess_bytes > 0:
+            link = max(links, key=lambda link: link.decoder.buffered_size)
+            links.remove(link)
+            excess_bytes -= link.decoder.buffered_size
+            link.abort("max_partial_frame_bytes is exceeded")
