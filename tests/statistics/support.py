@@ -71,3 +71,9 @@ def aggregate_submissions(spec, submissions, member_count=1000, threshold=5, che
 
 def get_column(lanes, field):
     return np.array([getattr(lane, field) for lane in lanes], float)
+
+
+def generate_costs(generator, member_count, lane_count):
+    """Return costs in cents for lanes with the range 400 to 6000."""
+    base_costs = generator.uniform(130_000, 240_000, lane_count)
+    return np.rint(base_costs * generator.lognormal(0, 0.15, (member_count, lane_count))).astype(np.int64)

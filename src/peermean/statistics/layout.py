@@ -12,10 +12,14 @@ from peermean.crypto.circuit import CircuitBuilder, Witness
 from peermean.crypto.field import FieldVector
 from peermean.statistics.channels import Placement
 from peermean.statistics.component import Component, Frame, Inputs, Totals
+from peermean.statistics.constraints import PriceConstraints, find_exposing_couplings
 from peermean.statistics.gadgets import LaneBlock
+from peermean.statistics.joint_problem import decode_solution
 from peermean.statistics.means import MeanSums
+from peermean.statistics.prices import QuadraticCost, SummedCost, TabulatedCost
 from peermean.statistics.ranks import BucketCounts
 from peermean.statistics.results import Columns, LaneResult, build_lane_results, describe_statistic
+from peermean.statistics.slopes import SlopeSums
 from peermean.statistics.spec import BooleanArray, IntegerArray, SessionSpec
 from peermean.statistics.submission import Submission
 
@@ -29,6 +33,7 @@ class Layout:
     def __init__(self, spec: SessionSpec, member_count: int, contributor_threshold: int) -> None:
         self.spec = spec
         self._contributor_threshold = max(contributor_threshold, 1)
+        self._constraints = PriceConstraints(spec)
         builder = CircuitBuilder()
         self._blocks = [LaneBlock(builder, lanes) for lanes in _partition_lanes(spec)]
         frame = Frame(spec, member_count, self._blocks)
@@ -46,7 +51,7 @@ class Layout:
     @property
     def needs_price_agreement(self) -> bool:
         """Whether `decode_lanes` needs `prices` from a solver, on which the nodes must agree first."""
-        return False
+        return self._constraints.row_count > 0
 
     def build_witness(self, submission: Submission | None, random_seed: bytes) -> Witness:
         """Encode a valid `submission` for `circuit`, or None for `circuit.empty_circuit`.
@@ -79,6 +84,20 @@ class Layout:
         is_needed = np.vstack([component.select_groups(totals) for component in self._components])
         return (is_needed & totals.is_published & ~totals.is_opened).ravel()
 
+    def propose_prices(self, total: FieldVector, opened_groups: BooleanArray) -> bytes:
+        """Solve for the linked lanes' prices. The result may differ between machines."""
+        from peermean.statistics.solver import solve_problem
+
+        return solve_problem(self._read_cost(self._read_totals(total, opened_groups)).problem).to_bytes()
+
+    def check_prices(self, total: FieldVector, opened_groups: BooleanArray, proposal: bytes) -> bool:
+        """Return whether a peer's `proposal` is feasible and optimal. Every machine gives the same answer."""
+        try:
+            solution = decode_solution(self._constraints, proposal)
+        except ValueError:
+            return False
+        return self._read_cost(self._read_totals(total, opened_groups)).problem.is_optimal(solution)
+
     def decode_lanes(
         self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes = b""
     ) -> list[LaneResult]:
@@ -87,6 +106,9 @@ class Layout:
         columns = self._compute_mean_columns(totals, byzantine_bound)
         if self._buckets is not None:
             columns |= self._buckets.compute_columns(totals, byzantine_bound)
+        if self.spec.objective is not None:
+            solution = decode_solution(self._constraints, prices) if self.needs_price_agreement else None
+            columns |= self._read_cost(totals).compute_columns(solution, byzantine_bound)
         counts = self.read_counts(total)
         return build_lane_results(self.spec.lane_names, counts, totals.is_published, columns, self.spec.scale)
 
@@ -98,7 +120,12 @@ class Layout:
         )
         self._means = MeanSums(frame, has_mean, has_weighted_mean) if has_mean or has_weighted_mean else None
         self._buckets = BucketCounts(frame, self._means if has_mean else None) if spec.needs_buckets else None
-        return [component for component in (self._means, self._buckets) if component is not None]
+        self._slopes = None
+        if objective is not None and objective.is_tabulated:
+            self._slopes = SlopeSums(frame, objective, self._constraints.is_linked)
+        return [
+            component for component in (self._means, self._buckets, self._slopes) if component is not None
+        ]
 
     def _generate_noise(self, random_seed: bytes) -> IntegerArray | int:
         """Return uniform integers of at most each lane's noise amplitude, in either direction."""
@@ -114,8 +141,16 @@ class Layout:
     def _read_totals(self, vector: FieldVector, opened_groups: BooleanArray) -> Totals:
         counts = self.read_counts(vector)
         is_published = counts >= self._contributor_threshold
+        is_published[find_exposing_couplings(self.spec, counts, self._contributor_threshold)] = False
         is_opened = opened_groups.reshape(-1, self.spec.lane_count)
         return Totals(vector, is_opened, is_published, np.where(is_published, counts, 1))
+
+    def _read_cost(self, totals: Totals) -> SummedCost:
+        if self._slopes is not None:
+            return TabulatedCost(self.spec, self._constraints, totals, self._slopes.read_table(totals))
+        if self._means is None:
+            raise ValueError("the session has no objective")
+        return QuadraticCost(self.spec, self._constraints, totals, self._means.read_weighted_mean(totals))
 
     def _compute_mean_columns(self, totals: Totals, byzantine_bound: int) -> Columns:
         columns: Columns = {}

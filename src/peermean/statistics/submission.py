@@ -74,6 +74,15 @@ class Submission:
         )
 
 
+def create_extreme_submission(spec: SessionSpec) -> Submission:
+    """Return the valid submission that raises every statistic of every lane the most."""
+    slopes = None
+    if spec.objective is not None and spec.objective.max_slope is not None:
+        slopes = np.full((spec.lane_count, spec.objective.grid_size), -float(spec.objective.max_slope))
+    volumes = np.full(spec.lane_count, spec.max_volume or 1)
+    return Submission(np.ones(spec.lane_count, bool), spec.maximums, volumes, slopes)
+
+
 def validate_submission(spec: SessionSpec, submission: Submission) -> None:
     """Raise InvalidInputError, naming the lane and value, unless `submission` can be proved in range."""
     _check_array("present", submission.present, (spec.lane_count,), np.bool_)

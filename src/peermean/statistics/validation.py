@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from peermean.errors import InvalidInputError, LimitExceededError
+from peermean.statistics.constraints import PriceConstraints
 from peermean.statistics.spec import STATISTIC_NAMES, Objective, SessionSpec
 
 MAX_LANE_COUNT = 50_000
@@ -38,6 +39,7 @@ def check_spec(spec: SessionSpec, member_count: int) -> None:
     if spec.objective is not None:
         _check_objective(spec, spec.objective)
         _check_exposure(spec, spec.objective)
+        _check_feasibility(spec)
 
 
 def _check_name(field: str, name: str) -> None:
@@ -161,3 +163,21 @@ def _check_exposure(spec: SessionSpec, objective: Objective) -> None:
             f"the cost of a member that is alone on its side of the price; drop {exposing[0]} from statistics"
             + ("" if spec.needs_volumes else " or set max_volume")
         )
+
+
+def _check_feasibility(spec: SessionSpec) -> None:
+    constraints = PriceConstraints(spec)
+    for index in np.flatnonzero(constraints.min_prices > constraints.max_prices)[:1]:
+        lower, upper = constraints.min_prices[index], constraints.max_prices[index]
+        raise InvalidInputError(
+            f"the constraints are infeasible: the price of lane {spec.lane_names[index]!r} must be at least "
+            f"{lower / spec.scale} and at most {upper / spec.scale}"
+        )
+    if constraints.row_count:
+        from peermean.statistics.solver import is_feasible
+
+        if not is_feasible(constraints):
+            raise InvalidInputError(
+                "the constraints are infeasible: no prices within the lanes' ranges satisfy all "
+                "constraints and couplings"
+            )

@@ -1,0 +1,93 @@
+"""Tabulates a member's convex cost curves, given as points or as functions, into a Submission.
+
+Prices are in units of cost (not fixed point). Only the slopes at the session's grid prices are kept, so
+a constant added to a curve changes nothing. Each lane's `costs` entry is the price that the member
+prefers, the curve's minimizer, to which `mean` and the other statistics apply.
+"""
+
+from collections.abc import Callable, Mapping, Sequence
+
+import numpy as np
+
+from peermean.errors import InvalidInputError
+from peermean.statistics.grids import compute_grid
+from peermean.statistics.prices import DIFFERENCE_STEP
+from peermean.statistics.spec import FloatArray, LaneSpec, SessionSpec
+from peermean.statistics.submission import Submission, validate_submission
+
+# A function from price to cost, or (price, cost) points joined by lines and extended linearly.
+Curve = Callable[[float], float] | Sequence[tuple[float, float]]
+
+# A slope may fall by this fraction of the curve's steepest slope before the curve counts as not convex.
+CONVEXITY_TOLERANCE = 1e-4
+
+
+def tabulate_curves(spec: SessionSpec, curves: Mapping[str, Curve]) -> Submission:
+    """Return the submission with `curves`, by lane name. Raise InvalidInputError for an invalid curve."""
+    if spec.objective is None or not spec.needs_curves:
+        raise InvalidInputError('the session has no objective of type "curve"')
+    grid = compute_grid(spec, spec.objective.grid_size).T / spec.scale
+    present = np.zeros(spec.lane_count, bool)
+    minimizers, slopes = np.zeros(spec.lane_count), np.zeros(grid.shape)
+    for name, curve in curves.items():
+        if name not in spec.lane_indexes:
+            raise InvalidInputError(f"lane {name!r} is not in the session's catalog")
+        index = spec.lane_indexes[name]
+        lane = spec.lanes[index]
+        present[index] = True
+        if callable(curve):
+            slopes[index], minimizer = _tabulate_function(lane, curve, grid[index], 1 / spec.scale)
+        else:
+            slopes[index], minimizer = _tabulate_points(lane, curve, grid[index])
+        minimizers[index] = min(max(minimizer, lane.min), lane.max)
+    submission = Submission(present, np.rint(minimizers * spec.scale).astype(np.int64), slopes=slopes)
+    validate_submission(spec, submission)
+    return submission
+
+
+def _tabulate_function(
+    lane: LaneSpec, function: Callable[[float], float], grid: FloatArray, resolution: float
+) -> tuple[FloatArray, float]:
+    """Return the slopes and the minimizer. `function` is called only within the lane's range."""
+    step = DIFFERENCE_STEP * (lane.max - lane.min)
+
+    def compute_slope(price: float) -> float:
+        start, stop = max(price - step, lane.min), min(price + step, lane.max)
+        return (function(stop) - function(start)) / (stop - start) if stop > start else 0.0
+
+    slopes = _require_rising(lane, grid, np.array([compute_slope(price) for price in grid.tolist()]))
+    lower, upper = lane.min, lane.max
+    while upper - lower > resolution / 2:
+        middle = (lower + upper) / 2
+        lower, upper = (middle, upper) if compute_slope(middle) < 0 else (lower, middle)
+    return slopes, (lower + upper) / 2
+
+
+def _tabulate_points(
+    lane: LaneSpec, points: Sequence[tuple[float, float]], grid: FloatArray
+) -> tuple[FloatArray, float]:
+    """Return the slopes and the minimizer. At a point itself the slope is the mean of both sides."""
+    if len(points) < 2:
+        raise InvalidInputError(f"lane {lane.lane!r}: a curve needs at least 2 points, not {len(points)}")
+    prices, costs = np.array(sorted(map(tuple, points)), np.float64).T
+    if not (np.isfinite(prices).all() and np.isfinite(costs).all()):
+        raise InvalidInputError(f"lane {lane.lane!r}: a price or cost of the curve is not finite")
+    for price in prices[1:][np.diff(prices) == 0][:1]:
+        raise InvalidInputError(f"lane {lane.lane!r}: the curve has several points at price {price:g}")
+    secants = _require_rising(lane, prices[:-1], np.diff(costs) / np.diff(prices))
+    left, right = (np.searchsorted(prices[1:-1], grid, side) for side in ("left", "right"))
+    breakpoints = [-np.inf, *prices[1:-1], np.inf]
+    return (secants[left] + secants[right]) / 2, breakpoints[np.count_nonzero(secants < 0)]
+
+
+def _require_rising(lane: LaneSpec, prices: FloatArray, slopes: FloatArray) -> FloatArray:
+    """Return `slopes` with rounding errors evened out, or raise if they show a curve that is not convex."""
+    for price in prices[~np.isfinite(slopes)][:1]:
+        raise InvalidInputError(f"lane {lane.lane!r}: the curve is not finite near price {price:g}")
+    rising = np.maximum.accumulate(slopes)
+    for index in np.flatnonzero(rising - slopes > CONVEXITY_TOLERANCE * np.abs(slopes).max())[:1]:
+        raise InvalidInputError(
+            f"lane {lane.lane!r}: the curve is not convex: its slope falls from {rising[index]:g} to "
+            f"{slopes[index]:g} at price {prices[index]:g}"
+        )
+    return rising

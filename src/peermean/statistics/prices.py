@@ -1,0 +1,171 @@
+"""The prices that minimize the members' summed costs under the public constraints, with their bounds.
+
+An independent lane's price is its cost's minimizer, cut to its bounds. Linked lanes take their prices
+from an agreed Solution. A withheld lane has no cost: its price is free within its bounds and is not
+published.
+"""
+
+from abc import ABC, abstractmethod
+from functools import cached_property
+
+import numpy as np
+
+from peermean.statistics.component import Totals
+from peermean.statistics.constraints import PriceConstraints
+from peermean.statistics.joint_problem import JointProblem, Solution
+from peermean.statistics.means import Average
+from peermean.statistics.results import Columns, Interval, describe_statistic
+from peermean.statistics.slope_table import SlopeTable
+from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
+
+# Covers floating-point rounding, relative to the magnitude of a lane's range.
+ROUNDING_TOLERANCE = 1e-12
+# The slope of a function is measured over this fraction of the lane's width on each side of a grid price.
+DIFFERENCE_STEP = 2**-20
+# The solver sees the interpolated slope as this many linear segments per grid cell.
+_SEGMENTS_PER_CELL = 3
+
+
+class SummedCost(ABC):
+    """The sum of the counted members' costs, as far as `totals` shows it."""
+
+    def __init__(self, spec: SessionSpec, constraints: PriceConstraints, totals: Totals) -> None:
+        self._spec = spec
+        self._constraints = constraints
+        self._totals = totals
+        self._linked = constraints.lanes
+
+    @cached_property
+    def problem(self) -> JointProblem:
+        knots, slopes = self._tabulate_slopes()
+        return JointProblem(self._constraints, knots[:, self._linked], self._select_linked(slopes))
+
+    def compute_columns(self, solution: Solution | None, byzantine_bound: int) -> Columns:
+        """Return the `price` columns. `solution` is None if no lanes are linked."""
+        bounds = self._constraints.min_prices, self._constraints.max_prices
+        prices = np.clip(self._estimate_minimizers(), *bounds)
+        if solution is not None:
+            prices[self._linked] = solution.prices
+        margins = ROUNDING_TOLERANCE * np.maximum(np.abs(self._spec.minimums), np.abs(self._spec.maximums))
+
+        def compute_interval(liar_counts: IntegerArray) -> Interval:
+            lower, upper = self._bound_minimizers(liar_counts)
+            if solution is not None:
+                lower[self._linked], upper[self._linked] = self._bound_linked(solution, liar_counts)
+            return np.clip(lower - margins, *bounds), np.clip(upper + margins, *bounds)
+
+        return describe_statistic("price", prices, compute_interval, self._totals.counts, byzantine_bound)
+
+    def _select_linked(self, slopes: FloatArray) -> FloatArray:
+        return np.where(self._totals.is_published, slopes, 0.0)[..., self._linked]
+
+    @abstractmethod
+    def _tabulate_slopes(self) -> Interval:
+        """Return prices across each lane's range, and the slopes there; slopes are linear in between."""
+
+    @abstractmethod
+    def _estimate_minimizers(self) -> FloatArray:
+        """Return each lane's minimizer without constraints."""
+
+    @abstractmethod
+    def _bound_minimizers(self, liar_counts: IntegerArray) -> Interval:
+        """Bound the honest members' minimizers without constraints."""
+
+    @abstractmethod
+    def _bound_linked(self, solution: Solution, liar_counts: IntegerArray) -> Interval:
+        """Bound the honest members' constrained minimizer on the linked lanes."""
+
+
+class QuadraticCost(SummedCost):
+    """The sum of `volume * (price - cost)^2 / 2`, which is known exactly."""
+
+    def __init__(
+        self, spec: SessionSpec, constraints: PriceConstraints, totals: Totals, average: Average
+    ) -> None:
+        super().__init__(spec, constraints, totals)
+        self._average = average
+
+    def _tabulate_slopes(self) -> Interval:
+        knots = np.stack([self._spec.minimums, self._spec.maximums]).astype(np.float64)
+        return knots, self._average.weights * knots - self._average.sums
+
+    def _estimate_minimizers(self) -> FloatArray:
+        return self._average.compute_values()
+
+    def _bound_minimizers(self, liar_counts: IntegerArray) -> Interval:
+        return self._average.compute_interval(liar_counts)
+
+    def _bound_linked(self, solution: Solution, liar_counts: IntegerArray) -> Interval:
+        """Use strong convexity: changing the gradient by g moves the minimizer by at most |g| in the norm
+        that the weights define. The duality gap bounds the solver's error in the same norm.
+        """
+        spec, problem, linked = self._spec, self.problem, self._linked
+        weights, noise = self._average.weights, spec.noise_amplitudes.astype(np.float64)
+        liar_weights = self._average.compute_liar_weights(liar_counts)
+        honest_weights = weights - liar_weights
+        liar_gradients = liar_weights * (spec.maximums - spec.minimums + noise)
+        norms = np.sqrt(2 * problem.compute_gaps(solution) * problem.cost_scales)
+        for squares in (np.square(liar_gradients) / honest_weights, weights * np.square(noise)):
+            norms += np.sqrt(problem.add_over_clusters(self._select_linked(squares)))
+        distances = norms / np.sqrt(honest_weights[linked])
+        return solution.prices - distances, solution.prices + distances
+
+
+class TabulatedCost(SummedCost):
+    """A sum of convex costs, known by its slopes at grid prices."""
+
+    def __init__(
+        self, spec: SessionSpec, constraints: PriceConstraints, totals: Totals, table: SlopeTable
+    ) -> None:
+        super().__init__(spec, constraints, totals)
+        self._table = table
+        # How far from a grid price the slope that a member reports for it may really be.
+        self._offsets = spec.noise_amplitudes + DIFFERENCE_STEP * (spec.maximums - spec.minimums)
+        self._cells = np.repeat(np.arange(len(table.prices) - 1), _SEGMENTS_PER_CELL)
+
+    def _tabulate_slopes(self) -> Interval:
+        table, cells = self._table, self._cells
+        fractions = (np.arange(len(cells)) % _SEGMENTS_PER_CELL / _SEGMENTS_PER_CELL)[:, np.newaxis]
+        knots = table.prices[cells] + fractions * np.diff(table.prices, axis=0)[cells]
+        slopes = table.interpolate_slopes(cells[:, np.newaxis], fractions)
+        return np.vstack([knots, table.prices[-1]]), np.vstack([slopes, table.slopes[-1]])
+
+    def _estimate_minimizers(self) -> FloatArray:
+        return np.clip(self._table.estimate_minimizers(), *self._root_bounds)
+
+    def _bound_minimizers(self, liar_counts: IntegerArray) -> Interval:
+        lower, upper = self._table.bound_minimizers(liar_counts)
+        if not liar_counts.any():
+            lower, upper = (np.clip(bound, *self._root_bounds) for bound in (lower, upper))
+        return lower - self._offsets, upper + self._offsets
+
+    def _bound_linked(self, solution: Solution, liar_counts: IntegerArray) -> Interval:
+        lowest, highest = self._table.bound_slopes(liar_counts)
+        noise_slopes = self._bound_noise_slopes()
+        lower, upper = self.problem.bound_prices(
+            solution,
+            self._select_linked(lowest[self._cells] - noise_slopes),
+            self._select_linked(highest[self._cells + 1] + noise_slopes),
+        )
+        return lower - self._offsets[self._linked], upper + self._offsets[self._linked]
+
+    def _bound_noise_slopes(self) -> FloatArray:
+        """Return the most that noise can have changed each lane's summed slope."""
+        spec, table = self._spec, self._table
+        steepest = np.maximum(table.max_member_slopes, -table.min_member_slopes)
+        fractions = spec.noise_amplitudes / np.maximum(spec.maximums - spec.minimums, 1)
+        slopes: FloatArray = self._totals.counts * steepest * fractions
+        return slopes
+
+    @cached_property
+    def _root_bounds(self) -> Interval:
+        """The asymmetric quadratic's slope bends in one direction only, which narrows the bracket."""
+        minimums, maximums = self._table.prices[0], self._table.prices[-1]
+        objective = self._spec.objective
+        if objective is None or objective.type != "quadratic":
+            return minimums, maximums
+        lower, upper = self._table.bound_root(is_concave=objective.below_cost_penalty > 1)
+        # A liar's curve can bend the other way and make the bounds cross.
+        is_consistent = lower <= upper
+        lower, upper = np.clip(lower, minimums, maximums), np.clip(upper, minimums, maximums)
+        return np.where(is_consistent, lower, minimums), np.where(is_consistent, upper, maximums)

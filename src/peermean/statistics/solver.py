@@ -1,0 +1,91 @@
+"""Solves a JointProblem with Clarabel. Import this module only where it is used; scipy is large.
+
+The quadratic program has one variable from 0 to 1 per segment of a lane's slope. Slopes rise, so an
+optimum fills each lane's segments in order.
+"""
+
+from typing import Any
+
+import clarabel
+import numpy as np
+from scipy import sparse
+
+from peermean.statistics.constraints import PriceConstraints
+from peermean.statistics.joint_problem import MAX_VIOLATION, JointProblem, Solution
+
+# Tried in order until a solution passes the certificate check.
+_SOLVER_OPTIONS: tuple[dict[str, object], ...] = (
+    {"static_regularization_constant": 1e-12},
+    {},
+    {"equilibrate_enable": False, "max_step_fraction": 0.9},
+)
+_SOLVER_TOLERANCE = 1e-15
+
+
+def solve_problem(problem: JointProblem) -> Solution:
+    """Return a solution that passes `problem.is_optimal`, or else the last attempt."""
+    for options in _SOLVER_OPTIONS:
+        solution = _run_solver(problem, options)
+        if problem.is_optimal(solution):
+            break
+    return solution
+
+
+def is_feasible(constraints: PriceConstraints) -> bool:
+    """Return whether some prices satisfy `constraints` with a hundredth of the violation allowed later."""
+    knots = np.stack([constraints.min_prices, constraints.max_prices])[:, constraints.lanes]
+    solution = solve_problem(JointProblem(constraints, knots, knots - knots.mean(axis=0)))
+    return bool(constraints.compute_violations(solution.prices).max() <= MAX_VIOLATION / 100)
+
+
+def _run_solver(problem: JointProblem, options: dict[str, object]) -> Solution:
+    constraints, first_prices = problem.constraints, problem.knots[0]
+    all_lengths = np.diff(problem.knots, axis=0)
+    segments = np.nonzero(all_lengths)
+    lengths = all_lengths[segments]
+    if len(lengths) == 0:
+        return Solution(first_prices, np.zeros(constraints.row_count))
+    to_prices = sparse.csr_array(
+        (lengths, (segments[1], np.arange(len(lengths)))), (len(first_prices), len(lengths))
+    )
+    rows = sparse.csr_array((constraints.coefficients, (constraints.rows, constraints.columns))) @ to_prices
+    selector, limits, equality_count = _select_limits(constraints, has_variables=np.diff(rows.indptr) > 0)
+    identity = sparse.eye_array(len(lengths))
+    inequality_count = len(limits) - equality_count + 2 * len(lengths)
+    result = clarabel.DefaultSolver(
+        sparse.diags_array(problem.curvatures[segments] * lengths * lengths, format="csc"),
+        problem.first_slopes[segments] * lengths,
+        sparse.vstack([selector @ rows, identity, -identity], format="csc"),
+        np.concatenate(
+            [limits - selector @ constraints.multiply_prices(first_prices), np.repeat([1, 0], len(lengths))]
+        ),
+        [clarabel.ZeroConeT(equality_count), clarabel.NonnegativeConeT(inequality_count)],
+        _build_settings(options),
+    ).solve()
+    prices = np.clip(first_prices + to_prices @ np.nan_to_num(result.x), first_prices, problem.knots[-1])
+    return Solution(prices, selector.T @ np.nan_to_num(result.z[: len(limits)]))
+
+
+def _select_limits(constraints: PriceConstraints, has_variables: np.ndarray) -> tuple[Any, np.ndarray, int]:
+    """Return S, b and a count, such that `S @ A @ prices <= b`, with equality in the first `count` rows.
+
+    A row's value is between -1 and 1, so limits beyond that cannot bind and are left out.
+    """
+    lower, upper = constraints.lower_limits, constraints.upper_limits
+    is_equality = has_variables & (lower == upper)
+    is_inequality = has_variables & ~is_equality
+    upper_rows = np.concatenate([np.flatnonzero(is_equality), np.flatnonzero(is_inequality & (upper < 1))])
+    lower_rows = np.flatnonzero(is_inequality & (lower > -1))
+    identity = sparse.eye_array(constraints.row_count, format="csr")
+    selector = sparse.vstack([identity[upper_rows], -identity[lower_rows]], format="csr")
+    return selector, np.concatenate([upper[upper_rows], -lower[lower_rows]]), int(is_equality.sum())
+
+
+def _build_settings(options: dict[str, object]) -> Any:
+    settings = clarabel.DefaultSettings()
+    settings.verbose = False
+    settings.max_threads = 1
+    settings.tol_gap_abs = settings.tol_gap_rel = settings.tol_feas = _SOLVER_TOLERANCE
+    for name, value in options.items():
+        setattr(settings, name, value)
+    return settings
