@@ -11,12 +11,21 @@ fingerprint coefficient of a position that belongs to another output.
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 
 import numpy as np
 from numpy.typing import NDArray
 
 from peermean.crypto.expression import Coefficient, Expression, Monomial
-from peermean.crypto.field import FieldMatrix, FieldVector, add_vectors, encode_vector
+from peermean.crypto.extension import EXTENSION_DEGREE, raise_extension_element
+from peermean.crypto.field import (
+    FieldMatrix,
+    FieldVector,
+    add_vectors,
+    encode_vector,
+    multiply_vectors,
+    reduce_integers,
+)
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.modular import (
     INPUT_MATRIX,
@@ -29,6 +38,7 @@ from peermean.crypto.modular import (
     multiply_montgomery,
     multiply_shoup,
 )
+from peermean.crypto.polynomials import interpolate_polynomials
 
 # The columns of a term table: the index of the sum, the scalar, and the two row indexes.
 _Term = tuple[int, int, int, int]
@@ -67,14 +77,19 @@ class ConstraintSystem:
             compiler.add_chunk(blocks[chunk.block_index], chunk)
         self.constraint_count = compiler.constraint_count
         self.public_rows = np.frombuffer(b"".join(compiler.public_rows), np.uint32).reshape(-1, row_length)
-        self.output_offsets = np.array(compiler.output_offsets, np.uint32)
-        self.output_terms = np.array(compiler.output_terms, np.uint32).reshape(-1, 4)
+        self._output_offsets = np.array(compiler.output_offsets, np.uint32)
+        self._output_terms = np.array(compiler.output_terms, np.uint32).reshape(-1, 4)
         self._constraint_terms = np.array(compiler.constraint_terms, np.uint32).reshape(-1, 4)
         self._derived_rows = compiler.derived_rows
-        tables = (self.public_rows, self.output_offsets, self.output_terms, self._constraint_terms)
+        tables = (self.public_rows, self._output_offsets, self._output_terms, self._constraint_terms)
         self.digest = compute_digest(
             "constraint-system", self.row_count, row_length, output_length, *map(encode_vector, tables)
         )
+
+    @cached_property
+    def public_polynomials(self) -> FieldMatrix:
+        """The coefficients of the public rows, one column per row."""
+        return interpolate_polynomials(self.public_rows.T)
 
     def build_rows(self, block_values: Sequence[FieldMatrix]) -> FieldMatrix:
         """Split the variables of each block into witness rows, and compute the derived variables."""
@@ -99,12 +114,22 @@ class ConstraintSystem:
 
     def compute_output(self, rows: FieldMatrix) -> FieldVector:
         values = np.concatenate((rows, self.public_rows[:1]))
-        segments = _evaluate_terms(self.output_terms, len(self.output_offsets), values)
+        segments = _evaluate_terms(self._output_terms, len(self._output_offsets), values)
         output = np.zeros(self.output_length + self.row_length, np.uint32)
-        for offset, segment in zip(self.output_offsets.tolist(), segments, strict=True):
+        for offset, segment in zip(self._output_offsets.tolist(), segments, strict=True):
             positions = slice(offset, offset + self.row_length)
             output[positions] = add_vectors(output[positions], segment)
         return output[: self.output_length].copy()
+
+    def compute_row_weights(self, point: FieldVector) -> FieldMatrix:
+        """Return the extension elements that combine the rows' fingerprints at `point` into the output's."""
+        segments, scalars, row_indexes, _ = self._output_terms.T
+        term_weights = multiply_vectors(
+            raise_extension_element(point, self._output_offsets)[:, segments], scalars
+        )
+        weights = np.zeros((EXTENSION_DEGREE, self.row_count), np.int64)
+        np.add.at(weights.T, row_indexes, term_weights.T)
+        return reduce_integers(weights)
 
 
 def _split_blocks(blocks: Sequence[BlockDefinition], row_length: int) -> list[_Chunk]:

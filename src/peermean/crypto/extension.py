@@ -13,11 +13,10 @@ from peermean.crypto.modular import (
     INTEGER,
     MODULUS,
     add_elements,
+    add_multiple,
     compile_inline,
     compile_kernel,
-    compute_shoup_quotient,
     multiply_elements,
-    multiply_shoup,
 )
 
 EXTENSION_DEGREE = 4
@@ -33,13 +32,10 @@ def _add_product(
     for factor_degree in range(EXTENSION_DEGREE):
         for element_degree in range(EXTENSION_DEGREE):
             degree = factor_degree + element_degree
-            scalar = multiply_elements(factor[factor_degree], _NON_RESIDUE if degree >= 4 else 1)
-            shoup_quotient = compute_shoup_quotient(scalar)
-            source = elements[element_degree]
-            target = total[degree % EXTENSION_DEGREE, start:]
-            for index in range(count):
-                product = multiply_shoup(source[index], scalar, shoup_quotient)
-                target[index] = add_elements(target[index], product)
+            scalar = multiply_elements(
+                factor[factor_degree], _NON_RESIDUE if degree >= EXTENSION_DEGREE else 1
+            )
+            add_multiple(total[degree % EXTENSION_DEGREE, start:], elements[element_degree, :count], scalar)
 
 
 @compile_kernel(INPUT_MATRIX, INPUT_VECTOR)
@@ -75,6 +71,22 @@ def compute_extension_powers(base: FieldVector, count: int) -> FieldMatrix:
         factor = multiply_extension_elements(factor, factor)
         known_count *= 2
     return powers
+
+
+@compile_kernel(INPUT_VECTOR, INPUT_VECTOR)
+def raise_extension_element(base: FieldVector, exponents: FieldVector) -> FieldMatrix:
+    """Return the power of `base` for each of `exponents`."""
+    powers = np.zeros((len(exponents), EXTENSION_DEGREE), np.uint32)
+    powers[:, 0] = 1
+    square = base.copy()
+    bit = 1
+    while bit <= exponents.max():
+        for index in range(len(exponents)):
+            if exponents[index] & bit:
+                powers[index] = multiply_extension_elements(powers[index], square)
+        square = multiply_extension_elements(square, square)
+        bit *= 2
+    return powers.T.copy()
 
 
 def compute_extension_inner_product(left: FieldMatrix, right: FieldMatrix) -> FieldVector:

@@ -16,11 +16,9 @@ from peermean.crypto.modular import (
     INPUT_VECTOR,
     INTEGER,
     VECTOR,
-    add_elements,
+    add_multiple,
     compile_kernel,
     compute_inner_product,
-    compute_shoup_quotient,
-    multiply_shoup,
 )
 from peermean.crypto.modular import MODULUS as MODULUS
 
@@ -39,13 +37,20 @@ def reduce_integers(values: ArrayLike) -> FieldVector:
 def add_vectors(left: FieldVector, right: FieldVector) -> FieldVector:
     """Add elementwise, with numpy's broadcasting."""
     total = left + right
-    return np.minimum(total, total - np.uint32(MODULUS), out=total)
+    np.minimum(total, total - np.uint32(MODULUS), out=total)
+    return total
 
 
 def subtract_vectors(left: FieldVector, right: FieldVector) -> FieldVector:
     """Subtract elementwise, with numpy's broadcasting."""
     difference = left - right
-    return np.minimum(difference, difference + np.uint32(MODULUS), out=difference)
+    np.minimum(difference, difference + np.uint32(MODULUS), out=difference)
+    return difference
+
+
+def multiply_vectors(left: FieldVector, right: FieldVector) -> FieldVector:
+    """Multiply elementwise, with numpy's broadcasting."""
+    return (left.astype(uint64) * right % uint64(MODULUS)).astype(np.uint32)
 
 
 def sum_vectors(vectors: Iterable[FieldVector]) -> FieldVector:
@@ -74,6 +79,13 @@ def compute_inner_products(left: FieldMatrix, right: FieldMatrix) -> FieldMatrix
     if left.shape[1] != right.shape[1]:
         raise ValueError(f"row lengths differ: {left.shape[1]} and {right.shape[1]}")
     return _compute_inner_products(np.ascontiguousarray(left), np.ascontiguousarray(right))
+
+
+def multiply_matrices(left: FieldMatrix, right: FieldMatrix) -> FieldMatrix:
+    """Return the matrix product. Faster than `compute_inner_products` if `right` has long rows."""
+    if left.shape[1] != len(right):
+        raise ValueError(f"left has {left.shape[1]} columns, but right has {len(right)} rows")
+    return _multiply_matrices(np.ascontiguousarray(left), np.ascontiguousarray(right))
 
 
 def expand_seed(seed: bytes, length: int) -> FieldVector:
@@ -110,11 +122,7 @@ def decode_vector(data: bytes | memoryview, length: int) -> FieldVector:
 
 @compile_kernel(VECTOR, INPUT_VECTOR, INTEGER)
 def _add_multiple(total: FieldVector, vector: FieldVector, factor: int) -> None:
-    shoup_quotient = compute_shoup_quotient(factor)
-    for index in range(len(total)):
-        total[index] = add_elements(
-            total[index], multiply_shoup(vector[index], np.uint32(factor), shoup_quotient)
-        )
+    add_multiple(total, vector, factor)
 
 
 @compile_kernel(INPUT_MATRIX, INPUT_MATRIX)
@@ -124,6 +132,15 @@ def _compute_inner_products(left: FieldMatrix, right: FieldMatrix) -> FieldMatri
         for right_index in range(len(right)):
             products[left_index, right_index] = compute_inner_product(left[left_index], right[right_index])
     return products
+
+
+@compile_kernel(INPUT_MATRIX, INPUT_MATRIX)
+def _multiply_matrices(left: FieldMatrix, right: FieldMatrix) -> FieldMatrix:
+    product = np.zeros((len(left), right.shape[1]), np.uint32)
+    for inner_index in range(len(right)):
+        for row_index in range(len(left)):
+            add_multiple(product[row_index], right[inner_index], left[row_index, inner_index])
+    return product
 
 
 @compile_kernel(VECTOR, INTEGER, INPUT_VECTOR)

@@ -96,3 +96,11 @@ def compute_inner_product(left: NDArray[uint32], right: NDArray[uint32]) -> uint
         high_sum += product >> uint64(32)
     low_sum = wrapped_sum - (high_sum << uint64(32))
     return uint32((high_sum % uint64(MODULUS) * uint64(MONTGOMERY_RADIX) + low_sum) % uint64(MODULUS))
+
+
+@compile_inline
+def add_multiple(total: NDArray[uint32], vector: NDArray[uint32], factor: Any) -> None:
+    """Add `factor` times `vector` to the prefix of `total` of the same length."""
+    shoup_quotient = compute_shoup_quotient(factor)
+    for index in range(len(vector)):
+        total[index] = add_elements(total[index], multiply_shoup(vector[index], factor, shoup_quotient))

@@ -8,21 +8,19 @@ import math
 from dataclasses import dataclass
 from functools import lru_cache
 
+from peermean.crypto.batch_hashing import DIGEST_WORD_COUNT
 from peermean.crypto.extension import EXTENSION_DEGREE, EXTENSION_ORDER
 from peermean.crypto.field import ELEMENT_SIZE
 
 SECURITY_BITS = 100
 MAX_OUTPUT_LENGTH = 2**22
 
-NODE_SIZE = 28
-SALT_SIZE = 16
-NONCE_SIZE = 4
-EXTENSION_SIZE = EXTENSION_DEGREE * ELEMENT_SIZE
+SALT_WORD_COUNT = 4
 # Three polynomials over the extension: one masks the proximity test and two mask the quotient.
 MASK_ROW_COUNT = 3 * EXTENSION_DEGREE
 
 _ROW_LENGTHS = (128, 256, 512, 1024, 2048, 4096, 8192)
-_TREE_DEPTHS = range(3, 10)
+_TREE_DEPTHS = range(3, 8)
 _GRINDING_BITS = (8, 10, 12, 14)
 
 # The cost model of `estimate_cost`, in nanoseconds; journal/range-proof.md has the measurements.
@@ -67,15 +65,21 @@ class ProofParameters:
         return 1 << (self.quotient_length - 1).bit_length()
 
     @property
-    def proof_size(self) -> int:
-        response_size = EXTENSION_SIZE * (1 + self.dimension + self.quotient_length)
-        opening_size = ELEMENT_SIZE * self.committed_row_count + SALT_SIZE + NODE_SIZE * self.tree_depth
-        return response_size + NONCE_SIZE + self.query_count * opening_size
+    def domain_start(self) -> int:
+        """The point index of column 0. The first columns form the coset that determines the quotient."""
+        return self.quotient_domain_size
 
     @property
-    def is_zero_knowledge(self) -> bool:
-        """Whether the two halves of the quotient's mask overlap in at least `query_count` coefficients."""
-        return 2 * self.dimension - self.quotient_length >= self.query_count
+    def mask_shift(self) -> int:
+        """The power of X by which the upper half of the quotient's mask is multiplied."""
+        return self.quotient_length - self.dimension
+
+    @property
+    def proof_size(self) -> int:
+        """The bytes of the extension elements, the openings and the one-word nonce."""
+        extension_count = 1 + self.quotient_length + self.dimension
+        opening_word_count = self.committed_row_count + SALT_WORD_COUNT + DIGEST_WORD_COUNT * self.tree_depth
+        return ELEMENT_SIZE * (EXTENSION_DEGREE * extension_count + self.query_count * opening_word_count + 1)
 
     @property
     def soundness_bits(self) -> float:
@@ -132,6 +136,8 @@ def _find_query_count(row_length: int, tree_depth: int, grinding_bits: int) -> i
             and parameters.soundness_bits >= SECURITY_BITS
         )
 
+    # Zero knowledge: the two halves of the quotient's mask overlap in row_length + 1 coefficients,
+    # and each query reveals one of them.
     query_counts = range(SECURITY_BITS - grinding_bits, min(row_length + 1, 2 * SECURITY_BITS) + 1)
     index = bisect.bisect_left(query_counts, True, key=is_sound)
     return query_counts[index] if index < len(query_counts) else None
