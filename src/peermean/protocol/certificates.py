@@ -61,7 +61,7 @@ def verify_receipts(
     receipts: tuple[Receipt, ...],
     threshold: int = RECEIPT_THRESHOLD,
 ) -> bool:
-    """Return whether `receipts` are signatures of `statement` by `threshold` distinct neighbors of `vertex`."""
+    """Return whether exactly `threshold` distinct neighbors of `vertex` signed `statement`."""
     if not 0 <= vertex < roster.member_count or len(receipts) != threshold:
         return False
     signers = {receipt.signer for receipt in receipts}

@@ -5,8 +5,8 @@ so it follows the round-trip time, and it stands still while this member is paus
 neither stop it nor speed it up.
 
 Overload is not failure. A member with a backlog reports the highest load level, and each hop reduces the
-level by one. While any level reaches this member, a tick counts only for a fraction. Timeouts therefore expire
-quickly when the network is idle, which is when waiting costs most.
+level by one. While any level reaches this member, a tick counts only for a fraction. Timeouts therefore
+expire quickly when the network is idle, which is when waiting costs most.
 """
 
 import heapq

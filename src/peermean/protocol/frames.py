@@ -9,26 +9,26 @@ class _Frame(msgspec.Struct, array_like=True, frozen=True, gc=False):
     pass
 
 
-class Probe(_Frame, tag=0):
+class Probe(_Frame, tag=0, frozen=True):
     """Asks for a `ProbeReply` at once. A changed `incarnation` reveals a restart of the sender."""
 
     incarnation: bytes
     load_level: int
 
 
-class ProbeReply(_Frame, tag=1):
+class ProbeReply(_Frame, tag=1, frozen=True):
     incarnation: bytes
     load_level: int
 
 
-class Direct(_Frame, tag=2):
+class Direct(_Frame, tag=2, frozen=True):
     """A session message from the peer at the other end of the link."""
 
     session_id: bytes
     body: msgspec.Raw
 
 
-class Gossip(_Frame, tag=3):
+class Gossip(_Frame, tag=3, frozen=True):
     """A session message for every member, spreading from member `origin`."""
 
     session_id: bytes
@@ -36,18 +36,18 @@ class Gossip(_Frame, tag=3):
     body: msgspec.Raw
 
 
-class GossipOffer(_Frame, tag=4):
+class GossipOffer(_Frame, tag=4, frozen=True):
     session_id: bytes
     origin: int
     digest: bytes
 
 
-class GossipRequest(_Frame, tag=5):
+class GossipRequest(_Frame, tag=5, frozen=True):
     session_id: bytes
     digest: bytes
 
 
-class Relayed(_Frame, tag=6):
+class Relayed(_Frame, tag=6, frozen=True):
     """A session message on its way from `source` to `destination` over neighbor links."""
 
     session_id: bytes
@@ -58,72 +58,72 @@ class Relayed(_Frame, tag=6):
     body: msgspec.Raw
 
 
-class Poll(_Frame, tag=7):
+class Poll(_Frame, tag=7, frozen=True):
     """A collector asks for the receiver's messages over a direct link."""
 
     session_id: bytes
 
 
-class Resend(_Frame, tag=8):
+class Resend(_Frame, tag=8, frozen=True):
     """The sender dropped frames of this session and can now accept them."""
 
     session_id: bytes
 
 
-class Close(_Frame, tag=9):
+class Close(_Frame, tag=9, frozen=True):
     """The organizer's signed end of the submission window."""
 
     session_id: bytes
     signature: bytes
 
 
-class Finished(_Frame, tag=10):
+class Finished(_Frame, tag=10, frozen=True):
     """The sender stores the outcome of this session and serves it on request."""
 
     session_id: bytes
 
 
-class OutcomeRequest(_Frame, tag=11):
+class OutcomeRequest(_Frame, tag=11, frozen=True):
     session_id: bytes
 
 
-class OutcomeReply(_Frame, tag=12):
+class OutcomeReply(_Frame, tag=12, frozen=True):
     session_id: bytes
     outcome: bytes
 
 
-class Inventory(_Frame, tag=13):
+class Inventory(_Frame, tag=13, frozen=True):
     """The number of announcements that the sender has per organizer, and its unfinished sessions."""
 
     announcement_counts: dict[int, int]
     unfinished_ids: tuple[bytes, ...]
 
 
-class AnnouncementRequest(_Frame, tag=14):
+class AnnouncementRequest(_Frame, tag=14, frozen=True):
     organizer: int
     first_sequence: int
 
 
-class AnnouncementReply(_Frame, tag=15):
+class AnnouncementReply(_Frame, tag=15, frozen=True):
     announcements: tuple[bytes, ...]
 
 
-class WitnessStore(_Frame, tag=16):
+class WitnessStore(_Frame, tag=16, frozen=True):
     """Asks a neighbor to store the sender's signed progress record."""
 
     counter: int
     record: bytes
 
 
-class WitnessAcknowledgement(_Frame, tag=17):
+class WitnessAcknowledgement(_Frame, tag=17, frozen=True):
     counter: int
 
 
-class WitnessQuery(_Frame, tag=18):
+class WitnessQuery(_Frame, tag=18, frozen=True):
     nonce: bytes
 
 
-class WitnessAnswer(_Frame, tag=19):
+class WitnessAnswer(_Frame, tag=19, frozen=True):
     """The stored progress record, `b""` if there never was one, or None if it may have been lost."""
 
     nonce: bytes

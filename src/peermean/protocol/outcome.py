@@ -6,12 +6,13 @@ import msgspec
 
 from peermean.crypto.field import decode_vector
 from peermean.errors import ConflictError
-from peermean.protocol.agreement import Decision, verify_decision
+from peermean.protocol.agreement import Decision, verify_commit, verify_decision
 from peermean.protocol.announcement import Announcement, verify_announcement
 from peermean.protocol.audit.checks import verify_certified_sum
 from peermean.protocol.audit.messages import CertifiedSum
 from peermean.protocol.manifest import Manifest, decode_manifest
 from peermean.protocol.opening import LaneEvidence, apply_lane_evidence, verify_lane_evidence
+from peermean.protocol.prices import PRICES_ROLE
 from peermean.protocol.step import ProtocolViolationError
 from peermean.roster import Roster
 from peermean.statistics.layout import build_layout
@@ -29,6 +30,7 @@ class Outcome(msgspec.Struct):
     decision: Decision
     certified_sum: CertifiedSum | None = None
     lane_evidence: LaneEvidence | None = None
+    prices: Decision | None = None
     format_version: int = OUTCOME_FORMAT_VERSION
 
 
@@ -75,6 +77,10 @@ def verify_outcome(roster: Roster, data: bytes) -> VerifiedOutcome:
         layout = build_layout(spec, roster.member_count, roster.policy.contributor_threshold)
         masked_sum = verify_certified_sum(roster, session_id, layout, manifest, outcome.certified_sum)
         verify_lane_evidence(roster, session_id, layout, manifest, masked_sum, outcome.lane_evidence)
+        if layout.needs_price_agreement != (outcome.prices is not None):
+            raise ProtocolViolationError("the outcome's prices do not match the session's objective")
+        if outcome.prices is not None:
+            verify_commit(roster, session_id, PRICES_ROLE, outcome.prices)
     elif outcome.certified_sum is not None or outcome.lane_evidence is not None:
         raise ProtocolViolationError("the outcome of a refused session has a sum")
     return VerifiedOutcome(session_id, outcome, manifest)
@@ -90,6 +96,7 @@ def compute_result(roster: Roster, data: bytes) -> Result:
     layout = build_layout(spec, roster.member_count, roster.policy.contributor_threshold)
     masked_sum = decode_vector(outcome.certified_sum.masked_sum, layout.length)
     total, opened_groups = apply_lane_evidence(layout, masked_sum, outcome.lane_evidence)
+    prices = outcome.prices.value if outcome.prices else b""
     return Result(
         id=outcome.announcement.compute_session_id(roster).hex(),
         topic=spec.topic,
@@ -98,7 +105,7 @@ def compute_result(roster: Roster, data: bytes) -> Result:
         excluded={
             roster.members[member].name: reason for member, reason in manifest.get_exclusions().items()
         },
-        lanes=layout.decode_lanes(total, opened_groups, roster.byzantine_bound),
+        lanes=layout.decode_lanes(total, opened_groups, roster.byzantine_bound, prices),
     )
 
 

@@ -21,6 +21,7 @@ from peermean.protocol.mixing import messages as mixing_messages
 from peermean.protocol.mixing.blame import Blame
 from peermean.protocol.mixing.consensus import Mixing
 from peermean.protocol.outcome import Outcome
+from peermean.protocol.prices import PriceAgreement
 from peermean.protocol.registry import SessionRecord
 from peermean.protocol.session_context import Services, SessionContext
 from peermean.protocol.step import Message, ProtocolViolationError, Step
@@ -64,6 +65,7 @@ class Session:
     auditor_class = Auditor
     participant_class = AuditParticipant
     lane_opening_class = opening.LaneOpening
+    price_agreement_class = PriceAgreement
 
     def __init__(
         self,
@@ -96,10 +98,15 @@ class Session:
         self._handlers: defaultdict[type[Message], list[Callable[[int, Any], None]]] = defaultdict(list)
         self._add_steps(*self.contribution.steps, *self.agreement.steps, self.opening, self.lane_opening)
         self._add_steps(self.mixing, self.blame, self.auditor, self.auditor.collector)
+        self.price_agreement = None
+        if layout.needs_price_agreement:
+            self.price_agreement = self.price_agreement_class(context, self._handle_prices)
+            self._add_steps(*self.price_agreement.consensus.steps)
         self._early_messages: defaultdict[int, list[Message]] = defaultdict(list)
         self._resend_counts: Counter[int] = Counter()
         self._is_peer_change_queued = False
         self._manifest: Manifest
+        self._masked_sum: FieldVector
         self._outcome: Outcome
 
     def start(self) -> None:
@@ -205,13 +212,22 @@ class Session:
 
     def _handle_certified_sum(self, certified: CertifiedSum, masked_sum: FieldVector) -> None:
         self._enter_phase("lanes")
-        self._outcome.certified_sum = certified
+        self._outcome.certified_sum, self._masked_sum = certified, masked_sum
         self.auditor.stop()
         self.blame.handle_certified_sum(masked_sum)
         self.lane_opening.start(self._manifest, masked_sum)
 
     def _handle_lane_evidence(self, evidence: opening.LaneEvidence) -> None:
         self._outcome.lane_evidence = evidence
+        if self.price_agreement is None:
+            self._finish()
+        else:
+            self._enter_phase("prices")
+            totals = opening.apply_lane_evidence(self.context.layout, self._masked_sum, evidence)
+            self.price_agreement.start(*totals)
+
+    def _handle_prices(self, decision: agreement.Decision) -> None:
+        self._outcome.prices = decision
         self._finish()
 
     def _finish(self) -> None:

@@ -152,7 +152,7 @@ class SessionContext:
             observations.append(observation)
 
     def _defer(self, callback: Callback) -> Callback:
-        """Return a trigger that queues `callback` as a job. `end` frees the callback and what it refers to."""
+        """Return a trigger that queues `callback` as a job, and does not keep it alive after `end`."""
         key = object()
         self._deferred_callbacks[key] = callback
         return partial(

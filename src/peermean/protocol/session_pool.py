@@ -132,6 +132,8 @@ class SessionPool:
         self._admit_sessions()
 
     def _publish_finish(self, record: SessionRecord) -> None:
+        record.finished_at = self._services.host.get_unix_seconds()  # Now it includes the commit.
+        self._registry.save_record(record)
         for neighbor in self._neighbors:
             self._notify_finished(neighbor, record.session_id)
         self._on_finished(record)

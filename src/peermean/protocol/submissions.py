@@ -68,13 +68,14 @@ class SubmissionStore:
                 continue
             if key.startswith(period_prefix):
                 raise ConflictError(
-                    f"topic {record.topic!r} and period {record.period!r} already have a submission in session "
-                    f"{_get_session_id(key)}. {_OVERRIDE_HINT}"
+                    f"topic {record.topic!r} and period {record.period!r} already have a submission in "
+                    f"session {_get_session_id(key)}. {_OVERRIDE_HINT}"
                 )
             lock = self._read_lock(key)
             if lock is not None and lock.summary and is_repeat(summary, lock.summary):
                 raise ConflictError(
-                    f"the data mostly repeats the submission to session {_get_session_id(key)}. {_OVERRIDE_HINT}"
+                    f"the data mostly repeats the submission to session {_get_session_id(key)}. "
+                    f"{_OVERRIDE_HINT}"
                 )
 
     def _read_lock(self, key: str) -> _Lock | None:

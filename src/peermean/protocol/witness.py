@@ -2,8 +2,8 @@
 
 Before an action that must not be repeated, a member stores a signed progress record at 2F + 1 neighbors: a
 counter, and the highest sequence number per organizer in which it has acted. One record covers every action
-that is waiting. On each start the member asks `degree - F` neighbors. The two sets share F + 1 members, one of
-them honest, so a disk that is behind is noticed. The member then abstains in every session that the record
+that is waiting. On each start the member asks `degree - F` neighbors. The two sets share F + 1 members, one
+of them honest, so a disk that is behind is noticed. The member then abstains in every session that the record
 covers.
 
 A neighbor that has itself lost data says so. If too few others remain, the member cannot check its disk, and

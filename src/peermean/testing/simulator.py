@@ -321,7 +321,7 @@ class Simulation:
         link = self._links[source, destination]
         arrival_seconds = self.now_seconds + self.max_delay_seconds * (0.2 + 0.8 * self.random.random())
         link.last_arrival_seconds = max(link.last_arrival_seconds, arrival_seconds)
-        deliver = partial(self._deliver_frame, source, destination, link.generation, frame)
+        deliver: Callback = partial(self._deliver_frame, source, destination, link.generation, frame)
         heapq.heappush(self._events, (link.last_arrival_seconds, next(self._event_order), deliver))
 
     def _deliver_frame(self, source: int, destination: int, generation: int, frame: bytes) -> None:

@@ -2,9 +2,9 @@
 
 An auditor fixes a candidate, normally its mixing result, and everyone derives a challenge from it. The table
 has one fingerprint per vertex, as F + 1 neighbors report it. A member signs if the rows of its neighbors are
-right and all rows add up to the fingerprint of the candidate. If they do not add up, the auditor fetches every
-value, adds them directly, and audits that sum instead.
+right and all rows add up to the fingerprint of the candidate. If they do not add up, the auditor fetches
+every value, adds them directly, and audits that sum instead.
 
-Only the true sum can be certified, so auditors need no agreement: the next one starts when the earlier ones are
-down or slow, and members answer all of them.
+Only the true sum can be certified, so auditors need no agreement: the next one starts when the earlier ones
+are down or slow, and members answer all of them.
 """

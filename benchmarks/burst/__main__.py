@@ -1,0 +1,111 @@
+"""Start a cluster, measure runs of concurrent sessions, check every result, and print one JSON line per run.
+
+    python -m benchmarks.burst
+    python -m benchmarks.burst --hosts 10.0.0.1,10.0.0.2 --host-index 0    # and with 1 on the second host
+
+Bytes and CPU are per node and session, from before the announcement until every node has the result.
+"""
+
+import argparse
+import asyncio
+import json
+import resource
+import tempfile
+import time
+from pathlib import Path
+
+import aiohttp
+
+from benchmarks.burst.api import NodeRequests
+from benchmarks.burst.report import build_report
+from benchmarks.burst.run import Run
+from benchmarks.burst.workload import create_session
+from benchmarks.rendezvous import Rendezvous
+from peermean.testing.cluster import Cluster, create_cluster
+from peermean.testing.cluster_plan import ClusterPlan, create_plan
+
+STRATEGIES = "silent,out-of-range,max-input,drift,equivocate,withhold"
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    add = parser.add_argument
+    add("--nodes", type=int, default=1000)
+    add("--degree", type=int, default=8)
+    add("--lanes", type=int, default=2000)
+    add("--runs", default="1,40,40,40", help="sessions per run; the nodes keep running between runs")
+    add("--rate", type=float, default=0, help="sessions closed per second; default: all at once")
+    add("--dense", action="store_true", help="every member has every lane")
+    add(
+        "--session-fields", type=json.loads, default={}, help="JSON added to each session, such as statistics"
+    )
+    add("--paused-share", type=float, default=0.05)
+    add("--cheater-share", type=float, default=0.02)
+    add("--strategies", default=STRATEGIES)
+    add("--fail", choices=("host", "coordinator"), help="also stop the last host's nodes, or a coordinator")
+    add("--fail-after", type=float, default=3.0, help="seconds after the first close")
+    add("--timeout", type=float, default=300.0, help="seconds to wait for results")
+    add("--hosts", type=lambda text: tuple(text.split(",")), default=("127.0.0.1",))
+    add("--host-index", type=int, default=0)
+    add("--first-port", type=int, help="required with several hosts; the port below it is the rendezvous")
+    add("--seed", type=int, default=1)
+    add("--directory", type=Path, help="parent of the nodes' temporary directory")
+    return parser.parse_args()
+
+
+def create_benchmark_plan(options: argparse.Namespace) -> ClusterPlan:
+    strategies = options.strategies.split(",")
+    cheaters: dict[str, int] = {}
+    for number in range(round(options.cheater_share * options.nodes)):
+        strategy = strategies[number % len(strategies)]
+        cheaters[strategy] = cheaters.get(strategy, 0) + 1
+    return create_plan(
+        options.nodes, options.degree, cheaters, options.seed, options.hosts, first_port=options.first_port
+    )
+
+
+async def measure_runs(options: argparse.Namespace, plan: ClusterPlan, cluster: Cluster) -> None:
+    rendezvous = Rendezvous(plan.hosts, options.host_index, plan.first_port - 1)
+    await rendezvous.connect()
+    started_at = time.monotonic()
+    await asyncio.to_thread(cluster.start)
+    await rendezvous.gather()
+    if options.host_index == 0:
+        print(json.dumps({"startup_seconds": round(time.monotonic() - started_at, 1)}), flush=True)
+    nodes = dict(zip(plan.get_indexes(options.host_index), cluster.nodes, strict=True))
+    connector = aiohttp.TCPConnector(limit=0)
+    async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout()) as http:
+        sequence = 0
+        for session_count in map(int, options.runs.split(",")):
+            sessions = [
+                create_session(plan, sequence + number, options.lanes, options.dense, options.session_fields)
+                for number in range(session_count)
+            ]
+            sequence += session_count
+            figures = await Run(options, plan, NodeRequests(nodes, http), rendezvous, sessions).measure()
+            host_figures = await rendezvous.gather(figures, share=False)
+            if options.host_index == 0:
+                print(json.dumps(build_report(host_figures, plan.node_count)), flush=True)
+
+
+def main() -> None:
+    options = parse_options()
+    descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    plan = create_benchmark_plan(options)
+    with tempfile.TemporaryDirectory(dir=options.directory) as directory:
+        cluster = create_cluster(Path(directory), plan, options.host_index)
+        try:
+            asyncio.run(measure_runs(options, plan, cluster))
+        finally:
+            cluster.stop()
+            for node in cluster.nodes:
+                errors = [
+                    line for line in node.log_file.read_text().splitlines() if '"error"' in line.lower()
+                ]
+                if errors:
+                    print(node.name, errors[0])
+
+
+if __name__ == "__main__":
+    main()

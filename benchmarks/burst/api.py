@@ -1,0 +1,69 @@
+"""The requests that the benchmark sends to the nodes of its own host, many at a time."""
+
+import asyncio
+import json
+from collections import Counter
+from collections.abc import Mapping
+from typing import Any
+
+import aiohttp
+import psutil
+from prometheus_client.parser import text_string_to_metric_families
+
+from peermean.testing.cluster_nodes import ClusterNode
+
+RETRY_SECONDS = 0.5
+
+
+class NodeRequests:
+    def __init__(self, nodes: Mapping[int, ClusterNode], http: aiohttp.ClientSession) -> None:
+        self.nodes = nodes
+        self._http = http
+
+    async def request(
+        self, index: int, method: str, path: str, body: bytes | None = None
+    ) -> tuple[int, bytes]:
+        """Retry while the node does not know the session or is not ready."""
+        node = self.nodes[index]
+        headers = {"Authorization": f"Bearer {node.token}"}
+        while True:
+            try:
+                async with self._http.request(
+                    method, node.api_url + path, data=body, headers=headers
+                ) as response:
+                    if response.status not in (404, 503):
+                        return response.status, await response.read()
+            except aiohttp.ClientConnectionError:
+                if node.get_running_pid() is None:
+                    raise
+            await asyncio.sleep(RETRY_SECONDS)
+
+    async def request_json(self, index: int, method: str, path: str, body: bytes | None = None) -> Any:
+        status, content = await self.request(index, method, path, body)
+        if status != 200:
+            raise RuntimeError(f"{method} {path} on node {index} returned {status}: {content!r}")
+        return json.loads(content)
+
+    async def wait_until_final(self, index: int, session_id: str) -> dict[str, Any]:
+        while True:
+            status = await self.request_json(index, "GET", f"/v1/sessions/{session_id}?wait=30")
+            if status["status"] in ("done", "refused"):
+                return status
+
+    async def read_counters(self) -> Counter[str]:
+        """Return each metric, added over the nodes."""
+        totals: Counter[str] = Counter()
+        for _, content in await asyncio.gather(*(self.request(i, "GET", "/metrics") for i in self.nodes)):
+            for family in text_string_to_metric_families(content.decode()):
+                for sample in family.samples:
+                    totals[sample.labels.get("event", sample.name)] += sample.value
+        return totals
+
+    def read_cpu_seconds(self) -> float:
+        """Return the user and system time of the nodes, which also works while they are paused."""
+        return sum(sum(psutil.Process(node.pid).cpu_times()[:2]) for node in self.nodes.values())
+
+    def sample_memory_bytes(self, sample_size: int = 8) -> float:
+        """Return the mean proportional set size of a few nodes."""
+        sample = list(self.nodes.values())[:: max(len(self.nodes) // sample_size, 1)]
+        return sum(psutil.Process(node.pid).memory_full_info().pss for node in sample) / len(sample)

@@ -1,0 +1,40 @@
+"""Agreement on a solver's price vector.
+
+A solver's last digits can differ between machines and library versions. A coordinator therefore proposes one
+vector with an optimality certificate, every voter checks it against the certified sum, and consensus fixes
+it.
+"""
+
+from collections.abc import Callable
+
+from peermean.crypto.field import FieldVector
+from peermean.protocol.agreement import Consensus, Decision, Subject
+from peermean.protocol.step import Callback, Context, ProtocolViolationError
+from peermean.statistics.spec import BooleanArray
+
+PRICES_ROLE = "prices"
+
+
+class PriceAgreement(Subject[bytes]):
+    role = PRICES_ROLE
+
+    def __init__(self, context: Context, on_decision: Callable[[Decision], None]) -> None:
+        self.consensus = Consensus(context, self, lambda decision, _: on_decision(decision))
+        self._layout = context.layout
+        self._totals: tuple[FieldVector, BooleanArray]
+
+    def start(self, total: FieldVector, opened_groups: BooleanArray) -> None:
+        self._totals = (total, opened_groups)
+        self.consensus.start()
+        self.consensus.set_ready()
+
+    def decode_value(self, data: bytes) -> bytes:
+        return data
+
+    def build_proposal(self, view: int, propose: Callable[[bytes | None], None]) -> None:
+        propose(self._layout.propose_prices(*self._totals))
+
+    def validate_value(self, value: bytes, view: int, leader: int, on_valid: Callback) -> None:
+        if not self._layout.check_prices(*self._totals, value):
+            raise ProtocolViolationError("the proposed prices are not optimal")
+        on_valid()
