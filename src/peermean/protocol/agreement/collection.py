@@ -51,7 +51,7 @@ class ReportCollector(Step):
         self._store = store
         self._attempt: _Attempt | None = None
         self._has_reported = np.zeros(context.roster.member_count, dtype=np.bool_)
-        self._is_written_off = np.zeros(context.roster.member_count, dtype=np.bool_)
+        self._is_suspected = np.zeros(context.roster.member_count, dtype=np.bool_)
         self._suspicions: defaultdict[int, set[int]] = defaultdict(set)
         self._complaints: defaultdict[int, dict[int, Receipt]] = defaultdict(dict)
 
@@ -103,7 +103,7 @@ class ReportCollector(Step):
             self._complaints[accused][sender] = complaint
         for suspect in report.suspects:
             self._suspicions[suspect].add(sender)
-            self._is_written_off[suspect] = len(self._suspicions[suspect]) > FAULT_BOUND
+            self._is_suspected[suspect] = len(self._suspicions[suspect]) > FAULT_BOUND
         if self._attempt is not None and not self._has_reported[sender]:
             self._attempt.idle_ticks = 0
         self._has_reported[sender] = True
@@ -112,7 +112,7 @@ class ReportCollector(Step):
     def _list_awaited_members(self, attempt: _Attempt) -> list[int]:
         return [
             member
-            for member in np.flatnonzero(~(self._has_reported | self._is_written_off)).tolist()
+            for member in np.flatnonzero(~(self._has_reported | self._is_suspected)).tolist()
             if member not in self._store.entries
             and not (member in attempt.polled_members and self.context.is_down(member))
         ]
@@ -124,11 +124,15 @@ class ReportCollector(Step):
         if attempt.fetch_ticks is not None:
             attempt.fetch_ticks += 1
         elif self._has_quorum():
-            self._pursue_awaited_members(attempt)
+            self._query_awaited_members(attempt)
         elif self._is_dealing_over():
             attempt.idle_ticks += 1
             if attempt.idle_ticks >= STALL_TICKS:
                 self._poll_members(attempt, np.flatnonzero(~self._has_reported).tolist())
+            if attempt.idle_ticks >= REPORT_TIMEOUT_TICKS:
+                # The suspicions date from the outage. The members that end it must not be excluded on them.
+                self._suspicions.clear()
+                self._is_suspected[:] = False
         self.queue_evaluation()
 
     def _is_dealing_over(self) -> bool:
@@ -139,7 +143,7 @@ class ReportCollector(Step):
             or report_count > self.context.roster.byzantine_bound
         )
 
-    def _pursue_awaited_members(self, attempt: _Attempt) -> None:
+    def _query_awaited_members(self, attempt: _Attempt) -> None:
         attempt.idle_ticks += 1
         attempt.ticks_since_quorum += 1
         is_overdue = attempt.ticks_since_quorum >= ASK_NEIGHBORS_AFTER_TICKS

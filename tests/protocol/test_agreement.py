@@ -1,0 +1,221 @@
+"""Agreement on the manifest among honest members, with absences, losses and late reports."""
+
+import msgspec
+import pytest
+
+from peermean.protocol.agreement import verify_decision
+from peermean.protocol.agreement.validation import FIRST_REFUSAL_VIEW
+from peermean.protocol.step import ProtocolViolationError
+from tests.protocol.agreement_harness import SESSION_ID, Network, create_entry, get_dealing_digest
+
+
+def pick_followers(network, count):
+    """Return members that lead none of the first views."""
+    leaders = {network.get_leader(view) for view in range(FIRST_REFUSAL_VIEW + 1)}
+    return [member for member in network.members if member not in leaders][:count]
+
+
+def list_delays(network, member):
+    return [delay for step in network.agreements[member].steps if (delay := step.describe_delay())]
+
+
+@pytest.mark.parametrize("member_count", [9, 12, 40])
+def test_every_member_is_counted_in_the_first_view(member_count):
+    network = Network(member_count, empty=[3]).start()
+    manifest = network.run_to_decision()
+    assert manifest.counted == [member for member in network.members if member != 3]
+    assert manifest.get_exclusions() == {3: "no input"}
+    assert network.get_decision().view == 0
+    assert network.message_counts["Poll"] == network.message_counts["EvidenceRequest"] == 0
+    assert network.violations == network.observations == []
+
+
+def test_decision_verifies_offline_and_binds_session_value_and_view():
+    network = Network().start()
+    manifest, decision = network.run_to_decision(), network.get_decision()
+    assert (
+        verify_decision(network.roster, SESSION_ID, network.rotation_seed, decision).digest == manifest.digest
+    )
+    for session_id, candidate in [
+        (bytes(32), decision),
+        (SESSION_ID, msgspec.structs.replace(decision, view=1)),
+        (SESSION_ID, msgspec.structs.replace(decision, value=decision.value + b"\0")),
+    ]:
+        with pytest.raises(ProtocolViolationError, match="commit certificate"):
+            verify_decision(network.roster, session_id, network.rotation_seed, candidate)
+
+
+def test_down_leaders_are_skipped_before_anyone_has_reported():
+    leaders = [Network().get_leader(view) for view in range(2)]
+    network = Network(absent=leaders)
+    network.report_ticks = dict.fromkeys(network.members, 50)
+    network.start()
+    assert network.run_until(
+        lambda: all(a.consensus.clock.view == 2 for a in network.agreements.values()), 49
+    )
+    assert network.collector_messages == []
+    manifest = network.run_to_decision()
+    name = network.roster.members[network.get_leader(2)].name
+    assert manifest.get_exclusions() == dict.fromkeys(leaders, f"absent, or omitted by coordinator {name}")
+
+
+def test_slow_member_is_awaited():
+    network = Network()
+    (slow_member,) = pick_followers(network, 1)
+    entry = network.contributions[slow_member].own_entry_certificate.entry
+    network.remove_entry(slow_member)
+    network.report_ticks[slow_member] = 30
+    network.schedule(29, network.certify_entry, entry)
+    assert network.start().run_to_decision().counted == list(network.members)
+
+
+def test_two_suspicions_do_not_end_the_wait():
+    network = Network()
+    (slow_member,) = pick_followers(network, 1)
+    entry = network.contributions[slow_member].own_entry_certificate.entry
+    network.remove_entry(slow_member)
+    network.report_ticks[slow_member] = 10
+    network.schedule(9, network.certify_entry, entry)
+    network.start()
+    for neighbor in network.roster.neighbors[slow_member][:2]:
+        network.contexts[neighbor].memory.late_members.add(slow_member)
+    assert slow_member in network.run_to_decision().counted
+
+
+def test_member_that_never_reports_is_counted_through_its_neighbors():
+    network = Network()
+    crashed_member, mute_member = pick_followers(network, 2)
+    network.report_ticks[mute_member] = 10_000
+    network.start().crash(crashed_member)
+    assert network.run_to_decision().counted == list(network.members)
+    assert network.get_decision().view == 0
+
+
+@pytest.mark.parametrize("relay_loss", [0.2, 1.0])
+def test_lost_reports_and_votes_are_polled(relay_loss):
+    network = Network(40)
+    network.relay_loss = relay_loss
+    assert network.start().run_to_decision().counted == list(network.members)
+    assert network.get_decision().view == 0
+
+
+def test_dealing_without_an_entry_is_fetched_from_its_users():
+    network = Network()
+    (dealer,) = pick_followers(network, 1)
+    network.remove_entry(dealer)
+    manifest = network.start().run_to_decision()
+    assert manifest.get_entry(dealer) is None
+    assert manifest.get_dealing_digests(dealer) == (get_dealing_digest(dealer),)
+    assert len(manifest.counted) == len(network.members) - 1
+
+
+def test_issuer_with_two_certified_dealings_excludes_no_user():
+    network = Network()
+    (issuer,) = pick_followers(network, 1)
+    user, second_digest = network.roster.neighbors[issuer][0], get_dealing_digest(issuer, 1)
+    network.certify_dealing(issuer, second_digest)
+    for holder in network.roster.neighbors[issuer][1:]:
+        del network.contributions[holder].dealings[issuer, second_digest]
+    entry = create_entry(network.roster, user)
+    used = tuple(
+        second_digest if digest == get_dealing_digest(issuer) else digest for digest in entry.used_dealings
+    )
+    network.certify_entry(msgspec.structs.replace(entry, used_dealings=used))
+    manifest = network.start().run_to_decision()
+    assert manifest.counted == list(network.members)
+    assert manifest.get_dealing_digests(issuer) == (get_dealing_digest(issuer), second_digest)
+    assert manifest.is_mask_used(issuer, second_digest, user)
+    assert not manifest.is_mask_used(issuer, get_dealing_digest(issuer), user)
+
+
+def test_user_of_an_uncertified_dealing_is_dropped():
+    network = Network()
+    (user,) = pick_followers(network, 1)
+    entry = create_entry(network.roster, user)
+    network.certify_entry(msgspec.structs.replace(entry, used_dealings=(bytes(32), *entry.used_dealings[1:])))
+    assert list(network.start().run_to_decision().get_exclusions()) == [user]
+
+
+@pytest.mark.parametrize(
+    ("complaint_count", "reason"), [(2, "absent, or omitted"), (3, "invalid contribution")]
+)
+def test_member_is_named_as_a_cheater_only_on_three_complaints(complaint_count, reason):
+    network = Network()
+    (accused,) = pick_followers(network, 1)
+    network.remove_entry(accused)
+    network.add_complaints(accused, complaint_count)
+    assert network.start().run_to_decision().get_exclusions()[accused].startswith(reason)
+
+
+def test_weakly_connected_entry_is_pruned_and_observed():
+    network = Network(40)
+    (victim,) = pick_followers(network, 1)
+    cut_neighbors = network.roster.neighbors[victim][2:]
+    network.certify_entry(create_entry(network.roster, victim, cut_neighbors))
+    for neighbor in cut_neighbors:
+        network.certify_entry(create_entry(network.roster, neighbor, [victim]))
+    exclusions = network.start().run_to_decision().get_exclusions()
+    assert list(exclusions) == [victim]
+    assert exclusions[victim].startswith("omitted for the privacy rule")
+    assert {observer for observer, _, _ in network.observations} == {
+        victim,
+        *network.roster.neighbors[victim],
+    }
+
+
+def test_abstaining_neighborhood_is_covered_by_evidence():
+    network = Network(40)
+    network.abstainers = set(network.roster.neighbors[0][:5])
+    network.start()
+    voter = network.agreements[1].consensus.voter
+    assert network.run_until(lambda: voter.lock is not None, 100)
+    assert 0 in network.agreements[1].store.entries
+    assert network.run_to_decision().counted == list(network.members)
+
+
+def test_too_few_inputs_are_refused():
+    network = Network(12, empty=range(3, 12)).start()
+    manifest = network.run_to_decision()
+    assert manifest.refusal.startswith("too few inputs: 3 of the required 5 (")
+    assert manifest.counted == []
+    assert network.get_decision().view == FIRST_REFUSAL_VIEW
+
+
+def test_too_many_absent_members_are_refused():
+    network = Network(120, absent=range(0, 120, 3)).start()
+    assert "private: 40 of 120 members were absent" in network.run_to_decision().refusal
+
+
+def test_missing_quorum_delays_and_resumes():
+    network = Network().start()
+    leader = network.get_leader(0)
+    side = {leader, *network.roster.neighbors[leader]}
+    network.partition(side)
+    network.run_for(70)
+    assert list_delays(network, leader)[0].startswith("no quorum: 9 of the required 16 members have answered")
+    network.run_for(500)
+    assert not any(network.decisions.values())
+    assert all("no quorum" in list_delays(network, member)[0] for member in network.members)
+    network.partition(())
+    assert network.run_to_decision().counted == list(network.members)
+    assert not any(list_delays(network, member) for member in network.members)
+
+
+def test_suspicions_from_an_outage_exclude_nobody_afterwards():
+    network = Network().start()
+    side = {network.get_leader(0), *network.roster.neighbors[network.get_leader(0)]}
+    slow_member = max(
+        set(network.members) - side,
+        key=lambda member: len(side.intersection(network.roster.neighbors[member])),
+    )
+    entry = network.contributions[slow_member].own_entry_certificate.entry
+    network.remove_entry(slow_member)
+    network.crash(slow_member)
+    network.partition(side)
+    network.run_for(55)
+    network.report_ticks[slow_member] = 10
+    network.restart(slow_member)
+    network.partition(())
+    network.detected_down.clear()
+    network.schedule(9, network.certify_entry, entry)
+    assert slow_member in network.run_to_decision().counted

@@ -1,0 +1,143 @@
+"""The manifest's encoding and structural rules, and the privacy rule."""
+
+import contextlib
+import random
+
+import msgspec
+import numpy as np
+import pytest
+
+from peermean.graph import generate_graph, place_cheaters
+from peermean.protocol.agreement.planning import plan_manifest
+from peermean.protocol.agreement.privacy import prune_entries, satisfies_privacy_rule
+from peermean.protocol.manifest import (
+    Accusation,
+    Refusal,
+    RefusalCause,
+    build_manifest,
+    decode_manifest,
+    encode_manifest,
+)
+from peermean.protocol.quorum import encode_bitmap
+from peermean.protocol.step import ProtocolViolationError
+from tests.protocol.agreement_harness import create_entry, create_members, get_dealing_digest
+
+MEMBER_COUNT = 40
+ABSENT, DEALER_ONLY = 0, 1
+
+
+def run_to_completion(generator):
+    while True:
+        try:
+            next(generator)
+        except StopIteration as completion:
+            return completion.value
+
+
+@pytest.fixture(scope="module")
+def roster():
+    return create_members(MEMBER_COUNT)[1]
+
+
+@pytest.fixture(scope="module")
+def manifest(roster):
+    entries = [create_entry(roster, member, [ABSENT], member == 2) for member in range(2, MEMBER_COUNT)]
+    return run_to_completion(plan_manifest(roster, bytes(32), 5, entries, []))
+
+
+def encode_members(members):
+    return encode_bitmap(np.isin(range(MEMBER_COUNT), members))
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_decoded_manifest_reproduces_random_entries(roster, manifest, seed):
+    generator = random.Random(seed)
+    entries = {}
+    for member in {*manifest.lane_mask_issuers, *generator.sample(range(MEMBER_COUNT), 30)}:
+        used_dealings = tuple(
+            generator.choice([b"", *(get_dealing_digest(issuer, variant) for variant in (0, 0, 0, 1, 2))])
+            for issuer in roster.neighbors[member]
+        )
+        entry = create_entry(roster, member, is_empty=generator.random() < 0.2)
+        entries[member] = msgspec.structs.replace(entry, used_dealings=used_dealings)
+    built = build_manifest(roster, entries.values(), manifest.lane_mask_issuers, manifest.schedule)
+    decoded = decode_manifest(roster, encode_manifest(built))
+    assert decoded.digest == built.digest
+    for user in range(MEMBER_COUNT):
+        assert decoded.get_entry(user) == entries.get(user)
+        for slot, issuer in enumerate(roster.neighbors[user]):
+            for digest in (get_dealing_digest(issuer, variant) for variant in range(3)):
+                is_used = user in entries and entries[user].used_dealings[slot] == digest
+                assert decoded.is_mask_used(issuer, digest, user) == is_used
+
+
+def test_dealers_are_the_entries_and_the_issuers_of_used_masks(manifest):
+    assert np.flatnonzero(~manifest.dealer_mask).tolist() == [ABSENT]
+    assert manifest.counted == list(range(3, MEMBER_COUNT))
+    assert satisfies_privacy_rule(manifest)
+
+
+@pytest.mark.parametrize(
+    ("changes", "violation"),
+    [
+        ({"coordinator": MEMBER_COUNT}, "coordinator"),
+        ({"dealers": b""}, "not a bitmap"),
+        ({"dealers": encode_members(range(3, MEMBER_COUNT))}, "an entry has no dealing"),
+        ({"empty_entries": encode_members([ABSENT])}, "empty flag"),
+        ({"empty_entries": encode_members(range(2, MEMBER_COUNT - 4))}, "only 4 inputs"),
+        ({"pruned_members": encode_members([5])}, "omitted member has an entry"),
+        ({"dealing_digests": b""}, "dealing_digests"),
+        ({"used_masks": b"\1"}, "used_masks"),
+        ({"used_masks": b"\1" * 38 * 8}, "used mask has no dealing"),
+        ({"used_masks": bytes(38 * 8)}, "neither entry nor user"),
+        ({"extra_dealings": ((5, bytes(32)),)}, "neither entry nor user"),
+        ({"extra_dealings": ((5, get_dealing_digest(5)),)}, "listed twice"),
+        ({"extra_dealings": ((-1, bytes(32)),)}, "not a dealer"),
+        ({"lane_mask_issuers": (5, 5, 6)}, "number of lane-mask issuers"),
+        ({"lane_mask_issuers": (DEALER_ONLY, 5, 6)}, "issuer has no entry"),
+        ({"schedule": None}, "schedule is missing"),
+        ({"accusations": (Accusation(5, ()),)}, "accused has an entry"),
+        ({"refusal": Refusal(RefusalCause.TOO_FEW_INPUTS, 0, 0)}, "other columns"),
+    ],
+)
+def test_each_structural_rule_is_enforced(roster, manifest, changes, violation):
+    with pytest.raises(ProtocolViolationError, match=violation):
+        decode_manifest(roster, msgspec.msgpack.encode(msgspec.structs.replace(manifest.columns, **changes)))
+
+
+def test_lane_mask_issuers_need_a_common_neighbor(roster, manifest):
+    shares_neighbor = {member for center in roster.neighbors[5] for member in roster.neighbors[center]}
+    stranger = max(set(range(MEMBER_COUNT)) - shares_neighbor)
+    columns = msgspec.structs.replace(manifest.columns, lane_mask_issuers=(5, 6, stranger))
+    with pytest.raises(ProtocolViolationError, match="no common neighbor"):
+        decode_manifest(roster, msgspec.msgpack.encode(columns))
+
+
+def test_mutated_manifest_is_rejected_or_fully_readable(roster, manifest):
+    generator = random.Random(0)
+    for _ in range(3000):
+        data = bytearray(encode_manifest(manifest))
+        offset = generator.choice([generator.randrange(40), generator.randrange(len(data))])
+        data[offset : offset + generator.randrange(3)] = generator.randbytes(generator.randrange(3))
+        with contextlib.suppress(ProtocolViolationError):
+            decoded = decode_manifest(roster, bytes(data))
+            assert len(decoded.counted) + len(decoded.get_exclusions()) == MEMBER_COUNT
+            assert all(decoded.get_entry(member).member == member for member in decoded.counted)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_pruned_graph_keeps_honest_members_connected(seed):
+    neighbors = generate_graph(150, 8, seed)
+    neighbor_array, generator = np.array(neighbors, dtype=np.int32), np.random.default_rng(seed)
+    edge_mask = generator.random(neighbor_array.shape) > 0.2
+    kept = run_to_completion(prune_entries(neighbor_array, generator.random(150) > 0.12, edge_mask))
+    adjacency = np.zeros((150, 150))
+    adjacency[np.arange(150)[:, None], neighbor_array] = edge_mask
+    adjacency = np.maximum(adjacency, adjacency.T)
+
+    def compute_connectivity(vertex_mask):
+        block = adjacency[np.ix_(vertex_mask, vertex_mask)]
+        return np.linalg.eigvalsh(np.diag(block.sum(axis=1)) - block)[1]
+
+    assert compute_connectivity(kept) > 2
+    assert compute_connectivity(kept & ~np.isin(range(150), place_cheaters(neighbors, None, seed))) > 1e-6
