@@ -10,14 +10,14 @@ class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """Base class of the structures inside messages and stored values."""
 
 
-class ReceivedMask(Record):
+class ReceivedMask(Record, frozen=True):
     """A mask that the dealer added to its input."""
 
     issuer_commitment: bytes
     seed_hash: bytes
 
 
-class Commitment(Record):
+class Commitment(Record, frozen=True):
     """Everything that the dealer fixes before its challenge."""
 
     share_hashes: tuple[bytes, ...]
@@ -30,14 +30,14 @@ class Commitment(Record):
     """Per neighbor."""
 
 
-class Binding(Record):
+class Binding(Record, frozen=True):
     """The fingerprint table of one mask under its user's challenge."""
 
     challenge_seed: bytes
     fingerprints: bytes
 
 
-class DealingHeader(Record):
+class DealingHeader(Record, frozen=True):
     """The public part of a dealing."""
 
     commitment: Commitment
@@ -48,7 +48,7 @@ class DealingHeader(Record):
     """Per neighbor; None if its challenge did not arrive in time."""
 
 
-class Excerpt(Record):
+class Excerpt(Record, frozen=True):
     """The part of a header that links one user's binding to the dealing digest."""
 
     body_digest: bytes
@@ -56,20 +56,20 @@ class Excerpt(Record):
     fingerprints: bytes
 
 
-class MaskOffer(Message, tag=10):
+class MaskOffer(Message, frozen=True, tag=10):
     """Round 1, from an issuer to a user."""
 
     issuer_commitment: bytes
     encrypted_seed: bytes
 
 
-class MaskChallenge(Message, tag=11):
+class MaskChallenge(Message, frozen=True, tag=11):
     """Round 2, from a user to an issuer. `challenge_seed` is None if the mask was not added."""
 
     challenge_seed: bytes | None
 
 
-class Dealing(Message, tag=12):
+class Dealing(Message, frozen=True, tag=12):
     """Round 3, from a dealer to a holder."""
 
     header: DealingHeader
@@ -77,18 +77,18 @@ class Dealing(Message, tag=12):
     encrypted_shares: bytes
 
 
-class DealingReceipt(Message, tag=13):
+class DealingReceipt(Message, frozen=True, tag=13):
     signature: bytes
 
 
-class DealingCertified(Message, tag=14):
-    """End of round 3, from a dealer to a neighbor. `excerpt` is None if the neighbor's mask has no binding."""
+class DealingCertified(Message, frozen=True, tag=14):
+    """End of round 3, from a dealer to a neighbor. `excerpt` is None if its mask has no binding."""
 
     certificate: DealingCertificate
     excerpt: Excerpt | None
 
 
-class EntryRequest(Message, tag=15):
+class EntryRequest(Message, frozen=True, tag=15):
     """Round 4, from a member to a verifier."""
 
     header: DealingHeader
@@ -98,15 +98,15 @@ class EntryRequest(Message, tag=15):
     proof: bytes
 
 
-class EntryReceipt(Message, tag=16):
+class EntryReceipt(Message, frozen=True, tag=16):
     signature: bytes
 
 
-class EntryCertified(Message, tag=17):
+class EntryCertified(Message, frozen=True, tag=17):
     certificate: EntryCertificate
 
 
-class Abstention(Message, tag=18):
+class Abstention(Message, frozen=True, tag=18):
     """The sender asks its neighbors not to wait for its remaining rounds. It still holds their shares."""
 
 

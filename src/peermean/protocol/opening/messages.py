@@ -5,7 +5,7 @@ from peermean.protocol.contribution.messages import DealingHeader, Record
 from peermean.protocol.step import Message
 
 
-class Share(Record):
+class Share(Record, frozen=True):
     """The value of one item's polynomial at one point, as a seed or as an encoded vector."""
 
     item: int
@@ -13,7 +13,7 @@ class Share(Record):
     payload: bytes
 
 
-class DealingShares(Record):
+class DealingShares(Record, frozen=True):
     """Shares of one dealing. `header` is None where the receiver is expected to have stored it."""
 
     dealing_digest: bytes
@@ -21,7 +21,7 @@ class DealingShares(Record):
     shares: tuple[Share, ...]
 
 
-class VertexShares(Message, tag=25):
+class VertexShares(Message, frozen=True, tag=25):
     """What the sender knows of the items that make up the value of `vertex`."""
 
     vertex: int
@@ -29,13 +29,13 @@ class VertexShares(Message, tag=25):
     disclosed_seeds: tuple[bytes, ...]
 
 
-class ShareRequest(Message, tag=26):
+class ShareRequest(Message, frozen=True, tag=26):
     """Asks `vertex` or one of its neighbors for a `VertexShares` with headers."""
 
     vertex: int
 
 
-class GroupShare(Record):
+class GroupShare(Record, frozen=True):
     """The value of a lane mask's polynomial at one point, restricted to the groups of one stage."""
 
     point: int
@@ -44,7 +44,7 @@ class GroupShare(Record):
     other_leaves: bytes
 
 
-class GroupProof(Record):
+class GroupProof(Record, frozen=True):
     """Evidence for the opened part of a lane mask that needs no attestation."""
 
     header: DealingHeader
@@ -52,7 +52,7 @@ class GroupProof(Record):
     shares: tuple[GroupShare, ...]
 
 
-class GroupOpening(Record):
+class GroupOpening(Record, frozen=True):
     """One lane mask on the groups of one stage, with 2F + 1 attestations or with a proof."""
 
     values: bytes
@@ -60,13 +60,13 @@ class GroupOpening(Record):
     proof: GroupProof | None
 
 
-class LaneEvidence(Record):
+class LaneEvidence(Record, frozen=True):
     """Per stage, and per lane-mask issuer in the manifest's order: its opening."""
 
     stages: tuple[tuple[GroupOpening, ...], ...]
 
 
-class LaneShare(Message, tag=30):
+class LaneShare(Message, frozen=True, tag=30):
     """From `issuer` (point 0) or one of its holders, to the holders."""
 
     issuer: int
@@ -74,7 +74,7 @@ class LaneShare(Message, tag=30):
     share: GroupShare
 
 
-class LaneAttestation(Message, tag=31):
+class LaneAttestation(Message, frozen=True, tag=31):
     """A holder's signature on the opened values, to `issuer` or to the other holders."""
 
     issuer: int
@@ -82,7 +82,7 @@ class LaneAttestation(Message, tag=31):
     signature: bytes
 
 
-class LaneRelease(Message, tag=32):
+class LaneRelease(Message, frozen=True, tag=32):
     """Flooded from member `origin` to everyone."""
 
     issuer: int

@@ -1,0 +1,73 @@
+"""Gets a member's entry certified with as few copies of the proof as possible.
+
+The request goes to the 2F + 1 neighbors whose dealing receipts came first. It goes to one more for each of
+them that is down, and to all others after a timeout.
+"""
+
+from collections.abc import Callable
+
+from peermean.protocol.certificates import (
+    RECEIPT_THRESHOLD,
+    Entry,
+    EntryCertificate,
+    compute_entry_statement,
+)
+from peermean.protocol.contribution.messages import EntryRequest
+from peermean.protocol.contribution.receipts import ReceiptCollector
+from peermean.protocol.contribution.rounds import is_responsive
+from peermean.protocol.step import Context
+
+ESCALATION_TICKS = 4
+
+
+class EntrySender:
+    def __init__(
+        self,
+        context: Context,
+        entry: Entry,
+        request: EntryRequest,
+        on_certificate: Callable[[EntryCertificate], None],
+    ) -> None:
+        self._context = context
+        self._request: EntryRequest | None = request
+        self._verifiers: set[int] = set()
+        signers = [receipt.signer for receipt in request.certificate.receipts]
+        self._candidates = list(dict.fromkeys([*signers, *context.neighbors]))
+        self._collector = ReceiptCollector(
+            context.roster,
+            compute_entry_statement(context.session_id, entry),
+            lambda receipts: on_certificate(EntryCertificate(entry, receipts)),
+        )
+
+    def start(self) -> None:
+        self.add_verifiers()
+        self._context.call_after_ticks(ESCALATION_TICKS, self._send_to_all)
+
+    def stop(self) -> None:
+        self._request = None
+        self._context.withdraw(EntryRequest)
+
+    def add_verifiers(self) -> None:
+        """Send the request to further neighbors until 2F + 1 verifiers have signed or are responsive."""
+        if self._request is None:
+            return
+        usable = [
+            neighbor
+            for neighbor in self._candidates
+            if neighbor in self._collector.receipts or is_responsive(self._context, neighbor)
+        ]
+        for neighbor in usable[:RECEIPT_THRESHOLD]:
+            self._send_request(neighbor)
+
+    def add_signature(self, signer: int, signature: bytes) -> None:
+        self._collector.add_signature(signer, signature)
+        self._context.withdraw(EntryRequest, signer)
+
+    def _send_to_all(self) -> None:
+        for neighbor in self._candidates:
+            self._send_request(neighbor)
+
+    def _send_request(self, neighbor: int) -> None:
+        if self._request is not None and neighbor not in self._verifiers:
+            self._verifiers.add(neighbor)
+            self._context.send(neighbor, self._request)

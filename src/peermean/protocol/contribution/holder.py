@@ -1,0 +1,139 @@
+"""A member's duties for its neighbors: it holds their shares and verifies their entries.
+
+It signs one dealing and one entry per neighbor, and only once what the receipt vouches for is durable: the
+shares of the dealing, or the disclosed seeds of the entry. An invalid dealing or entry yields a signed
+complaint, and the neighbor's further requests are ignored.
+"""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import msgspec
+
+from peermean.protocol.certificates import (
+    Receipt,
+    compute_complaint_statement,
+    compute_dealing_statement,
+    compute_entry_statement,
+)
+from peermean.protocol.contribution.directory import CertificateDirectory
+from peermean.protocol.contribution.encryption import SHARES_ROLE, decrypt_payload
+from peermean.protocol.contribution.entries import get_disclosed_seeds, verify_entry
+from peermean.protocol.contribution.messages import (
+    Dealing,
+    DealingReceipt,
+    EntryCertified,
+    EntryReceipt,
+    EntryRequest,
+)
+from peermean.protocol.contribution.records import (
+    HeldDealing,
+    HeldMasks,
+    SignedEntry,
+    load_record,
+    store_record,
+)
+from peermean.protocol.contribution.rounds import require_neighbor
+from peermean.protocol.contribution.scheme import PublicDealing, Scheme
+from peermean.protocol.manifest import get_lane_mask_candidates
+from peermean.protocol.step import Context, Handlers, ProtocolViolationError, Step
+
+_payloads_decoder = msgspec.msgpack.Decoder(tuple[bytes, ...])
+
+
+class Holder(Step):
+    def __init__(self, context: Context, scheme: Scheme, directory: CertificateDirectory) -> None:
+        super().__init__(context)
+        self.scheme = scheme
+        self.complaints: dict[int, Receipt] = {}
+        self._directory = directory
+        self._answered_dealers: set[int] = set()
+        self._answered_entrants: set[int] = set()
+        self._is_stopped = False
+
+    def get_handlers(self) -> Handlers:
+        return {
+            Dealing: self._handle_dealing,
+            EntryRequest: self._handle_entry_request,
+            EntryCertified: self._handle_entry_certificate,
+        }
+
+    def stop(self) -> None:
+        """Ignore further entries. Late dealings are still stored, because the opening can use them."""
+        self._is_stopped = True
+
+    def verify_dealing(self, dealing: PublicDealing, payloads: tuple[bytes, ...], lane_table: bytes) -> None:
+        candidates = get_lane_mask_candidates(self.context.roster, self.context.rotation_seed)
+        if dealing.has_lane_mask != (dealing.dealer in candidates):
+            raise ProtocolViolationError("exactly the lane-mask candidates must deal a lane mask")
+        point = self.scheme.get_point(dealing.dealer, self.context.own_index)
+        dealing.verify_holder_shares(point, payloads, lane_table)
+
+    def verify_request(self, member: int, request: EntryRequest) -> SignedEntry:
+        dealing = PublicDealing(self.scheme, member, request.header)
+        self._directory.add_dealing_certificate(member, request.certificate)
+        if request.certificate.dealing_digest != dealing.digest:
+            raise ProtocolViolationError("the entry's certificate is for another dealing")
+        statement = compute_entry_statement(self.context.session_id, verify_entry(dealing, request))
+        return SignedEntry(statement, get_disclosed_seeds(request))
+
+    def _handle_dealing(self, sender: int, message: Dealing) -> None:
+        context = self.context
+        require_neighbor(context, sender)
+        if sender in self._answered_dealers or sender in self.complaints:
+            return
+        held = load_record(context, sender, HeldDealing)
+        if held is None:
+            with self._complain_on_violation(sender, "dealing"):
+                dealing = self._store_dealing(sender, message)
+        else:
+            dealing = PublicDealing(self.scheme, sender, held.header)
+        self._answered_dealers.add(sender)
+        statement = compute_dealing_statement(context.session_id, sender, dealing.digest)
+        self._sign_when_durable(sender, DealingReceipt, statement)
+
+    def _store_dealing(self, dealer: int, message: Dealing) -> PublicDealing:
+        dealing = PublicDealing(self.scheme, dealer, message.header)
+        plaintext = decrypt_payload(self.context, SHARES_ROLE, dealer, message.encrypted_shares)
+        try:
+            payloads = _payloads_decoder.decode(plaintext)
+        except msgspec.DecodeError as error:
+            raise ProtocolViolationError(f"malformed shares: {error}") from error
+        self.verify_dealing(dealing, payloads, message.lane_table)
+        store_record(self.context, dealer, HeldDealing(message.header, payloads[0]))
+        store_record(self.context, dealer, HeldMasks(payloads[1:], message.lane_table))
+        return dealing
+
+    def _handle_entry_request(self, sender: int, message: EntryRequest) -> None:
+        require_neighbor(self.context, sender)
+        if self._is_stopped or sender in self._answered_entrants or sender in self.complaints:
+            return
+        signed_entry = load_record(self.context, sender, SignedEntry)
+        if signed_entry is None:
+            with self._complain_on_violation(sender, "entry"):
+                signed_entry = self.verify_request(sender, message)
+            store_record(self.context, sender, signed_entry)
+        self._answered_entrants.add(sender)
+        self._sign_when_durable(sender, EntryReceipt, signed_entry.statement)
+
+    def _handle_entry_certificate(self, sender: int, message: EntryCertified) -> None:
+        require_neighbor(self.context, sender)
+        self._directory.add_entry_certificate(sender, message.certificate)
+
+    def _sign_when_durable(
+        self, neighbor: int, receipt_type: type[DealingReceipt | EntryReceipt], statement: bytes
+    ) -> None:
+        context = self.context
+        context.call_when_durable(
+            lambda: context.send(neighbor, receipt_type(context.identity.sign(statement)))
+        )
+
+    @contextmanager
+    def _complain_on_violation(self, accused: int, subject: str) -> Iterator[None]:
+        try:
+            yield
+        except ProtocolViolationError as error:
+            statement = compute_complaint_statement(self.context.session_id, accused)
+            self.complaints[accused] = Receipt(self.context.own_index, self.context.identity.sign(statement))
+            self.context.record_observation(accused, f"sent an invalid {subject}: {error}")
+            raise

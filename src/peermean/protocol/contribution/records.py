@@ -1,0 +1,72 @@
+"""What the contribution step stores, and what the openings read back. No share stays in memory."""
+
+from functools import cache
+from typing import Any, TypeVar
+
+import msgspec
+
+from peermean.protocol.certificates import DealingCertificate, EntryCertificate
+from peermean.protocol.contribution.messages import DealingHeader, Record
+from peermean.protocol.step import Context
+
+_encoder = msgspec.msgpack.Encoder()
+
+
+class OwnStart(Record, frozen=True):
+    """Marks that this member has begun its only dealing of the session."""
+
+
+class OwnDealing(Record, frozen=True):
+    header: DealingHeader
+    lane_table: bytes
+    master_seed: bytes
+    masked_input: bytes
+
+
+class OwnEntry(Record, frozen=True):
+    certificate: EntryCertificate
+    dealing_certificates: tuple[DealingCertificate, ...]
+    """Of the own dealing and of the used ones."""
+
+
+class HeldDealing(Record, frozen=True):
+    """The part of a neighbor's dealing that every opening needs."""
+
+    header: DealingHeader
+    input_payload: bytes
+
+
+class HeldMasks(Record, frozen=True):
+    """The part that only a recovery or a lane opening needs. `payloads` starts at item 1."""
+
+    payloads: tuple[bytes, ...]
+    lane_table: bytes
+
+
+class SignedEntry(Record, frozen=True):
+    """The only entry of a member, this one included, that this member made or signed."""
+
+    statement: bytes
+    disclosed_seeds: tuple[bytes, ...]
+
+
+RecordType = TypeVar("RecordType", bound=Record)
+
+
+def store_record(context: Context, member: int, record: Record) -> None:
+    context.store(_get_key(type(record), member), _encoder.encode(record))
+
+
+def load_record(context: Context, member: int, record_type: type[RecordType]) -> RecordType | None:
+    data = context.load(_get_key(record_type, member))
+    record: RecordType | None = None if data is None else _get_decoder(record_type).decode(data)
+    return record
+
+
+def _get_key(record_type: type[Record], member: int) -> str:
+    return f"contribution/{record_type.__name__}/{member}"
+
+
+@cache
+def _get_decoder(record_type: type[Record]) -> msgspec.msgpack.Decoder[Any]:
+    return msgspec.msgpack.Decoder(record_type)
