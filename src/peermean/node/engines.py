@@ -39,6 +39,8 @@ class RosterEngine:
     engine: Engine
     is_drained: bool = False
     """Whether the version is superseded and all of its sessions have ended."""
+    is_read_only: bool = False
+    """Whether the version lists an earlier key of this member. Its engine only serves stored results."""
 
 
 class EngineGroup:
@@ -60,15 +62,15 @@ class EngineGroup:
         self._engine_class = engine_class
         self._versions_by_tag: dict[bytes, RosterEngine] = {}
         self.latest_roster: Roster | None = None
-        self._connected_names: set[str] = set()
         self._dropped_frame_senders: set[str] = set()
 
     @property
     def current(self) -> RosterEngine | None:
         """The engine of the newest roster, unless that roster omits this member."""
-        if self.versions and self.versions[-1].roster is self.latest_roster:
-            return self.versions[-1]
-        return None
+        version = self.versions[-1] if self.versions else None
+        return (
+            version if version and version.roster is self.latest_roster and not version.is_read_only else None
+        )
 
     async def install_rosters(self, rosters: Sequence[Roster]) -> None:
         """Start the versions in `rosters`, oldest first, that are newer than the installed ones."""
@@ -84,6 +86,9 @@ class EngineGroup:
                 )
                 self._start_version(roster, needs_genesis=is_unused)
             else:
+                if self._has_started(roster) and roster.find_index(self._identity.name) is not None:
+                    engine = self._engine_class(roster, self._identity, self._create_host(roster))
+                    self.versions.append(RosterEngine(roster, engine, is_drained=True, is_read_only=True))
                 self._supersede_versions(roster)
                 self._update_members()
         if is_new_member and self.versions:
@@ -103,14 +108,14 @@ class EngineGroup:
         return index is not None and roster.members[index].signing_key == self._identity.signing_key
 
     def _create_host(self, roster: Roster) -> NodeHost:
-        return NodeHost(roster, self._store, self.scheduler, self._send_frame)
+        return NodeHost(roster, self._store, self.scheduler, self.transport.send_frame)
 
     def _has_started(self, roster: Roster) -> bool:
         return self._create_host(roster).read(STARTED_KEY) is not None
 
     async def _check_previous_storage(self) -> bool:
         """Return whether the disk is known to be current, so that it would show a use of the next version."""
-        if not self.versions:
+        if not self.versions or self.versions[-1].is_read_only:
             return False
         engine = self.versions[-1].engine
         for _ in range(round(STORAGE_CHECK_TIMEOUT_SECONDS / _POLL_INTERVAL_SECONDS)):
@@ -137,7 +142,7 @@ class EngineGroup:
         engine.start()
         self.scheduler.wake()
         for name in self._dropped_frame_senders:
-            self._send_frame(name, get_roster_tag(roster))
+            self.transport.send_frame(name, get_roster_tag(roster))
         logger.info("roster version started", extra={"version": roster.version})
 
     def _supersede_versions(self, roster: Roster) -> None:
@@ -147,18 +152,13 @@ class EngineGroup:
 
     def _update_members(self) -> None:
         active = [version for version in self.versions if not version.is_drained]
-        members = {member.name: member for version in active for member in version.roster.members}
+        members = [member for version in active for member in version.roster.members]
         neighbor_names = {
             version.roster.members[neighbor].name
             for version in active
             for neighbor in version.roster.neighbors[version.roster.get_index(self._identity.name)]
         }
-        self._connected_names = set(members)
-        self.transport.set_members(list(members.values()), neighbor_names)
-
-    def _send_frame(self, name: str, frame: bytes) -> None:
-        if name in self._connected_names:
-            self.transport.send_frame(name, frame)
+        self.transport.set_members(members, neighbor_names, self.latest_roster)
 
     def _receive_frame(self, name: str, frame: bytes) -> None:
         version = self._versions_by_tag.get(frame[:ROSTER_TAG_SIZE])

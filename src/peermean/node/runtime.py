@@ -94,8 +94,8 @@ class _Supervisor:
             await runner.setup()
             resources.push_async_callback(runner.cleanup)
             try:
-                await node.start()
                 await web.TCPSite(runner, *parse_address(config.api_address)).start()
+                await node.start()
             except OSError as error:
                 addresses = f"listen_address {config.listen_address} and api_address {config.api_address}"
                 raise UnavailableError(f"cannot listen on {addresses}: {error}") from error

@@ -2,25 +2,22 @@
 
 import asyncio
 import contextlib
-import logging
 from typing import TypeVar
-
-import msgspec
 
 from peermean.errors import ForbiddenError, NotFoundError, UnavailableError
 from peermean.files.options import ReadOptions
 from peermean.files.submissions import read_submission
-from peermean.node.documents import SessionInfo, SubmissionReceipt
+from peermean.node.documents import FINAL_STATUSES, SessionInfo, SubmissionReceipt
 from peermean.node.engines import EngineGroup, RosterEngine
 from peermean.node.store import Store
 from peermean.protocol.outcome import render_result
+from peermean.protocol.status import SessionStatus
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 
 ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 120
 _STORAGE_POLL_SECONDS = 1
 
-logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 
@@ -77,6 +74,7 @@ class SessionService:
             _describe_session(version, status)
             for version in self._engines.versions
             for status in version.engine.list_sessions()
+            if _is_served(version, status)
         ]
 
     async def wait_for_session(self, session_id: str, timeout_seconds: float) -> SessionInfo:
@@ -99,8 +97,8 @@ class SessionService:
     def _find_version(self, session_id: str) -> RosterEngine:
         for version in reversed(self._engines.versions):
             with contextlib.suppress(NotFoundError):
-                version.engine.get_status(session_id)
-                return version
+                if _is_served(version, version.engine.get_status(session_id)):
+                    return version
         raise NotFoundError(f"this node does not know session {session_id}")
 
     def _handle_status_change(self, session_id: str) -> None:
@@ -129,6 +127,12 @@ class SessionService:
         )
 
 
-def _describe_session(version: RosterEngine, status: object) -> SessionInfo:
-    fields = msgspec.to_builtins(status) | {"roster_version": version.roster.version}
-    return msgspec.convert(fields, SessionInfo)
+def _is_served(version: RosterEngine, status: SessionStatus) -> bool:
+    return not version.is_read_only or status.status in FINAL_STATUSES
+
+
+def _describe_session(version: RosterEngine, status: SessionStatus) -> SessionInfo:
+    fields = {
+        name: getattr(status, name) for name in SessionInfo.__struct_fields__ if name != "roster_version"
+    }
+    return SessionInfo(**fields, roster_version=version.roster.version)

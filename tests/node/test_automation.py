@@ -1,0 +1,32 @@
+from datetime import UTC, datetime
+from pathlib import Path
+
+import pytest
+
+from peermean.errors import InvalidInputError
+from peermean.node.automation import get_period, get_source_file
+from peermean.node.config import StandingSubmission
+
+
+@pytest.mark.parametrize(
+    ("every", "now", "expected_name", "expected_start"),
+    [
+        ("day", (2027, 1, 2, 23), "2027-01-02", (2027, 1, 2)),
+        ("week", (2027, 1, 2, 23), "2026-W53", (2026, 12, 28)),
+        ("month", (2027, 2, 28, 5), "2027-02", (2027, 2, 1)),
+        ("quarter", (2027, 12, 31, 5), "2027-Q4", (2027, 10, 1)),
+    ],
+)
+def test_period_name_and_start(every, now, expected_name, expected_start):
+    assert get_period(every, datetime(*now, tzinfo=UTC)) == (
+        expected_name,
+        datetime(*expected_start, tzinfo=UTC),
+    )
+
+
+def test_period_cannot_select_a_file_in_another_directory():
+    source = StandingSubmission(topic="van", file=Path("/costs/{period}"))
+    assert get_source_file(source, "2027-01") == Path("/costs/2027-01")
+    for period in ("../other", "a/b", "..", ""):
+        with pytest.raises(InvalidInputError, match="cannot be part of a file name"):
+            get_source_file(source, period)

@@ -1,0 +1,49 @@
+from pathlib import Path
+
+import pytest
+
+from peermean.errors import InvalidInputError
+from peermean.node.config import NodeConfig, StandingSubmission, load_config, save_config
+
+MINIMAL = 'key_file = "k"\nroster_directory = "r"\nstate_directory = "/s"\ntoken = "0123456789abcdef"\n'
+
+
+def load_text(directory, text):
+    (directory / "peermean.toml").write_text(text)
+    return load_config(directory / "peermean.toml")
+
+
+def test_paths_are_relative_to_the_file_and_the_api_defaults_to_loopback(tmp_path):
+    config = load_text(tmp_path, MINIMAL)
+    assert (config.key_file, config.state_directory) == (tmp_path / "k", Path("/s"))
+    assert (config.listen_address, config.api_url) == (None, "http://127.0.0.1:7401")
+
+
+def test_saved_file_is_private_and_loads_unchanged(tmp_path):
+    config = NodeConfig(
+        key_file=tmp_path / "key",
+        roster_directory=tmp_path / "rosters",
+        state_directory=tmp_path / "state",
+        api_address="[::]:9000",
+        token="t" * 16,
+        standing_submissions=(StandingSubmission(topic="van", file=tmp_path / "{period}.csv"),),
+    )
+    save_config(config, tmp_path / "peermean.toml")
+    assert load_config(tmp_path / "peermean.toml") == config
+    assert (tmp_path / "peermean.toml").stat().st_mode & 0o777 == 0o600
+    assert config.api_url == "http://[::1]:9000"
+
+
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (MINIMAL + "colour = 1", "unknown field `colour`"),
+        (MINIMAL + 'api_address = "nowhere"', "'nowhere' must have the form host:port"),
+        (MINIMAL.replace("0123456789abcdef", "short"), "token"),
+        (MINIMAL.replace('"k"', "3"), "key_file"),
+        ("key_file", "invalid configuration file"),
+    ],
+)
+def test_invalid_file_names_the_cause(tmp_path, text, message):
+    with pytest.raises(InvalidInputError, match=message):
+        load_text(tmp_path, text)

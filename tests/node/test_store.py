@@ -1,0 +1,240 @@
+import asyncio
+import contextlib
+import random
+import resource
+import signal
+import sqlite3
+
+import pytest
+
+from peermean.errors import ConflictError
+from peermean.node import store as store_module
+from peermean.node.database import DATABASE_FILE_NAME, CorruptionError, Database, quarantine_database
+from peermean.node.store import NEW_MEMBER_KEY, Store, initialize_state_directory
+
+
+@contextlib.asynccontextmanager
+async def open_store(directory, on_corruption=pytest.fail):
+    store = Store(Database(directory), on_corruption)
+    try:
+        yield store
+    finally:
+        await store.close()
+
+
+def create_durable_future(store):
+    future = asyncio.get_running_loop().create_future()
+    store.call_when_durable(lambda: future.set_result(None))
+    return future
+
+
+async def wait_until(predicate):
+    async with asyncio.timeout(60):
+        while not predicate():
+            await asyncio.sleep(0.005)
+
+
+@contextlib.contextmanager
+def limit_file_size(size):
+    """Make the kernel fail writes past `size`, as on a full disk."""
+    previous_handler = signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+    previous_limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (size, previous_limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, previous_limits)
+        signal.signal(signal.SIGXFSZ, previous_handler)
+
+
+def write_values(directory, values):
+    with contextlib.closing(Database(directory)) as database:
+        database.stage((), values)
+        database.commit()
+
+
+def read_all_files(directory):
+    return b"".join(path.read_bytes() for path in directory.iterdir())
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_store_matches_a_dictionary_during_commits_and_after_reopening(tmp_path, seed):
+    generator = random.Random(seed)
+    model = {}
+
+    def draw_key():
+        return "".join(generator.choices("ab/é", k=generator.randint(1, 3)))
+
+    async def run_operations():
+        async with open_store(tmp_path) as store:
+            for _ in range(300):
+                key, choice = draw_key(), generator.random()
+                if choice < 0.5:
+                    model[key] = generator.randbytes(generator.choice((0, 10, 20_000)))
+                    store.write(key, model[key])
+                elif choice < 0.65:
+                    store.delete_prefix(key)
+                    for deleted_key in [name for name in model if name.startswith(key)]:
+                        del model[deleted_key]
+                elif choice < 0.85:
+                    store.call_when_durable(lambda: None)
+                    await asyncio.sleep(0)
+                elif choice < 0.9:
+                    await create_durable_future(store)
+                probe = draw_key()
+                assert store.read(probe) == model.get(probe)
+                assert store.list_keys(probe[:-1]) == sorted(k for k in model if k.startswith(probe[:-1]))
+
+    asyncio.run(run_operations())
+    asyncio.run(run_operations())
+    with contextlib.closing(Database(tmp_path)) as database:
+        assert {key: database.read(key) for key in database.list_keys("")} == model
+
+
+def test_writes_share_one_commit_and_callbacks_run_in_order_after_it(tmp_path):
+    async def run():
+        async with open_store(tmp_path) as store:
+            observed = []
+            for index in range(50):
+                store.write(f"key/{index}", b"value")
+                store.call_when_durable(lambda index=index: observed.append((index, store.commit_count)))
+            assert observed == []
+            await create_durable_future(store)
+            assert observed == [(index, 1) for index in range(50)]
+
+    asyncio.run(run())
+
+
+def test_callback_without_writes_waits_for_the_commit_in_progress(tmp_path):
+    async def run():
+        async with open_store(tmp_path) as store:
+            store.write("key", b"value")
+            store.call_when_durable(lambda: None)
+            await asyncio.sleep(0)
+            await create_durable_future(store)
+            assert store.commit_count == 1
+
+    asyncio.run(run())
+
+
+def test_unawaited_write_is_committed(tmp_path, monkeypatch):
+    monkeypatch.setattr(store_module, "UNAWAITED_COMMIT_DELAY_SECONDS", 0.01)
+
+    async def run():
+        async with open_store(tmp_path) as store:
+            store.write("key", b"value")
+            await wait_until(lambda: store.commit_count == 1)
+
+    asyncio.run(run())
+
+
+def test_full_disk_stops_acknowledgements_until_a_retry_succeeds(tmp_path, monkeypatch):
+    monkeypatch.setattr(store_module, "RETRY_DELAY_SECONDS", 0.01)
+
+    async def run():
+        async with open_store(tmp_path) as store:
+            with limit_file_size(1_000_000):
+                store.write("large", bytes(2_000_000))
+                first = create_durable_future(store)
+                await wait_until(lambda: store.error is not None)
+                store.write("small", b"value")
+                second = create_durable_future(store)
+                await asyncio.sleep(0.05)
+                assert not first.done()
+                assert not second.done()
+                assert store.read("large") == bytes(2_000_000)
+            await asyncio.gather(first, second)
+            assert store.error is None
+
+    asyncio.run(run())
+    with contextlib.closing(Database(tmp_path)) as database:
+        assert (database.read("large"), database.read("small")) == (bytes(2_000_000), b"value")
+
+
+def test_deletion_erases_the_cipher_keys_from_every_file(tmp_path, monkeypatch):
+    monkeypatch.setattr(store_module, "LOG_TRUNCATION_DELAY_SECONDS", 0.01)
+    share = b"secret share " * 500
+    write_values(tmp_path, {f"scratch/{index}": share for index in range(600)} | {"result": b"kept"})
+    with contextlib.closing(sqlite3.connect(tmp_path / DATABASE_FILE_NAME)) as connection:
+        cipher_keys = [key for (key,) in connection.execute("SELECT cipher_key FROM records WHERE key > 's'")]
+    content = read_all_files(tmp_path)
+    assert len(cipher_keys) == sum(key in content for key in cipher_keys) == 600
+    assert b"secret share" not in content
+
+    async def run():
+        async with open_store(tmp_path) as store:
+            for prefix in ("scratch/1", "scratch/"):
+                store.delete_prefix(prefix)
+                await create_durable_future(store)
+            await wait_until(lambda: (tmp_path / f"{DATABASE_FILE_NAME}-wal").stat().st_size == 0)
+            assert store.read("result") == b"kept"
+            return read_all_files(tmp_path)
+
+    content = asyncio.run(run())
+    assert not any(key in content for key in cipher_keys)
+
+
+def test_damaged_value_is_reported_and_stops_commits(tmp_path):
+    write_values(tmp_path, {"key": bytes(100_000)})
+    content = bytearray((tmp_path / DATABASE_FILE_NAME).read_bytes())
+    content[-20_000] ^= 1
+    (tmp_path / DATABASE_FILE_NAME).write_bytes(content)
+    reported = []
+
+    async def run():
+        async with open_store(tmp_path, reported.append) as store:
+            with pytest.raises(CorruptionError, match="'key' fails its integrity check"):
+                store.read("key")
+            store.write("other", b"value")
+            future = create_durable_future(store)
+        assert not future.done()
+
+    asyncio.run(run())
+    assert len(reported) == 1
+
+
+def test_removed_database_is_not_acknowledged(tmp_path):
+    reported = []
+
+    async def run():
+        async with open_store(tmp_path, reported.append) as store:
+            (tmp_path / DATABASE_FILE_NAME).unlink()
+            store.write("key", b"value")
+            future = create_durable_future(store)
+            await wait_until(lambda: reported)
+        assert not future.done()
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("offset", [0, 8192, 16_384])
+def test_damaged_page_is_found_on_opening_and_can_be_quarantined(tmp_path, offset):
+    write_values(tmp_path, {"key": b"value"})
+    with (tmp_path / DATABASE_FILE_NAME).open("r+b") as file:
+        file.seek(offset)
+        file.write(b"\xff" * 512)
+    with pytest.raises(CorruptionError):
+        Database(tmp_path)
+    assert (quarantine_database(tmp_path) / DATABASE_FILE_NAME).exists()
+    with contextlib.closing(Database(tmp_path)) as database:
+        assert database.list_keys("") == []
+
+
+def test_newer_schema_version_is_refused(tmp_path):
+    write_values(tmp_path, {"key": b"value"})
+    with contextlib.closing(sqlite3.connect(tmp_path / DATABASE_FILE_NAME)) as connection:
+        connection.execute("PRAGMA user_version = 2")
+    with pytest.raises(ConflictError, match="schema version 2"):
+        Database(tmp_path)
+
+
+def test_state_directory_is_exclusive_private_and_initialized_once(tmp_path):
+    directory = tmp_path / "state"
+    initialize_state_directory(directory)
+    with pytest.raises(ConflictError, match="already holds a store"):
+        initialize_state_directory(directory)
+    with contextlib.closing(Database(directory)) as database:
+        assert database.list_keys("") == [NEW_MEMBER_KEY]
+        assert {path.stat().st_mode & 0o077 for path in (directory, *directory.iterdir())} == {0}
+        with pytest.raises(ConflictError, match="another process"):
+            Database(directory)
