@@ -216,6 +216,5 @@ def test_suspicions_from_an_outage_exclude_nobody_afterwards():
     network.report_ticks[slow_member] = 10
     network.restart(slow_member)
     network.partition(())
-    network.detected_down.clear()
     network.schedule(9, network.certify_entry, entry)
     assert slow_member in network.run_to_decision().counted

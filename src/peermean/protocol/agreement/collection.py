@@ -2,7 +2,8 @@
 
 1. It waits for a quorum of reports, however long that takes.
 2. It waits for each other member until it has the member's report or entry certificate, F + 1 neighbors
-   suspect the member, the member does not answer probes, or `REPORT_TIMEOUT_TICKS` have passed.
+   suspect the member, the member does not answer probes, or `REPORT_TIMEOUT_TICKS` have passed. After a long
+   wait for the quorum, suspicions and probes are ignored, because they date from the outage.
 3. It fetches the certificate of each used dealing that no entry certificate implies, and drops the users of
    those that nobody supplies. An honest user always has them.
 """
@@ -35,6 +36,7 @@ CollectionCallback = Callable[[list[Entry], list[Accusation]], None]
 class _Attempt:
     on_complete: CollectionCallback
     idle_ticks: int = 0
+    had_outage: bool = False
     ticks_since_quorum: int = 0
     fetch_ticks: int | None = None
     """None until the wait for reports is over."""
@@ -79,7 +81,7 @@ class ReportCollector(Step):
         self.queue_evaluation()
 
     def describe_delay(self) -> str | None:
-        if self._attempt is None or self._has_quorum() or self._attempt.idle_ticks < REPORT_TIMEOUT_TICKS:
+        if self._attempt is None or self._has_quorum() or not self._attempt.had_outage:
             return None
         return describe_missing_quorum(self.context.roster, self._has_reported)
 
@@ -110,6 +112,9 @@ class ReportCollector(Step):
         self.queue_evaluation()
 
     def _list_awaited_members(self, attempt: _Attempt) -> list[int]:
+        if attempt.had_outage:
+            missing_members: list[int] = np.flatnonzero(~self._has_reported).tolist()
+            return [member for member in missing_members if member not in self._store.entries]
         return [
             member
             for member in np.flatnonzero(~(self._has_reported | self._is_suspected)).tolist()
@@ -129,10 +134,7 @@ class ReportCollector(Step):
             attempt.idle_ticks += 1
             if attempt.idle_ticks >= STALL_TICKS:
                 self._poll_members(attempt, np.flatnonzero(~self._has_reported).tolist())
-            if attempt.idle_ticks >= REPORT_TIMEOUT_TICKS:
-                # The suspicions date from the outage. The members that end it must not be excluded on them.
-                self._suspicions.clear()
-                self._is_suspected[:] = False
+            attempt.had_outage |= attempt.idle_ticks >= REPORT_TIMEOUT_TICKS
         self.queue_evaluation()
 
     def _is_dealing_over(self) -> bool:

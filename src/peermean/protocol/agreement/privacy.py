@@ -47,14 +47,14 @@ def prune_entries(
         if spectrum.second_smallest > REQUIRED_CONNECTIVITY + PROPOSER_MARGIN:
             return kept
         yield
-        kept[select_weakest_vertices(neighbor_array, kept, edge_mask)] = False
+        kept[find_weakest_vertex(neighbor_array, kept, edge_mask)] = False
         yield
     return None
 
 
-def select_weakest_vertices(
+def find_weakest_vertex(
     neighbor_array: NDArray[np.int32], vertex_mask: MemberMask, edge_mask: NDArray[np.bool_]
-) -> NDArray[np.intp]:
+) -> int:
     """Return the vertex with the largest component in an approximate Fiedler vector."""
     first, second = list_edges(neighbor_array, vertex_mask, edge_mask).astype(np.intp).T
     vertices = np.flatnonzero(vertex_mask)
@@ -64,7 +64,7 @@ def select_weakest_vertices(
         flow = (vector[first] - vector[second]) * step_size
         vector += np.bincount(second, flow, len(vertices)) - np.bincount(first, flow, len(vertices))
         vector -= vector.mean()
-    return vertices[[np.argmax(np.abs(vector))]]
+    return int(vertices[np.argmax(np.abs(vector))])
 
 
 def _remove_low_degree_vertices(
