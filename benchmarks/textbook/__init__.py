@@ -1,0 +1,1 @@
+"""The published protocol (decaying masks and W-MSR): the baseline for speed, and its failures."""
