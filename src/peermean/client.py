@@ -28,6 +28,7 @@ from peermean.files.submissions import SubmissionPreview, SubmittedLane
 from peermean.node.config import load_config
 from peermean.node.documents import (
     ERROR_STATUSES,
+    SUBMISSION_MEDIA_TYPE,
     CreatedSession,
     ErrorDocument,
     Health,
@@ -40,9 +41,12 @@ from peermean.node.documents import (
     SubmissionReceipt,
 )
 from peermean.statistics.spec import SessionSpec
+from peermean.statistics.submission import Submission
 
 if TYPE_CHECKING:
     import pandas
+
+    from peermean.statistics.curves import Curve
 
 DEFAULT_TIMEOUT_SECONDS = 150.0
 _LONG_POLL_SECONDS = 10.0
@@ -119,6 +123,22 @@ class Client:
         query = msgspec.to_builtins(options) | {"allow_repeat": allow_repeat}
         body = self._request("PUT", f"/v1/sessions/{session_id}/input", _read_source(file), query=query)
         return msgspec.json.decode(body, type=SubmissionReceipt)
+
+    def submit_input(
+        self, session_id: str, submission: Submission, allow_repeat: bool = False
+    ) -> SubmissionReceipt:
+        """Submit or correct this member's input as arrays in catalog order."""
+        path, query = f"/v1/sessions/{session_id}/input", {"allow_repeat": allow_repeat}
+        body = self._request("PUT", path, submission.to_bytes(), SUBMISSION_MEDIA_TYPE, query)
+        return msgspec.json.decode(body, type=SubmissionReceipt)
+
+    def submit_curves(
+        self, session_id: str, curves: Mapping[str, "Curve"], allow_repeat: bool = False
+    ) -> SubmissionReceipt:
+        """Submit a convex curve for each served lane: a function of the price, or (price, cost) points."""
+        from peermean.statistics.curves import tabulate_curves
+
+        return self.submit_input(session_id, tabulate_curves(self.get_spec(session_id), curves), allow_repeat)
 
     def preview_file(
         self, session_id: str, file: FileSource, options: ReadOptions = DEFAULT_OPTIONS

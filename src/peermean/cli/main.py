@@ -10,7 +10,7 @@ from typing import Annotated
 import typer
 
 from peermean import errors
-from peermean.cli import cluster, demo, node, results, sessions
+from peermean.cli import cluster, demo, doctor, member_setup, node, results, roster, sessions
 from peermean.cli.common import ExitCode, escape_text
 from peermean.client import SessionRefusedError, WaitTimeoutError
 
@@ -29,6 +29,10 @@ app = typer.Typer(no_args_is_help=True, pretty_exceptions_enable=False, add_comp
 app.add_typer(sessions.app, name="session")
 app.add_typer(node.app, name="node")
 app.add_typer(cluster.app, name="cluster")
+app.add_typer(roster.app, name="roster")
+app.add_typer(member_setup.app, name="member")
+app.command("init")(member_setup.initialize_member)
+app.command("doctor")(doctor.run_doctor)
 app.command("verify")(results.verify_result)
 app.command("demo")(demo.run_demo)
 sessions.app.command("result")(results.show_result)

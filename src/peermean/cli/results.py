@@ -101,6 +101,9 @@ def verify_result(
 def propose_next_ranges(
     sessions: Annotated[list[str], typer.Argument(metavar="SESSION...", help="Done sessions, oldest first.")],
     period: Annotated[str, typer.Option(help="The next session's period.")],
+    ratio: Annotated[
+        float, typer.Option(help="A range extends by this factor around earlier figures.")
+    ] = 2.0,
     output_file: OutputOption = None,
     config_file: ConfigOption = DEFAULT_CONFIG_FILE,
 ) -> None:
@@ -110,8 +113,8 @@ def propose_next_ranges(
     with Client.from_config(config_file) as client:
         session_ids = [resolve_session_id(client, session) for session in sessions]
         results = [msgspec.json.decode(client.export_result(session_id)) for session_id in session_ids]
-        spec = propose_ranges(client.get_spec(session_ids[-1]), results)
-    spec = msgspec.structs.replace(spec, period=period, closes_at=None)
+        spec = propose_ranges(client.get_spec(session_ids[-1]), results, ratio)
+    spec = msgspec.structs.replace(spec, period=period)
     write_output(msgspec.json.format(msgspec.json.encode(spec)) + b"\n", output_file)
 
 

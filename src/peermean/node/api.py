@@ -15,6 +15,7 @@ from peermean.files.results import export_result
 from peermean.files.submissions import describe_submission, preview_submission
 from peermean.files.templates import export_template
 from peermean.node.documents import (
+    SUBMISSION_MEDIA_TYPE,
     CreatedSession,
     ReportQuery,
     ResultQuery,
@@ -30,6 +31,7 @@ from peermean.node.node import SOFTWARE_VERSION, Node
 from peermean.node.openapi import ENDPOINTS, build_openapi_document
 from peermean.node.participation import build_participation_report
 from peermean.statistics.spec import decode_spec
+from peermean.statistics.submission import Submission
 
 Query = TypeVar("Query", bound=msgspec.Struct)
 
@@ -107,7 +109,11 @@ class _Handlers:
         allow_repeat = _parse_query(request, SubmissionQuery).allow_repeat
         options = parse_read_options({**request.query, "allow_repeat": None})
         data = await self._read_body(request)
-        receipt = await self._sessions.submit_file(request.match_info["id"], data, options, allow_repeat)
+        session_id = request.match_info["id"]
+        if request.content_type == SUBMISSION_MEDIA_TYPE:
+            receipt = await self._sessions.submit_input(session_id, _decode_submission(data), allow_repeat)
+        else:
+            receipt = await self._sessions.submit_file(session_id, data, options, allow_repeat)
         return _encode_response(receipt)
 
     async def get_input(self, request: web.Request) -> web.Response:
@@ -138,6 +144,13 @@ class _Handlers:
             return await request.read()
         except web.HTTPRequestEntityTooLarge:
             raise error from None
+
+
+def _decode_submission(data: bytes) -> Submission:
+    try:
+        return Submission.from_bytes(data)
+    except (ValueError, MemoryError) as error:
+        raise InvalidInputError(f"the body is not {SUBMISSION_MEDIA_TYPE}: {error}") from error
 
 
 def _parse_query(request: web.Request, query_type: type[Query]) -> Query:

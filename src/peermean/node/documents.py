@@ -13,6 +13,8 @@ from peermean.statistics.results import LaneResult
 
 FINAL_STATUSES = ("done", "refused")
 MAX_WAIT_SECONDS = 300.0
+SUBMISSION_MEDIA_TYPE = "application/vnd.peermean.submission"
+"""The encoding of `Submission.to_bytes`, for inputs that a program has computed."""
 
 ERROR_STATUSES: dict[type[errors.PeermeanError], HTTPStatus] = {
     errors.InvalidInputError: HTTPStatus.BAD_REQUEST,

@@ -92,7 +92,7 @@ ENDPOINTS = (
         "submit_input",
         "Submit or correct this member's file.",
         (documents.SubmissionReceipt,),
-        _SPREADSHEETS,
+        (*_SPREADSHEETS, documents.SUBMISSION_MEDIA_TYPE),
         (documents.SubmissionQuery, ReadOptions),
     ),
     Endpoint("GET", f"{_SESSION}/input", "get_input", "This member's submission.", (documents.StoredInput,)),

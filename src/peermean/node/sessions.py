@@ -43,8 +43,14 @@ class SessionService:
     async def submit_file(
         self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool
     ) -> SubmissionReceipt:
-        """Parse `data` and make it this member's input, in place of any earlier one."""
+        """Parse `data`, off the event loop, and submit it."""
         submission = await asyncio.to_thread(read_submission, data, self.get_spec(session_id), options)
+        return await self.submit_input(session_id, submission, allow_repeat)
+
+    async def submit_input(
+        self, session_id: str, submission: Submission, allow_repeat: bool
+    ) -> SubmissionReceipt:
+        """Make `submission` this member's input, in place of any earlier one."""
         self._check_storage()
         self._find_version(session_id).engine.submit_input(session_id, submission, allow_repeat)
         await self._wait_until_durable()

@@ -25,7 +25,13 @@ from peermean.node.runtime import run_node
 from peermean.protocol.engine import Engine
 from peermean.testing.cluster_nodes import ClusterNode, load_nodes
 
-PRELOADED_MODULES = ("peermean.statistics.validation", "concurrent.futures.thread", "encodings.utf_8_sig")
+PRELOADED_MODULES = (
+    "peermean.statistics.validation",
+    "concurrent.futures.thread",
+    "encodings.utf_8_sig",
+    "peermean.statistics.solver",
+    "peermean.statistics.constraints",
+)
 """Modules that a node would otherwise import on first use, each into its own memory."""
 
 logger = logging.getLogger(__name__)
@@ -38,6 +44,8 @@ def launch_nodes(directory: Path, names: set[str]) -> None:
         importlib.import_module(module)
     rosters = RosterWatcher(load_config(Path(nodes[0].config_file)).roster_directory)
     rosters.refresh()
+    for roster in rosters.rosters:
+        _ = roster.vote_keys
     gc.collect()
     gc.freeze()  # The collector would otherwise write to every shared object.
     pids = {node.name: _fork_node(node, engine_classes[node.cheater], rosters) for node in nodes}

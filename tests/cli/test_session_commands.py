@@ -1,0 +1,146 @@
+import contextlib
+import io
+import json
+import sys
+from unittest import mock
+
+import pytest
+
+from peermean.cli.common import ExitCode
+from peermean.cli.main import main
+from peermean.testing.cluster import Cluster
+from tests.node.support import TIMEOUT_SECONDS
+
+LANES = [{"lane": name, "min": 400, "max": 60_000} for name in ("CHI-ATL", "ATL-CHI")]
+SPEC = {"topic": "dry-van", "period": "2027-01", "lanes": LANES}
+
+
+def run_command(*arguments, expected_code=ExitCode.SUCCESS):
+    """Return stdout, or stderr if a failure is expected."""
+    stdout, stderr = io.TextIOWrapper(io.BytesIO(), write_through=True), io.StringIO()
+    with (
+        mock.patch.object(sys, "argv", ["peermean", *map(str, arguments)]),
+        contextlib.redirect_stdout(stdout),
+        contextlib.redirect_stderr(stderr),
+        pytest.raises(SystemExit) as exit_info,
+    ):
+        main()
+    assert exit_info.value.code == expected_code, stderr.getvalue()
+    return stderr.getvalue() if expected_code else stdout.buffer.getvalue().decode()
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("cluster")
+    run_command(
+        "cluster", "up", "--directory", directory, "--nodes", 12, "--cheaters", "silent=1", "--seed", 1
+    )
+    yield Cluster(directory)
+    run_command("cluster", "down", "--directory", directory)
+    assert {
+        row["pid"] for row in json.loads(run_command("cluster", "status", "--directory", directory, "--json"))
+    } == {None}
+
+
+@pytest.fixture(autouse=True)
+def use_organizer(cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("PEERMEAN_CONFIG", cluster.nodes[0].config_file)
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "session.json").write_text(json.dumps(SPEC))
+
+
+def test_cluster_file_has_the_documented_fields(cluster):
+    nodes = json.loads((cluster.directory / "cluster.json").read_text())["nodes"]
+    assert {"name", "pid", "api_url", "token", "state_directory", "neighbors", "cheater"} <= nodes[0].keys()
+    assert (nodes[0]["name"], nodes[0]["cheater"], len(nodes[0]["neighbors"])) == ("member-0000", None, 8)
+    assert [node["cheater"] for node in nodes if node["cheater"]] == ["silent"]
+
+
+def test_session_from_announcement_to_verified_export(cluster, tmp_path):
+    session_id = run_command("session", "create", "session.json").strip()
+    prefix = session_id[:8]
+    assert run_command("session", "template", prefix).split() == ["lane,cost", "CHI-ATL,", "ATL-CHI,"]
+    for index, node in enumerate([node for node in cluster.nodes if not node.cheater][:5]):
+        node.create_client().wait_for_announcement(session_id, TIMEOUT_SECONDS)
+        (tmp_path / "costs.csv").write_text(f"Lane;Rate\nCHI-ATL;{1000 + 100 * index},50\n")
+        submit = (
+            "session",
+            "submit",
+            prefix,
+            "costs.csv",
+            "--cost-column",
+            "rate",
+            "--config",
+            node.config_file,
+        )
+        assert "Nothing was submitted" in run_command(*submit, "--dry-run")
+        assert not node.create_client().get_session(session_id).has_input
+        assert json.loads(run_command(*submit, "--json"))["lane_count"] == 1
+    run_command("session", "watch", prefix, "--timeout", 0, expected_code=ExitCode.TIMEOUT)
+    run_command("session", "result", prefix, expected_code=ExitCode.CONFLICT)
+    run_command("session", "close", prefix)
+
+    table = run_command("session", "result", prefix, "--timeout", TIMEOUT_SECONDS).splitlines()
+    assert table[1].split()[:3] == ["CHI-ATL", "5", "1,200.50"]
+    assert table[2].split()[:3] == ["ATL-CHI", "0", "-"]
+    assert json.loads(run_command("session", "status", prefix, "--json"))["status"] == "done"
+    assert f"{session_id[:12]}  dry-van  2027-01  yes" in run_command("session", "list")
+    assert next(node.name for node in cluster.nodes if node.cheater) in run_command("node", "report")
+    proposal = json.loads(run_command("session", "propose-ranges", prefix, "--period", "2027-02"))
+    assert (proposal["period"], proposal["lanes"][0]) == (
+        "2027-02",
+        {"lane": "CHI-ATL", "min": 600, "max": 2410},
+    )
+
+    for name in ("result.outcome", "result.json", "result.csv"):
+        run_command("session", "result", prefix, "--output", name)
+    verify = ("verify", "result.outcome", "--roster", cluster.directory / "rosters")
+    for name in ("result.json", "result.csv"):
+        assert run_command(*verify, "--result", name).startswith("Valid")
+        (tmp_path / name).write_text((tmp_path / name).read_text().replace("1200.5", "1200.6"))
+        assert "differs" in run_command(*verify, "--result", name, expected_code=ExitCode.FAILURE)
+    outcome = tmp_path / "result.outcome"
+    outcome.write_bytes(outcome.read_bytes().replace(b"dry-van", b"dry-vat"))
+    assert "invalid" in run_command(*verify, expected_code=ExitCode.FAILURE)
+
+
+def test_refused_session_has_its_own_exit_code():
+    session_id = json.loads(run_command("session", "create", "session.json", "--period", "empty", "--json"))[
+        "id"
+    ]
+    run_command("session", "close", session_id)
+    assert "was refused" in run_command("session", "watch", session_id, expected_code=ExitCode.REFUSED)
+
+
+def test_failures_name_the_cause_and_set_the_exit_code(cluster, tmp_path):
+    session_id = run_command("session", "create", "session.json", "--period", "failures").strip()
+    (tmp_path / "bad.csv").write_text("lane,cost\nCHI-ATL,12\n")
+    up = ("cluster", "up", "--directory", tmp_path / "new", "--nodes", 12)
+    for arguments, code, message in [
+        (("session", "submit", session_id, "bad.csv"), ExitCode.INVALID_INPUT, "row 2, lane 'CHI-ATL'"),
+        (("session", "submit", session_id, "none.csv"), ExitCode.INVALID_INPUT, "cannot read none.csv"),
+        (("session", "status", "xyz"), ExitCode.NOT_FOUND, "starts with 'xyz'"),
+        (("session", "list", "--config", "none.toml"), ExitCode.INVALID_INPUT, "cannot read configuration"),
+        (
+            ("session", "create", "session.json", "-c", cluster.nodes[1].config_file),
+            ExitCode.FORBIDDEN,
+            "organizer",
+        ),
+        ((*up, "--cheaters", "drift"), ExitCode.INVALID_INPUT, "STRATEGY=COUNT"),
+        ((*up, "--cheaters", "unknown=1"), ExitCode.INVALID_INPUT, "unknown"),
+        ((*up, "--degree", 12), ExitCode.INVALID_INPUT, "degree 12"),
+        (("cluster", "down", "--directory", tmp_path), ExitCode.NOT_FOUND, "holds no cluster"),
+        (
+            ("cluster", "restart", "--directory", cluster.directory, "--node", "x"),
+            ExitCode.NOT_FOUND,
+            "no node x",
+        ),
+    ]:
+        assert message in run_command(*arguments, expected_code=code)
+
+
+def test_node_status_lists_the_neighbors(cluster):
+    assert "member-0000 (organizer)" in run_command("node", "status")
+    assert (
+        list(json.loads(run_command("node", "status", "--json"))["neighbors"]) == cluster.nodes[0].neighbors
+    )

@@ -1,0 +1,60 @@
+"""Helpers for tests that run real node processes."""
+
+import contextlib
+import json
+import time
+
+import pytest
+
+from peermean.testing.cluster import create_cluster
+from peermean.testing.cluster_plan import create_plan
+from peermean.testing.freight import generate_market
+
+NODE_COUNT = 10
+TIMEOUT_SECONDS = 120
+
+
+@contextlib.contextmanager
+def run_cluster(directory, prepare=lambda cluster: None, node_count=NODE_COUNT, cheaters=None):
+    cluster = create_cluster(directory, create_plan(node_count, cheaters=cheaters, seed=1))
+    prepare(cluster)
+    try:
+        cluster.start()
+        yield cluster
+    finally:
+        cluster.stop()
+
+
+def wait_until(predicate):
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not (value := predicate()):
+        assert time.monotonic() < deadline, "the condition did not become true"
+        time.sleep(0.05)
+    return value
+
+
+def open_session(clients, seed):
+    """Announce a session with its own topic and data, and submit every member's file."""
+    market = generate_market(len(clients), 20, seed)
+    session_id = clients[0].create_session(market.get_spec_document(f"topic-{seed}", "2027-01"))
+    for index, client in enumerate(clients):
+        client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
+        client.submit_file(session_id, market.get_csv(index))
+    return session_id, market
+
+
+def finish_session(clients, session_id, market):
+    """Close the session, and check that `clients` report one result that equals the direct computation."""
+    clients[0].close_session(session_id)
+    result, *other_results = (client.wait_for_result(session_id, TIMEOUT_SECONDS) for client in clients)
+    assert other_results == [result] * len(other_results)
+    expected = market.compute_expected(int(name[-4:]) for name in result.counted)
+    assert [lane.count for lane in result.lanes] == expected.counts.tolist()
+    assert any(lane.count >= 5 for lane in result.lanes)
+    for index, lane in enumerate(result.lanes):
+        assert lane.mean == (pytest.approx(expected.get_mean(index), rel=1e-12) if lane.count >= 5 else None)
+    return result
+
+
+def read_log_events(node):
+    return [json.loads(line)["event"] for line in node.log_file.read_text().splitlines()]
