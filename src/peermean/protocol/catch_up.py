@@ -32,7 +32,7 @@ OWN_FINISH_TICKS = 2
 """How long a running session may take to finish by itself before its outcome is fetched."""
 MAX_OUTCOME_FETCHES = 8
 INVENTORY_INTERVAL_SECONDS = 15.0
-MAX_REQUESTS_PER_TICK = 512
+MAX_REQUESTS_PER_ROUND = 512
 
 
 class CatchUp:
@@ -60,13 +60,17 @@ class CatchUp:
         self._is_inventory_scheduled = False
         self._inventory_sent_at_seconds = host.get_monotonic_seconds()
 
+    @property
+    def is_fetching(self) -> bool:
+        return bool(self._announcement_fetches or self._outcome_fetches)
+
     def has_all_announcements(self, organizer: int) -> bool:
         """Return whether most neighbors have reported, and at most F of them have more announcements."""
         own_count = self._registry.announcement_counts.get(organizer, 0)
         ahead_count = sum(counts.get(organizer, 0) > own_count for counts in self._peer_counts.values())
         return len(self._peer_counts) > 2 * FAULT_BOUND and ahead_count <= FAULT_BOUND
 
-    def handle_tick(self) -> None:
+    def handle_round(self) -> None:
         self._request_counts.clear()
         if self._host.get_monotonic_seconds() - self._inventory_sent_at_seconds > INVENTORY_INTERVAL_SECONDS:
             self.publish_inventory()
@@ -153,8 +157,8 @@ class CatchUp:
 
     def _count_request(self, peer: int) -> None:
         self._request_counts[peer] += 1
-        if self._request_counts[peer] > MAX_REQUESTS_PER_TICK:
-            raise ProtocolViolationError(f"more than {MAX_REQUESTS_PER_TICK} catch-up frames in one tick")
+        if self._request_counts[peer] > MAX_REQUESTS_PER_ROUND:
+            raise ProtocolViolationError(f"more than {MAX_REQUESTS_PER_ROUND} catch-up frames in one round")
 
     def _encode_inventory(self) -> bytes:
         return encode(Inventory(self._registry.announcement_counts, tuple(self._registry.unfinished)))

@@ -1,12 +1,13 @@
-"""The logical clock and the failure detector, both driven by probes.
+"""The logical clock and the failure detector.
 
-No timeout is a number of seconds. The clock ticks when most neighbors have been heard since the last tick,
-so it follows the round-trip time, and it stands still while this member is paused or cut off. F neighbors can
-neither stop it nor speed it up.
+No timeout is a number of seconds. The clock advances in probe rounds: after an interval it probes the peers
+that have been silent, and the round ends once most neighbors have been heard. So it follows the round-trip
+time, and stands still while this member is paused or cut off. F neighbors can neither stop it nor speed it
+up. A link that carries other frames needs no probes.
 
 Overload is not failure. A member with a backlog reports the highest load level, and each hop reduces the
-level by one. While any level reaches this member, a tick counts only for a fraction. Timeouts therefore
-expire quickly when the network is idle, which is when waiting costs most.
+level by one. While any level reaches this member, its rounds are longer and count for less. Timeouts
+therefore expire quickly when the network is idle, which is when waiting costs most.
 """
 
 import heapq
@@ -15,39 +16,44 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from peermean.protocol.certificates import RECEIPT_THRESHOLD
-from peermean.protocol.frames import Probe, ProbeReply, encode
+from peermean.protocol.frames import LoadReport, Probe, ProbeFrame, ProbeReply, encode
 from peermean.protocol.host import Host
 from peermean.protocol.step import Callback
 from peermean.roster import FAULT_BOUND
 
-ACTIVE_TICK_SECONDS = 0.08
-IDLE_TICK_SECONDS = 1.0
-STALLED_TICK_SECONDS = 3.0
-"""After this long, F + 1 answers complete a tick, and after five times as long, none is needed."""
+ACTIVE_INTERVAL_SECONDS = 0.12
+LOADED_INTERVAL_SECONDS = 0.3
+IDLE_INTERVAL_SECONDS = 2.0
+STALLED_ROUND_SECONDS = 3.0
+"""After this long, F + 1 answers complete a round, and after five times as long, none is needed."""
+REPROBE_SECONDS = 1.0
 BACKLOG_SECONDS = 0.06
 MAX_LOAD_LEVEL = 3
-LOADED_TICK_WEIGHT = 1 / 6
-LOADED_SILENCE_WEIGHT = 1 / 4
-DOWN_AFTER_TICKS = 4
-CONNECT_ALLOWANCE_TICKS = 3
-WATCH_TICKS = 100
-REPROBE_TICKS = 8
-MAX_ROUND_TRIP_SECONDS = 2.0
+TICKS_PER_ROUND = 1.5
+TICKS_PER_LOADED_ROUND = 0.5
+DOWN_AFTER_ROUNDS = 3.0
+"""The round in which the probe is sent counts as the first."""
+LOADED_SILENCE_WEIGHT = 0.5
+CONNECT_ALLOWANCE_ROUNDS = 2
+WATCH_ROUNDS = 30
+MAX_ROUND_TRIP_SECONDS = 1.0
 
 
 @dataclass(slots=True)
 class PeerState:
-    is_neighbor: bool
-    silent_ticks: float = 0.0
+    silent_rounds: float = 0.0
     was_heard: bool = False
     is_down: bool = False
     is_connected: bool = False
     """False from a link loss until the next frame from the peer."""
     load_level: int = 0
+    reported_load_level: int = 0
+    """This member's level as the peer last heard it."""
     incarnation: bytes = b""
     probed_at_seconds: float | None = None
     round_trip_seconds: float = 0.0
-    watched_until_tick: int = 0
+    watched_until_round: int | None = None
+    """None for a neighbor, which is always probed."""
 
 
 class LogicalClock:
@@ -57,58 +63,60 @@ class LogicalClock:
         neighbors: tuple[int, ...],
         late_members: set[int],
         get_backlog_seconds: Callable[[], float],
-        on_tick: Callback,
+        on_round: Callback,
         on_peer_change: Callable[[int], None],
     ) -> None:
         self.now_ticks = 0.0
-        self.tick_count = 0
-        self.peers = {neighbor: PeerState(is_neighbor=True) for neighbor in neighbors}
+        self.round_count = 0
+        self.peers = {neighbor: PeerState() for neighbor in neighbors}
         self._late_members = late_members
         self._host = host
         self._neighbor_states = dict(self.peers)
         self._get_backlog_seconds = get_backlog_seconds
-        self._on_tick = on_tick
+        self._on_round = on_round
         self._on_peer_change = on_peer_change
         self._incarnation = host.generate_random_bytes(8)
         self._timers: list[tuple[float, int, Callback]] = []
         self._timer_order = itertools.count()
-        self._interval_seconds = IDLE_TICK_SECONDS
+        self._is_active = False
+        self._interval_seconds = IDLE_INTERVAL_SECONDS
         self._load_level = 0
-        self._tick_started_at_seconds = host.get_monotonic_seconds()
-        self._last_tick_seconds = 0.0
+        self._was_starved = False
+        self._probed_at_seconds: float | None = None
+        """When the interval of the current round ended."""
+        self._last_wait_seconds = 0.0
         self._check_generation = 0
-        self._is_tick_due = False
 
     def start(self) -> None:
-        self._begin_tick()
+        self._schedule_check(0.0)
 
     def set_active(self, is_active: bool) -> None:
-        """Tick quickly while sessions run, and slowly otherwise."""
-        was_idle = self._interval_seconds == IDLE_TICK_SECONDS
-        self._interval_seconds = ACTIVE_TICK_SECONDS if is_active else IDLE_TICK_SECONDS
-        if is_active and was_idle:
-            self._schedule_check(ACTIVE_TICK_SECONDS)
+        """Run short rounds while sessions are running or being fetched, and long ones otherwise."""
+        if is_active and self._interval_seconds == IDLE_INTERVAL_SECONDS:
+            self._interval_seconds = ACTIVE_INTERVAL_SECONDS
+            self._schedule_check(ACTIVE_INTERVAL_SECONDS)
+        self._is_active = is_active
 
     def call_after_ticks(self, tick_count: float, callback: Callback) -> None:
-        heapq.heappush(self._timers, (self.now_ticks + tick_count, next(self._timer_order), callback))
+        """Call `callback` after at least one whole round, and at least `tick_count` ticks."""
+        deadline = self.now_ticks + tick_count + self._get_round_ticks()
+        heapq.heappush(self._timers, (deadline, next(self._timer_order), callback))
 
     def watch_peer(self, peer: int) -> PeerState:
-        """Return the state of `peer`, and probe it for the next `WATCH_TICKS` ticks."""
+        """Return the state of `peer`, and keep it current for the next `WATCH_ROUNDS` rounds."""
         state = self.peers.get(peer)
         if state is None:
-            state = self.peers[peer] = PeerState(
-                is_neighbor=False, silent_ticks=-CONNECT_ALLOWANCE_TICKS, is_connected=True
-            )
+            state = self.peers[peer] = PeerState(-CONNECT_ALLOWANCE_ROUNDS, is_connected=True)
             self._send_probe(peer, state)
-        state.watched_until_tick = self.tick_count + WATCH_TICKS
+        if peer not in self._neighbor_states:
+            state.watched_until_round = self.round_count + WATCH_ROUNDS
         return state
 
-    def is_unreachable(self, peer: int, timeout_seconds: float) -> bool:
-        """Return whether `peer` is down, or silent for `timeout_seconds` while the clock stands still."""
+    def is_unreachable(self, peer: int) -> bool:
+        """Return whether `peer` is down, or silent while too many others are for the clock to advance."""
         state = self.peers[peer]
-        stalled_seconds = self._host.get_monotonic_seconds() - self._tick_started_at_seconds
-        is_stalled = stalled_seconds > timeout_seconds or self._last_tick_seconds > timeout_seconds
-        return state.is_down or (is_stalled and not state.was_heard)
+        is_stalled = max(self._get_wait_seconds(), self._last_wait_seconds) >= STALLED_ROUND_SECONDS
+        return state.is_down or (is_stalled and state.probed_at_seconds is not None)
 
     def record_frame(self, peer: int) -> None:
         """Note that any frame has arrived from `peer`."""
@@ -116,14 +124,14 @@ class LogicalClock:
         if state is None or state.was_heard:
             return
         state.was_heard = True
-        state.silent_ticks = 0.0
+        state.silent_rounds = 0.0
         if state.is_down or not state.is_connected:
             state.is_down = False
             state.is_connected = True
             state.probed_at_seconds = None
             self._on_peer_change(peer)
-        if self._is_tick_due:
-            self._try_tick()
+        if self._probed_at_seconds is not None:
+            self._try_complete_round()
 
     def record_link_loss(self, peer: int) -> None:
         state = self.peers.get(peer)
@@ -131,29 +139,40 @@ class LogicalClock:
             state.is_connected = state.was_heard = False
             state.probed_at_seconds = None
 
-    def handle_probe(self, peer: int, frame: Probe | ProbeReply) -> bool:
-        """Answer a probe or record a reply. Return whether the peer has restarted."""
+    def handle_probe(self, peer: int, frame: ProbeFrame) -> bool:
+        """Answer a probe, and record the peer's load. Return whether the peer has restarted."""
+        state = self.peers.get(peer) or PeerState()
         if isinstance(frame, Probe):
-            self._host.send_frame(peer, encode(ProbeReply(self._incarnation, self._get_load_level())))
-        state = self.peers.get(peer)
-        if state is None:
-            return False
-        state.load_level = min(frame.load_level, MAX_LOAD_LEVEL)
-        if isinstance(frame, ProbeReply) and state.probed_at_seconds is not None:
+            self._send_level(peer, state, ProbeReply)
+        elif isinstance(frame, ProbeReply) and state.probed_at_seconds is not None:
             sample = self._host.get_monotonic_seconds() - state.probed_at_seconds
             state.round_trip_seconds += (min(sample, MAX_ROUND_TRIP_SECONDS) - state.round_trip_seconds) / 8
             state.probed_at_seconds = None
+        state.load_level = min(frame.load_level, MAX_LOAD_LEVEL)
         has_restarted = state.incarnation not in (b"", frame.incarnation)
         state.incarnation = frame.incarnation[: len(self._incarnation)]
         return has_restarted
 
-    def _get_load_level(self) -> int:
-        return MAX_LOAD_LEVEL if self._get_backlog_seconds() > BACKLOG_SECONDS else self._load_level
+    def _get_round_ticks(self) -> float:
+        return (
+            TICKS_PER_LOADED_ROUND if self._interval_seconds == LOADED_INTERVAL_SECONDS else TICKS_PER_ROUND
+        )
+
+    def _get_wait_seconds(self) -> float:
+        """Return how long the current round has been waiting for answers."""
+        probed_at_seconds = self._probed_at_seconds
+        return 0.0 if probed_at_seconds is None else self._host.get_monotonic_seconds() - probed_at_seconds
+
+    def _is_backlogged(self) -> bool:
+        return self._was_starved or self._get_backlog_seconds() > BACKLOG_SECONDS
+
+    def _send_level(self, peer: int, state: PeerState, frame_type: type[ProbeFrame]) -> None:
+        state.reported_load_level = MAX_LOAD_LEVEL if self._is_backlogged() else self._load_level
+        self._host.send_frame(peer, encode(frame_type(self._incarnation, state.reported_load_level)))
 
     def _send_probe(self, peer: int, state: PeerState) -> None:
-        if state.probed_at_seconds is None:
-            state.probed_at_seconds = self._host.get_monotonic_seconds()
-        self._host.send_frame(peer, encode(Probe(self._incarnation, self._get_load_level())))
+        state.probed_at_seconds = self._host.get_monotonic_seconds()
+        self._send_level(peer, state, Probe)
 
     def _schedule_check(self, delay_seconds: float) -> None:
         self._check_generation += 1
@@ -161,79 +180,78 @@ class LogicalClock:
         due_at_seconds = self._host.get_monotonic_seconds() + delay_seconds
 
         def check() -> None:
-            if generation != self._check_generation:
-                return
-            if self._host.get_monotonic_seconds() - due_at_seconds > BACKLOG_SECONDS:
-                self._load_level = MAX_LOAD_LEVEL + 1  # The process was starved; lasts one more tick.
-            self._is_tick_due = True
-            if not self._try_tick():
-                self._probe_peers()
-                self._schedule_check(IDLE_TICK_SECONDS)
+            if generation == self._check_generation:
+                self._was_starved = self._host.get_monotonic_seconds() - due_at_seconds > BACKLOG_SECONDS
+                self._probe_silent_peers()
 
         self._host.call_later(delay_seconds, check)
 
-    def _try_tick(self) -> bool:
+    def _probe_silent_peers(self) -> None:
+        now_seconds = self._host.get_monotonic_seconds()
+        if self._probed_at_seconds is None:
+            self._probed_at_seconds = now_seconds
+        for peer, state in self.peers.items():
+            is_due = (
+                state.probed_at_seconds is None or now_seconds - state.probed_at_seconds >= REPROBE_SECONDS
+            )
+            if is_due and not state.was_heard:
+                self._send_probe(peer, state)
+        if not self._try_complete_round():
+            self._schedule_check(REPROBE_SECONDS)
+
+    def _try_complete_round(self) -> bool:
         states = self._neighbor_states.values()
-        heard_count = sum(state.was_heard for state in states)
-        elapsed_seconds = self._host.get_monotonic_seconds() - self._tick_started_at_seconds
-        if elapsed_seconds < STALLED_TICK_SECONDS:
+        wait_seconds = self._get_wait_seconds()
+        if wait_seconds < STALLED_ROUND_SECONDS:
             up_count = sum(not state.is_down for state in states)
             required_count = max(FAULT_BOUND + 1, min(RECEIPT_THRESHOLD, up_count - 1))
         else:
-            required_count = FAULT_BOUND + 1 if elapsed_seconds < 5 * STALLED_TICK_SECONDS else 0
-        if heard_count < required_count:
+            required_count = FAULT_BOUND + 1 if wait_seconds < 5 * STALLED_ROUND_SECONDS else 0
+        if sum(state.was_heard for state in states) < required_count:
             return False
-        self._complete_tick()
+        self._last_wait_seconds, self._probed_at_seconds = wait_seconds, None
+        self._complete_round()
         return True
 
-    def _complete_tick(self) -> None:
+    def _complete_round(self) -> None:
         levels = [
             state.load_level
             for peer, state in self._neighbor_states.items()
             if not state.is_down and peer not in self._late_members
         ]
-        is_backlogged = self._load_level > MAX_LOAD_LEVEL or self._get_backlog_seconds() > BACKLOG_SECONDS
+        is_backlogged = self._is_backlogged()
         self._load_level = MAX_LOAD_LEVEL if is_backlogged else max(max(levels, default=0) - 1, 0)
-        self.tick_count += 1
-        self.now_ticks += LOADED_TICK_WEIGHT if is_backlogged or any(levels) else 1.0
+        self.round_count += 1
+        self.now_ticks += self._get_round_ticks()
         newly_down = self._detect_failures(is_backlogged or levels.count(MAX_LOAD_LEVEL) > FAULT_BOUND)
-        self._begin_tick()
+        self._begin_round(is_loaded=is_backlogged or any(levels))
         for peer in newly_down:
             self._on_peer_change(peer)
-        while self._timers and self._timers[0][0] < self.now_ticks:
+        while self._timers and self._timers[0][0] <= self.now_ticks:
             heapq.heappop(self._timers)[2]()
-        self._on_tick()
+        self._on_round()
 
     def _detect_failures(self, is_neighborhood_loaded: bool) -> list[int]:
         newly_down = []
         for peer, state in list(self.peers.items()):
-            if not state.is_neighbor and state.watched_until_tick < self.tick_count:
+            if state.watched_until_round is not None and state.watched_until_round < self.round_count:
                 del self.peers[peer]
             elif not state.was_heard and not state.is_down:
                 is_loaded = is_neighborhood_loaded or state.load_level == MAX_LOAD_LEVEL
-                state.silent_ticks += LOADED_SILENCE_WEIGHT if is_loaded else 1.0
-                allowance_ticks = 2 * state.round_trip_seconds / self._interval_seconds
-                if state.silent_ticks >= DOWN_AFTER_TICKS + allowance_ticks:
+                state.silent_rounds += LOADED_SILENCE_WEIGHT if is_loaded and state.silent_rounds else 1.0
+                allowance_rounds = int(2 * state.round_trip_seconds / self._interval_seconds)
+                if state.silent_rounds >= DOWN_AFTER_ROUNDS + allowance_rounds:
                     state.is_down = True
                     newly_down.append(peer)
         return newly_down
 
-    def _begin_tick(self) -> None:
-        self._last_tick_seconds = self._host.get_monotonic_seconds() - self._tick_started_at_seconds
-        self._tick_started_at_seconds = self._host.get_monotonic_seconds()
-        self._is_tick_due = False
-        for state in self.peers.values():
-            state.was_heard = False
-        self._probe_peers()
-        self._schedule_check(self._interval_seconds)
-
-    def _probe_peers(self) -> None:
-        """Probe each silent peer that has no probe outstanding, and the others now and then."""
-        is_retry_due = (
-            self._is_tick_due
-            or self._interval_seconds == IDLE_TICK_SECONDS
-            or self.tick_count % REPROBE_TICKS == 0
-        )
+    def _begin_round(self, is_loaded: bool) -> None:
+        if self._is_active:
+            self._interval_seconds = LOADED_INTERVAL_SECONDS if is_loaded else ACTIVE_INTERVAL_SECONDS
+        else:
+            self._interval_seconds = IDLE_INTERVAL_SECONDS
         for peer, state in self.peers.items():
-            if not state.was_heard and (state.probed_at_seconds is None or is_retry_due):
-                self._send_probe(peer, state)
+            state.was_heard = False
+            if state.reported_load_level != self._load_level and state.is_connected and not state.is_down:
+                self._send_level(peer, state, LoadReport)
+        self._schedule_check(self._interval_seconds)

@@ -29,7 +29,7 @@ from peermean.roster import Roster
 from peermean.statistics.spec import SessionSpec, encode_spec, validate_spec
 from peermean.statistics.submission import Submission, validate_submission
 
-STORAGE_CHECK_TICKS = 5
+STORAGE_CHECK_ROUNDS = 4
 """How long the disk check waits for neighbors that still have their records."""
 
 
@@ -54,7 +54,7 @@ class Engine:
             self._neighbors,
             memory.late_members,
             scheduler.get_backlog_seconds,
-            self._handle_tick,
+            self._handle_round,
             self._handle_peer_change,
         )
         self._relay = Relay(roster, identity, host, clock)
@@ -79,6 +79,7 @@ class Engine:
         self._control_handlers: dict[type, Callable[[int, Any], None]] = {
             frames.Probe: self._handle_probe,
             frames.ProbeReply: self._handle_probe,
+            frames.LoadReport: self._handle_probe,
             frames.Close: self._handle_close,
             frames.Finished: self._handle_finished,
             frames.OutcomeRequest: self._catch_up.handle_outcome_request,
@@ -215,7 +216,7 @@ class Engine:
         memory = self._services.memory
         health = dict.fromkeys(self._neighbors, "up")
         for neighbor in self._neighbors:
-            if self._clock.is_unreachable(neighbor, timeout_seconds=5.0):
+            if self._clock.is_unreachable(neighbor):
                 health[neighbor] = "down"
             elif neighbor in memory.distrusted_members:
                 health[neighbor] = "distrusted"
@@ -305,7 +306,7 @@ class Engine:
         self._catch_up.handle_session_finished(record.session_id, record.organizer)
         self._notify_listeners(record)
 
-    def _handle_probe(self, peer: int, frame: frames.Probe | frames.ProbeReply) -> None:
+    def _handle_probe(self, peer: int, frame: frames.ProbeFrame) -> None:
         if self._clock.handle_probe(peer, frame):
             self.handle_link_loss(peer)
             self._clock.record_frame(peer)
@@ -324,15 +325,16 @@ class Engine:
             self._lock_if_forgotten(record)
         self._pool.handle_storage_checked()
 
-    def _handle_tick(self) -> None:
-        is_check_overdue = not self._witness.is_ready and self._clock.tick_count > STORAGE_CHECK_TICKS
+    def _handle_round(self) -> None:
+        is_check_overdue = not self._witness.is_ready and self._clock.round_count > STORAGE_CHECK_ROUNDS
         if is_check_overdue and self._has_all_announcements():
             counts = self._registry.announcement_counts
             self._witness.give_up_check({organizer: count - 1 for organizer, count in counts.items()})
         if self._own_index in self._roster.organizers:
             self._close_due_sessions()
-        self._catch_up.handle_tick()
-        self._pool.handle_tick()
+        self._catch_up.handle_round()
+        self._pool.handle_round()
+        self._clock.set_active(bool(self._pool.sessions) or self._catch_up.is_fetching)
 
     def _close_due_sessions(self) -> None:
         now_seconds = self._host.get_unix_seconds()

@@ -21,6 +21,11 @@ class ProbeReply(_Frame, tag=1, frozen=True):
     load_level: int
 
 
+class LoadReport(_Frame, tag=20, frozen=True):
+    incarnation: bytes
+    load_level: int
+
+
 class Direct(_Frame, tag=2, frozen=True):
     """A session message from the peer at the other end of the link."""
 
@@ -130,11 +135,11 @@ class WitnessAnswer(_Frame, tag=19, frozen=True):
     record: bytes | None
 
 
+ProbeFrame = Probe | ProbeReply | LoadReport
 SessionFrame = Direct | Gossip | GossipOffer | GossipRequest | Poll | Resend
 Frame = (
     SessionFrame
-    | Probe
-    | ProbeReply
+    | ProbeFrame
     | Relayed
     | Close
     | Finished

@@ -99,7 +99,7 @@ class SessionPool:
         for session in sessions:
             session.context.call_soon(partial(self._contribute, session))
 
-    def handle_tick(self) -> None:
+    def handle_round(self) -> None:
         clock = self._services.clock
         for session in list(self.sessions.values()):
             context = session.context
@@ -111,7 +111,6 @@ class SessionPool:
                 context.outbox.flush(peer)
         self._request_resends()
         self._admit_sessions()
-        clock.set_active(bool(self.sessions))
 
     def finish_session(self, record: SessionRecord, outcome: Outcome, manifest: Manifest) -> None:
         """Store the outcome, settle the differencing lock, and tell the neighbors."""

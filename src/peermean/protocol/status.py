@@ -60,7 +60,7 @@ def _describe_delay(services: Services, session: Session) -> str | None:
     if elapsed_seconds < DELAYED_AFTER_SECONDS:
         return None
     neighbors = session.context.neighbors
-    absent = [peer for peer in neighbors if services.clock.is_unreachable(peer, DELAYED_AFTER_SECONDS)]
+    absent = [peer for peer in neighbors if services.clock.is_unreachable(peer)]
     reasons = [session.describe_delay()]
     if len(absent) > FAULT_BOUND:
         names = format_member_names(services.roster, absent)

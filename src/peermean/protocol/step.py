@@ -26,8 +26,9 @@ class Context(Protocol):
     """One member's view of one running session.
 
     Delivery is at least once and in any order, so handlers are idempotent. Timeouts count ticks of a logical
-    clock: a tick is at least one round trip to most neighbors, and the clock slows down while this member
-    or the members near it have a backlog. Callbacks never run synchronously, nor after the session ends.
+    clock: a tick is about one round trip to most neighbors or 80 ms, if that is longer. The clock slows down
+    while this member or the members near it have a backlog. Callbacks never run synchronously, nor after the
+    session ends.
     """
 
     roster: "Roster"
