@@ -10,7 +10,7 @@ from peermean.errors import InvalidInputError
 from peermean.files.options import ReadOptions, get_option_descriptions, parse_read_options
 from peermean.files.plain import read_plain_submission
 from peermean.files.submissions import describe_submission, preview_submission, read_submission
-from peermean.statistics.spec import LaneSpec, SessionSpec
+from peermean.statistics.spec import LaneSpec, Objective, SessionSpec
 
 LANE_NAMES = ("CHI-ATL", "DAL-LAX", "São Paulo-Rio", "1001-2002")
 SPEC = SessionSpec("dry-van", "2027-01", tuple(LaneSpec(name, 400, 6000) for name in LANE_NAMES))
@@ -199,6 +199,14 @@ def test_workbook_with_two_candidate_worksheets_needs_the_sheet_option():
 def test_uncalculated_formula_is_not_read_as_an_empty_cell():
     with pytest.raises(InvalidInputError, match="row 2, lane 'CHI-ATL': cost '#UNCALCULATED_FORMULA'"):
         read_costs(create_workbook(Rates=[["lane", "cost"], ["CHI-ATL", "=450*2"]]))
+
+
+def test_curve_session_reads_points_and_previews_the_minimizer():
+    spec = replace(SPEC, objective=Objective("curve", max_slope=10))
+    data = b"lane,price,cost\nCHI-ATL,500,900\nCHI-ATL,1500,100\nCHI-ATL,3000,700\n"
+    assert read_costs(data, spec) == {"CHI-ATL": 1500}
+    preview = preview_submission(data, spec)
+    assert (preview.row_count, preview.lanes[0].cost) == (3, 1500)
 
 
 def test_options_from_query_parameters():

@@ -22,7 +22,7 @@ _PLAIN_FILE = re.compile(
 
 def read_plain_submission(data: bytes, spec: SessionSpec) -> Submission | None:
     data = data.replace(b"\r\n", b"\n")
-    if spec.needs_curves or spec.decimals > _MAX_DECIMALS or not _PLAIN_FILE.fullmatch(data):
+    if spec.decimals > _MAX_DECIMALS or not _PLAIN_FILE.fullmatch(data):
         return None
     header, _, body = data.decode("ascii").partition("\n")
     width = header.count(",") + 1

@@ -12,6 +12,7 @@ from fractions import Fraction
 import msgspec
 import numpy as np
 
+from peermean.files.curves import PRICE_COLUMN, read_curve_submission
 from peermean.files.options import DEFAULT_OPTIONS, ReadOptions
 from peermean.files.plain import read_plain_submission
 from peermean.files.records import ErrorList, Record, RecordReader, describe_rows
@@ -46,6 +47,8 @@ class SubmissionPreview(msgspec.Struct, frozen=True):
 
 def read_submission(data: bytes, spec: SessionSpec, options: ReadOptions = DEFAULT_OPTIONS) -> Submission:
     """Raise InvalidInputError or LimitExceededError unless every row of `data` is acceptable."""
+    if spec.needs_curves:
+        return read_curve_submission(data, spec, options)
     submission = read_plain_submission(data, spec) if options == DEFAULT_OPTIONS else None
     return submission or _SubmissionReader(spec, options).read_file(data)
 
@@ -54,6 +57,8 @@ def preview_submission(
     data: bytes, spec: SessionSpec, options: ReadOptions = DEFAULT_OPTIONS
 ) -> SubmissionPreview:
     """Read `data` as `read_submission` does, for a dry run."""
+    if spec.needs_curves:
+        return _preview_curves(data, spec, options)
     reader = _SubmissionReader(spec, options)
     submission = reader.read_file(data)
     return SubmissionPreview(
@@ -71,6 +76,14 @@ def describe_submission(spec: SessionSpec, submission: Submission) -> list[Submi
     costs = (submission.costs[indexes] / spec.scale).tolist()
     volumes = [None] * len(costs) if submission.volumes is None else submission.volumes[indexes].tolist()
     return list(map(SubmittedLane, (spec.lane_names[index] for index in indexes), costs, volumes))
+
+
+def _preview_curves(data: bytes, spec: SessionSpec, options: ReadOptions) -> SubmissionPreview:
+    """A lane's `cost` in the preview is the price that minimizes its curve."""
+    lanes = describe_submission(spec, read_curve_submission(data, spec, options))
+    reader = RecordReader(spec, options, [options.cost_column, PRICE_COLUMN], ErrorList())
+    reader.read_records(data)
+    return SubmissionPreview(reader.row_count, reader.skipped_row_count, 0, 0, lanes)
 
 
 class _LaneError(Exception):
