@@ -3,10 +3,11 @@
 The generator is the pairing model with repair: it joins two random stubs, and if that would create a loop,
 a double edge or a triangle, it splits a random edge between them instead. The same procedure completes a
 partial graph after a roster change, so that few links move. Graphs with fewer than `8 * degree` vertices
-may contain triangles. Randomness comes from BLAKE3, because library generators change between versions.
+may contain triangles. `independent_vertices` get no edge among themselves, if they are few enough.
+Randomness comes from BLAKE3, because library generators change between versions.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Sequence, Set
 
 import numpy as np
 from blake3 import blake3
@@ -41,7 +42,9 @@ class _RandomStream:
 
 
 class _GraphBuilder:
-    def __init__(self, vertex_count: int, degree: int, seed: bytes | int) -> None:
+    def __init__(
+        self, vertex_count: int, degree: int, seed: bytes | int, independent_vertices: Set[int]
+    ) -> None:
         if not 0 < degree < vertex_count or vertex_count * degree % 2:
             raise ValueError(f"no regular graph has {vertex_count} vertices and degree {degree}")
         self._degree = degree
@@ -49,6 +52,11 @@ class _GraphBuilder:
         self._avoids_triangles = vertex_count >= TRIANGLE_FREE_VERTICES_PER_DEGREE * degree
         self._adjacency: list[set[int]] = [set() for _ in range(vertex_count)]
         self._edges: list[tuple[int, int]] = []
+        is_feasible = len(independent_vertices) <= get_max_independent_count(vertex_count, degree)
+        self._independent_vertices = independent_vertices if is_feasible else frozenset()
+
+    def is_permitted(self, first: int, second: int) -> bool:
+        return first not in self._independent_vertices or second not in self._independent_vertices
 
     def add_edge(self, first: int, second: int) -> None:
         self._adjacency[first].add(second)
@@ -76,10 +84,17 @@ class _GraphBuilder:
             elif not self._split_random_edge(first, second):
                 stubs += (first, second)
                 failure_count += 1
-                self._avoids_triangles &= failure_count < MAX_CONSECUTIVE_FAILURES
+                self._relax_constraints(failure_count)
                 continue
             failure_count = 0
         return tuple(tuple(sorted(neighbors)) for neighbors in self._adjacency)
+
+    def _relax_constraints(self, failure_count: int) -> None:
+        """Guarantee termination: without the optional constraints, some connection or split always exists."""
+        if failure_count == MAX_CONSECUTIVE_FAILURES:
+            self._avoids_triangles = False
+        elif failure_count == 2 * MAX_CONSECUTIVE_FAILURES:
+            self._independent_vertices = frozenset()
 
     def _pop_random_stub(self, stubs: list[int]) -> int:
         index = self._random.draw_index(len(stubs))
@@ -87,7 +102,7 @@ class _GraphBuilder:
         return stubs.pop()
 
     def _can_connect(self, first: int, second: int) -> bool:
-        if first == second or second in self._adjacency[first]:
+        if first == second or second in self._adjacency[first] or not self.is_permitted(first, second):
             return False
         return not self._avoids_triangles or self._adjacency[first].isdisjoint(self._adjacency[second])
 
@@ -108,21 +123,32 @@ class _GraphBuilder:
         return True
 
 
-def generate_graph(vertex_count: int, degree: int, seed: bytes | int) -> Neighbors:
+def get_max_independent_count(vertex_count: int, degree: int) -> int:
+    return min(vertex_count // 4, vertex_count - degree)
+
+
+def generate_graph(
+    vertex_count: int, degree: int, seed: bytes | int, independent_vertices: Set[int] = frozenset()
+) -> Neighbors:
     """Return the sorted neighbors of each vertex."""
-    return _GraphBuilder(vertex_count, degree, seed).complete_graph()
+    return _GraphBuilder(vertex_count, degree, seed, independent_vertices).complete_graph()
 
 
-def update_graph(previous: Neighbors, previous_indexes: Sequence[int | None], seed: bytes | int) -> Neighbors:
+def update_graph(
+    previous: Neighbors,
+    previous_indexes: Sequence[int | None],
+    seed: bytes | int,
+    independent_vertices: Set[int] = frozenset(),
+) -> Neighbors:
     """Return a regular graph that keeps most edges of `previous`.
 
     `previous_indexes[vertex]` is the index of `vertex` in `previous`, or None for a new vertex.
     """
-    builder = _GraphBuilder(len(previous_indexes), len(previous[0]), seed)
+    builder = _GraphBuilder(len(previous_indexes), len(previous[0]), seed, independent_vertices)
     indexes = {old: new for new, old in enumerate(previous_indexes) if old is not None}
     for old, new in indexes.items():
         for neighbor in previous[old]:
-            if neighbor > old and neighbor in indexes:
+            if neighbor > old and neighbor in indexes and builder.is_permitted(new, indexes[neighbor]):
                 builder.add_edge(new, indexes[neighbor])
     for vertex, old_index in enumerate(previous_indexes):
         if old_index is None:

@@ -1,4 +1,7 @@
-"""A member's private keys. All of them derive from one 32-byte seed, which is the key file's only secret."""
+"""A member's private keys. All of them derive from one 32-byte seed.
+
+After a key rotation, the key file also keeps the earlier seeds, for sessions of earlier roster versions.
+"""
 
 import secrets
 import stat
@@ -23,15 +26,17 @@ SEED_SIZE = 32
 class _KeyFile(msgspec.Struct, forbid_unknown_fields=True, tag_field="format", tag="peermean-key/1"):
     name: str
     seed: bytes
+    retired_seeds: tuple[bytes, ...] = ()
 
 
 class Identity:
-    def __init__(self, name: str, seed: bytes) -> None:
+    def __init__(self, name: str, seed: bytes, retired_seeds: tuple[bytes, ...] = ()) -> None:
         validate_name(name)
         if len(seed) != SEED_SIZE:
             raise InvalidInputError(f"the key seed has {len(seed)} bytes, expected {SEED_SIZE}")
         self.name = name
         self._seed = seed
+        self._retired_seeds = retired_seeds
         self.signing_seed = compute_digest("signing key", seed)
         self._signing_key = SigningKey(self.signing_seed)
         self._exchange_secret = compute_digest("exchange key", seed)
@@ -53,10 +58,21 @@ class Identity:
         mode = stat.S_IMODE(path.stat().st_mode)
         if mode & 0o077:
             raise InvalidInputError(f"key file {path} has mode {mode:04o}; run: chmod 600 {path}")
-        return cls(key_file.name, key_file.seed)
+        return cls(key_file.name, key_file.seed, key_file.retired_seeds)
 
     def save(self, path: Path) -> None:
-        save_document(_KeyFile(self.name, self._seed), path, mode=0o600)
+        save_document(_KeyFile(self.name, self._seed, self._retired_seeds), path, mode=0o600)
+
+    def generate_successor(self) -> "Identity":
+        """Return an identity with fresh keys that keeps the current ones as retired keys."""
+        return Identity(self.name, secrets.token_bytes(SEED_SIZE), (self._seed, *self._retired_seeds))
+
+    def find_identity(self, signing_key: bytes) -> "Identity | None":
+        """Return this identity or the retired one that has `signing_key`."""
+        if signing_key == self.signing_key:
+            return self
+        retired = (Identity(self.name, seed) for seed in self._retired_seeds)
+        return next((identity for identity in retired if identity.signing_key == signing_key), None)
 
     @property
     def signing_key(self) -> bytes:

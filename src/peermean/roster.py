@@ -184,11 +184,12 @@ def verify_draft(draft: RosterDraft, previous: Roster | None = None) -> None:
 def derive_graph(draft: RosterDraft, seed_signature: bytes, previous: Roster | None) -> Neighbors:
     # Decoding and encoding again gives each signature a single encoding, and so each draft a single seed.
     seed = compute_digest("graph seed", aggregate_signatures([seed_signature]))
+    # Two outbound-only members cannot connect to each other, so they must not be neighbors.
+    outbound_only = {index for index, member in enumerate(draft.members) if member.address is None}
     if previous is None or previous.policy.degree != draft.policy.degree:
-        return generate_graph(len(draft.members), draft.policy.degree, seed)
-    return update_graph(
-        previous.neighbors, [previous.find_index(member.name) for member in draft.members], seed
-    )
+        return generate_graph(len(draft.members), draft.policy.degree, seed, outbound_only)
+    previous_indexes = [previous.find_index(member.name) for member in draft.members]
+    return update_graph(previous.neighbors, previous_indexes, seed, outbound_only)
 
 
 def verify_succession(previous: Roster, roster: Roster) -> None:

@@ -1,7 +1,7 @@
 """A diagnostic handshake that tells why a member cannot be reached, without disturbing the node's links."""
 
 import asyncio
-import ssl
+import socket
 from dataclasses import dataclass
 from enum import StrEnum
 
@@ -11,7 +11,7 @@ from peermean.crypto.tls_certificates import compute_subject_name
 from peermean.identity import Identity
 from peermean.member import Member, parse_address
 from peermean.network.framing import HEADER
-from peermean.network.tls import PROBE_PROTOCOL, create_client_context, get_certificate
+from peermean.network.tls import PROBE_NAME_PREFIX, PROBE_PROTOCOL, create_client_context, get_certificate
 
 MAX_RESPONSE_SIZE = 256
 
@@ -43,40 +43,38 @@ class ProbeResult:
 class Prober:
     def __init__(self, identity: Identity, timeout_seconds: float) -> None:
         self._context = create_client_context(identity, PROBE_PROTOCOL)
-        self._subject_name = compute_subject_name(identity.signing_key)
+        self._server_name = PROBE_NAME_PREFIX + compute_subject_name(identity.signing_key)
         self._timeout_seconds = timeout_seconds
 
     async def probe_member(self, member: Member) -> ProbeResult:
         if member.address is None:
             return ProbeResult(ProbeStatus.OUTBOUND_ONLY)
-        timeout_detail = f"no answer within {self._timeout_seconds:g} s"
         try:
-            async with asyncio.timeout(self._timeout_seconds):
-                reader, writer = await asyncio.open_connection(*parse_address(member.address))
-        except (OSError, UnicodeError) as error:
-            return ProbeResult(ProbeStatus.UNREACHABLE, str(error) or timeout_detail)
-        try:
-            async with asyncio.timeout(self._timeout_seconds):
-                return await self._request_summary(member, reader, writer)
-        except TimeoutError:
-            return ProbeResult(ProbeStatus.UNRESPONSIVE, timeout_detail)
-        except ssl.SSLError as error:
-            is_rejected = error.reason == "TLSV1_ALERT_ACCESS_DENIED"
-            return ProbeResult(
-                ProbeStatus.REJECTED if is_rejected else ProbeStatus.WRONG_PROTOCOL, error.reason
+            connection = await asyncio.to_thread(
+                socket.create_connection, parse_address(member.address), self._timeout_seconds
             )
-        except (OSError, EOFError, msgspec.DecodeError) as error:
+        except (OSError, UnicodeError) as error:
+            return ProbeResult(ProbeStatus.UNREACHABLE, str(error))
+        try:
+            async with asyncio.timeout(self._timeout_seconds):
+                return await self._request_summary(member, connection)
+        except TimeoutError:
+            return ProbeResult(ProbeStatus.UNRESPONSIVE, f"no answer within {self._timeout_seconds:g} s")
+        except (OSError, msgspec.DecodeError) as error:
             return ProbeResult(ProbeStatus.WRONG_PROTOCOL, str(error) or "connection closed")
+
+    async def _request_summary(self, member: Member, connection: socket.socket) -> ProbeResult:
+        reader, writer = await asyncio.open_connection(
+            sock=connection, ssl=self._context, server_hostname=self._server_name
+        )
+        try:
+            if writer.get_extra_info("ssl_object").getpeercert(binary_form=True) != get_certificate(member):
+                return ProbeResult(ProbeStatus.WRONG_CERTIFICATE)
+            (length,) = HEADER.unpack(await reader.readexactly(HEADER.size))
+            response = await reader.readexactly(min(length, MAX_RESPONSE_SIZE))
+        except (OSError, EOFError):
+            return ProbeResult(ProbeStatus.REJECTED)
         finally:
             writer.transport.abort()
-
-    async def _request_summary(
-        self, member: Member, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-    ) -> ProbeResult:
-        await writer.start_tls(self._context, server_hostname=self._subject_name)
-        if writer.get_extra_info("ssl_object").getpeercert(binary_form=True) != get_certificate(member):
-            return ProbeResult(ProbeStatus.WRONG_CERTIFICATE)
-        (length,) = HEADER.unpack(await reader.readexactly(HEADER.size))
-        response = await reader.readexactly(min(length, MAX_RESPONSE_SIZE))
         summary = msgspec.msgpack.decode(response, type=RosterSummary) if response else None
         return ProbeResult(ProbeStatus.REACHABLE, roster=summary)

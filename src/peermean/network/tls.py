@@ -19,6 +19,8 @@ from peermean.member import Member
 
 LINK_PROTOCOL = "peermean/1"
 PROBE_PROTOCOL = "peermean-probe/1"
+PROBE_NAME_PREFIX = "probe."
+"""With this server name prefix, an unknown dialer is rejected only after it has seen the certificate."""
 
 # X509_V_FLAG_NO_CHECK_TIME, which the ssl module does not export.
 _NO_CHECK_TIME = 0x200000
@@ -54,9 +56,11 @@ class Authenticator:
         member = self._members_by_subject.get(compute_subject_name(extract_public_key(certificate)))
         return member if member is not None and get_certificate(member) == certificate else None
 
-    def _trust_named_member(self, _connection: object, subject: str | None, _context: object) -> int | None:
-        if subject is None or subject not in self._members_by_subject:
-            return ssl.ALERT_DESCRIPTION_ACCESS_DENIED
+    def _trust_named_member(self, _connection: object, name: str | None, _context: object) -> int | None:
+        subject = (name or "").removeprefix(PROBE_NAME_PREFIX)
+        if subject not in self._members_by_subject:
+            is_probe = name is not None and name != subject
+            return None if is_probe else ssl.ALERT_DESCRIPTION_ACCESS_DENIED
         if subject not in self._trusted_subjects:
             self.context.load_verify_locations(cadata=get_certificate(self._members_by_subject[subject]))
             self._trusted_subjects.add(subject)

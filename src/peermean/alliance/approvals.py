@@ -1,0 +1,108 @@
+"""Members' approvals of a draft, and their assembly into a roster. Assembly needs no key and no trust."""
+
+from collections.abc import Iterable, Mapping, Sequence
+
+import msgspec
+
+from peermean.alliance.drafts import review_draft
+from peermean.crypto.multisignatures import VoteKeys, aggregate_signatures
+from peermean.errors import ForbiddenError, InvalidInputError
+from peermean.identity import Identity
+from peermean.member import Member
+from peermean.roster import (
+    Roster,
+    RosterDocument,
+    RosterDraft,
+    derive_graph,
+    verify_document,
+    verify_succession,
+)
+
+MAX_LISTED_NAMES = 20
+
+
+class Approval(
+    msgspec.Struct, frozen=True, forbid_unknown_fields=True, tag_field="format", tag="peermean-approval/1"
+):
+    name: str
+    draft_digest: bytes
+    signature: bytes
+
+
+def approve_draft(identity: Identity, draft: RosterDraft, previous: Roster | None) -> Approval:
+    """Check `draft` and sign it. The caller ensures that a member approves one draft per version."""
+    review_draft(draft, previous)
+    records = {member.name: member for member in _get_voters(draft, previous)}
+    if identity.name not in records or records[identity.name].signing_key != identity.signing_key:
+        source = "the draft" if previous is None else f"roster version {previous.version}"
+        raise ForbiddenError(f"{identity.name} cannot approve: {source} does not list it with this key")
+    digest = draft.compute_statement()
+    return Approval(identity.name, digest, identity.sign_vote(digest))
+
+
+def assemble_roster(
+    draft: RosterDraft, approvals: Iterable[Approval], previous: Roster | None
+) -> tuple[Roster, list[str]]:
+    """Return the roster, and the names in the approvals that were ignored as invalid."""
+    review_draft(draft, previous)
+    voters = _get_voters(draft, previous)
+    approvals = list(approvals)
+    signatures = _select_valid_signatures(draft, voters, approvals)
+    ignored_names = sorted({approval.name for approval in approvals} - signatures.keys())
+    voter_names = [member.name for member in voters]
+    seed_signers = voter_names if previous is None else draft.seed_signers
+    try:
+        _require_approvals(signatures, voter_names, previous.quorum if previous else len(voters), "members")
+        _require_approvals(signatures, seed_signers, len(seed_signers), "seed signers")
+    except InvalidInputError as error:
+        note = f"; invalid or for another draft: {_join_names(ignored_names)}" if ignored_names else ""
+        raise InvalidInputError(f"{error}{note}") from None
+    seed_signature = aggregate_signatures(signatures[name] for name in seed_signers)
+    roster = verify_document(
+        RosterDocument(
+            draft=draft,
+            approvers=tuple(signatures),
+            approval_signature=aggregate_signatures(signatures.values()),
+            seed_signature=seed_signature,
+            neighbors=derive_graph(draft, seed_signature, previous),
+        )
+    )
+    if previous is not None:
+        verify_succession(previous, roster)
+    return roster, ignored_names
+
+
+def _get_voters(draft: RosterDraft, previous: Roster | None) -> tuple[Member, ...]:
+    return draft.members if previous is None else previous.members
+
+
+def _select_valid_signatures(
+    draft: RosterDraft, voters: Sequence[Member], approvals: Iterable[Approval]
+) -> dict[str, bytes]:
+    """Verify each approval alone, since the seed signature aggregates a subset of them."""
+    digest = draft.compute_statement()
+    vote_keys = VoteKeys([member.vote_key for member in voters])
+    indexes = {member.name: index for index, member in enumerate(voters)}
+    signatures = {}
+    for approval in approvals:
+        if approval.name in indexes:
+            signers, _ = vote_keys.select_valid(digest, {indexes[approval.name]: approval.signature})
+            if signers.any():
+                signatures[approval.name] = approval.signature
+    return dict(sorted(signatures.items()))
+
+
+def _require_approvals(
+    signatures: Mapping[str, bytes], names: Sequence[str], threshold: int, role: str
+) -> None:
+    missing_names = [name for name in names if name not in signatures]
+    if len(names) - len(missing_names) < threshold:
+        raise InvalidInputError(
+            f"the draft has approvals of {len(names) - len(missing_names)} {role} and needs {threshold}; "
+            f"missing: {_join_names(missing_names)}"
+        )
+
+
+def _join_names(names: Sequence[str]) -> str:
+    suffix = f" and {len(names) - MAX_LISTED_NAMES} more" if len(names) > MAX_LISTED_NAMES else ""
+    return ", ".join(names[:MAX_LISTED_NAMES]) + suffix

@@ -1,0 +1,182 @@
+"""The checks of `peermean doctor`. They need no running node, and do not disturb one."""
+
+import asyncio
+import errno
+import os
+import shutil
+import tempfile
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from peermean.alliance.member_directory import MemberDirectory, is_listed
+from peermean.client import Client
+from peermean.errors import PeermeanError
+from peermean.identity import Identity
+from peermean.member import Member
+from peermean.network.probe import Prober, ProbeResult, ProbeStatus, RosterSummary
+from peermean.node.config import NodeConfig
+from peermean.roster import FAULT_BOUND, Roster
+
+MIN_FREE_BYTES = 256 * 2**20
+LOW_FREE_BYTES = 2 * 2**30
+MAX_CONCURRENT_PROBES = 64
+REQUIRED_NEIGHBOR_COUNT = 2 * FAULT_BOUND + 1
+
+Severity = Literal["ok", "warning", "error"]
+
+_PROBE_FAILURES = {
+    ProbeStatus.UNREACHABLE: (
+        "unreachable-peer",
+        "no TCP connection: the node is down, or a firewall blocks it",
+    ),
+    ProbeStatus.UNRESPONSIVE: ("unresponsive-peer", "no TLS handshake: the node is paused or overloaded"),
+    ProbeStatus.WRONG_CERTIFICATE: (
+        "wrong-certificate",
+        "the node there has another key than the roster lists",
+    ),
+    ProbeStatus.REJECTED: ("rejected", "the node does not know our key: its roster or ours is stale"),
+    ProbeStatus.WRONG_PROTOCOL: ("wrong-protocol", "the server there is not a compatible peermean node"),
+}
+
+
+class Finding(msgspec.Struct, frozen=True):
+    """`error` needs action by this member; `warning` concerns a peer or a shrinking margin."""
+
+    severity: Severity
+    code: str
+    subject: str
+    message: str
+
+
+def diagnose_member(
+    config_file: Path, timeout_seconds: float, probes_all_members: bool = False
+) -> list[Finding]:
+    try:
+        member = MemberDirectory(config_file)
+    except PeermeanError as error:
+        return [Finding("error", "invalid-configuration", "configuration", str(error))]
+    findings = [check_disk(member.config.state_directory), *check_node(member.config, timeout_seconds)]
+    try:
+        roster = member.load_latest_roster()
+    except PeermeanError as error:
+        return [*findings, Finding("error", "invalid-roster", "roster", str(error))]
+    findings.append(check_membership(roster, member.identity))
+    if roster is not None and is_listed(roster, member.identity):
+        findings += asyncio.run(check_peers(roster, member.identity, timeout_seconds, probes_all_members))
+    return findings
+
+
+def check_disk(state_directory: Path, min_free_bytes: int = MIN_FREE_BYTES) -> Finding:
+    if not state_directory.exists():
+        message = f"{state_directory} does not exist; the node will start as after a lost disk"
+        return Finding("warning", "missing-state", "disk", message)
+    try:
+        free_bytes = shutil.disk_usage(state_directory).free
+        with tempfile.TemporaryFile(dir=state_directory, buffering=0) as file:
+            file.write(bytes(4096))
+            os.fsync(file.fileno())
+    except OSError as error:
+        code = "disk-full" if error.errno in (errno.ENOSPC, errno.EDQUOT) else "disk-error"
+        return Finding("error", code, "disk", f"cannot write to {state_directory}: {error.strerror}")
+    message = f"{free_bytes // 2**20:,} MiB free in {state_directory}"
+    if free_bytes < min_free_bytes:
+        return Finding("error", "disk-full", "disk", f"only {message}")
+    if free_bytes < LOW_FREE_BYTES:
+        return Finding("warning", "disk-low", "disk", f"only {message}")
+    return Finding("ok", "ok", "disk", message)
+
+
+def check_node(config: NodeConfig, timeout_seconds: float) -> Iterator[Finding]:
+    try:
+        with Client(config.api_url, config.token, timeout_seconds) as client:
+            node, health = client.get_node(), client.get_health()
+    except PeermeanError as error:
+        yield Finding("error", "node-down", "node", str(error))
+        return
+    if node.storage_error is not None:
+        yield Finding("error", "storage-failure", "node", node.storage_error)
+    elif node.ready:
+        yield Finding("ok", "ok", "node", f"ready at {config.api_url}")
+    else:
+        yield Finding("warning", "node-not-ready", "node", f"the node's status is {health.status}")
+    for warning in node.warnings:
+        yield Finding("warning", "node-warning", "node", warning)
+
+
+def check_membership(roster: Roster | None, identity: Identity) -> Finding:
+    if roster is None:
+        return Finding(
+            "error", "missing-roster", "roster", "none is installed; run `peermean roster install`"
+        )
+    label = f"version {roster.version} ({roster.roster_id.hex()[:16]})"
+    if is_listed(roster, identity):
+        return Finding("ok", "ok", "roster", f"{label} with {roster.member_count} members")
+    if roster.find_index(identity.name) is not None:
+        message = f"{label} lists {identity.name} with another key than key_file holds"
+        return Finding("error", "wrong-certificate", "roster", message)
+    state = "suspends" if any(member.name == identity.name for member in roster.draft.suspended) else "omits"
+    return Finding("error", "not-a-member", "roster", f"{label} {state} {identity.name}")
+
+
+async def check_peers(
+    roster: Roster, identity: Identity, timeout_seconds: float, probes_all_members: bool = False
+) -> list[Finding]:
+    """Probe this member's own public address, and its neighbors or all members."""
+    own_index = roster.get_index(identity.name)
+    neighbors = roster.neighbors[own_index]
+    indexes = range(roster.member_count) if probes_all_members else (own_index, *neighbors)
+    results = await _probe_members(identity, [roster.members[index] for index in indexes], timeout_seconds)
+    findings = [
+        _interpret_probe(roster, roster.members[index], result)
+        for index, result in zip(indexes, results, strict=True)
+    ]
+    usable_count = sum(
+        finding.severity == "ok"
+        for index, finding in zip(indexes, findings, strict=True)
+        if index in neighbors
+    )
+    if usable_count < REQUIRED_NEIGHBOR_COUNT:
+        message = f"{usable_count} of {len(neighbors)} are usable; a session needs {REQUIRED_NEIGHBOR_COUNT}"
+        findings.append(Finding("error", "too-few-neighbors", "neighbors", message))
+    return findings
+
+
+async def _probe_members(
+    identity: Identity, members: Sequence[Member], timeout_seconds: float
+) -> list[ProbeResult]:
+    prober = Prober(identity, timeout_seconds)
+    slots = asyncio.Semaphore(MAX_CONCURRENT_PROBES)
+
+    async def probe_member(member: Member) -> ProbeResult:
+        async with slots:
+            return await prober.probe_member(member)
+
+    return await asyncio.gather(*map(probe_member, members))
+
+
+def _interpret_probe(roster: Roster, member: Member, result: ProbeResult) -> Finding:
+    if result.status is ProbeStatus.OUTBOUND_ONLY:
+        return Finding("ok", "ok", member.name, "outbound-only, so not probed")
+    if result.status is ProbeStatus.REACHABLE:
+        return _compare_rosters(roster, member, result.roster)
+    code, explanation = _PROBE_FAILURES[result.status]
+    detail = f" ({result.detail})" if result.detail else ""
+    return Finding("warning", code, member.name, f"{member.address}: {explanation}{detail}")
+
+
+def _compare_rosters(roster: Roster, member: Member, summary: RosterSummary | None) -> Finding:
+    if summary is None or summary.roster_id == roster.roster_id:
+        return Finding("ok", "ok", member.name, f"reachable at {member.address}")
+    if summary.version > roster.version:
+        message = (
+            f"has roster version {summary.version}, we have {roster.version}; install the newer versions"
+        )
+        return Finding("error", "stale-roster", member.name, message)
+    if summary.version < roster.version:
+        message = f"has roster version {summary.version} and must install version {roster.version}"
+        return Finding("warning", "stale-peer-roster", member.name, message)
+    message = f"has a different roster with version {summary.version} ({summary.roster_id.hex()[:16]})"
+    return Finding("error", "forked-roster", member.name, message)

@@ -1,0 +1,140 @@
+"""The files of one member, and the operations on them.
+
+peermean.toml        the node's configuration
+member.key           the private keys
+member.key.next      new keys, from `rotate_key` until a roster that lists them is installed
+approvals/           this member's approval for each roster version, which prevents a second one
+rosters/, state/     the roster directory and the node's store
+"""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+from peermean.alliance.approvals import Approval, approve_draft
+from peermean.alliance.drafts import validate_public_address
+from peermean.alliance.roster_directory import install_roster, load_roster_directory
+from peermean.documents import load_document, save_document
+from peermean.errors import ConflictError, ForbiddenError, InvalidInputError
+from peermean.identity import Identity
+from peermean.member import Member, parse_address
+from peermean.node.config import CONFIG_FILE_NAME, NodeConfig, generate_token, load_config, save_config
+from peermean.node.store import initialize_state_directory
+from peermean.roster import Roster, RosterDraft
+
+KEY_FILE_NAME = "member.key"
+
+
+@dataclass(frozen=True)
+class Installation:
+    is_new: bool
+    is_listed: bool
+    """Whether the newest installed roster lists this member with its current key."""
+    is_key_rotated: bool
+
+
+def create_member(
+    directory: Path, name: str, address: str | None, listen_address: str | None, api_address: str
+) -> Member:
+    """Create the keys, configuration and store of a new member, and return its join request.
+
+    Without `listen_address`, the node listens on all interfaces, on the port of `address`.
+    """
+    identity = Identity.generate(name)
+    if address is not None:
+        validate_public_address(address)
+        host, port = parse_address(address)
+        listen_address = listen_address or (f"[::]:{port}" if ":" in host else f"0.0.0.0:{port}")
+    config = NodeConfig(
+        key_file=Path(KEY_FILE_NAME),
+        roster_directory=Path("rosters"),
+        state_directory=Path("state"),
+        listen_address=listen_address,
+        api_address=api_address,
+        token=generate_token(),
+    )
+    for path in (directory / CONFIG_FILE_NAME, directory / config.key_file):
+        if path.exists():
+            raise ConflictError(f"{path} exists already; a member is initialized once")
+    try:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        (directory / config.roster_directory).mkdir(exist_ok=True)
+        initialize_state_directory(directory / config.state_directory)
+        identity.save(directory / config.key_file)
+        save_config(config, directory / CONFIG_FILE_NAME)
+    except OSError as error:
+        raise InvalidInputError(f"cannot initialize {directory}: {error.strerror}") from error
+    return identity.describe_member(address)
+
+
+class MemberDirectory:
+    def __init__(self, config_file: Path) -> None:
+        self.config = load_config(config_file)
+        self.identity = Identity.load(self.config.key_file)
+        self._next_key_file = self.config.key_file.with_name(f"{self.config.key_file.name}.next")
+        self._approval_directory = self.config.key_file.with_name("approvals")
+
+    def load_latest_roster(self) -> Roster | None:
+        rosters = load_roster_directory(self.config.roster_directory)
+        return rosters[-1] if rosters else None
+
+    def load_own_record(self) -> Member:
+        """Return this member's record in the newest roster, where it may be suspended."""
+        roster = self.load_latest_roster()
+        for member in (roster.members + roster.draft.suspended) if roster else ():
+            if member.name == self.identity.name:
+                return member
+        raise ForbiddenError(
+            f"the newest roster in {self.config.roster_directory} omits {self.identity.name}"
+        )
+
+    def create_request(self, address: str | None) -> Member:
+        """Return a record with `address`, and with the new keys if a rotation is pending."""
+        if address is not None:
+            validate_public_address(address)
+        return (self._load_next_identity() or self.identity).describe_member(address)
+
+    def rotate_key(self) -> Member:
+        """Generate new keys, unless some are pending, and return the request that publishes them."""
+        address = self.load_own_record().address
+        if self._load_next_identity() is None:
+            self.identity.generate_successor().save(self._next_key_file)
+        return self.create_request(address)
+
+    def approve_draft(self, draft: RosterDraft, replaces_earlier: bool = False) -> Approval:
+        """Sign `draft`. Two quorums intersect in an honest member, so one approval each prevents a fork."""
+        approval = approve_draft(self.identity, draft, self.load_latest_roster())
+        path = self._approval_directory / f"version-{draft.version:06d}.json"
+        if path.exists() and not replaces_earlier:
+            earlier_digest = load_document(path, Approval, "approval").draft_digest
+            if earlier_digest != approval.draft_digest:
+                raise ConflictError(
+                    f"{self.identity.name} has approved another draft of version {draft.version} "
+                    f"({earlier_digest.hex()[:16]}); pass --replace only if the alliance abandoned that draft"
+                )
+        self._approval_directory.mkdir(exist_ok=True)
+        save_document(approval, path)
+        return approval
+
+    def install_roster(self, roster: Roster) -> Installation:
+        """Add `roster` to the roster directory, and switch to the pending keys if it lists them."""
+        next_identity = self._load_next_identity()
+        if self.load_latest_roster() is None and not is_listed(roster, self.identity):
+            raise ForbiddenError(
+                f"roster version {roster.version} does not list {self.identity.name} with this key; "
+                "the first installed version must"
+            )
+        is_new = install_roster(self.config.roster_directory, roster)
+        latest = self.load_latest_roster() or roster
+        if next_identity is not None and is_listed(latest, next_identity):
+            next_identity.save(self.config.key_file)
+            self._next_key_file.unlink()
+            self.identity = next_identity
+        return Installation(is_new, is_listed(latest, self.identity), self.identity is next_identity)
+
+    def _load_next_identity(self) -> Identity | None:
+        return Identity.load(self._next_key_file) if self._next_key_file.exists() else None
+
+
+def is_listed(roster: Roster, identity: Identity) -> bool:
+    index = roster.find_index(identity.name)
+    return index is not None and roster.members[index].signing_key == identity.signing_key
