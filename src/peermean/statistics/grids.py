@@ -4,17 +4,21 @@ import numpy as np
 
 from peermean.statistics.spec import FloatArray, SessionSpec
 
+# Steps are shorter by this fraction in the middle of a range, where most costs are; journal/joint-prices.md.
+_CONCENTRATION = 0.4
+
 
 def compute_grid(spec: SessionSpec, point_count: int) -> FloatArray:
     """Return `point_count` ascending prices (rows) for each lane (columns), in fixed-point units.
 
     The grid runs from the lane's minimum to its maximum. Errors matter relative to the price, so a
-    non-negative range is divided evenly in the fourth root of the price. That is close to geometric
+    non-negative range is divided on the scale of the fourth root of the price. That is close to geometric
     spacing, and square roots, unlike logarithms, are rounded identically on every machine.
     """
     widths = (spec.maximums - spec.minimums).astype(np.float64)
-    fractions = (np.arange(point_count) / (point_count - 1))[:, np.newaxis]
-    starts = np.clip(spec.minimums / np.maximum(widths, 1), 1 / 16, 16)
+    centered = (2 * np.arange(point_count) / (point_count - 1) - 1)[:, np.newaxis]
+    fractions = (1 + centered * (1 - _CONCENTRATION + _CONCENTRATION * np.square(centered))) / 2
+    starts = np.clip(spec.minimums / np.maximum(widths, 1), 1 / 64, 16)
     first_roots, last_roots = np.sqrt(np.sqrt(starts)), np.sqrt(np.sqrt(starts + 1))
     graded = np.square(np.square(first_roots + fractions * (last_roots - first_roots))) - starts
     grid: FloatArray = spec.minimums + widths * np.where(spec.minimums < 0, fractions, graded)

@@ -66,22 +66,19 @@ class JointProblem:
 
     def is_optimal(self, solution: Solution) -> bool:
         """Return whether `solution` is feasible and optimal within MAX_VIOLATION and MAX_DUALITY_GAP."""
-        return bool(
-            np.all((self.knots[0] <= solution.prices) & (solution.prices <= self.knots[-1]))
-            and np.all(self.constraints.compute_violations(solution.prices) <= MAX_VIOLATION)
-            and np.all(self.compute_gaps(solution) <= MAX_DUALITY_GAP)
-        )
+        if not np.all((self.knots[0] <= solution.prices) & (solution.prices <= self.knots[-1])):
+            return False
+        if not np.all(self.constraints.compute_violations(solution.prices) <= MAX_VIOLATION):
+            return False
+        # A violated limit costs nothing: the prices are then optimal for a limit moved by the violation.
+        slack_costs = self._add_row_values(np.maximum(self._compute_slack_costs(solution), 0))
+        return bool(np.all(self._compute_gains(solution) + slack_costs <= MAX_DUALITY_GAP))
 
     def compute_gaps(self, solution: Solution) -> FloatArray:
-        """Return for each lane the duality gap of its cluster."""
-        prices, starts, stops = solution.prices, self.knots[:-1], self.knots[1:]
-        first_slopes = self.first_slopes + self.constraints.multiply_transposed(solution.multipliers)
-        splits = np.clip(prices, starts, stops)
-        split_slopes = first_slopes + self.curvatures * (splits - starts)
-        # What the Lagrangian gains by moving down through ascending parts and up through descending parts.
-        gains = _integrate_positive_part(split_slopes, self.curvatures, splits - starts)
-        gains += _integrate_positive_part(-split_slopes, self.curvatures, stops - splits)
-        return self.add_over_clusters(_add_rows(gains)) + self._compute_slack_costs(solution)
+        """Return for each lane the duality gap of its cluster, with violations priced like slack."""
+        return self._compute_gains(solution) + self._add_row_values(
+            np.abs(self._compute_slack_costs(solution))
+        )
 
     def bound_prices(
         self, solution: Solution, lowest_slopes: FloatArray, highest_slopes: FloatArray
@@ -99,9 +96,8 @@ class JointProblem:
             (-(highest_slopes / self.cost_scales + shifts) * (splits - starts))[::-1]
         )
         falls = -np.minimum(np.minimum(rises_above.min(axis=0), rises_below.min(axis=0)), 0)
-        budgets = (
-            self.add_over_clusters(falls) - falls + self._compute_slack_costs(solution) + MAX_DUALITY_GAP
-        )
+        slack_costs = self._add_row_values(np.abs(self._compute_slack_costs(solution)))
+        budgets = self.add_over_clusters(falls) - falls + slack_costs + MAX_DUALITY_GAP
         lower = np.where(rises_below[::-1] > budgets, starts, starts[0]).max(axis=0)
         return lower, np.where(rises_above > budgets, stops, stops[-1]).min(axis=0)
 
@@ -110,17 +106,31 @@ class JointProblem:
         lane_clusters, _ = self.constraints.clusters
         return np.bincount(lane_clusters, values).astype(np.float64)[lane_clusters]
 
+    def _compute_gains(self, solution: Solution) -> FloatArray:
+        """Return for each lane how far its cluster's Lagrangian is above its minimum."""
+        prices, starts, stops = solution.prices, self.knots[:-1], self.knots[1:]
+        first_slopes = self.first_slopes + self.constraints.multiply_transposed(solution.multipliers)
+        splits = np.clip(prices, starts, stops)
+        split_slopes = first_slopes + self.curvatures * (splits - starts)
+        # What the Lagrangian gains by moving down through ascending parts and up through descending parts.
+        gains = _integrate_positive_part(split_slopes, self.curvatures, splits - starts)
+        gains += _integrate_positive_part(-split_slopes, self.curvatures, stops - splits)
+        return self.add_over_clusters(_add_rows(gains))
+
     def _compute_slack_costs(self, solution: Solution) -> FloatArray:
-        """Return for each lane its cluster's sum of |multiplier * distance to the limit that it prices|."""
+        """Return each multiplier times the distance to the limit that it prices; negative if violated."""
         constraints, multipliers = self.constraints, solution.multipliers
         values = constraints.multiply_prices(solution.prices)
         limits = np.select(
             [multipliers > 0, multipliers < 0], [constraints.upper_limits, constraints.lower_limits]
         )
-        lane_clusters, row_clusters = constraints.clusters
-        return np.bincount(row_clusters, np.abs(multipliers * (limits - values))).astype(np.float64)[
-            lane_clusters
-        ]
+        costs: FloatArray = multipliers * (limits - values)
+        return costs
+
+    def _add_row_values(self, values: FloatArray) -> FloatArray:
+        """Return for each lane the sum of `values` over the rows of its cluster."""
+        lane_clusters, row_clusters = self.constraints.clusters
+        return np.bincount(row_clusters, values).astype(np.float64)[lane_clusters]
 
 
 def _add_rows(table: FloatArray) -> FloatArray:

@@ -101,13 +101,16 @@ class Layout:
     def decode_lanes(
         self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes = b""
     ) -> list[LaneResult]:
-        """Return the results after the last stage. `prices` is the agreed proposal, if one is needed."""
+        """Return the results after the last stage.
+
+        `prices` is the agreed proposal. Without one, the prices of linked lanes are withheld.
+        """
         totals = self._read_totals(total, opened_groups)
         columns = self._compute_mean_columns(totals, byzantine_bound)
         if self._buckets is not None:
             columns |= self._buckets.compute_columns(totals, byzantine_bound)
         if self.spec.objective is not None:
-            solution = decode_solution(self._constraints, prices) if self.needs_price_agreement else None
+            solution = decode_solution(self._constraints, prices) if prices else None
             columns |= self._read_cost(totals).compute_columns(solution, byzantine_bound)
         counts = self.read_counts(total)
         return build_lane_results(self.spec.lane_names, counts, totals.is_published, columns, self.spec.scale)

@@ -41,7 +41,7 @@ class SummedCost(ABC):
         return JointProblem(self._constraints, knots[:, self._linked], self._select_linked(slopes))
 
     def compute_columns(self, solution: Solution | None, byzantine_bound: int) -> Columns:
-        """Return the `price` columns. `solution` is None if no lanes are linked."""
+        """Return the `price` columns. Without a `solution`, they are NaN on the linked lanes."""
         bounds = self._constraints.min_prices, self._constraints.max_prices
         prices = np.clip(self._estimate_minimizers(), *bounds)
         if solution is not None:
@@ -54,7 +54,9 @@ class SummedCost(ABC):
                 lower[self._linked], upper[self._linked] = self._bound_linked(solution, liar_counts)
             return np.clip(lower - margins, *bounds), np.clip(upper + margins, *bounds)
 
-        return describe_statistic("price", prices, compute_interval, self._totals.counts, byzantine_bound)
+        columns = describe_statistic("price", prices, compute_interval, self._totals.counts, byzantine_bound)
+        is_unsolved = self._constraints.is_linked & (solution is None)
+        return {name: np.where(is_unsolved, np.nan, column) for name, column in columns.items()}
 
     def _select_linked(self, slopes: FloatArray) -> FloatArray:
         return np.where(self._totals.is_published, slopes, 0.0)[..., self._linked]

@@ -92,11 +92,13 @@ def describe_statistic(
 def build_lane_results(
     names: list[str], counts: IntegerArray, is_published: BooleanArray, columns: Columns, scale: int
 ) -> list[LaneResult]:
-    """Convert `columns` from fixed-point units and blank them on withheld lanes."""
+    """Convert `columns` from fixed-point units and blank them on withheld lanes and where NaN."""
     fields = LaneResult.__struct_fields__[2:]
     last_index = max(map(fields.index, columns))
     figures = [
-        np.where(is_published, columns[field] / scale + 0.0, np.array(None)).tolist()
+        np.where(
+            is_published & ~np.isnan(columns[field]), columns[field] / scale + 0.0, np.array(None)
+        ).tolist()
         if field in columns
         else [default] * len(names)
         for field, default in zip(fields[: last_index + 1], LaneResult.__struct_defaults__, strict=False)

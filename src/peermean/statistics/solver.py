@@ -4,6 +4,7 @@ The quadratic program has one variable from 0 to 1 per segment of a lane's slope
 optimum fills each lane's segments in order.
 """
 
+from collections.abc import Iterator
 from typing import Any
 
 import clarabel
@@ -13,32 +14,41 @@ from scipy import sparse
 from peermean.statistics.constraints import PriceConstraints
 from peermean.statistics.joint_problem import MAX_VIOLATION, JointProblem, Solution
 
-# Tried in order until a solution passes the certificate check.
+_SOLVER_TOLERANCE = 1e-14
 _SOLVER_OPTIONS: tuple[dict[str, object], ...] = (
-    {"static_regularization_constant": 1e-12},
-    {},
+    {"static_regularization_constant": 1e-12, "iterative_refinement_enable": False},
+    {"static_regularization_constant": 1e-13},
     {"equilibrate_enable": False, "max_step_fraction": 0.9},
 )
-_SOLVER_TOLERANCE = 1e-15
+# A session is accepted only with this margin, so that its relaxed problem has strictly feasible points.
+_MAX_INITIAL_VIOLATION = MAX_VIOLATION / 10
 
 
 def solve_problem(problem: JointProblem) -> Solution:
     """Return a solution that passes `problem.is_optimal`, or else the last attempt."""
-    for options in _SOLVER_OPTIONS:
-        solution = _run_solver(problem, options)
+    for solution in _generate_solutions(problem, MAX_VIOLATION):
         if problem.is_optimal(solution):
             break
     return solution
 
 
 def is_feasible(constraints: PriceConstraints) -> bool:
-    """Return whether some prices satisfy `constraints` with a hundredth of the violation allowed later."""
     knots = np.stack([constraints.min_prices, constraints.max_prices])[:, constraints.lanes]
-    solution = solve_problem(JointProblem(constraints, knots, knots - knots.mean(axis=0)))
-    return bool(constraints.compute_violations(solution.prices).max() <= MAX_VIOLATION / 100)
+    problem = JointProblem(constraints, knots, np.zeros_like(knots))
+    return any(
+        constraints.compute_violations(solution.prices).max() <= _MAX_INITIAL_VIOLATION
+        for solution in _generate_solutions(problem, _MAX_INITIAL_VIOLATION)
+    )
 
 
-def _run_solver(problem: JointProblem, options: dict[str, object]) -> Solution:
+def _generate_solutions(problem: JointProblem, max_violation: float) -> Iterator[Solution]:
+    """Try the exact limits, then relaxed ones: an interior-point method can stall without an interior."""
+    for relaxation in (0, max_violation / 2):
+        for options in _SOLVER_OPTIONS:
+            yield _run_solver(problem, relaxation, options)
+
+
+def _run_solver(problem: JointProblem, relaxation: float, options: dict[str, object]) -> Solution:
     constraints, first_prices = problem.constraints, problem.knots[0]
     all_lengths = np.diff(problem.knots, axis=0)
     segments = np.nonzero(all_lengths)
@@ -49,7 +59,7 @@ def _run_solver(problem: JointProblem, options: dict[str, object]) -> Solution:
         (lengths, (segments[1], np.arange(len(lengths)))), (len(first_prices), len(lengths))
     )
     rows = sparse.csr_array((constraints.coefficients, (constraints.rows, constraints.columns))) @ to_prices
-    selector, limits, equality_count = _select_limits(constraints, has_variables=np.diff(rows.indptr) > 0)
+    selector, limits, equality_count = _select_limits(constraints, relaxation, np.diff(rows.indptr) > 0)
     identity = sparse.eye_array(len(lengths))
     inequality_count = len(limits) - equality_count + 2 * len(lengths)
     result = clarabel.DefaultSolver(
@@ -66,12 +76,14 @@ def _run_solver(problem: JointProblem, options: dict[str, object]) -> Solution:
     return Solution(prices, selector.T @ np.nan_to_num(result.z[: len(limits)]))
 
 
-def _select_limits(constraints: PriceConstraints, has_variables: np.ndarray) -> tuple[Any, np.ndarray, int]:
+def _select_limits(
+    constraints: PriceConstraints, relaxation: float, has_variables: np.ndarray
+) -> tuple[Any, np.ndarray, int]:
     """Return S, b and a count, such that `S @ A @ prices <= b`, with equality in the first `count` rows.
 
     A row's value is between -1 and 1, so limits beyond that cannot bind and are left out.
     """
-    lower, upper = constraints.lower_limits, constraints.upper_limits
+    lower, upper = constraints.lower_limits - relaxation, constraints.upper_limits + relaxation
     is_equality = has_variables & (lower == upper)
     is_inequality = has_variables & ~is_equality
     upper_rows = np.concatenate([np.flatnonzero(is_equality), np.flatnonzero(is_inequality & (upper < 1))])
@@ -84,7 +96,7 @@ def _select_limits(constraints: PriceConstraints, has_variables: np.ndarray) -> 
 def _build_settings(options: dict[str, object]) -> Any:
     settings = clarabel.DefaultSettings()
     settings.verbose = False
-    settings.max_threads = 1
+    settings.direct_solve_method = "qdldl"
     settings.tol_gap_abs = settings.tol_gap_rel = settings.tol_feas = _SOLVER_TOLERANCE
     for name, value in options.items():
         setattr(settings, name, value)

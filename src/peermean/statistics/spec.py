@@ -80,8 +80,8 @@ class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     max_volume: int | None = None
     objective: Objective | None = None
     noise: float = 0.0
-    trim_count: int = 2
-    bucket_count: int = 16
+    trim_count: int = 3
+    bucket_count: int = 13
 
     @property
     def lane_count(self) -> int:

@@ -1,24 +1,27 @@
 """One member's private input to a session, as arrays in catalog order."""
 
 from dataclasses import dataclass
-from typing import Self
+from typing import Annotated, Self
 
 import msgspec
 import numpy as np
 
 from peermean.errors import InvalidInputError
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
+from peermean.statistics.validation import MAX_TABLE_CELL_COUNT
+
+_Count = Annotated[int, msgspec.Meta(ge=0, le=MAX_TABLE_CELL_COUNT)]
 
 
 class _EncodedSubmission(msgspec.Struct, array_like=True):
     """The arrays of a Submission, restricted to the lanes that are present."""
 
-    lane_count: int
+    lane_count: _Count
     present: bytes
     costs: bytes
     volumes: bytes | None
     slopes: bytes | None
-    grid_size: int
+    grid_size: _Count
 
 
 @dataclass(frozen=True, eq=False)
@@ -59,6 +62,10 @@ class Submission:
             encoded = msgspec.msgpack.decode(data, type=_EncodedSubmission)
         except msgspec.DecodeError as error:
             raise ValueError(f"malformed submission: {error}") from error
+        if len(encoded.present) != (encoded.lane_count + 7) // 8:
+            raise ValueError(f"malformed submission: presence bits for {encoded.lane_count} lanes expected")
+        if encoded.lane_count * max(encoded.grid_size, 1) > MAX_TABLE_CELL_COUNT:
+            raise ValueError(f"malformed submission: more than {MAX_TABLE_CELL_COUNT} values")
         present = np.unpackbits(np.frombuffer(encoded.present, np.uint8))[: encoded.lane_count].astype(bool)
 
         def expand_column(column: bytes, dtype: str, *row_shape: int) -> np.ndarray:

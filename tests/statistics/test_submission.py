@@ -1,0 +1,111 @@
+import msgspec
+import numpy as np
+import pytest
+
+from peermean.errors import InvalidInputError
+from peermean.files.curves import read_curve_submission
+from peermean.statistics.curves import tabulate_curves
+from peermean.statistics.differencing import is_repeat, summarize_submission
+from peermean.statistics.spec import Objective
+from peermean.statistics.submission import Submission, validate_submission
+from tests.statistics.support import create_spec, create_submissions
+
+WEIGHTED_SPEC = create_spec([(1, 9)] * 2, statistics=("weighted_mean",), max_volume=50)
+CURVE_SPEC = create_spec([(0, 100)] * 2, objective=Objective("curve", max_slope=10, grid_size=4))
+
+
+def test_encoding_keeps_served_lanes_only():
+    present = np.array([True, False, True])
+    submission = Submission(present, np.array([-5, 77, 2**40]), np.array([1, 2, 3]), np.eye(3))
+    decoded = Submission.from_bytes(submission.to_bytes())
+    assert decoded == submission
+    assert decoded.costs.tolist() == [-5, 0, 2**40]
+    assert decoded.slopes.tolist() == [[1, 0, 0], [0, 0, 0], [0, 0, 1]]
+    assert repr(decoded) == "Submission(lane_count=3)"
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        [1, b"\x80", b"", None, None, 0],
+        [9, b"\x80", bytes(8), None, None, 0],
+        [1, b"\x00", b"", None, b"", 2**40],
+        [-1, b"\x00", b"", None, None, 0],
+        ["text"],
+    ],
+)
+def test_malformed_encodings_raise_value_error(fields):
+    with pytest.raises(ValueError, match=r"malformed|reshape"):
+        Submission.from_bytes(msgspec.msgpack.encode(fields))
+
+
+@pytest.mark.parametrize(
+    ("costs", "volumes", "message"),
+    [
+        ([100, 901], [1, 1], "lane 'L1': cost 9.01 is outside the range 1.00 to 9.00"),
+        ([99, 900], [1, 1], "lane 'L0': cost 0.99"),
+        ([100, 900], [1, 51], "lane 'L1': volume 51 is outside the range 1 to 50"),
+        ([100, 900], [0, 1], "lane 'L0': volume 0"),
+        ([100, 900], None, "needs a volume column"),
+        ([100, 900], [1.5, 1], "volumes must be"),
+        ([100], [1], "shape"),
+    ],
+)
+def test_invalid_submissions_name_the_lane_and_value(costs, volumes, message):
+    with pytest.raises(InvalidInputError, match=message):
+        validate_submission(WEIGHTED_SPEC, *create_submissions([costs], volumes and [volumes]))
+
+
+def test_points_and_functions_give_the_same_slopes():
+    submission = tabulate_curves(
+        CURVE_SPEC,
+        {"L0": [(60, 30), (50, 0), (40, 20)], "L1": lambda price: max(100 - 2 * price, 3 * price - 150)},
+    )
+    assert submission.costs.tolist() == [5000, 5000]
+    assert submission.slopes == pytest.approx(np.array([[-2, -2, -2, 3]] * 2))
+
+
+def test_a_curve_file_has_a_row_per_point():
+    submission = read_curve_submission(b"lane,price,cost\nL1,40,20\nL1,50,0\nL1,60,30\n", CURVE_SPEC)
+    assert submission == tabulate_curves(CURVE_SPEC, {"L1": [(40, 20), (50, 0), (60, 30)]})
+
+
+@pytest.mark.parametrize(
+    ("curve", "message"),
+    [
+        ([(1, 1)], "at least 2 points"),
+        ([(1, 1), (1, 2)], "several points at price 1"),
+        ([(0, 0), (1, 5), (2, 6)], "not convex: its slope falls from 5 to 1 at price 1"),
+        ([(0, 0), (1, 11)], "slope reaches 11, beyond max_slope 10"),
+        ([(0, 0), (1, float("nan"))], "not finite"),
+        (lambda price: -price * price / 100, "not convex"),
+        (lambda price: float("nan"), "not finite"),
+    ],
+)
+def test_invalid_curves_name_the_lane(curve, message):
+    with pytest.raises(InvalidInputError, match=f"lane 'L0'.*{message}"):
+        tabulate_curves(CURVE_SPEC, {"L0": curve})
+
+
+def summarize_costs(costs, present=None, decimals=2, is_reversed=False):
+    spec = create_spec([(0, 10_000)] * len(costs), decimals=decimals)
+    if is_reversed:
+        spec = msgspec.structs.replace(spec, lanes=spec.lanes[::-1])
+    return summarize_submission(spec, *create_submissions([costs], present=present and [present]))
+
+
+@pytest.mark.parametrize(
+    ("summary", "expected"),
+    [
+        (summarize_costs([100_000, 200_000, 0]), True),
+        (summarize_costs([100_099, 199_801, 5]), True),
+        (summarize_costs([100_101, 199_799, 0]), False),
+        (summarize_costs([0, 2000, 1000], decimals=0, is_reversed=True), True),
+        (summarize_costs([100_000, 200_000, 0, 1, 2, 3, 4, 5]), True),
+        (summarize_costs([7, 200_000, 7], present=[False, True, False]), True),
+        (summarize_costs([100_000, 200_000, 0, 9], present=[False, False, False, True]), False),
+        (summarize_costs([100_000], present=[False]), False),
+    ],
+)
+def test_a_repeat_has_mostly_the_same_costs_on_the_shared_lanes(summary, expected):
+    assert is_repeat(summary, summarize_costs([100_000, 200_000, 0])) == expected
