@@ -21,6 +21,7 @@ import numpy as np
 from peermean.crypto.field import FieldVector, decode_vector, encode_vector
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.signatures import verify_signature
+from peermean.protocol.audit.checks import get_auditor
 from peermean.protocol.mixing.consensus import Mixing
 from peermean.protocol.mixing.disputes import (
     check_accusation,
@@ -36,11 +37,9 @@ from peermean.protocol.mixing.distrust import (
 )
 from peermean.protocol.mixing.messages import Accusation, StateOrigin, Trace, Verdict
 from peermean.protocol.mixing.recurrence import replay_columns
-from peermean.protocol.quorum import get_leader
 from peermean.protocol.step import Context, Handlers, ProtocolViolationError, Step
 from peermean.roster import FAULT_BOUND
 
-AUDITOR_ROLE = "audit"
 TRACING_VIEW_COUNT = 8
 """Only the auditors of the first views can flood a trace and a verdict, one each."""
 MAX_TRACED_POSITIONS = 4
@@ -138,8 +137,7 @@ class Blame(Step):
 
     @cached_property
     def _auditors(self) -> set[int]:
-        roster, seed = self.context.roster, self.context.rotation_seed
-        return {get_leader(roster, seed, AUDITOR_ROLE, view) for view in range(TRACING_VIEW_COUNT)}
+        return {get_auditor(self.context, view) for view in range(TRACING_VIEW_COUNT)}
 
     def _choose_positions(self, true_sum: FieldVector) -> list[int]:
         if self._mixing.result is None:

@@ -104,7 +104,7 @@ class Mixing(Step):
             return
         stream = self.streams[state.vertex]
         if state.round_index in stream.sources or (state.round_index == 0 and self._is_opened(state.vertex)):
-            self._fetcher.record_state(state.vertex, sender)
+            self._fetcher.record_state(stream, state.round_index, sender)
             return
         try:
             stream.add_payload(state.round_index, state.payload, sender)
@@ -223,7 +223,7 @@ class Mixing(Step):
 
     def _publish_state(self, stream: Stream, round_index: int) -> None:
         """Pass a state that was just added to `stream` on to its subscribers."""
-        self._fetcher.record_state(stream.vertex, stream.sources[round_index])
+        self._fetcher.record_state(stream, round_index, stream.sources[round_index])
         if subscribers := self._subscriptions.first_rounds.get(stream.vertex):
             peers = [peer for peer, first_round in subscribers.items() if first_round <= round_index]
             if peers:

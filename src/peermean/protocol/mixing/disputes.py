@@ -3,8 +3,8 @@
 States are ordered by round, and within a round by the position of their source in `list_sources`. An honest
 member sends a wrong state only after it has received an earlier one, which it reports. An accusation whose
 target reported nothing earlier is a root dispute, and the accused or the accuser is Byzantine. If F + 1
-neighbors accuse a member, it is the accused. Otherwise both are suspects, since a liar could excuse itself
-with a false accusation.
+accusers are in one neighborhood, it is the accused. Otherwise both are suspects, since a liar could excuse
+itself with a false accusation.
 """
 
 from collections import defaultdict
@@ -57,11 +57,14 @@ def find_root_disputes(
 
 
 def list_suspects(roster: Roster, disputes: Mapping[int, set[int]]) -> list[int]:
-    """Return the parties to `disputes` that may be Byzantine, those with F + 1 accusing neighbors first."""
+    """Return the parties to `disputes` that may be Byzantine, those that certainly are first."""
     proven = [
         accused
         for accused, accusers in disputes.items()
-        if len(accusers.intersection(roster.neighbors[accused])) > FAULT_BOUND
+        if any(
+            len(accusers.intersection(roster.neighbors[center])) > FAULT_BOUND
+            for center in (accused, *roster.neighbors[accused])
+        )
     ]
     unproven = [
         member

@@ -74,9 +74,10 @@ class StreamFetcher:
         fetch = self._fetches.get(vertex)
         return fetch is not None and source in fetch.accepted_sources
 
-    def record_state(self, vertex: int, source: int) -> None:
-        """Note that `source`, which may be this member, has supplied a state of `vertex`."""
-        if source == vertex:
+    def record_state(self, stream: Stream, round_index: int, source: int) -> None:
+        """Note that `source`, which may be this member, has supplied a state of `stream`."""
+        vertex = stream.vertex
+        if source == vertex and round_index == stream.last_round:
             self._context.memory.late_members.discard(source)
         fetch = self._fetches.get(vertex)
         if fetch is None or not fetch.suspected_stallers:

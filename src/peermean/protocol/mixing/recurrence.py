@@ -24,6 +24,8 @@ from peermean.protocol.mixing.schedule import DAMPING_BITS, FRACTION_BITS, Sched
 Codes = NDArray[np.signedinteger[Any]]
 
 _VALUE_OFFSET = MODULUS // 2
+_DIVISOR_BITS = 22
+_RECIPROCAL_BITS = 44
 
 
 def center_value(value: FieldVector) -> Codes:
@@ -49,9 +51,7 @@ class Recurrence:
     def advance_round(self, neighbor_codes: Sequence[Codes]) -> None:
         """Finish the current round with the codes of every neighbor that is a dealer."""
         imbalance: Codes = self.codes.astype(np.int64 if self.round_index == 0 else np.int32)
-        imbalance *= len(neighbor_codes)
-        for codes in neighbor_codes:
-            imbalance -= codes
+        _subtract_neighbors(imbalance, np.concatenate(neighbor_codes or [self.codes]))
         self.apply_imbalance(imbalance)
 
     def apply_imbalance(self, imbalance: Codes) -> None:
@@ -119,6 +119,20 @@ def find_peak(codes: Codes) -> int:
 
 
 @njit(  # type: ignore[untyped-decorator]
+    ["void(int32[::1], int8[::1])", "void(int32[::1], int16[::1])", "void(int64[::1], int64[::1])"],
+    cache=True,
+)
+def _subtract_neighbors(codes: Codes, concatenated_codes: Codes) -> None:
+    """Replace `codes` by the sum of its differences from each vector in `concatenated_codes`."""
+    length = len(codes)
+    codes *= len(concatenated_codes) // length
+    for start in range(0, len(concatenated_codes), length):
+        neighbor_codes = concatenated_codes[start : start + length]
+        for position in range(length):
+            codes[position] -= neighbor_codes[position]
+
+
+@njit(  # type: ignore[untyped-decorator]
     [
         f"void(int64[::1], int64[::1], int64[::1], {imbalance_type}[::1], int16[::1], {'int64, ' * 5})"
         for imbalance_type in ("int32", "int64")
@@ -137,10 +151,17 @@ def _advance_state(
     divisor: int,
     band: int,
 ) -> None:
+    # Division by `divisor` is a multiplication by the reciprocal of its leading bits, which vectorizes.
+    shift = 0
+    while divisor >> (shift + _DIVISOR_BITS):
+        shift += 1
+    reciprocal = (1 << _RECIPROCAL_BITS) // (divisor >> shift)
+    limit = band * divisor
     for position in range(len(estimate)):
         flow[position] += scale * imbalance[position]
         estimate[position] -= flow[position]
         residual = estimate[position] - ((damping * potential[position]) >> DAMPING_BITS)
-        code = min(band, max(-band, (residual + (divisor >> 1)) // divisor))
+        quotient = (min(limit, max(-limit, residual)) >> shift) * reciprocal
+        code = (quotient + (1 << (_RECIPROCAL_BITS - 1))) >> _RECIPROCAL_BITS
         potential[position] += next_scale * code
         next_codes[position] = code

@@ -34,7 +34,7 @@ CODE_DEVIATION = 6.0
 """Resolution of the codes. A lower value saves bytes and adds rounds: see journal/mixing.md."""
 SAFETY_DEVIATIONS = 7.0
 
-_MAX_SCALE = 2**58
+_MAX_MAGNITUDE = 2**62
 _MAX_COEFFICIENT = 2**24
 _GRID_SIZE = 257
 _BOUND_SLACK = 2
@@ -96,12 +96,10 @@ def check_schedule_limits(schedule: Schedule) -> None:
         raise ProtocolViolationError(f"schedule coefficients {coefficients} are out of range")
     if min(schedule.bands) < 0 or max(schedule.bands) > MAX_CODE:
         raise ProtocolViolationError(f"a schedule band is outside [0, {MAX_CODE}]")
-    smallest, largest = min(schedule.scales), max(schedule.scales)
-    if (
-        compute_divisor(schedule, smallest) < 1
-        or max(largest, compute_divisor(schedule, largest)) > _MAX_SCALE
-    ):
-        raise ProtocolViolationError(f"schedule scales from {smallest} to {largest} are out of range")
+    for scale, band in zip(schedule.scales, schedule.bands, strict=True):
+        divisor = compute_divisor(schedule, scale)
+        if divisor < 1 or max(scale, divisor, band * divisor) > _MAX_MAGNITUDE:
+            raise ProtocolViolationError(f"schedule scale {scale} with band {band} is out of range")
 
 
 def compute_divisor(schedule: Schedule, scale: int) -> int:

@@ -32,6 +32,7 @@ class Stream:
         """Per round that is held: the member that supplied the state."""
         self.next_round = first_fetched_round
         """The first missing round. A member that learns the value in the opening does not fetch round 0."""
+        self.last_round = schedule.round_count - 1
         self.value: FieldVector | None = None
         self._schedule = schedule
         self._length = length
@@ -40,7 +41,7 @@ class Stream:
 
     @property
     def is_complete(self) -> bool:
-        return self.next_round == self._schedule.round_count
+        return self.next_round > self.last_round
 
     def add_value(self, value: FieldVector, source: int) -> None:
         self.value = value
@@ -55,7 +56,7 @@ class Stream:
 
     def add_payload(self, round_index: int, payload: bytes, source: int) -> None:
         """Add a received state. ProtocolViolationError if it is malformed or outside the trim band."""
-        if not 0 <= round_index < self._schedule.round_count:
+        if not 0 <= round_index <= self.last_round:
             raise ProtocolViolationError(f"mixing state for round {round_index}, which is not scheduled")
         if round_index > 0:
             self.add_codes(round_index, self._decode_payload(round_index, payload), source, payload)

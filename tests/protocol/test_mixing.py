@@ -1,0 +1,165 @@
+from functools import partial
+
+import pytest
+
+from peermean.graph import place_cheaters
+from peermean.protocol.mixing.messages import MixingState, StallQuery, StreamRequest
+from peermean.protocol.mixing.schedule import MAX_ROUND_COUNT
+from peermean.protocol.mixing.streams import list_sources
+from peermean.protocol.mixing.subscriptions import MAX_REQUESTS_PER_STREAM, is_within_two_hops
+from peermean.protocol.step import ProtocolViolationError
+from tests.protocol.mixing_harness import (
+    MixingNetwork,
+    Staller,
+    Withholder,
+    add_bias,
+    create_alliance,
+    create_cheater,
+)
+
+MEMBER_COUNT = 30
+
+OutOfBandSender = create_cheater(
+    lambda mixing, peer, state: add_bias(mixing, state, 9000) if state.round_index else state
+)
+GarbageSender = create_cheater(
+    lambda mixing, peer, state: MixingState(state.vertex, state.round_index, b"garbage")
+)
+SelectiveSender = create_cheater(lambda mixing, peer, state: state if peer % 2 else None)
+
+
+def get_sources(network, vertex):
+    return list_sources(network.members[0], network.manifest.dealer_mask, vertex)
+
+
+@pytest.mark.parametrize(
+    ("member_count", "absent"), [(9, ()), (MEMBER_COUNT, ()), (MEMBER_COUNT, (1, 2, 3, 4))]
+)
+def test_honest_run_is_exact_without_recomputation(member_count, absent):
+    network = MixingNetwork(member_count, absent=absent).run_events()
+
+    assert len(network.finish_ticks) == member_count - len(absent)
+    assert network.list_wrong_members() == []
+    assert network.list_recomputed_vertices() == []
+    assert network.violations == []
+    assert all(network.sent_bytes[index] == 0 for index in absent)
+
+
+@pytest.mark.parametrize("crash_tick", [0, 6])
+def test_one_neighbor_recomputes_a_crashed_member(crash_tick):
+    network = MixingNetwork(MEMBER_COUNT)
+    network.call_later(crash_tick, partial(network.crash_member, 5))
+    network.run_events()
+
+    assert network.list_wrong_members() == []
+    assert network.list_recomputed_vertices() == [5]
+    assert network.members[get_sources(network, 5)[1]].mixing.recomputed_vertices == [5]
+
+
+def test_member_outside_the_dealers_serves_when_all_other_neighbors_crash():
+    roster, _ = create_alliance(MEMBER_COUNT)
+    survivor, *others = roster.neighbors[5]
+    network = MixingNetwork(MEMBER_COUNT, absent=[survivor])
+    for index in (5, *others):
+        network.crash_member(index)
+    network.run_events()
+
+    assert network.list_wrong_members() == []
+    assert 5 in network.members[survivor].mixing.recomputed_vertices
+    assert network.members[survivor].mixing.result is None
+
+
+def test_mixing_waits_for_a_vertex_without_sources_and_resumes():
+    network = MixingNetwork(MEMBER_COUNT)
+    for index in get_sources(network, 5):
+        network.crash_member(index)
+    network.run_events(60)
+
+    assert network.finish_ticks == {}
+    delays = {member.mixing.describe_delay() for member in network.list_honest_dealers()}
+    assert "no source serves the mixing states of member-0005" in delays
+
+    network.restart_member(network.roster.neighbors[5][3])
+    assert network.run_events().list_wrong_members() == []
+
+
+@pytest.mark.parametrize("cheater_class", [Withholder, Staller, OutOfBandSender, GarbageSender])
+def test_only_the_cheater_is_recomputed(cheater_class):
+    network = MixingNetwork(MEMBER_COUNT, mixing_classes={5: cheater_class}).run_events()
+
+    assert network.list_wrong_members() == []
+    assert network.list_recomputed_vertices() == [5]
+    assert {sender for _, sender, _ in network.violations} <= {5}
+
+
+def test_members_remember_a_withholder_until_it_delivers():
+    network = MixingNetwork(MEMBER_COUNT, mixing_classes={5: Withholder}).run_events()
+    assert [network.memories[index].late_members for index in network.roster.neighbors[5]] == [{5}] * 8
+
+    network = MixingNetwork(MEMBER_COUNT, seed=1, memories=network.memories).run_events()
+    assert network.list_recomputed_vertices() == [5]
+    assert all(not memory.late_members for memory in network.memories)
+
+
+def test_neighbors_distrust_a_staller_that_replies_to_queries():
+    network = MixingNetwork(MEMBER_COUNT, mixing_classes={5: Staller}).run_events()
+
+    distrusted = [set(network.memories[index].distrusted_members) for index in network.roster.neighbors[5]]
+    assert distrusted == [{5}] * 8
+
+
+def test_a_request_does_not_start_a_recomputation():
+    network = MixingNetwork(MEMBER_COUNT)
+    network.memories[get_sources(network, 5)[-1]].distrusted_members[5] = 1
+    network.run_events()
+
+    assert network.list_wrong_members() == []
+    assert network.list_recomputed_vertices() == []
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_cheaters_crashes_and_restarts_never_change_the_sum(seed):
+    roster, _ = create_alliance(MEMBER_COUNT)
+    strategies = [Withholder, Staller, OutOfBandSender, GarbageSender, SelectiveSender]
+    cheaters = place_cheaters(roster.neighbors, None, seed)
+    classes = {index: strategies[(seed + rank) % len(strategies)] for rank, index in enumerate(cheaters)}
+    network = MixingNetwork(MEMBER_COUNT, seed, absent=[seed + 1], mixing_classes=classes)
+    crashed, *restarted = network.random.sample(range(MEMBER_COUNT), 4)
+    network.call_later(network.random.uniform(0, 20), partial(network.crash_member, crashed))
+    for index in restarted:
+        crash_tick = network.random.uniform(0, 40)
+        network.call_later(crash_tick, partial(network.crash_member, index))
+        network.call_later(crash_tick + network.random.uniform(0, 10), partial(network.restart_member, index))
+    network.run_events()
+
+    assert network.list_wrong_members() == []
+    assert {sender for _, sender, _ in network.violations} <= set(cheaters)
+
+
+def test_a_peer_gets_a_stream_a_bounded_number_of_times():
+    network = MixingNetwork(MEMBER_COUNT).run_events()
+    peer = network.roster.neighbors[0][0]
+    network.inboxes[peer].clear()
+
+    for nonce in [0, 0, *range(20)]:
+        network.members[0].mixing.handle_stream_request(peer, StreamRequest(0, 0, nonce.to_bytes(8)))
+
+    assert len(network.inboxes[peer]) == MAX_REQUESTS_PER_STREAM * network.manifest.schedule.round_count
+
+
+def test_requests_outside_the_limits_are_violations():
+    network = MixingNetwork(100)
+    mixing, neighbor = network.members[0].mixing, network.roster.neighbors[0][0]
+    distant = next(index for index in range(1, 100) if not is_within_two_hops(network.roster, index, 0))
+
+    for sender, message in [
+        (distant, StreamRequest(0, 0, bytes(8))),
+        (neighbor, StreamRequest(distant, 0, bytes(8))),
+        (neighbor, StreamRequest(-1, 0, bytes(8))),
+        (neighbor, StreamRequest(0, 0, bytes(9))),
+        (neighbor, StallQuery(0, MAX_ROUND_COUNT + 1)),
+        (neighbor, MixingState(neighbor, MAX_ROUND_COUNT, b"")),
+        (neighbor, MixingState(neighbor, 1, bytes(1000))),
+    ]:
+        with pytest.raises(ProtocolViolationError):
+            mixing.get_handlers()[type(message)](sender, message)
