@@ -14,6 +14,7 @@ from peermean.files.options import parse_read_options
 from peermean.files.results import export_result
 from peermean.files.submissions import describe_submission, preview_submission
 from peermean.files.templates import export_template
+from peermean.node.dashboard.routes import mount_dashboard
 from peermean.node.documents import (
     SUBMISSION_MEDIA_TYPE,
     CreatedSession,
@@ -44,6 +45,7 @@ def create_application(node: Node) -> web.Application:
     handlers = _Handlers(node)
     for endpoint in ENDPOINTS:
         application.router.add_route(endpoint.method, endpoint.path, getattr(handlers, endpoint.operation))
+    mount_dashboard(application)
     return application
 
 

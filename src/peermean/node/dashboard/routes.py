@@ -1,0 +1,39 @@
+"""Serves the dashboard's static files, which contain no data and need no token.
+
+The page keeps the API token in the tab's session storage and sends it as a header. The node sets no cookie
+and no CORS header, so another site can neither make an authenticated request nor read a response. The content
+security policy forbids outside resources, framing and the insertion of strings as HTML.
+"""
+
+from pathlib import Path
+
+from aiohttp import web
+
+STATIC_DIRECTORY = Path(__file__).parent / "static"
+STATIC_PREFIX = "/dashboard/"
+SECURITY_HEADERS = {
+    "Cache-Control": "no-cache",
+    "Content-Security-Policy": (
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
+        "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
+    ),
+    "Cross-Origin-Opener-Policy": "same-origin",
+    "Cross-Origin-Resource-Policy": "same-origin",
+    "Referrer-Policy": "no-referrer",
+    "X-Content-Type-Options": "nosniff",
+}
+
+
+def mount_dashboard(application: web.Application) -> None:
+    application.router.add_get("/", _get_index)
+    application.router.add_static(STATIC_PREFIX, STATIC_DIRECTORY)
+    application.on_response_prepare.append(_add_security_headers)
+
+
+async def _get_index(request: web.Request) -> web.FileResponse:
+    return web.FileResponse(STATIC_DIRECTORY / "index.html")
+
+
+async def _add_security_headers(request: web.Request, response: web.StreamResponse) -> None:
+    if request.path == "/" or request.path.startswith(STATIC_PREFIX):
+        response.headers.update(SECURITY_HEADERS)

@@ -1,0 +1,101 @@
+// Element builders and formatters. Strings always become text nodes, never HTML.
+
+const SVG_NAMESPACE = "http://www.w3.org/2000/svg";
+
+function populateElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (typeof value === "function") element.addEventListener(name.slice("on".length), value);
+    else if (value != null && value !== false) element.setAttribute(name, value === true ? "" : value);
+  }
+  replaceChildren(element, ...children);
+  return element;
+}
+
+/** Replace the children of `element`. Arrays are flattened; null, undefined and false are omitted. */
+export function replaceChildren(element, ...children) {
+  element.replaceChildren(...children.flat(2).filter((child) => child != null && child !== false));
+}
+
+export function createElement(tag, attributes = {}, ...children) {
+  return populateElement(document.createElement(tag), attributes, children);
+}
+
+export function createSvgElement(tag, attributes = {}, ...children) {
+  return populateElement(document.createElementNS(SVG_NAMESPACE, tag), attributes, children);
+}
+
+export function createCard(title, ...children) {
+  return createElement(
+    "section",
+    { class: "card", "aria-label": title },
+    createElement("h2", {}, title),
+    ...children,
+  );
+}
+
+export function createToolbar(...children) {
+  return createElement("div", { class: "toolbar" }, ...children);
+}
+
+export function createNote(...children) {
+  return createElement("p", { class: "muted" }, ...children);
+}
+
+export function createBadge(status) {
+  return createElement("span", { class: "badge", "data-status": status }, status);
+}
+
+export function createMessage(severity, text) {
+  return createElement("p", { class: `message ${severity}` }, text);
+}
+
+/** A button that is disabled while `action` runs, and that shows a failure in `output`. */
+export function createActionButton(label, output, action, attributes = {}) {
+  const button = createElement("button", { type: "button", ...attributes }, label);
+  button.addEventListener("click", async () => {
+    button.disabled = true;
+    output.replaceChildren();
+    try {
+      await action();
+    } catch (error) {
+      output.replaceChildren(createMessage("error", error.message));
+    } finally {
+      button.disabled = false;
+    }
+  });
+  return button;
+}
+
+/** A container that shows the elements of `loadContent` once they resolve, or the error and a retry button. */
+export function createAsyncContainer(loadContent) {
+  const container = createElement("div", { class: "stack" });
+  async function load() {
+    replaceChildren(container, createNote("Loading…"));
+    try {
+      replaceChildren(container, await loadContent());
+    } catch (error) {
+      const retryButton = createElement("button", { onclick: load }, "Retry");
+      replaceChildren(container, createMessage("error", error.message), createToolbar(retryButton));
+    }
+  }
+  load();
+  return container;
+}
+
+/** Return a function that formats a number with `decimals` places, and a missing one as a dash. */
+export function createNumberFormatter(decimals, options = {}) {
+  const digits = { minimumFractionDigits: decimals, maximumFractionDigits: decimals };
+  const format = new Intl.NumberFormat(undefined, { ...digits, ...options });
+  return (value) => (value == null ? "–" : format.format(value));
+}
+
+export const formatInteger = createNumberFormatter(0);
+export const formatPercent = createNumberFormatter(1, { style: "percent", signDisplay: "exceptZero" });
+
+export function formatTime(unixSeconds) {
+  return new Date(unixSeconds * 1000).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
+}
+
+export function formatIdentifier(name) {
+  return name[0].toUpperCase() + name.slice(1).replaceAll("_", " ");
+}

@@ -1,0 +1,89 @@
+// One lane's statistic and the member's own cost over the latest periods of a topic.
+
+import { getImmutableJson, getOwnLanes } from "./api.js";
+import { createElement, createNote, createSvgElement, formatIdentifier } from "./dom.js";
+
+const MAX_PERIOD_COUNT = 12;
+const MAX_PERIOD_LABELS = 4;
+const CHART = { width: 340, height: 190, left: 62, right: 312, top: 10, bottom: 164 };
+const collator = new Intl.Collator(undefined, { numeric: true });
+
+async function loadPoint(session, laneName, statistic) {
+  const [result, ownLanes] = await Promise.all([
+    getImmutableJson(`/sessions/${session.id}/result`),
+    getOwnLanes(session),
+  ]);
+  const findLane = (lanes) => lanes.find(({ lane }) => lane === laneName);
+  return {
+    period: session.period,
+    value: findLane(result.lanes)?.[statistic],
+    ownCost: findLane(ownLanes)?.cost,
+  };
+}
+
+/** Return round axis values that enclose `values`. */
+function computeTicks(values) {
+  const [minimum, maximum] = [Math.min(...values), Math.max(...values)];
+  const span = maximum - minimum || Math.abs(maximum) / 10 || 1;
+  const magnitude = 10 ** Math.floor(Math.log10(span / 4));
+  const step = [1, 2, 5, 10].map((factor) => factor * magnitude).find((candidate) => candidate >= span / 4);
+  const firstIndex = Math.floor(minimum / step);
+  const tickCount = Math.max(2, Math.ceil(maximum / step) - firstIndex + 1);
+  return Array.from({ length: tickCount }, (_, index) => (firstIndex + index) * step);
+}
+
+/** A period without a value interrupts the line. */
+function createSeries(points, key, { getX, getY }, formatCost) {
+  const commands = [];
+  const markers = [];
+  points.forEach((point, index) => {
+    if (point[key] == null) return;
+    const [cx, cy] = [getX(index), getY(point[key])];
+    const tooltip = createSvgElement("title", {}, `${point.period}: ${formatCost(point[key])}`);
+    commands.push(`${points[index - 1]?.[key] == null ? "M" : "L"}${cx},${cy}`);
+    markers.push(createSvgElement("circle", { cx, cy, r: 4 }, tooltip));
+  });
+  return createSvgElement(
+    "g",
+    { "data-series": key },
+    createSvgElement("path", { d: commands.join("") }),
+    markers,
+  );
+}
+
+function createChart(points, ticks, formatCost) {
+  const { width, height, left, right, top, bottom } = CHART;
+  const getX = (index) => left + (right - left) * (points.length > 1 ? index / (points.length - 1) : 0.5);
+  const getY = (value) => bottom - ((bottom - top) * (value - ticks[0])) / (ticks.at(-1) - ticks[0]);
+  const labelInterval = Math.ceil(points.length / MAX_PERIOD_LABELS);
+  const createTick = (tick) => [
+    createSvgElement("line", { x1: left, x2: right, y1: getY(tick), y2: getY(tick) }),
+    createSvgElement("text", { x: left - 8, y: getY(tick) + 4, "text-anchor": "end" }, formatCost(tick)),
+  ];
+  const createPeriodLabel = ({ period }, index) =>
+    (points.length - 1 - index) % labelInterval === 0 &&
+    createSvgElement("text", { x: getX(index), y: height - 6, "text-anchor": "middle" }, period);
+  return createSvgElement(
+    "svg",
+    { class: "chart", viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": "Cost by period" },
+    ticks.map(createTick),
+    points.map(createPeriodLabel),
+    ["value", "ownCost"].map((key) => createSeries(points, key, { getX, getY }, formatCost)),
+  );
+}
+
+/** `sessions` are the finished sessions of one topic. They are ordered by period, in natural order. */
+export async function createLaneHistory(sessions, laneName, statistic, formatCost) {
+  const ordered = [...sessions].sort((first, second) => collator.compare(first.period, second.period));
+  const latest = ordered.slice(-MAX_PERIOD_COUNT);
+  const points = await Promise.all(latest.map((session) => loadPoint(session, laneName, statistic)));
+  const values = points.flatMap(({ value, ownCost }) => [value, ownCost]).filter((value) => value != null);
+  if (values.length === 0) return createNote("The lane was withheld in every period.");
+  const legend = createElement(
+    "div",
+    { class: "legend" },
+    createElement("span", { "data-series": "value" }, formatIdentifier(statistic)),
+    createElement("span", { "data-series": "ownCost" }, "Your cost"),
+  );
+  return [createChart(points, computeTicks(values), formatCost), legend];
+}

@@ -1,0 +1,84 @@
+// The view of one session: its progress, and the upload form or the result.
+
+import { getImmutableJson } from "./api.js";
+import { createAsyncContainer, createBadge, createElement, createMessage, createNote } from "./dom.js";
+import { formatIdentifier, formatInteger, formatTime, replaceChildren } from "./dom.js";
+import { createEvidenceCard } from "./evidence.js";
+import { createResultCards } from "./result.js";
+import { createOwnInputCard, createUploadCards } from "./upload.js";
+
+const PHASES = [
+  "submission",
+  "queued",
+  "contribution",
+  "agreement",
+  "mixing",
+  "audit",
+  "lanes",
+  "prices",
+  "finished",
+];
+const SHORT_ID_LENGTH = 12;
+
+function createProgress(session) {
+  const currentIndex = PHASES.indexOf(session.phase);
+  const createStep = (phase, index) =>
+    createElement(
+      "li",
+      { class: index < currentIndex && "complete", "aria-current": index === currentIndex && "step" },
+      formatIdentifier(phase),
+    );
+  return createElement("ol", { class: "progress", "aria-label": "Progress" }, PHASES.map(createStep));
+}
+
+function createHeader(session) {
+  const isFinal = session.finished_at !== null;
+  return [
+    createElement("h1", {}, `${session.topic} · ${session.period} `, createBadge(session.status)),
+    createNote(
+      "Session ",
+      createElement("code", { title: session.id }, session.id.slice(0, SHORT_ID_LENGTH)),
+      ` · roster ${session.roster_version}`,
+      isFinal && ` · finished ${formatTime(session.finished_at)}`,
+    ),
+    !isFinal && createProgress(session),
+    session.reason && createMessage(session.status === "refused" ? "error" : "warning", session.reason),
+  ];
+}
+
+async function createBody(session, getState) {
+  if (session.status === "refused") {
+    return [
+      createNote("Nothing was published. Your file can be submitted again."),
+      createEvidenceCard(session, {}),
+    ];
+  }
+  const spec = await getImmutableJson(`/sessions/${session.id}/spec`);
+  if (session.status === "done") return createResultCards(session, spec, getState);
+  if (session.status !== "open") return createOwnInputCard(session, spec);
+  const deadline = spec.closes_at
+    ? `closes ${formatTime(spec.closes_at)}`
+    : "open until the organizer closes it";
+  const summary = createNote(`${formatInteger(spec.lanes.length)} lanes; ${deadline}.`);
+  return [summary, await createUploadCards(session, spec, getState().node.is_organizer)];
+}
+
+export function createSessionView(sessionId) {
+  const header = createElement("div");
+  const body = createElement("div");
+  let latestState = null;
+  let renderedStatus = null;
+  function update(state) {
+    latestState = state;
+    const session = state.sessions.find(({ id }) => id === sessionId);
+    replaceChildren(
+      header,
+      session ? createHeader(session) : createNote("The node does not know this session yet."),
+    );
+    if (session && session.status !== renderedStatus) {
+      renderedStatus = session.status;
+      body.replaceChildren(createAsyncContainer(() => createBody(session, () => latestState)));
+    }
+  }
+  return { element: createElement("div", { class: "stack" }, header, body), update };
+}
