@@ -9,7 +9,7 @@ import numpy as np
 
 
 def estimate_with_fixed_bands(costs, minimums, maximums, band_count=4):
-    """Clip to that one of `band_count` half-overlapping geometric bands whose center is nearest the median."""
+    """Clip to the band centered nearest the median, of `band_count` half-overlapping geometric bands."""
     steps = np.log(maximums / minimums) / (band_count + 1)
     centers = np.clip(np.rint(np.log(np.nanmedian(costs, axis=0) / minimums) / steps), 1, band_count)
     lower, upper = (minimums * np.exp((centers + offset) * steps) for offset in (-1, 1))

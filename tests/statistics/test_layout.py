@@ -15,6 +15,7 @@ from tests.statistics.support import (
     compute_vector,
     create_spec,
     create_submissions,
+    generate_costs,
     get_column,
     open_groups,
 )
@@ -62,6 +63,14 @@ def test_means_are_exact_for_any_ranges(seed):
         assert lane.mean == sum(lane_costs) / lane.count
         expected = Fraction(sum(map(int.__mul__, lane_costs, lane_volumes)), sum(lane_volumes))
         assert lane.weighted_mean == pytest.approx(float(expected), rel=1e-13)
+
+
+def test_means_are_correctly_rounded():
+    costs = generate_costs(np.random.default_rng(1), 7, 300)
+    lanes = aggregate_submissions(create_spec([(400, 6000)] * 300), create_submissions(costs)).decode_lanes()
+    assert [lane.mean for lane in lanes] == [
+        float(Fraction(total, 700)) for total in costs.sum(axis=0).tolist()
+    ]
 
 
 @pytest.mark.parametrize("member_count", [9, 210, 211, 1000, 1261, 1262, 4000, 44_868, 44_869, 100_000])
@@ -157,4 +166,4 @@ def test_results_are_bit_identical_on_every_machine():
     )
     costs = 100_000 + np.arange(17 * 9).reshape(17, 9) ** 3 % 150_001
     lanes = aggregate_submissions(spec, create_submissions(costs, costs % 97 + 1)).decode_lanes()
-    assert hashlib.sha256(msgspec.json.encode(lanes)).hexdigest()[:16] == "c2d1893f8c8216c9"
+    assert hashlib.sha256(msgspec.json.encode(lanes)).hexdigest()[:16] == "8c27380c3986270f"

@@ -15,7 +15,7 @@ from peermean.statistics.component import Component, Frame, Inputs, Totals
 from peermean.statistics.constraints import PriceConstraints, find_exposing_couplings
 from peermean.statistics.gadgets import LaneBlock
 from peermean.statistics.joint_problem import decode_solution
-from peermean.statistics.means import MeanSums
+from peermean.statistics.means import Average, MeanSums
 from peermean.statistics.prices import QuadraticCost, SummedCost, TabulatedCost
 from peermean.statistics.ranks import BucketCounts
 from peermean.statistics.results import Columns, LaneResult, build_lane_results, describe_statistic
@@ -106,14 +106,22 @@ class Layout:
         `prices` is the agreed proposal. Without one, the prices of linked lanes are withheld.
         """
         totals = self._read_totals(total, opened_groups)
-        columns = self._compute_mean_columns(totals, byzantine_bound)
+        averages = self._read_averages(totals)
+        columns: Columns = {}
+        for name, average in averages.items():
+            values, compute_interval = average.compute_values(), average.compute_interval
+            columns |= describe_statistic(
+                name, values, compute_interval, totals.counts, byzantine_bound, has_tolerance=False
+            )
         if self._buckets is not None:
             columns |= self._buckets.compute_columns(totals, byzantine_bound)
         if self.spec.objective is not None:
             solution = decode_solution(self._constraints, prices) if prices else None
             columns |= self._read_cost(totals).compute_columns(solution, byzantine_bound)
-        counts = self.read_counts(total)
-        return build_lane_results(self.spec.lane_names, counts, totals.is_published, columns, self.spec.scale)
+        columns = {name: column / self.spec.scale for name, column in columns.items()}
+        # One division instead of two, so that a mean is the correctly rounded quotient.
+        columns |= {name: average.compute_values(self.spec.scale) for name, average in averages.items()}
+        return build_lane_results(self.spec.lane_names, self.read_counts(total), totals.is_published, columns)
 
     def _add_components(self, frame: Frame) -> list[Component]:
         spec, objective = self.spec, self.spec.objective
@@ -155,22 +163,11 @@ class Layout:
             raise ValueError("the session has no objective")
         return QuadraticCost(self.spec, self._constraints, totals, self._means.read_weighted_mean(totals))
 
-    def _compute_mean_columns(self, totals: Totals, byzantine_bound: int) -> Columns:
-        columns: Columns = {}
+    def _read_averages(self, totals: Totals) -> dict[str, Average]:
         if self._means is None:
-            return columns
+            return {}
         readers = {"mean": self._means.read_mean, "weighted_mean": self._means.read_weighted_mean}
-        for name in filter(readers.__contains__, self.spec.statistics):
-            average = readers[name](totals)
-            columns |= describe_statistic(
-                name,
-                average.compute_values(),
-                average.compute_interval,
-                totals.counts,
-                byzantine_bound,
-                False,
-            )
-        return columns
+        return {name: read(totals) for name, read in readers.items() if name in self.spec.statistics}
 
 
 def build_layout(spec: SessionSpec, member_count: int, contributor_threshold: int) -> Layout:

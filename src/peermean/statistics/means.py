@@ -27,8 +27,8 @@ class Average:
     counts: IntegerArray
     max_weight: int
 
-    def compute_values(self) -> FloatArray:
-        return self.sums / self.weights
+    def compute_values(self, scale: int = 1) -> FloatArray:
+        return self.sums / (self.weights * scale)
 
     def compute_liar_weights(self, liar_counts: IntegerArray) -> FloatArray:
         """Return the largest total weight that `liar_counts` contributors can have."""

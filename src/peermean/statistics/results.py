@@ -90,15 +90,13 @@ def describe_statistic(
 
 
 def build_lane_results(
-    names: list[str], counts: IntegerArray, is_published: BooleanArray, columns: Columns, scale: int
+    names: list[str], counts: IntegerArray, is_published: BooleanArray, columns: Columns
 ) -> list[LaneResult]:
-    """Convert `columns` from fixed-point units and blank them on withheld lanes and where NaN."""
+    """Return `columns` by lane, with None on withheld lanes and for NaN. Adding 0.0 turns -0.0 into 0.0."""
     fields = LaneResult.__struct_fields__[2:]
     last_index = max(map(fields.index, columns))
     figures = [
-        np.where(
-            is_published & ~np.isnan(columns[field]), columns[field] / scale + 0.0, np.array(None)
-        ).tolist()
+        np.where(is_published & ~np.isnan(columns[field]), columns[field] + 0.0, np.array(None)).tolist()
         if field in columns
         else [default] * len(names)
         for field, default in zip(fields[: last_index + 1], LaneResult.__struct_defaults__, strict=False)
