@@ -9,9 +9,10 @@ import pytest
 from peermean.crypto.multisignatures import aggregate_signatures
 from peermean.protocol.agreement import Consensus, ManifestAgreement, Subject
 from peermean.protocol.agreement.decision import compute_value_digest, compute_vote_statement
-from peermean.protocol.agreement.messages import Certificate, CertifiedValue, Phase
+from peermean.protocol.agreement.messages import Certificate, CertifiedValue, Evidence, Phase, Proposal
 from peermean.protocol.agreement.planning import select_lane_mask_issuers
 from peermean.protocol.agreement.proposer import Proposer
+from peermean.protocol.agreement.validation import COMMITTEE_COUNT
 from peermean.protocol.agreement.voter import Voter
 from peermean.protocol.manifest import (
     Accusation,
@@ -27,6 +28,8 @@ from peermean.protocol.mixing.schedule import plan_schedule
 from peermean.protocol.quorum import QuorumCertificate, encode_bitmap
 from peermean.protocol.views import SkipNotice, ViewNotice
 from tests.protocol.agreement_harness import SESSION_ID, MemoryContext, Network, create_entry
+
+NO_EVIDENCE = msgspec.msgpack.encode(Evidence())
 
 
 def with_proposer(proposer_class):
@@ -243,9 +246,45 @@ def test_four_lying_neighbors_cannot_certify_a_forged_entry():
         rebuild_manifest(network.contexts[1], [create_entry(network.roster, 0, is_empty=True), *entries[1:]])
     )
     signers = [member for member in network.members if member not in network.roster.neighbors[0][4:]]
-    message = sign_certificate(network, signers, 0, Phase.PREPARE, value, b"\x91\x2f")
+    message = sign_certificate(network, signers, 0, Phase.PREPARE, value, NO_EVIDENCE)
     network.contexts[1].dispatch(2, msgspec.msgpack.encode(message))
     assert network.violations == [(1, 2, "the prepare certificate of view 0 lacks evidence")]
+
+
+def test_verifier_checks_the_schedule_if_no_committee_signed():
+    network = Network(40).start()
+    context = network.contexts[1]
+    entries = [create_entry(network.roster, member) for member in network.members]
+    manifest = rebuild_manifest(context, entries)
+    centers = [network.get_leader(index, "committee") for index in range(COMMITTEE_COUNT)]
+    abstainers = {member for center in centers for member in network.roster.neighbors[center][:4]}
+    signers = [member for member in network.members if member not in abstainers]
+    certificates = tuple(
+        contribution.own_entry_certificate for contribution in network.contributions.values()
+    )
+    evidence = msgspec.msgpack.encode(Evidence(certificates))
+    for candidate, is_adopted in [(shorten_schedule(context, manifest), False), (manifest, True)]:
+        message = sign_certificate(network, signers, 0, Phase.PREPARE, encode_manifest(candidate), evidence)
+        context.dispatch(2, msgspec.msgpack.encode(message))
+        assert (network.agreements[1].consensus.voter.lock == message) == is_adopted
+
+
+def test_unauthentic_certificates_and_proposals_are_rejected():
+    network = Network().start()
+    value = encode_manifest(refuse_early(network.contexts[0], None))
+    quorum = range(network.roster.quorum)
+    commit = sign_certificate(network, quorum, 0, Phase.COMMIT, value).certificate
+    prepare = sign_certificate(network, quorum, 0, Phase.PREPARE, value).certificate
+    for message, violation in [
+        (sign_certificate(network, quorum[1:], 0, Phase.COMMIT, value), "no valid quorum"),
+        (CertifiedValue(msgspec.structs.replace(prepare, phase=Phase.COMMIT), value), "no valid quorum"),
+        (msgspec.structs.replace(commit, view=1), "no valid quorum"),
+        (CertifiedValue(commit, encode_manifest(refuse_early(network.contexts[1], None))), "another value"),
+        (Proposal("manifest", 0, value, None, bytes(64)), "invalid signature"),
+    ]:
+        network.contexts[1].dispatch(2, msgspec.msgpack.encode(message))
+        assert violation in network.violations.pop()[2]
+    assert network.run_to_decision().refusal is None
 
 
 def test_voter_obeys_both_rules_across_restarts():
