@@ -26,6 +26,7 @@ from peermean.protocol.contribution.items import (
     get_seeded_points,
     hash_payload,
 )
+from peermean.protocol.contribution.lane_masks import compute_group_fingerprints
 from peermean.protocol.contribution.messages import Binding, Commitment, DealingHeader, ReceivedMask
 from peermean.protocol.contribution.scheme import Scheme
 
@@ -78,10 +79,7 @@ class DealingBuilder:
             mask = self.scheme.scatter_item(item, sharing.vectors[get_secret_point(item, self.scheme.degree)])
             self.masked_input = subtract_vectors(self.masked_input, mask)
             if item == self.scheme.lane_item:
-                self._lane_roots = tuple(
-                    self.scheme.lane_geometry.compute_payload_root(payload, sharing.vectors[point])
-                    for point, payload in sharing.payloads.items()
-                )
+                self._lane_roots = self.compute_lane_roots(sharing)
         return compute_issuer_commitment(
             self.scheme.session_id, self.dealer, self._mask_hashes, self._lane_roots
         )
@@ -144,11 +142,16 @@ class DealingBuilder:
         rows = (challenge.compute_fingerprint(sharing.vectors[point]) for point in TABLE_POINTS)
         return Binding(user_seed, encode_table(rows))
 
+    def compute_lane_roots(self, sharing: Sharing) -> tuple[bytes, ...]:
+        geometry = self.scheme.lane_geometry
+        return tuple(
+            geometry.compute_payload_root(payload, geometry.build_rows(sharing.vectors[point]))
+            for point, payload in sharing.payloads.items()
+        )
+
     def compute_lane_table(self, sharing: Sharing, challenge_seed: bytes) -> bytes:
         geometry = self.scheme.lane_geometry
         return encode_table(
-            geometry.compute_fingerprints(
-                challenge_seed, geometry.get_group_elements(sharing.vectors[point]), geometry.all_groups
-            )
+            compute_group_fingerprints(challenge_seed, geometry.build_rows(sharing.vectors[point]))
             for point in TABLE_POINTS
         )

@@ -14,13 +14,22 @@ table holds the fingerprints at the points 1 to F + 1, which determine those at 
 """
 
 from collections.abc import Iterable
+from functools import cache
 
 import numpy as np
+from blake3 import blake3
 
-from peermean.crypto.field import FieldVector, decode_vector, encode_vector, expand_seed
+from peermean.crypto.field import (
+    FieldMatrix,
+    FieldVector,
+    compute_inner_products,
+    decode_vector,
+    encode_vector,
+    expand_seed,
+)
 from peermean.crypto.fingerprint import FINGERPRINT_LENGTH
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
-from peermean.crypto.secret_sharing import interpolate_share
+from peermean.crypto.secret_sharing import compute_lagrange_weights
 from peermean.protocol.step import ProtocolViolationError
 from peermean.roster import FAULT_BOUND
 
@@ -30,6 +39,7 @@ INPUT_ITEM = 0
 TABLE_POINTS = tuple(range(1, SHARE_THRESHOLD + 1))
 SEEDED_POINTS = tuple(range(1, FAULT_BOUND + 1))
 """The holders whose shares of the masked input and of the lane mask are seeds."""
+_SHARE_HASH_KEY = compute_digest("share")
 
 
 def get_lane_item(degree: int) -> int:
@@ -50,7 +60,7 @@ def get_seeded_points(item: int, degree: int) -> tuple[int, ...]:
 
 
 def hash_payload(payload: bytes) -> bytes:
-    return compute_digest("share", payload)
+    return blake3(payload, key=_SHARE_HASH_KEY).digest()
 
 
 def get_share_hash(share_hashes: bytes, point: int) -> bytes:
@@ -79,10 +89,15 @@ def encode_table(rows: Iterable[FieldVector]) -> bytes:
 def evaluate_table(table: bytes, row_count: int, point: int) -> FieldVector:
     """Return the `row_count` fingerprints that `table` implies at `point`, as a matrix."""
     rows = decode_peer_vector(table, SHARE_THRESHOLD * row_count * FINGERPRINT_LENGTH)
-    shares = dict(zip(TABLE_POINTS, rows.reshape(SHARE_THRESHOLD, -1), strict=True))
-    return interpolate_share(shares, point).reshape(row_count, FINGERPRINT_LENGTH)
+    fingerprints = compute_inner_products(_get_table_weights(point), rows.reshape(SHARE_THRESHOLD, -1).T)
+    return fingerprints.reshape(row_count, FINGERPRINT_LENGTH)
+
+
+@cache
+def _get_table_weights(point: int) -> FieldMatrix:
+    return np.array([compute_lagrange_weights(TABLE_POINTS, point)], dtype=np.uint32)
 
 
 def require_equal(actual: FieldVector, expected: FieldVector, description: str) -> None:
-    if not np.array_equal(actual, expected):
+    if actual.tobytes() != expected.tobytes():
         raise ProtocolViolationError(f"{description} does not match its fingerprint")

@@ -1,31 +1,33 @@
 """The form in which a lane mask is dealt, so that single groups can be opened verifiably.
 
 The dealt vector has no element for a public position, so the mask is zero there by construction. It holds,
-for each group, 4 blinding elements and the group's values, and then the layout's blinding positions.
+for each group, 4 blinding elements and the group's values, and then the layout's blinding positions. Hashes
+and fingerprints are computed on a matrix with one zero-padded row per group.
 
 A group's fingerprint is its blinding plus 4 random linear combinations of its values. It is uniform, and it
-misses an error that was committed before the challenge with probability 2^-124. A payload's root covers one
+misses an error that was committed before the challenge with probability 2^-123. A payload's root covers one
 salted hash per group. The salts derive from the payload, whose blinding positions are never opened.
 """
-
-from hashlib import sha256
 
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
-from peermean.crypto.field import ELEMENT_SIZE, MODULUS, FieldVector, encode_vector, expand_seed
+from peermean.crypto.batch_hashing import WordMatrix, hash_rows
+from peermean.crypto.field import ELEMENT_SIZE, FieldMatrix, FieldVector, compute_inner_products, expand_seed
 from peermean.crypto.fingerprint import FINGERPRINT_LENGTH
 from peermean.crypto.hashing import compute_digest
 from peermean.statistics.layout import PUBLIC_GROUP, Layout
 
-SALT_SIZE = 16
+SALT_WORD_COUNT = 4
+_LEAF_NODE_DEPTH = 255
+"""Separates these hashes from the nodes of a proof's Merkle tree."""
 
 GroupMask = NDArray[np.bool_]
 
 
 class LaneGeometry:
-    """Maps between a layout's positions and the elements of the dealt vector."""
+    """Maps between a layout's positions, the elements of the dealt vector, and the rows of the groups."""
 
     def __init__(self, layout: Layout) -> None:
         self.group_count = layout.group_count
@@ -38,10 +40,10 @@ class LaneGeometry:
         self._positions = positions[order]
         blinding_counts = FINGERPRINT_LENGTH * np.minimum(groups + 1, self.group_count)
         self._value_indexes = np.arange(len(groups)) + blinding_counts
-        self._sizes = np.bincount(groups, minlength=self.group_count + 1)[:-1] + FINGERPRINT_LENGTH
-        self._starts = np.cumsum(self._sizes) - self._sizes
+        sizes = np.bincount(groups, minlength=self.group_count + 1)[:-1] + FINGERPRINT_LENGTH
+        self._is_element = np.arange(sizes.max()) < sizes[:, np.newaxis]
         self.length = len(groups) + FINGERPRINT_LENGTH * self.group_count
-        self.all_groups: GroupMask = np.ones(self.group_count, dtype=np.bool_)
+        self._group_element_count = int(sizes.sum())
 
     def scatter_values(self, dealt_vector: FieldVector) -> FieldVector:
         """Return the mask at the layout's positions."""
@@ -49,56 +51,31 @@ class LaneGeometry:
         mask[self._positions] = dealt_vector[self._value_indexes]
         return mask
 
-    def get_element_indexes(self, groups: GroupMask) -> NDArray[np.intp]:
-        """Return the indexes of the blinding and the values of `groups` in the dealt vector."""
-        return np.flatnonzero(np.repeat(groups, self._sizes))
+    def build_rows(self, dealt_vector: FieldVector) -> FieldMatrix:
+        """Return the row of every group."""
+        return _pad_rows(dealt_vector[: self._group_element_count], self._is_element)
 
-    def extract_values(self, elements: FieldVector, groups: GroupMask) -> FieldVector:
-        """Return the values among the `elements` of `groups`, in the order of the layout's positions."""
+    def count_elements(self, groups: GroupMask) -> int:
+        return int(np.count_nonzero(self._is_element[groups]))
+
+    def pack_rows(self, rows: FieldMatrix, groups: GroupMask) -> FieldVector:
+        """Remove the padding from `rows`, which are those of `groups`."""
+        elements: FieldVector = rows[self._is_element[groups]]
+        return elements
+
+    def unpack_rows(self, elements: FieldVector, groups: GroupMask) -> FieldMatrix:
+        """Invert `pack_rows`."""
+        return _pad_rows(elements, self._is_element[groups])
+
+    def extract_values(self, rows: FieldMatrix, groups: GroupMask) -> FieldVector:
+        """Return the values in `rows`, which are those of `groups`, ordered by layout position."""
         dealt_vector = np.zeros(self.length, dtype=np.uint32)
-        dealt_vector[self.get_element_indexes(groups)] = elements
+        is_selected = (self._is_element & groups[:, np.newaxis])[self._is_element]
+        dealt_vector[: self._group_element_count][is_selected] = self.pack_rows(rows, groups)
         return self.scatter_values(dealt_vector)[get_group_positions(self._layout, groups)]
 
-    def compute_fingerprints(
-        self, challenge_seed: bytes, elements: FieldVector, groups: GroupMask
-    ) -> FieldVector:
-        """Return one row per group of `groups`, whose blinding and values are `elements`."""
-        seed = compute_digest("group challenge", challenge_seed)
-        weights = expand_seed(seed, self.length * FINGERPRINT_LENGTH).astype(np.uint64)
-        weights = weights.reshape(self.length, FINGERPRINT_LENGTH)
-        for offset, unit_row in enumerate(np.eye(FINGERPRINT_LENGTH, dtype=np.uint64)):
-            weights[self._starts + offset] = unit_row
-        products = weights[self.get_element_indexes(groups)] * elements[:, None] % MODULUS
-        sizes = self._sizes[groups]
-        sums = np.add.reduceat(products, np.cumsum(sizes) - sizes)
-        fingerprints: FieldVector = (sums % MODULUS).astype(np.uint32)
-        return fingerprints
-
-    def derive_salts(self, payload: bytes) -> NDArray[np.uint8]:
-        """Return one row of salt per group."""
-        stream = blake3(compute_digest("group salts", payload)).digest(self.group_count * SALT_SIZE)
-        return np.frombuffer(stream, dtype=np.uint8).reshape(self.group_count, SALT_SIZE)
-
-    def compute_leaves(self, elements: FieldVector, salts: bytes, groups: GroupMask) -> bytes:
-        """Return the concatenated hashes of `groups`, given their `elements` and `salts`."""
-        data = encode_vector(elements)
-        ends = (np.cumsum(self._sizes[groups]) * ELEMENT_SIZE).tolist()
-        return b"".join(
-            [
-                sha256(salts[offset : offset + SALT_SIZE] + data[start:end]).digest()
-                for offset, start, end in zip(range(0, len(salts), SALT_SIZE), [0, *ends], ends, strict=False)
-            ]
-        )
-
-    def get_group_elements(self, dealt_vector: FieldVector) -> FieldVector:
-        """Return `dealt_vector` without the layout's blinding positions."""
-        return dealt_vector[: self._sizes.sum()]
-
-    def compute_payload_root(self, payload: bytes, dealt_vector: FieldVector) -> bytes:
-        salts = self.derive_salts(payload).tobytes()
-        return compute_root(
-            self.compute_leaves(self.get_group_elements(dealt_vector), salts, self.all_groups)
-        )
+    def compute_payload_root(self, payload: bytes, rows: FieldMatrix) -> bytes:
+        return compute_root(compute_leaves(derive_salts(payload, self.group_count), rows))
 
 
 def get_group_positions(layout: Layout, groups: GroupMask) -> NDArray[np.intp]:
@@ -107,5 +84,33 @@ def get_group_positions(layout: Layout, groups: GroupMask) -> NDArray[np.intp]:
     return positions[groups[layout.position_groups[positions]]]
 
 
-def compute_root(leaves: bytes) -> bytes:
-    return compute_digest("group leaves", leaves)
+def compute_group_fingerprints(challenge_seed: bytes, rows: FieldMatrix) -> FieldMatrix:
+    seed = compute_digest("group challenge", challenge_seed)
+    weights = expand_seed(seed, FINGERPRINT_LENGTH * rows.shape[1]).reshape(FINGERPRINT_LENGTH, -1)
+    weights[:, :FINGERPRINT_LENGTH] = np.eye(FINGERPRINT_LENGTH, dtype=np.uint32)
+    return compute_inner_products(rows, weights)
+
+
+def derive_salts(payload: bytes, group_count: int) -> WordMatrix:
+    stream = blake3(compute_digest("group salts", payload)).digest(
+        group_count * SALT_WORD_COUNT * ELEMENT_SIZE
+    )
+    return decode_words(stream, SALT_WORD_COUNT)
+
+
+def decode_words(data: bytes, row_length: int) -> WordMatrix:
+    return np.frombuffer(data, dtype="<u4").reshape(-1, row_length)
+
+
+def compute_leaves(salts: WordMatrix, rows: FieldMatrix) -> WordMatrix:
+    return hash_rows(salts, rows, _LEAF_NODE_DEPTH)
+
+
+def compute_root(leaves: WordMatrix) -> bytes:
+    return compute_digest("group leaves", leaves.astype("<u4", copy=False).tobytes())
+
+
+def _pad_rows(elements: FieldVector, is_element: NDArray[np.bool_]) -> FieldMatrix:
+    rows = np.zeros(is_element.shape, dtype=np.uint32)
+    rows[is_element] = elements
+    return rows

@@ -27,7 +27,7 @@ from peermean.protocol.contribution.items import (
     hash_payload,
     require_equal,
 )
-from peermean.protocol.contribution.lane_masks import LaneGeometry
+from peermean.protocol.contribution.lane_masks import LaneGeometry, compute_group_fingerprints
 from peermean.protocol.contribution.messages import DealingHeader
 from peermean.protocol.step import ProtocolViolationError
 from peermean.roster import Roster
@@ -132,8 +132,8 @@ class PublicDealing:
 
     def _verify_lane_share(self, point: int, payload: bytes, vector: FieldVector, lane_table: bytes) -> None:
         geometry = self.scheme.lane_geometry
-        if geometry.compute_payload_root(payload, vector) != self.header.commitment.lane_roots[point]:
+        rows = geometry.build_rows(vector)
+        if geometry.compute_payload_root(payload, rows) != self.header.commitment.lane_roots[point]:
             raise ProtocolViolationError("the lane mask's share does not match its root")
-        elements = geometry.get_group_elements(vector)
-        fingerprints = geometry.compute_fingerprints(self.challenge_seed, elements, geometry.all_groups)
+        fingerprints = compute_group_fingerprints(self.challenge_seed, rows)
         require_equal(fingerprints, evaluate_table(lane_table, geometry.group_count, point), "a group")

@@ -108,7 +108,9 @@ class Opening(Step):
 
     def _add_stored_shares(self, vertex: int, include_masks: bool) -> None:
         if vertex in self._assemblers:
-            self._assemblers[vertex].add_shares(self._stored.load_shares(vertex, include_masks))
+            # A stored share that is corrupt is recovered like a missing one.
+            with suppress(ProtocolViolationError):
+                self._assemblers[vertex].add_shares(self._stored.load_shares(vertex, include_masks))
             self._check_value(vertex)
 
     def _check_value(self, vertex: int) -> None:
