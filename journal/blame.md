@@ -1,0 +1,50 @@
+# Blame after a failed audit
+
+## Problem
+
+A lie inside the trim band passes the filter and spreads to every member within a few rounds. The audit rejects the sum
+and adds the values directly, which makes one member fetch n vectors. A constant liar must not cause that in every
+session, and everyone downstream of it has also sent wrong states, in good faith.
+
+## Decision
+
+Positions of the recurrence are independent and its arithmetic is exact. The auditor floods all values at up to 4 wrong
+positions (16 KB at 1,000 members), and each member replays the whole graph on them (1.3 ms) and reports its first wrong
+inputs. An accused member that reports no earlier wrong input is a root. States are ordered by round and then by source,
+so that forwarded and recomputed states need no special case.
+
+| Option | Why not |
+|---|---|
+| Fingerprints of states | Rounding is not linear, so they cannot predict a state |
+| Signed states, as transferable evidence | 280 verifications in each honest session, about 13 ms, for a decision that affects only speed |
+| Only members with a wrong result report | A member with a wrong input and a right result would look like a root |
+| Distrust only the accused | A liar excuses itself by accusing an honest neighbor one round earlier |
+| One wrong state per report | Of two liars next to the same member in one round, one loses an accuser |
+
+These were rejected on paper. One rule failed in a test: at first, only F + 1 neighbors of the accused cleared the
+accusers. A member that lies in a recomputation sends to the neighbors of another vertex, so all of them became suspects.
+Now F + 1 accusers in any one neighborhood suffice.
+
+A lost report makes its honest sender look like a root, so the auditor polls the accused before it decides.
+
+## Results
+
+In the test harness:
+
+| Liars | Members | Sessions with a direct sum | Honest members distrusted |
+|---|---|---|---|
+| 1, 10 or 31 (a maximal placement), biased in every round | 200 | 1 of 3 | 0 |
+| One code changed by 1 in one round | 30 | 1 of 3 | 0 |
+| Two adjacent, in rounds 2 and 8 | 30 | 2 of 4 | 0 |
+| A lie to one neighbor | 30 | 1 of 2 | 1, that neighbor |
+| A lie and a false accusation | 30 | 1 of 2 | 1, the accused |
+
+With 31 distrusted members among 200, a session took the same 18 ticks as without, and about 30% more bytes. Distrust is
+that cheap, so it lasts 500 sessions and needs no proof.
+
+## Limits
+
+- An earlier lie hides later ones, so k staggered liars can cause k direct sums.
+- A Byzantine member among the first 8 auditors can name honest members. A member accepts a verdict only if its own result
+  was wrong or missing, and keeps at most 2B entries, so the cost is traffic and, through eviction, more direct sums.
+- A member that loses its distrust set next to a liar causes one more direct sum, and becomes a suspect itself.
