@@ -1,0 +1,279 @@
+"""An in-memory network that runs contribution and opening, with a manifest built from the entries."""
+
+import heapq
+import itertools
+import random
+from collections import Counter
+from functools import cache, partial, reduce
+from operator import or_
+
+import msgspec
+import numpy as np
+
+from peermean.crypto.field import sum_vectors
+from peermean.crypto.range_proof import Prover
+from peermean.identity import Identity
+from peermean.protocol import contribution, opening
+from peermean.protocol.certificates import verify_entry_certificate
+from peermean.protocol.manifest import build_manifest, get_lane_mask_centers
+from peermean.protocol.step import PeerMemory, ProtocolViolationError
+from peermean.roster import create_local_roster
+from peermean.statistics.layout import BLINDING_GROUP, PUBLIC_GROUP, build_layout
+from peermean.statistics.spec import decode_spec
+from peermean.testing.freight import generate_market
+
+SESSION_ID = b"s" * 32
+ROTATION_SEED = b"r" * 32
+DECODER = msgspec.msgpack.Decoder(reduce(or_, contribution.MESSAGE_TYPES + opening.MESSAGE_TYPES))
+
+
+@cache
+def create_members(member_count):
+    identities = [
+        Identity.from_seed(f"member-{index:04}", index.to_bytes(32, "big")) for index in range(member_count)
+    ]
+    return identities, create_local_roster(identities, [None] * member_count)
+
+
+def create_contribution_class(dealer_class):
+    return type("CustomContribution", (contribution.Contribution,), {"dealer_class": dealer_class})
+
+
+def mutate_message(value, generator):
+    """Return `value` with one random field changed, and with its types intact."""
+    if isinstance(value, msgspec.Struct):
+        if not value.__struct_fields__:
+            return value
+        name = generator.choice(value.__struct_fields__)
+        return msgspec.structs.replace(value, **{name: mutate_message(getattr(value, name), generator)})
+    if isinstance(value, bool):
+        return not value
+    if isinstance(value, int):
+        return generator.choice([-1, 0, value + 1, 2**40])
+    if not value:
+        return value
+    index = generator.randrange(len(value))
+    if generator.random() < 0.3:
+        return generator.choice([value[:index], value + value[:1], value[::-1]])
+    if isinstance(value, bytes):
+        return value[:index] + bytes([value[index] ^ generator.randrange(1, 256)]) + value[index + 1 :]
+    return (*value[:index], mutate_message(value[index], generator), *value[index + 1 :])
+
+
+class Member:
+    """The `Context` of one member, and its steps."""
+
+    def __init__(self, network, index, storage):
+        self.network = network
+        self.roster = network.roster
+        self.identity = network.identities[index]
+        self.own_index = index
+        self.neighbors = self.roster.neighbors[index]
+        self.session_id = SESSION_ID
+        self.rotation_seed = ROTATION_SEED
+        self.layout = network.layout
+        self.memory = PeerMemory()
+        self.storage = storage
+        self.is_witnessed = True
+        self.report_ticks = []
+        self.opened_vertices = []
+        self.lane_evidence = None
+        self.observations = []
+        contribution_class = network.contribution_classes.get(index, contribution.Contribution)
+        self.contribution = contribution_class(self, lambda: self.report_ticks.append(network.now))
+        self.opening = opening.Opening(self, self.opened_vertices.append)
+        self.lane_opening = opening.LaneOpening(self, partial(setattr, self, "lane_evidence"))
+        self.steps = (*self.contribution.steps, self.opening, self.lane_opening)
+        self.handlers = {key: handler for step in self.steps for key, handler in step.get_handlers().items()}
+
+    def send(self, peer, message):
+        self.network.send_message(self.own_index, peer, message)
+
+    def withdraw(self, message_type, peer=None):
+        pass
+
+    def broadcast(self, message, origin):
+        for neighbor in self.neighbors:
+            self.send(neighbor, message)
+
+    def is_down(self, peer):
+        return peer in self.network.down_members
+
+    def call_after_ticks(self, tick_count, callback):
+        self.network.schedule_event(tick_count, partial(self._run_callback, callback))
+
+    def call_soon(self, callback):
+        self.call_after_ticks(0, callback)
+
+    def store(self, key, value):
+        self.storage[key] = value
+
+    def load(self, key):
+        return self.storage.get(key)
+
+    def call_when_durable(self, callback):
+        self.call_after_ticks(0.05, callback)
+
+    def call_when_witnessed(self, callback):
+        if self.is_witnessed:
+            self.call_after_ticks(0.5, callback)
+
+    def generate_random_bytes(self, size):
+        return self.network.random.randbytes(size)
+
+    def record_observation(self, member, description):
+        self.observations.append((member, description))
+
+    def _run_callback(self, callback):
+        if self.network.members[self.own_index] is self and not self.is_down(self.own_index):
+            callback()
+
+
+class Network:
+    """Delays, reorders and duplicates messages. `rewrite(sender, peer, message)` may alter or drop them."""
+
+    def __init__(self, member_count=16, lane_count=12, seed=0, contribution_classes=None, **spec_fields):
+        self.identities, self.roster = create_members(member_count)
+        self.market = generate_market(member_count, lane_count, seed)
+        document = self.market.get_spec_document("dry-van", "2027-01", **spec_fields)
+        self.layout = build_layout(decode_spec(msgspec.json.encode(document)), member_count, 5)
+        self.submissions = [self.market.get_submission(index) for index in range(member_count)]
+        self.contribution_classes = contribution_classes or {}
+        self.random = random.Random(seed)
+        self.duplicate_probability = 0.1
+        self.rewrite = lambda sender, peer, message: message
+        self.now = 0.0
+        self.down_members = set()
+        self.liars = set()
+        self.sent_messages = []
+        self.sent_bytes = Counter()
+        self.violations = []
+        self._events = []
+        self._sequence = itertools.count()
+        self.members = [Member(self, index, {}) for index in range(member_count)]
+
+    def get_live_members(self):
+        return [member for member in self.members if member.own_index not in self.down_members]
+
+    def get_honest_members(self):
+        return [member for member in self.get_live_members() if member.own_index not in self.liars]
+
+    def add_liars(self, liars, probability=1.0):
+        """Make `liars` change one random field in that share of their messages."""
+        self.liars = set(liars)
+        self.rewrite = lambda sender, peer, message: (
+            mutate_message(message, self.random)
+            if sender in self.liars and self.random.random() < probability
+            else message
+        )
+
+    def get_sent_messages(self, message_type):
+        return [record for record in self.sent_messages if isinstance(record[2], message_type)]
+
+    def schedule_event(self, delay, callback):
+        heapq.heappush(self._events, (self.now + delay, next(self._sequence), callback))
+
+    def send_message(self, sender, peer, message):
+        message = self.rewrite(sender, peer, message)
+        if message is None:
+            return
+        frame = msgspec.msgpack.encode(message)
+        self.sent_messages.append((sender, peer, message))
+        self.sent_bytes[type(message).__name__] += len(frame)
+        for _ in range(1 + (self.random.random() < self.duplicate_probability)):
+            self.schedule_event(
+                self.random.uniform(0.05, 0.5), partial(self.deliver_frame, sender, peer, frame)
+            )
+
+    def deliver_frame(self, sender, peer, frame):
+        if peer in self.down_members:
+            return
+        message = DECODER.decode(frame)
+        try:
+            self.members[peer].handlers[type(message)](sender, message)
+        except ProtocolViolationError as error:
+            self.violations.append((sender, peer, str(error)))
+
+    def run_ticks(self, tick_count=100):
+        deadline = self.now + tick_count
+        while self._events and self._events[0][0] <= deadline:
+            self.now, _, callback = heapq.heappop(self._events)
+            callback()
+        self.now = deadline
+
+    def crash_member(self, index):
+        self.down_members.add(index)
+        for member in self.get_live_members():
+            for step in member.steps:
+                member.call_after_ticks(1, step.handle_peer_change)
+
+    def restart_member(self, index, keep_storage=True):
+        self.down_members.discard(index)
+        self.members[index] = Member(self, index, self.members[index].storage if keep_storage else {})
+        return self.members[index]
+
+    def run_contribution(self, tick_count=100):
+        for member in self.get_live_members():
+            member.call_soon(partial(member.contribution.start, self.submissions[member.own_index]))
+        self.run_ticks(tick_count)
+
+    def get_entries(self):
+        certificates = [member.contribution.own_entry_certificate for member in self.members]
+        certificates = [certificate for certificate in certificates if certificate is not None]
+        assert all(verify_entry_certificate(self.roster, SESSION_ID, item) for item in certificates)
+        return {certificate.entry.member: certificate.entry for certificate in certificates}
+
+    def finalize_manifest(self, omitted=()):
+        entries = {member: entry for member, entry in self.get_entries().items() if member not in omitted}
+        center = get_lane_mask_centers(self.roster, ROTATION_SEED)[0]
+        issuers = [member for member in self.roster.neighbors[center] if member in entries][:3]
+        self.manifest = build_manifest(self.roster, entries.values(), issuers, None)
+        for member in self.members:
+            member.contribution.stop()
+        return self.manifest
+
+    def run_opening(self):
+        """Return the masked sum, after checking that all members agree on the values that they know."""
+        for member in self.get_live_members():
+            member.call_after_ticks(self.random.random(), partial(member.opening.start, self.manifest))
+        self.run_ticks()
+        values = {}
+        for member in self.get_honest_members():
+            assert sorted(member.opened_vertices) == sorted([member.own_index, *member.neighbors])
+            for vertex in member.opened_vertices:
+                value = member.opening.get_value(vertex)
+                assert np.array_equal(values.setdefault(vertex, value), value)
+        assert len(values) == len(self.members)
+        self.masked_sum = sum_vectors(values.values())
+        return self.masked_sum
+
+    def run_lane_opening(self):
+        for member in self.get_live_members():
+            start = partial(member.lane_opening.start, self.manifest, self.masked_sum)
+            member.call_after_ticks(self.random.random(), start)
+        self.run_ticks(400)
+
+    def verify_lane_evidence(self, evidence):
+        return opening.verify_lane_evidence(
+            self.roster, SESSION_ID, self.layout, self.manifest, self.masked_sum, evidence
+        )
+
+    def compute_input_sum(self):
+        witnesses = [
+            self.layout.build_witness(self.submissions[index], bytes(32)) for index in self.manifest.counted
+        ]
+        return sum_vectors(Prover(self.layout.circuit, witness, bytes(32)).output for witness in witnesses)
+
+    def check_totals(self):
+        """Check that every member's total is the sum of the inputs on the opened groups, and only there."""
+        expected, groups = self.compute_input_sum(), self.layout.position_groups
+        for member in self.get_honest_members():
+            total, opened_groups = self.verify_lane_evidence(member.lane_evidence)
+            is_revealed = (groups == PUBLIC_GROUP) | ((groups != BLINDING_GROUP) & opened_groups[groups])
+            assert np.array_equal(total == expected, is_revealed)
+
+    def finish_session(self, omitted=()):
+        self.finalize_manifest(omitted)
+        self.run_opening()
+        self.run_lane_opening()
+        self.check_totals()

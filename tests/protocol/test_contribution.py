@@ -1,0 +1,335 @@
+"""Dealings and entries under absent, slow and cheating members."""
+
+import random
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from peermean.crypto.field import add_vectors, encode_vector
+from peermean.graph import place_cheaters
+from peermean.protocol.certificates import compute_complaint_statement, verify_receipts
+from peermean.protocol.contribution.builder import DealingBuilder, derive_seed
+from peermean.protocol.contribution.dealer import OFFER_TIMEOUT_TICKS, Dealer
+from peermean.protocol.contribution.encryption import SEED_ROLE, SHARES_ROLE, decrypt_payload, encrypt_payload
+from peermean.protocol.contribution.messages import (
+    Abstention,
+    Dealing,
+    DealingCertified,
+    DealingReceipt,
+    EntryReceipt,
+    EntryRequest,
+    Excerpt,
+    MaskOffer,
+)
+from peermean.protocol.contribution.records import HeldMasks, OwnDealing, load_record
+from peermean.protocol.manifest import get_lane_mask_candidates
+from peermean.protocol.step import ProtocolViolationError
+from tests.protocol.contribution_harness import (
+    ROTATION_SEED,
+    SESSION_ID,
+    Network,
+    create_contribution_class,
+    create_members,
+)
+
+ROSTER = create_members(16)[1]
+CHEATER = min(get_lane_mask_candidates(ROSTER, ROTATION_SEED))
+
+
+def create_network(dealer_class=Dealer, builder_class=DealingBuilder):
+    dealer = type("CheatingDealer", (dealer_class,), {"builder_class": builder_class})
+    return Network(contribution_classes={CHEATER: create_contribution_class(dealer)})
+
+
+def get_complainants(network, accused):
+    return [member.own_index for member in network.members if accused in member.contribution.complaints]
+
+
+def create_bad_share_builder(bad_item, bad_points):
+    class BadShareBuilder(DealingBuilder):
+        def compute_sharing(self, item):
+            sharing = super().compute_sharing(item)
+            for point in bad_points if item == bad_item else ():
+                vector = self.scheme.expand_item(item, sharing.payloads[point])
+                sharing.payloads[point] = encode_vector(add_vectors(vector, np.ones_like(vector)))
+            return sharing
+
+    return BadShareBuilder
+
+
+def test_honest_members_use_every_mask_and_send_five_proofs():
+    network = Network()
+    network.submissions[3] = None
+    network.run_contribution()
+    entries = network.get_entries()
+    for member, neighbors in enumerate(ROSTER.neighbors):
+        assert entries[member].used_dealings == tuple(entries[issuer].dealing_digest for issuer in neighbors)
+        assert entries[member].is_empty == (member == 3)
+        contribution = network.members[member].contribution
+        for neighbor in neighbors:
+            assert contribution.get_entry_certificate(neighbor).entry == entries[neighbor]
+            assert contribution.get_dealing_certificate(neighbor, entries[neighbor].dealing_digest)
+        assert len(network.members[member].report_ticks) == 1
+    assert len(network.get_sent_messages(EntryRequest)) == 5 * 16
+    network.finish_session()
+    assert network.violations == []
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_values_add_up_to_the_inputs_whenever_members_crash(seed):
+    generator = random.Random(seed)
+    network = Network(member_count=24, seed=seed)
+    crashed = place_cheaters(network.roster.neighbors, 2, seed)
+    for member in crashed:
+        network.schedule_event(generator.uniform(0, 3), lambda member=member: network.crash_member(member))
+    network.run_contribution()
+    assert set(network.get_entries()) >= set(range(24)) - set(crashed)
+    assert all(member.memory.late_members == set() for member in network.get_live_members())
+    network.finish_session(omitted=[generator.randrange(24)])
+    assert network.violations == []
+
+
+def test_silent_neighbor_costs_one_timeout_and_is_then_skipped():
+    network = Network()
+    network.rewrite = lambda sender, peer, message: None if sender == CHEATER else message
+    network.run_contribution()
+    assert set(network.get_entries()) == set(range(16)) - {CHEATER}
+    for member in network.members:
+        if member.own_index != CHEATER:
+            assert member.memory.late_members == {CHEATER} & set(member.neighbors)
+            assert member.report_ticks[0] < 2 * OFFER_TIMEOUT_TICKS
+    network.finish_session()
+
+
+def test_late_member_is_awaited_again_after_it_delivers():
+    network = Network()
+    neighbor = network.members[ROSTER.neighbors[CHEATER][0]]
+    neighbor.memory.late_members.add(CHEATER)
+    network.run_contribution()
+    assert neighbor.memory.late_members == set()
+    network.finish_session()
+
+
+@pytest.mark.parametrize("item", [0, 4, 9])
+def test_holders_of_bad_shares_complain_and_the_others_certify(item):
+    network = create_network(builder_class=create_bad_share_builder(item, (7, 8)))
+    network.run_contribution()
+    assert get_complainants(network, CHEATER) == list(ROSTER.neighbors[CHEATER][6:])
+    assert len(network.get_entries()) == 16
+    network.crash_member(CHEATER)
+    network.finish_session()
+
+
+class WrongBindingBuilder(DealingBuilder):
+    def bind_mask(self, sharing, user_seed):
+        return replace(super().bind_mask(sharing, bytes(32)), challenge_seed=user_seed)
+
+
+class WrongLaneTableBuilder(DealingBuilder):
+    def compute_lane_table(self, sharing, challenge_seed):
+        return super().compute_lane_table(sharing, bytes(32))
+
+
+class WrongLaneRootBuilder(DealingBuilder):
+    def compute_lane_roots(self, sharing):
+        return (bytes(32),) * 9
+
+
+class NoLaneMaskBuilder(DealingBuilder):
+    def __init__(self, scheme, dealer, master_seed, has_lane_mask):
+        super().__init__(scheme, dealer, master_seed, False)
+
+
+class WrongHashBuilder(DealingBuilder):
+    def hash_sharing(self, sharing):
+        return super().hash_sharing(sharing)[::-1]
+
+
+class ShiftedInputBuilder(DealingBuilder):
+    """Deals another vector than the one that it proves to be in range."""
+
+    def commit_input(self, input_vector, *arguments):
+        return super().commit_input(add_vectors(input_vector, np.ones_like(input_vector)), *arguments)
+
+
+class FalseEmptyFlagBuilder(DealingBuilder):
+    def commit_input(self, input_vector, proof_commitment, is_empty, offers):
+        return super().commit_input(input_vector, proof_commitment, True, offers)
+
+
+class HiddenMaskDealer(Dealer):
+    def choose_mask_evidence(self, dealing, offset):
+        return None if offset == 0 else super().choose_mask_evidence(dealing, offset)
+
+
+class WrongSeedDealer(Dealer):
+    def choose_mask_evidence(self, dealing, offset):
+        return bytes(32) if offset == 0 else super().choose_mask_evidence(dealing, offset)
+
+
+class WrongExcerptDealer(Dealer):
+    def choose_mask_evidence(self, dealing, offset):
+        return replace(super().choose_mask_evidence(dealing, offset), fingerprints=bytes(48))
+
+
+@pytest.mark.parametrize(
+    ("dealer_class", "builder_class", "reason"),
+    [
+        (Dealer, WrongBindingBuilder, "mask 1 does not match its fingerprint"),
+        (Dealer, WrongLaneTableBuilder, "a group does not match its fingerprint"),
+        (Dealer, WrongLaneRootBuilder, "does not match its root"),
+        (Dealer, NoLaneMaskBuilder, "must deal a lane mask"),
+        (Dealer, WrongHashBuilder, "does not match its hash"),
+        (Dealer, ShiftedInputBuilder, "the range proof is invalid"),
+        (Dealer, FalseEmptyFlagBuilder, "the range proof is invalid"),
+        (HiddenMaskDealer, DealingBuilder, "neither used nor disclosed"),
+        (WrongSeedDealer, DealingBuilder, "disclosed seed 0 does not match"),
+        (WrongExcerptDealer, DealingBuilder, "lacks the user's binding"),
+    ],
+)
+def test_invalid_contribution_excludes_only_its_member(dealer_class, builder_class, reason):
+    network = create_network(dealer_class, builder_class)
+    network.run_contribution()
+    assert set(network.get_entries()) == set(range(16)) - {CHEATER}
+    assert all(sender == CHEATER and reason in text for sender, _, text in network.violations)
+    complaints = tuple(
+        network.members[neighbor].contribution.complaints[CHEATER] for neighbor in ROSTER.neighbors[CHEATER]
+    )
+    assert verify_receipts(ROSTER, CHEATER, compute_complaint_statement(SESSION_ID, CHEATER), complaints, 8)
+    assert len(network.members[CHEATER].report_ticks) == 1
+    network.finish_session()
+
+
+def test_user_discloses_a_seed_that_differs_from_the_dealt_mask():
+    network = Network()
+    user = ROSTER.neighbors[CHEATER][2]
+
+    def replace_seed(sender, peer, message):
+        if (sender, peer) == (CHEATER, user) and isinstance(message, MaskOffer):
+            seed = encrypt_payload(network.members[CHEATER], SEED_ROLE, user, b"x" * 32)
+            return replace(message, encrypted_seed=seed)
+        return message
+
+    network.rewrite = replace_seed
+    network.run_contribution()
+    used_dealings = dict(zip(ROSTER.neighbors[user], network.get_entries()[user].used_dealings, strict=True))
+    assert [issuer for issuer, digest in used_dealings.items() if not digest] == [CHEATER]
+    network.crash_member(user)
+    network.finish_session()
+
+
+def test_entry_goes_to_more_neighbors_if_verifiers_do_not_sign():
+    network = Network()
+    silent = ROSTER.neighbors[0][:2]
+    network.rewrite = lambda sender, peer, message: (
+        None if sender in silent and isinstance(message, EntryReceipt) else message
+    )
+    network.run_contribution()
+    assert len(network.get_entries()) == 16
+
+
+def test_member_without_a_witness_releases_no_dealing_and_no_seed():
+    network = Network()
+    network.members[CHEATER].is_witnessed = False
+    network.run_contribution()
+    senders = {sender for sender, _, _ in network.get_sent_messages(Dealing | EntryRequest)}
+    assert senders == set(network.get_entries()) == set(range(16)) - {CHEATER}
+    network.finish_session()
+
+
+def test_holder_signs_nothing_before_its_write_is_durable():
+    network = Network()
+    network.members[CHEATER].call_when_durable = lambda callback: None
+    network.run_contribution()
+    assert CHEATER not in {
+        sender for sender, _, _ in network.get_sent_messages(DealingReceipt | EntryReceipt)
+    }
+    assert len(network.get_entries()) == 16
+
+
+def test_restarted_member_never_deals_again():
+    network = Network()
+    network.schedule_event(0.2, lambda: network.restart_member(CHEATER).contribution.start(None))
+    network.run_contribution()
+    own_messages = [type(message) for sender, _, message in network.sent_messages if sender == CHEATER]
+    assert [own_messages.count(kind) for kind in (MaskOffer, Dealing, Abstention, DealingReceipt)] == [
+        8,
+        0,
+        8,
+        8,
+    ]
+    assert all(member.memory.late_members == set() for member in network.members)
+    assert len(network.members[CHEATER].report_ticks) == 1
+    network.finish_session()
+
+
+def test_restarted_member_reports_its_stored_entry():
+    network = Network()
+    network.run_contribution()
+    entry = network.get_entries()[CHEATER]
+    member = network.restart_member(CHEATER)
+    member.contribution.resume()
+    network.run_ticks()
+    assert member.contribution.own_entry_certificate.entry == entry
+    assert len(member.report_ticks) == 1
+    for issuer, digest in zip(member.neighbors, entry.used_dealings, strict=True):
+        assert member.contribution.get_dealing_certificate(issuer, digest).dealer == issuer
+    network.finish_session()
+
+
+def test_isolated_member_gives_up_without_dealing():
+    network = Network()
+    for neighbor in ROSTER.neighbors[0][:4]:
+        network.crash_member(neighbor)
+    network.run_contribution(tick_count=20)
+    assert len(network.members[0].report_ticks) == 1
+    assert 0 not in {sender for sender, _, _ in network.get_sent_messages(Dealing)}
+
+
+def test_no_seed_or_share_is_sent_in_plaintext():
+    network = Network()
+    network.run_contribution()
+    traffic = b"".join(msgspec.msgpack.encode(message) for _, _, message in network.sent_messages)
+    own = load_record(network.members[0], 0, OwnDealing)
+    secrets = [own.master_seed, own.masked_input, derive_seed(own.master_seed, 1, 1)]
+    for holder in ROSTER.neighbors[0]:
+        secrets += load_record(network.members[holder], 0, HeldMasks).payloads
+    assert own.header.fingerprints in traffic
+    assert not any(secret in traffic for secret in secrets)
+    for _, _, request in network.get_sent_messages(EntryRequest):
+        assert all(isinstance(evidence, Excerpt) for evidence in request.mask_evidence)
+
+
+def test_ciphertext_is_bound_to_role_direction_and_session():
+    sender, receiver = Network().members[:2]
+    ciphertext = encrypt_payload(sender, SEED_ROLE, 1, b"secret")
+    assert ciphertext != encrypt_payload(sender, SEED_ROLE, 1, b"secret")
+    assert decrypt_payload(receiver, SEED_ROLE, 0, ciphertext) == b"secret"
+    for context, role, peer in [(receiver, SHARES_ROLE, 0), (sender, SEED_ROLE, 1)]:
+        with pytest.raises(ProtocolViolationError):
+            decrypt_payload(context, role, peer, ciphertext)
+    receiver.session_id = bytes(32)
+    with pytest.raises(ProtocolViolationError):
+        decrypt_payload(receiver, SEED_ROLE, 0, ciphertext)
+
+
+def test_certificate_of_another_dealer_is_rejected():
+    network = Network()
+    network.run_contribution()
+    sender, peer, message = network.get_sent_messages(DealingCertified)[0]
+    other = next(neighbor for neighbor in ROSTER.neighbors[peer] if neighbor != sender)
+    network.send_message(other, peer, message)
+    network.run_ticks()
+    assert {violation[:2] for violation in network.violations} == {(other, peer)}
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_mutated_messages_of_one_member_never_change_the_sum(seed):
+    network = Network(seed=seed)
+    network.add_liars([CHEATER], probability=[0.05, 0.2, 0.6][seed % 3])
+    network.run_contribution()
+    assert set(network.get_entries()) | {CHEATER} == set(range(16))
+    network.finish_session()
+    assert all(CHEATER in (sender, receiver) for sender, receiver, _ in network.violations)
