@@ -103,16 +103,23 @@ answer queries. Every run was exact.
 |---|---|---|
 | None | 18 | 0 |
 | 10 crashes at random times | 27 | 10 (0) |
-| 1 withholder | 24, 18, 18 | 1 (0) |
-| 10 withholders | 32, 26, 34 | 10 (0) |
-| 31 withholders, a maximal placement | 40, 35, 43 | 31 (0) |
-| 1 staller | 58, 18, 18 | 1 (0) |
-| 10 stallers | 67, 58, 66 | 30 (20) |
-| 31 stallers | 225, 106, 108 | 122 (62), of 1,352 possible |
+| 1 withholder | 26, 18, 18 | 1 (0) |
+| 10 withholders | 36, 28, 38 | 10 (0) |
+| 31 withholders, a maximal placement | 44, 38, 47 | 31 (0) |
+| 1 staller | 59, 18, 18 | 1 (0) |
+| 10 stallers | 72, 59, 71 | 36 (26) |
+| 31 stallers | 237, 111, 116 | 121 (66), of 1,352 possible |
 
 Many stallers stay expensive in later sessions, probably because only the members that timed out remember them and the
 sources rotate. A member that delivers just before each deadline is never distrusted, and can stretch mixing to about
 125 ticks.
+
+Two mistakes showed only in the full simulator, with 24 members:
+
+- Ticks were counted with a repeating one-tick timer, which the clock rounds up to three. A staller then outlasted the
+  auditor's timeout and caused a direct sum in every session. Each deadline is now its own timer.
+- A withholder was marked late, and its next contribution cleared the mark, so mixing took 1.4 s in every session. A
+  source that times out and falls behind its replacement is now distrusted: 0.8 s once, then the normal 0.12 s.
 
 ## Memory
 

@@ -3,6 +3,7 @@ from functools import partial
 import pytest
 
 from peermean.graph import place_cheaters
+from peermean.protocol.mixing.distrust import SILENT_SESSION_COUNT, STALLER_SESSION_COUNT
 from peermean.protocol.mixing.messages import MixingState, StallQuery, StreamRequest
 from peermean.protocol.mixing.schedule import MAX_ROUND_COUNT
 from peermean.protocol.mixing.streams import list_sources
@@ -92,20 +93,18 @@ def test_only_the_cheater_is_recomputed(cheater_class):
     assert {sender for _, sender, _ in network.violations} <= {5}
 
 
-def test_members_remember_a_withholder_until_it_delivers():
-    network = MixingNetwork(MEMBER_COUNT, mixing_classes={5: Withholder}).run_events()
-    assert [network.memories[index].late_members for index in network.roster.neighbors[5]] == [{5}] * 8
+@pytest.mark.parametrize(
+    ("cheater_class", "session_count"), [(Withholder, SILENT_SESSION_COUNT), (Staller, STALLER_SESSION_COUNT)]
+)
+def test_neighbors_do_not_wait_twice_for_a_cheater(cheater_class, session_count):
+    network = MixingNetwork(MEMBER_COUNT, mixing_classes={5: cheater_class}).run_events()
+    neighbors = network.roster.neighbors[5]
+    assert [network.memories[index].distrusted_members for index in neighbors] == [{5: session_count}] * 8
 
-    network = MixingNetwork(MEMBER_COUNT, seed=1, memories=network.memories).run_events()
-    assert network.list_recomputed_vertices() == [5]
-    assert all(not memory.late_members for memory in network.memories)
-
-
-def test_neighbors_distrust_a_staller_that_replies_to_queries():
-    network = MixingNetwork(MEMBER_COUNT, mixing_classes={5: Staller}).run_events()
-
-    distrusted = [set(network.memories[index].distrusted_members) for index in network.roster.neighbors[5]]
-    assert distrusted == [{5}] * 8
+    network = MixingNetwork(MEMBER_COUNT, 1, mixing_classes={5: cheater_class}, memories=network.memories)
+    network.run_events()
+    assert network.list_wrong_members() == []
+    assert all(5 not in network.members[index].mixing.streams[5].sources.values() for index in neighbors)
 
 
 def test_a_request_does_not_start_a_recomputation():

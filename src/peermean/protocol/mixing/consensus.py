@@ -76,6 +76,7 @@ class Mixing(Step):
     def start(self, manifest: "Manifest") -> None:
         self.manifest = manifest
         self.is_started = True
+        self._fetcher.start_deadlines(manifest.schedule.round_count)
         own_index = self.context.own_index
         if manifest.dealer_mask[own_index]:
             for neighbor in self._list_dealer_neighbors(own_index):
@@ -104,7 +105,7 @@ class Mixing(Step):
             return
         stream = self.streams[state.vertex]
         if state.round_index in stream.sources or (state.round_index == 0 and self._is_opened(state.vertex)):
-            self._fetcher.record_state(stream, state.round_index, sender)
+            self._fetcher.record_state(stream, sender)
             return
         try:
             stream.add_payload(state.round_index, state.payload, sender)
@@ -223,7 +224,7 @@ class Mixing(Step):
 
     def _publish_state(self, stream: Stream, round_index: int) -> None:
         """Pass a state that was just added to `stream` on to its subscribers."""
-        self._fetcher.record_state(stream, round_index, stream.sources[round_index])
+        self._fetcher.record_state(stream, stream.sources[round_index])
         if subscribers := self._subscriptions.first_rounds.get(stream.vertex):
             peers = [peer for peer, first_round in subscribers.items() if first_round <= round_index]
             if peers:

@@ -9,6 +9,8 @@ from peermean.protocol.step import Context
 
 LIAR_SESSION_COUNT = 500
 STALLER_SESSION_COUNT = 50
+SILENT_SESSION_COUNT = 10
+"""Short, because an honest member under overload can be silent too."""
 
 
 def get_distrust_limit(context: Context) -> int:

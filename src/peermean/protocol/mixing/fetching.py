@@ -12,27 +12,43 @@ make all members recompute all neighbors. Two timeouts keep the reaction local:
 - A reply excuses the source until a deadline that grows with the round. The neighbors of a stalled vertex
   wait for the earliest round, so their deadline comes first, and their recomputation unblocks the others.
   Such replacements happen one at a time, at growing intervals.
+
+A source that timed out and then falls behind its replacement is distrusted, so later sessions do not wait.
 """
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 
-from peermean.protocol.mixing.distrust import STALLER_SESSION_COUNT, add_distrusted_members
+from peermean.protocol.mixing.distrust import (
+    SILENT_SESSION_COUNT,
+    STALLER_SESSION_COUNT,
+    add_distrusted_members,
+)
 from peermean.protocol.mixing.messages import StallQuery, StallReply, StreamRequest
 from peermean.protocol.mixing.streams import Stream
 from peermean.protocol.step import Context
 
 NONCE_SIZE = 8
-QUERY_AFTER_TICKS = 2
+CHECK_INTERVAL_TICKS = 1
 REPLY_TIMEOUT_TICKS = 3
 CONNECT_TIMEOUT_TICKS = 3
 EXCUSE_BASE_TICKS = 16
 EXCUSE_TICKS_PER_ROUND = 3
 EXCUSE_INTERVAL_TICKS = 8
-STALLER_ROUND_COUNT = 3
-"""A source whose excuse expired is distrusted if its replacement gets this many rounds ahead of it."""
+DISTRUSTED_LAG_ROUNDS = 3
 
-_CHECK_INTERVAL_TICKS = 0.9  # A timer fires on the first tick after its deadline, so this is every tick.
+
+@dataclass(slots=True)
+class _Wait:
+    """One period of waiting for one round's state from one source."""
+
+    source: int
+    round_index: int
+    is_queried: bool = False
+    is_excused: bool = False
+    can_expire: bool = False
+    """Whether the source has had `EXCUSE_INTERVAL_TICKS` since the query."""
 
 
 @dataclass(slots=True)
@@ -40,13 +56,13 @@ class _Fetch:
     stream: Stream
     candidates: list[int]
     accepted_sources: set[int] = field(default_factory=set)
-    source: int | None = None
-    """The source that is being timed. None when this member recomputes, or has subscribed to all."""
-    awaited_round: int = -1
-    idle_ticks: int = 0
-    is_excused: bool = False
-    suspected_stallers: dict[int, int] = field(default_factory=dict)
-    """Per source whose excuse expired and that has sent nothing since: the round that it owes."""
+    wait: _Wait | None = None
+    """None when this member recomputes the stream, or has subscribed to every source."""
+    overdue_sources: dict[int, _Wait] = field(default_factory=dict)
+    """The sources that timed out and have sent nothing since."""
+
+    def is_pending(self, wait: _Wait) -> bool:
+        return self.wait is wait and wait.round_index == self.stream.next_round
 
 
 class StreamFetcher:
@@ -56,9 +72,14 @@ class StreamFetcher:
         self._nonce = context.generate_random_bytes(NONCE_SIZE)
         self._fetches: dict[int, _Fetch] = {}
         self._is_check_scheduled = False
-        self._elapsed_ticks = 0
+        self._last_expired_round = -1
         self._expired_excuse_count = 0
-        self._next_expiry_tick = 0
+        self._is_expiry_suspended = False
+
+    def start_deadlines(self, round_count: int) -> None:
+        for round_index in range(round_count):
+            tick_count = EXCUSE_BASE_TICKS + EXCUSE_TICKS_PER_ROUND * round_index
+            self._context.call_after_ticks(tick_count, partial(self._handle_deadline, round_index))
 
     def fetch_stream(self, stream: Stream, sources: list[int], is_subscribed: bool) -> None:
         """Start filling `stream`. `is_subscribed` says that the vertex sends its states without a request."""
@@ -74,19 +95,17 @@ class StreamFetcher:
         fetch = self._fetches.get(vertex)
         return fetch is not None and source in fetch.accepted_sources
 
-    def record_state(self, stream: Stream, round_index: int, source: int) -> None:
+    def record_state(self, stream: Stream, source: int) -> None:
         """Note that `source`, which may be this member, has supplied a state of `stream`."""
-        vertex = stream.vertex
-        if source == vertex and round_index == stream.last_round:
-            self._context.memory.late_members.discard(source)
-        fetch = self._fetches.get(vertex)
-        if fetch is None or not fetch.suspected_stallers:
+        fetch = self._fetches.get(stream.vertex)
+        if fetch is None or not fetch.overdue_sources:
             return
-        fetch.suspected_stallers.pop(source, None)
-        for suspect, owed_round in list(fetch.suspected_stallers.items()):
-            if fetch.stream.is_complete or fetch.stream.next_round >= owed_round + STALLER_ROUND_COUNT:
-                del fetch.suspected_stallers[suspect]
-                add_distrusted_members(self._context, [suspect], STALLER_SESSION_COUNT)
+        fetch.overdue_sources.pop(source, None)
+        for wait in list(fetch.overdue_sources.values()):
+            if stream.is_complete or stream.next_round >= wait.round_index + DISTRUSTED_LAG_ROUNDS:
+                del fetch.overdue_sources[wait.source]
+                session_count = STALLER_SESSION_COUNT if wait.is_excused else SILENT_SESSION_COUNT
+                add_distrusted_members(self._context, [wait.source], session_count)
 
     def reject_source(self, vertex: int, source: int) -> None:
         """Accept no further states of `vertex` from `source`."""
@@ -94,18 +113,19 @@ class StreamFetcher:
         fetch.accepted_sources.discard(source)
         if source in fetch.candidates:
             fetch.candidates.remove(source)
-        if fetch.source == source:
+        if fetch.wait is not None and fetch.wait.source == source:
             self._replace_source(fetch)
 
     def handle_stall_reply(self, sender: int, reply: StallReply) -> None:
         fetch = self._fetches.get(reply.vertex)
-        if fetch is not None and (sender, reply.round_index) == (fetch.source, fetch.awaited_round):
-            fetch.is_excused = True
+        wait = fetch.wait if fetch else None
+        if wait is not None and (sender, reply.round_index) == (wait.source, wait.round_index):
+            wait.is_excused = True
 
     def replace_failed_sources(self) -> None:
         """Replace every source that is known to be down or late."""
-        for fetch in self._list_timed_fetches():
-            if fetch.source is not None and not self._is_responsive(fetch.source):
+        for fetch, wait in self._list_waits():
+            if not self._is_responsive(wait.source):
                 self._replace_source(fetch)
 
     def list_exhausted_vertices(self) -> list[int]:
@@ -113,86 +133,92 @@ class StreamFetcher:
         return [
             vertex
             for vertex, fetch in self._fetches.items()
-            if fetch.source is None and not fetch.stream.is_complete and vertex not in self._context.neighbors
+            if fetch.wait is None and not fetch.stream.is_complete and vertex not in self._context.neighbors
         ]
 
-    def _list_timed_fetches(self) -> list[_Fetch]:
+    def _list_waits(self) -> list[tuple[_Fetch, _Wait]]:
         fetches = self._fetches.values()
-        return [fetch for fetch in fetches if fetch.source is not None and not fetch.stream.is_complete]
+        return [(fetch, fetch.wait) for fetch in fetches if fetch.wait and not fetch.stream.is_complete]
 
     def _is_responsive(self, source: int) -> bool:
         return source not in self._context.memory.late_members and not self._context.is_down(source)
 
-    def _choose_source(self, candidates: list[int]) -> int | None:
+    def _choose_source(self, candidates: list[int]) -> int:
         context = self._context
         for source in candidates:
             if source == context.own_index:
                 return source
             if source not in context.memory.distrusted_members and self._is_responsive(source):
                 return source
-        return candidates[0] if candidates else None
+        return candidates[0]
 
     def _replace_source(self, fetch: _Fetch) -> None:
-        stream = fetch.stream
-        source = self._choose_source(fetch.candidates)
-        fetch.source = None
-        self._reset_timeout(fetch)
-        if source is None:
+        fetch.wait = None
+        if not fetch.candidates:
             return
+        stream, source = fetch.stream, self._choose_source(fetch.candidates)
         fetch.candidates.remove(source)
         if source == self._context.own_index:
             self._start_recomputation(stream.vertex)
             return
-        fetch.source = source
+        fetch.wait = _Wait(source, stream.next_round)
         if source not in fetch.accepted_sources:
             fetch.accepted_sources.add(source)
             self._context.send(source, StreamRequest(stream.vertex, stream.next_round, self._nonce))
 
-    def _reset_timeout(self, fetch: _Fetch) -> None:
-        fetch.awaited_round, fetch.idle_ticks, fetch.is_excused = fetch.stream.next_round, 0, False
+    def _replace_overdue_source(self, fetch: _Fetch, wait: _Wait) -> None:
+        fetch.overdue_sources[wait.source] = wait
+        self._replace_source(fetch)
 
     def _schedule_check(self) -> None:
         if not self._is_check_scheduled:
             self._is_check_scheduled = True
-            self._context.call_after_ticks(_CHECK_INTERVAL_TICKS, self._check_timeouts)
+            self._context.call_after_ticks(CHECK_INTERVAL_TICKS, self._check_progress)
 
-    def _check_timeouts(self) -> None:
+    def _check_progress(self) -> None:
         self._is_check_scheduled = False
-        self._elapsed_ticks += 1
         self.replace_failed_sources()
-        for fetch in self._list_timed_fetches():
-            self._check_reply_timeout(fetch)
-        timed_fetches = self._list_timed_fetches()
-        if timed_fetches:
-            self._check_excuse(min(timed_fetches, key=lambda fetch: (fetch.awaited_round, -fetch.idle_ticks)))
+        for fetch, wait in self._list_waits():
             self._schedule_check()
+            if not fetch.is_pending(wait):
+                fetch.wait = _Wait(wait.source, fetch.stream.next_round)
+            elif not wait.is_queried:
+                self._query_source(fetch, wait)
+        self._expire_excuse()
 
-    def _check_reply_timeout(self, fetch: _Fetch) -> None:
-        source, vertex = fetch.source, fetch.stream.vertex
-        if source is None or fetch.awaited_round != fetch.stream.next_round:
-            self._reset_timeout(fetch)
-            return
-        fetch.idle_ticks += 1
-        is_neighbor = source in self._context.neighbors
-        timeout_ticks = (
-            QUERY_AFTER_TICKS + REPLY_TIMEOUT_TICKS + (0 if is_neighbor else CONNECT_TIMEOUT_TICKS)
-        )
-        if fetch.idle_ticks == QUERY_AFTER_TICKS:
-            self._context.send(source, StallQuery(vertex, fetch.awaited_round))
-        elif fetch.idle_ticks >= timeout_ticks and not fetch.is_excused:
-            if is_neighbor and source == vertex:
-                self._context.memory.late_members.add(source)
-            self._replace_source(fetch)
+    def _query_source(self, fetch: _Fetch, wait: _Wait) -> None:
+        context = self._context
+        wait.is_queried = True
+        context.send(wait.source, StallQuery(fetch.stream.vertex, wait.round_index))
+        tick_count = REPLY_TIMEOUT_TICKS + (0 if wait.source in context.neighbors else CONNECT_TIMEOUT_TICKS)
+        context.call_after_ticks(tick_count, partial(self._handle_reply_timeout, fetch, wait))
+        context.call_after_ticks(EXCUSE_INTERVAL_TICKS, partial(self._allow_expiry, wait))
 
-    def _check_excuse(self, fetch: _Fetch) -> None:
-        deadline_tick = EXCUSE_BASE_TICKS + EXCUSE_TICKS_PER_ROUND * fetch.awaited_round
-        if (
-            fetch.source is None
-            or fetch.idle_ticks < EXCUSE_INTERVAL_TICKS
-            or self._elapsed_ticks < max(deadline_tick, self._next_expiry_tick)
-        ):
+    def _handle_reply_timeout(self, fetch: _Fetch, wait: _Wait) -> None:
+        if fetch.is_pending(wait) and not wait.is_excused:
+            self._replace_overdue_source(fetch, wait)
+
+    def _allow_expiry(self, wait: _Wait) -> None:
+        wait.can_expire = True
+
+    def _handle_deadline(self, round_index: int) -> None:
+        self._last_expired_round = max(self._last_expired_round, round_index)
+        self._expire_excuse()
+
+    def _expire_excuse(self) -> None:
+        """Replace one source that owes the earliest missing round, if that round's deadline has passed."""
+        waits = self._list_waits()
+        earliest_round = min((fetch.stream.next_round for fetch, _ in waits), default=0)
+        if self._is_expiry_suspended or earliest_round > self._last_expired_round:
             return
-        self._expired_excuse_count += 1
-        self._next_expiry_tick = self._elapsed_ticks + EXCUSE_INTERVAL_TICKS * self._expired_excuse_count
-        fetch.suspected_stallers[fetch.source] = fetch.awaited_round
-        self._replace_source(fetch)
+        for fetch, wait in sorted(waits, key=lambda item: len(item[0].accepted_sources)):
+            if wait.can_expire and wait.round_index == earliest_round and fetch.is_pending(wait):
+                self._replace_overdue_source(fetch, wait)
+                self._expired_excuse_count += 1
+                self._is_expiry_suspended = True
+                tick_count = EXCUSE_INTERVAL_TICKS * self._expired_excuse_count
+                self._context.call_after_ticks(tick_count, self._resume_expiry)
+                return
+
+    def _resume_expiry(self) -> None:
+        self._is_expiry_suspended = False
