@@ -85,6 +85,7 @@ class LogicalClock:
         self._probed_at_seconds: float | None = None
         """When the interval of the current round ended."""
         self._last_wait_seconds = 0.0
+        self._round_started_at_seconds = host.get_monotonic_seconds()
         self._check_generation = 0
 
     def start(self) -> None:
@@ -94,12 +95,15 @@ class LogicalClock:
         """Run short rounds while sessions are running or being fetched, and long ones otherwise."""
         if is_active and self._interval_seconds == IDLE_INTERVAL_SECONDS:
             self._interval_seconds = ACTIVE_INTERVAL_SECONDS
+            self._round_started_at_seconds = self._host.get_monotonic_seconds()
             self._schedule_check(ACTIVE_INTERVAL_SECONDS)
         self._is_active = is_active
 
     def call_after_ticks(self, tick_count: float, callback: Callback) -> None:
-        """Call `callback` after at least one whole round, and at least `tick_count` ticks."""
-        deadline = self.now_ticks + tick_count + self._get_round_ticks()
+        """Call `callback` at the end of the first round by which about `tick_count` ticks have passed."""
+        elapsed_seconds = self._host.get_monotonic_seconds() - self._round_started_at_seconds
+        elapsed_share = min(elapsed_seconds / self._interval_seconds, 1.0)
+        deadline = self.now_ticks + elapsed_share * self._get_round_ticks() + tick_count
         heapq.heappush(self._timers, (deadline, next(self._timer_order), callback))
 
     def watch_peer(self, peer: int) -> PeerState:
@@ -227,7 +231,7 @@ class LogicalClock:
         self._begin_round(is_loaded=is_backlogged or any(levels))
         for peer in newly_down:
             self._on_peer_change(peer)
-        while self._timers and self._timers[0][0] <= self.now_ticks:
+        while self._timers and self._timers[0][0] < self.now_ticks:
             heapq.heappop(self._timers)[2]()
         self._on_round()
 
@@ -246,6 +250,7 @@ class LogicalClock:
         return newly_down
 
     def _begin_round(self, is_loaded: bool) -> None:
+        self._round_started_at_seconds = self._host.get_monotonic_seconds()
         if self._is_active:
             self._interval_seconds = LOADED_INTERVAL_SECONDS if is_loaded else ACTIVE_INTERVAL_SECONDS
         else:

@@ -71,6 +71,8 @@ class SessionContext:
         self._polling_collectors: set[int] = set()
         self._polled_members: set[int] = set()
         self._deferred_callbacks: dict[object, Callback] = {}
+        self._last_sent: tuple[Message, bytes, str] | None = None
+        """A message for several peers is encoded once, and their queues share its frame."""
         self._has_ended = False
 
     def end(self) -> None:
@@ -83,8 +85,11 @@ class SessionContext:
         if peer == self.own_index:
             self.call_soon(partial(self._dispatch, peer, message))
             return
-        frame = encode(Direct(self.session_id, msgspec.Raw(encode(message))))
-        self._services.counters[f"bytes_{type(message).__name__}"] += len(frame)
+        if self._last_sent is None or self._last_sent[0] is not message:
+            frame = encode(Direct(self.session_id, msgspec.Raw(encode(message))))
+            self._last_sent = (message, frame, f"bytes_{type(message).__name__}")
+        _, frame, counter_name = self._last_sent
+        self._services.counters[counter_name] += len(frame)
         self.outbox.send(peer, type(message), frame)
 
     def withdraw(self, message_type: type[Message], peer: int | None = None) -> None:
