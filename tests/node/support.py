@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from peermean.errors import UnavailableError
 from peermean.testing.cluster import create_cluster
 from peermean.testing.cluster_plan import create_plan
 from peermean.testing.freight import generate_market
@@ -26,11 +27,14 @@ def run_cluster(directory, prepare=lambda cluster: None, node_count=NODE_COUNT, 
 
 
 def wait_until(predicate):
+    """Return the first true value of `predicate`. A node that is restarting counts as false."""
     deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not (value := predicate()):
+    while True:
+        with contextlib.suppress(UnavailableError):
+            if value := predicate():
+                return value
         assert time.monotonic() < deadline, "the condition did not become true"
         time.sleep(0.05)
-    return value
 
 
 def open_session(clients, seed):

@@ -11,7 +11,17 @@ from peermean.cli.common import escape_text
 from peermean.client import Client, WaitTimeoutError
 from peermean.node.documents import SessionInfo
 
-PHASES = ("submission", "queued", "contribution", "agreement", "mixing", "audit", "lanes", "finished")
+PHASES = (
+    "submission",
+    "queued",
+    "contribution",
+    "agreement",
+    "mixing",
+    "audit",
+    "lanes",
+    "prices",
+    "finished",
+)
 _REFRESH_SECONDS = 0.25
 
 

@@ -6,6 +6,7 @@ repeats nor skips an action. A standing submission never replaces an input or ov
 
 import logging
 import re
+import time
 from collections.abc import Awaitable
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -19,6 +20,8 @@ from peermean.node.documents import SessionInfo
 from peermean.node.sessions import SessionService
 from peermean.statistics.spec import decode_spec
 
+MIN_FILE_AGE_SECONDS = 2.0
+"""A file that changed more recently may be incomplete."""
 _SAFE_PERIOD = re.compile(r"\w[\w. -]*")
 
 logger = logging.getLogger(__name__)
@@ -87,6 +90,9 @@ class Automation:
             await self._sessions.announce_session(spec)
 
     async def _submit(self, source: StandingSubmission, session: SessionInfo) -> None:
-        data = get_source_file(source, session.period).read_bytes()
+        file = get_source_file(source, session.period)
+        data = file.read_bytes()
+        if abs(time.time() - file.stat().st_mtime) < MIN_FILE_AGE_SECONDS:
+            return
         options = parse_read_options(source.read_options)
         await self._sessions.submit_file(session.id, data, options, allow_repeat=False)

@@ -24,6 +24,7 @@ from peermean.roster import Roster
 
 STARTED_KEY = "node/started"
 """Present in the namespace of each version that has run on this disk."""
+DRAINED_KEY = "node/drained"
 
 STORAGE_CHECK_TIMEOUT_SECONDS = 20.0
 _POLL_INTERVAL_SECONDS = 0.1
@@ -37,10 +38,8 @@ class RosterEngine:
 
     roster: Roster
     engine: Engine
-    is_drained: bool = False
+    is_drained: bool
     """Whether the version is superseded and all of its sessions have ended."""
-    is_read_only: bool = False
-    """Whether the version lists an earlier key of this member. Its engine only serves stored results."""
 
 
 class EngineGroup:
@@ -67,10 +66,9 @@ class EngineGroup:
     @property
     def current(self) -> RosterEngine | None:
         """The engine of the newest roster, unless that roster omits this member."""
-        version = self.versions[-1] if self.versions else None
-        return (
-            version if version and version.roster is self.latest_roster and not version.is_read_only else None
-        )
+        if self.versions and self.versions[-1].roster is self.latest_roster:
+            return self.versions[-1]
+        return None
 
     async def install_rosters(self, rosters: Sequence[Roster]) -> None:
         """Start the versions in `rosters`, oldest first, that are newer than the installed ones."""
@@ -80,15 +78,12 @@ class EngineGroup:
         for roster in rosters:
             if self.latest_roster is not None and roster.version <= self.latest_roster.version:
                 continue
-            if self._is_listed(roster):
+            if (identity := self._find_identity(roster)) is not None:
                 is_unused = not self._has_started(roster) and (
                     is_new_member or (not is_disk_lost and await self._check_previous_storage())
                 )
-                self._start_version(roster, needs_genesis=is_unused)
+                self._start_version(roster, identity, needs_genesis=is_unused)
             else:
-                if self._has_started(roster) and roster.find_index(self._identity.name) is not None:
-                    engine = self._engine_class(roster, self._identity, self._create_host(roster))
-                    self.versions.append(RosterEngine(roster, engine, is_drained=True, is_read_only=True))
                 self._supersede_versions(roster)
                 self._update_members()
         if is_new_member and self.versions:
@@ -101,11 +96,13 @@ class EngineGroup:
                 continue
             if all(status.status in FINAL_STATUSES for status in version.engine.list_sessions()):
                 version.is_drained = True
+                self._create_host(version.roster).write(DRAINED_KEY, b"")
                 self._update_members()
 
-    def _is_listed(self, roster: Roster) -> bool:
+    def _find_identity(self, roster: Roster) -> Identity | None:
+        """Return the current or retired keys with which `roster` lists this member."""
         index = roster.find_index(self._identity.name)
-        return index is not None and roster.members[index].signing_key == self._identity.signing_key
+        return None if index is None else self._identity.find_identity(roster.members[index].signing_key)
 
     def _create_host(self, roster: Roster) -> NodeHost:
         return NodeHost(roster, self._store, self.scheduler, self.transport.send_frame)
@@ -115,7 +112,7 @@ class EngineGroup:
 
     async def _check_previous_storage(self) -> bool:
         """Return whether the disk is known to be current, so that it would show a use of the next version."""
-        if not self.versions or self.versions[-1].is_read_only:
+        if not self.versions:
             return False
         engine = self.versions[-1].engine
         for _ in range(round(STORAGE_CHECK_TIMEOUT_SECONDS / _POLL_INTERVAL_SECONDS)):
@@ -124,16 +121,16 @@ class EngineGroup:
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
         return False
 
-    def _start_version(self, roster: Roster, needs_genesis: bool) -> None:
+    def _start_version(self, roster: Roster, identity: Identity, needs_genesis: bool) -> None:
         host = self._create_host(roster)
         host.write(STARTED_KEY, b"")
         if needs_genesis:
             for key, value in GENESIS_RECORDS.items():
                 host.write(key, value)
-        engine = self._engine_class(roster, self._identity, host)
+        engine = self._engine_class(roster, identity, host)
         for listener in self.status_listeners:
             engine.add_status_listener(listener)
-        version = RosterEngine(roster, engine)
+        version = RosterEngine(roster, engine, is_drained=host.read(DRAINED_KEY) is not None)
         self._supersede_versions(roster)
         self.versions.append(version)
         self._versions_by_tag[get_roster_tag(roster)] = version
@@ -168,14 +165,12 @@ class EngineGroup:
         peer = version.roster.find_index(name)
         if peer is None:
             return
-        self.scheduler.wake()
         if len(frame) == ROSTER_TAG_SIZE:
-            version.engine.handle_link_loss(peer)
+            self.scheduler.run_callback(version.engine.handle_link_loss, peer)
         else:
-            version.engine.receive_frame(peer, frame[ROSTER_TAG_SIZE:])
+            self.scheduler.run_callback(version.engine.receive_frame, peer, frame[ROSTER_TAG_SIZE:])
 
     def _handle_link_loss(self, name: str) -> None:
-        self.scheduler.wake()
         for version in self.versions:
             if (peer := version.roster.find_index(name)) is not None:
-                version.engine.handle_link_loss(peer)
+                self.scheduler.run_callback(version.engine.handle_link_loss, peer)

@@ -1,13 +1,14 @@
 """The life cycle of a node process: start, clean shutdown on SIGTERM or SIGINT, recovery from corruption.
 
-A corrupt store is moved aside, and the node starts again with an empty one. The engines treat that as a lost
-disk: they fetch the results from their peers and abstain where they may have acted before.
+The node starts again within its process after a key rotation, and after it has moved a corrupt store aside.
+The engines treat the empty store as a lost disk: they fetch the results from their peers and abstain where
+they may have acted before.
 """
 
 import asyncio
 import logging
 import signal
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 
 import uvloop
 from aiohttp import web
@@ -19,7 +20,7 @@ from peermean.node.api import create_application
 from peermean.node.config import NodeConfig
 from peermean.node.database import CorruptionError, Database, StorageError, quarantine_database
 from peermean.node.logs import configure_logging
-from peermean.node.node import Node
+from peermean.node.node import MAINTENANCE_INTERVAL_SECONDS, Node
 from peermean.node.roster_watcher import RosterWatcher
 from peermean.protocol.engine import Engine
 
@@ -102,7 +103,7 @@ class _Supervisor:
             logger.info("node started", extra={"member": self._identity.name, "api_url": config.api_url})
             tasks = [
                 asyncio.create_task(node.run_maintenance()),
-                asyncio.create_task(self._wait_until_interrupted()),
+                asyncio.create_task(self._wait_until_interrupted(node)),
             ]
             finished, pending = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             for task in pending:
@@ -110,5 +111,18 @@ class _Supervisor:
             for task in finished:
                 task.result()
 
-    async def _wait_until_interrupted(self) -> None:
-        await self._interruption.wait()
+    async def _wait_until_interrupted(self, node: Node) -> None:
+        """Return after a signal, corruption, or a key rotation that the newest roster has made effective."""
+        while not self._interruption.is_set():
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._interruption.wait(), MAINTENANCE_INTERVAL_SECONDS)
+            if node.get_health().status == "not-a-member" and self._reload_identity():
+                logger.info("key file changed; restarting with the new keys")
+                return
+
+    def _reload_identity(self) -> bool:
+        """Read the key file again, and return whether the keys have changed."""
+        previous_key = self._identity.signing_key
+        with suppress(InvalidInputError):
+            self._identity = Identity.load(self._config.key_file)
+        return self._identity.signing_key != previous_key

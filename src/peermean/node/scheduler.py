@@ -4,11 +4,12 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable
-from typing import Protocol
+from typing import Protocol, TypeVarTuple
 
 SLICE_SECONDS = 0.004
 
 logger = logging.getLogger(__name__)
+Arguments = TypeVarTuple("Arguments")
 
 
 class JobSource(Protocol):
@@ -35,12 +36,12 @@ class Scheduler:
             self._is_scheduled = True
             self._loop.call_soon(self._run_slice)
 
-    def run_callback(self, callback: Callable[[], None]) -> None:
-        """Run a timer or storage callback of an engine, and then the jobs that it queues."""
+    def run_callback(self, callback: Callable[[*Arguments], None], *arguments: *Arguments) -> None:
+        """Pass a frame, timer or storage event to an engine, and then run the jobs that it queues."""
         if not self._is_stopped:
             self.wake()
             try:
-                callback()
+                callback(*arguments)
             except Exception:
                 self._record_failure()
 

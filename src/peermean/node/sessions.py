@@ -7,7 +7,7 @@ from typing import TypeVar
 from peermean.errors import ForbiddenError, NotFoundError, UnavailableError
 from peermean.files.options import ReadOptions
 from peermean.files.submissions import read_submission
-from peermean.node.documents import FINAL_STATUSES, SessionInfo, SubmissionReceipt
+from peermean.node.documents import SessionInfo, SubmissionReceipt
 from peermean.node.engines import EngineGroup, RosterEngine
 from peermean.node.store import Store
 from peermean.protocol.outcome import render_result
@@ -80,7 +80,6 @@ class SessionService:
             _describe_session(version, status)
             for version in self._engines.versions
             for status in version.engine.list_sessions()
-            if _is_served(version, status)
         ]
 
     async def wait_for_session(self, session_id: str, timeout_seconds: float) -> SessionInfo:
@@ -103,8 +102,8 @@ class SessionService:
     def _find_version(self, session_id: str) -> RosterEngine:
         for version in reversed(self._engines.versions):
             with contextlib.suppress(NotFoundError):
-                if _is_served(version, version.engine.get_status(session_id)):
-                    return version
+                version.engine.get_status(session_id)
+                return version
         raise NotFoundError(f"this node does not know session {session_id}")
 
     def _handle_status_change(self, session_id: str) -> None:
@@ -131,10 +130,6 @@ class SessionService:
         raise UnavailableError(
             f"the write was not durable within {ACKNOWLEDGEMENT_TIMEOUT_SECONDS} s; retry it"
         )
-
-
-def _is_served(version: RosterEngine, status: SessionStatus) -> bool:
-    return not version.is_read_only or status.status in FINAL_STATUSES
 
 
 def _describe_session(version: RosterEngine, status: SessionStatus) -> SessionInfo:

@@ -15,6 +15,8 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Collection, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import psutil
@@ -30,6 +32,7 @@ from peermean.testing.cluster_plan import ClusterPlan
 READY_TIMEOUT_SECONDS = 300.0
 STOP_TIMEOUT_SECONDS = 30.0
 _POLL_INTERVAL_SECONDS = 0.05
+_WRITER_THREAD_COUNT = 16  # Creating a node's files mostly waits for fsync.
 _LAUNCHER_MODULE = "peermean.testing.launcher"
 
 LAUNCHER_ENVIRONMENT = {
@@ -55,8 +58,8 @@ def create_cluster(directory: Path, plan: ClusterPlan, host_index: int = 0) -> "
             get_engine_class(strategy)
     nodes = [_describe_node(directory, plan, index) for index in plan.get_indexes(host_index)]
     install_roster(directory / "rosters", plan.roster)
-    for index, node in zip(plan.get_indexes(host_index), nodes, strict=True):
-        _write_node_files(plan, index, node)
+    with ThreadPoolExecutor(_WRITER_THREAD_COUNT) as executor:
+        list(executor.map(partial(_write_node_files, plan), plan.get_indexes(host_index), nodes))
     save_nodes(directory, nodes)
     return Cluster(directory)
 
