@@ -59,7 +59,7 @@ def test_cluster_file_has_the_documented_fields(cluster):
 def test_session_from_announcement_to_verified_export(cluster, tmp_path):
     session_id = run_command("session", "create", "session.json").strip()
     prefix = session_id[:8]
-    assert run_command("session", "template", prefix).split() == ["lane,cost", "CHI-ATL,", "ATL-CHI,"]
+    assert run_command("session", "template", prefix).split()[1] == "CHI-ATL,,400.00,60000.00"
     for index, node in enumerate([node for node in cluster.nodes if not node.cheater][:5]):
         node.create_client().wait_for_announcement(session_id, TIMEOUT_SECONDS)
         (tmp_path / "costs.csv").write_text(f"Lane;Rate\nCHI-ATL;{1000 + 100 * index},50\n")

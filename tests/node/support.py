@@ -4,8 +4,6 @@ import contextlib
 import json
 import time
 
-import pytest
-
 from peermean.errors import UnavailableError
 from peermean.testing.cluster import create_cluster
 from peermean.testing.cluster_plan import create_plan
@@ -56,7 +54,7 @@ def finish_session(clients, session_id, market):
     assert [lane.count for lane in result.lanes] == expected.counts.tolist()
     assert any(lane.count >= 5 for lane in result.lanes)
     for index, lane in enumerate(result.lanes):
-        assert lane.mean == (pytest.approx(expected.get_mean(index), rel=1e-12) if lane.count >= 5 else None)
+        assert lane.mean == (expected.get_mean(index) if lane.count >= 5 else None)
     return result
 
 

@@ -13,9 +13,10 @@ from typing import Annotated, Any
 import typer
 
 from peermean.cli.common import print_table
-from peermean.cli.progress import show_activity, watch_session
+from peermean.cli.progress import show_activity
 from peermean.errors import PeermeanError
 from peermean.node.documents import SessionResult
+from peermean.roster import Policy
 from peermean.statistics.results import LaneResult
 from peermean.testing.cluster import Cluster, create_cluster
 from peermean.testing.cluster_plan import create_plan
@@ -24,7 +25,6 @@ from peermean.testing.freight import CENTS_PER_DOLLAR, MAX_VOLUME, ExpectedTotal
 CHEATERS = {"out-of-range": 1, "max-input": 1, "drift": 1, "equivocate": 1}
 TIMEOUT_SECONDS = 300.0
 SHOWN_LANE_COUNT = 8
-MEAN_TOLERANCE = 1e-12
 PRICE_TOLERANCE = 1e-6
 
 
@@ -77,7 +77,7 @@ class _Demo:
         roles = {node.name: f"cheater: {node.cheater}" for node in self._cluster.nodes if node.cheater}
         _print_members(result, roles | {paused.name: "paused", killed.name: "killed"})
         expected = self._compute_expected(market, result)
-        _compare_lanes(result.lanes, expected, "mean", expected.get_mean, MEAN_TOLERANCE)
+        _compare_lanes(result.lanes, expected, "mean", expected.get_mean, relative_tolerance=0)
 
     def run_price_session(self, market: Market) -> None:
         print("\n== Session 2: the prices that minimize the members' private quadratic costs ==")
@@ -114,10 +114,8 @@ class _Demo:
             pass
 
     def _wait_for_result(self, session_id: str) -> SessionResult:
-        start_seconds = time.monotonic()
-        watch_session(self._clients[0], session_id, TIMEOUT_SECONDS)
-        print(f"The session took {time.monotonic() - start_seconds:.1f} s")
-        return self._clients[0].wait_for_result(session_id)
+        with _report_step("The nodes compute the result"):
+            return self._clients[0].wait_for_result(session_id, TIMEOUT_SECONDS)
 
     def _check_agreement(self, session_id: str, result: SessionResult) -> None:
         for index in self._honest_indexes:
@@ -161,8 +159,10 @@ def _compare_lanes(
     rows = []
     for index, lane in enumerate(lanes):
         value = getattr(lane, statistic)
-        direct_value = None if value is None else compute_value(index)
-        is_equal = value is None or math.isclose(value, direct_value or 0, rel_tol=relative_tolerance)
+        direct_value = compute_value(index) if lane.count >= Policy().contributor_threshold else None
+        is_equal = value == direct_value or math.isclose(
+            value or 0, direct_value or 0, rel_tol=relative_tolerance
+        )
         if not is_equal or lane.count != expected.counts[index]:
             raise PeermeanError(
                 f"{lane} differs from {statistic} {direct_value}, count {expected.counts[index]}"

@@ -157,8 +157,12 @@ class Cluster:
                 start_new_session=True,
             )
         assert launcher.stdout is not None
-        with launcher.stdout:
-            line = launcher.stdout.readline()
+        try:
+            with launcher.stdout:
+                line = launcher.stdout.readline()
+        except BaseException:
+            os.killpg(launcher.pid, signal.SIGKILL)  # The group holds only the launcher and its new nodes.
+            raise
         if not line:
             raise UnavailableError(f"the launcher failed: {_read_last_line(log_path)} (see {log_path})")
         pids: dict[str, int] = json.loads(line)
