@@ -1,12 +1,13 @@
 import io
 import random
 import re
+import zipfile
 
 import openpyxl
 import pytest
 from msgspec.structs import replace
 
-from peermean.errors import InvalidInputError
+from peermean.errors import InvalidInputError, LimitExceededError
 from peermean.files.options import ReadOptions, get_option_descriptions, parse_read_options
 from peermean.files.plain import read_plain_submission
 from peermean.files.submissions import describe_submission, preview_submission, read_submission
@@ -199,6 +200,32 @@ def test_workbook_with_two_candidate_worksheets_needs_the_sheet_option():
 def test_uncalculated_formula_is_not_read_as_an_empty_cell():
     with pytest.raises(InvalidInputError, match="row 2, lane 'CHI-ATL': cost '#UNCALCULATED_FORMULA'"):
         read_costs(create_workbook(Rates=[["lane", "cost"], ["CHI-ATL", "=450*2"]]))
+
+
+def test_formulas_are_read_from_their_cached_results():
+    data = create_workbook(Rates=[["lane", "cost"], ["CHI-ATL", "=450*2"], ["DAL-LAX", '=""']])
+    stream = io.BytesIO()
+    with zipfile.ZipFile(io.BytesIO(data)) as source, zipfile.ZipFile(stream, "w") as destination:
+        for name in source.namelist():
+            content = re.sub(rb"(450\*2</f>)<v ?/?>(</v>)?", rb"\1<v>900</v>", source.read(name))
+            destination.writestr(name, content.replace(b'<c r="B3"', b'<c r="B3" t="str"'))
+    assert read_costs(stream.getvalue()) == {"CHI-ATL": 900}
+
+
+def test_corrupt_file_raises_only_input_errors():
+    generator = random.Random(2)
+    workbook = create_workbook(Rates=[["lane", "cost"], ["CHI-ATL", 900]])
+    export_options = replace(EXPORT_OPTIONS, duplicates="weighted-mean")
+    cases = [(EXPORT, WEIGHTED_SPEC, export_options)] * 2000 + [(workbook, SPEC, ReadOptions())] * 100
+    rejected_count = 0
+    for original, spec, options in cases:
+        data = bytearray(original)
+        data[generator.randrange(len(data))] = generator.choice(b'09.,;"-e(\0\r\n\xff')
+        try:
+            read_submission(bytes(data), spec, options)
+        except (InvalidInputError, LimitExceededError):
+            rejected_count += 1
+    assert 1000 < rejected_count < 2000
 
 
 def test_curve_session_reads_points_and_previews_the_minimizer():

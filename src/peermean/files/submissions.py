@@ -12,7 +12,6 @@ from fractions import Fraction
 import msgspec
 import numpy as np
 
-from peermean.files.curves import PRICE_COLUMN, read_curve_submission
 from peermean.files.options import DEFAULT_OPTIONS, ReadOptions
 from peermean.files.plain import read_plain_submission
 from peermean.files.records import ErrorList, Record, RecordReader, describe_rows
@@ -48,6 +47,8 @@ class SubmissionPreview(msgspec.Struct, frozen=True):
 def read_submission(data: bytes, spec: SessionSpec, options: ReadOptions = DEFAULT_OPTIONS) -> Submission:
     """Raise InvalidInputError or LimitExceededError unless every row of `data` is acceptable."""
     if spec.needs_curves:
+        from peermean.files.curves import read_curve_submission  # Loads the compiled kernels.
+
         return read_curve_submission(data, spec, options)
     submission = read_plain_submission(data, spec) if options == DEFAULT_OPTIONS else None
     return submission or _SubmissionReader(spec, options).read_file(data)
@@ -80,7 +81,9 @@ def describe_submission(spec: SessionSpec, submission: Submission) -> list[Submi
 
 def _preview_curves(data: bytes, spec: SessionSpec, options: ReadOptions) -> SubmissionPreview:
     """A lane's `cost` in the preview is the price that minimizes its curve."""
-    lanes = describe_submission(spec, read_curve_submission(data, spec, options))
+    from peermean.files.curves import PRICE_COLUMN  # Loads the compiled kernels.
+
+    lanes = describe_submission(spec, read_submission(data, spec, options))
     reader = RecordReader(spec, options, [options.cost_column, PRICE_COLUMN], ErrorList())
     reader.read_records(data)
     return SubmissionPreview(reader.row_count, reader.skipped_row_count, 0, 0, lanes)

@@ -28,13 +28,13 @@ def open_worksheets(data: bytes, sheet: str | None) -> Iterator[dict[str, RowRea
     """Yield a row reader, by title, for the worksheet `sheet`, or else for each visible worksheet."""
     import openpyxl
 
+    warnings.filterwarnings("ignore", module="openpyxl")  # It warns about styles that it would not save.
     try:
         _check_uncompressed_size(data)
-        with warnings.catch_warnings(action="ignore"):  # openpyxl warns about styles that it cannot keep.
-            values = openpyxl.load_workbook(io.BytesIO(data), read_only=True, data_only=True)
-            formulas = openpyxl.load_workbook(io.BytesIO(data), read_only=True)
-            titles = _select_titles(values.worksheets, sheet)
-            yield {title: partial(_read_rows, values[title], formulas[title]) for title in titles}
+        values = openpyxl.load_workbook(io.BytesIO(data), read_only=True, data_only=True)
+        formulas = openpyxl.load_workbook(io.BytesIO(data), read_only=True)
+        titles = _select_titles(values.worksheets, sheet)
+        yield {title: partial(_read_rows, values[title], formulas[title]) for title in titles}
     except PeermeanError:
         raise
     except Exception as error:  # A corrupt workbook surfaces as any of openpyxl's, zlib's or expat's errors.
