@@ -55,6 +55,14 @@ export function getImmutableJson(path) {
   return documentCache.get(path);
 }
 
+export function getSpec(session) {
+  return getImmutableJson(`/sessions/${session.id}/spec`);
+}
+
+export function getResult(session) {
+  return getImmutableJson(`/sessions/${session.id}/result`);
+}
+
 /** Return the lanes that this member submitted to `session`. */
 export async function getOwnLanes(session) {
   if (!session.has_input) return [];

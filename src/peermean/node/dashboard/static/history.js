@@ -1,6 +1,6 @@
 // One lane's statistic and the member's own cost over the latest periods of a topic.
 
-import { getImmutableJson, getOwnLanes } from "./api.js";
+import { getOwnLanes, getResult } from "./api.js";
 import { createElement, createNote, createSvgElement, formatIdentifier } from "./dom.js";
 
 const MAX_PERIOD_COUNT = 12;
@@ -9,10 +9,7 @@ const CHART = { width: 340, height: 190, left: 62, right: 312, top: 10, bottom: 
 const collator = new Intl.Collator(undefined, { numeric: true });
 
 async function loadPoint(session, laneName, statistic) {
-  const [result, ownLanes] = await Promise.all([
-    getImmutableJson(`/sessions/${session.id}/result`),
-    getOwnLanes(session),
-  ]);
+  const [result, ownLanes] = await Promise.all([getResult(session), getOwnLanes(session)]);
   const findLane = (lanes) => lanes.find(({ lane }) => lane === laneName);
   return {
     period: session.period,

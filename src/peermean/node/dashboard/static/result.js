@@ -1,14 +1,17 @@
 // The cards of a finished session: summary, the lanes with their bounds and the member's own costs.
 
-import { downloadFile, getImmutableJson, getOwnLanes } from "./api.js";
+import { downloadFile, getOwnLanes, getResult } from "./api.js";
 import {
   createActionButton,
   createAsyncContainer,
   createCard,
   createElement,
   createNumberFormatter,
+  createToolbar,
+  formatIdentifier,
+  formatInteger,
+  formatPercent,
 } from "./dom.js";
-import { createToolbar, formatIdentifier, formatInteger, formatPercent } from "./dom.js";
 import { createEvidenceCard } from "./evidence.js";
 import { createLaneHistory } from "./history.js";
 import { PagedTable } from "./table.js";
@@ -117,10 +120,7 @@ function createSummary(result, rows, statistic, memberName) {
 }
 
 export async function createResultCards(session, spec, getState) {
-  const [result, ownLanes] = await Promise.all([
-    getImmutableJson(`/sessions/${session.id}/result`),
-    getOwnLanes(session),
-  ]);
+  const [result, ownLanes] = await Promise.all([getResult(session), getOwnLanes(session)]);
   const ownCosts = new Map(ownLanes.map(({ lane, cost }) => [lane, cost]));
   const formatCost = createNumberFormatter(spec.decimals);
   const statistics = listStatistics(spec).map((name) =>
@@ -161,11 +161,16 @@ export async function createResultCards(session, spec, getState) {
     historyContainer.replaceChildren(createCard(`History of ${lane}`, history));
   }
 
+  function revealLane(lane) {
+    selectLane(lane);
+    historyContainer.scrollIntoView({ block: "nearest" });
+  }
+
   function showStatistic() {
     const statistic = statisticSelect.value;
     rows = buildRows(result, ownCosts, statistic);
     table = new PagedTable(
-      createColumns(statistic, rows[0].tolerance !== undefined, formatCost, selectLane),
+      createColumns(statistic, rows[0].tolerance !== undefined, formatCost, revealLane),
       [],
     );
     tableContainer.replaceChildren(table.element);

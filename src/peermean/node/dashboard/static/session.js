@@ -1,11 +1,20 @@
 // The view of one session: its progress, and the upload form or the result.
 
-import { getImmutableJson } from "./api.js";
-import { createAsyncContainer, createBadge, createElement, createMessage, createNote } from "./dom.js";
-import { formatIdentifier, formatInteger, formatTime, replaceChildren } from "./dom.js";
+import { getSpec } from "./api.js";
+import {
+  createAsyncContainer,
+  createBadge,
+  createElement,
+  createMessage,
+  createNote,
+  formatIdentifier,
+  formatInteger,
+  formatTime,
+  replaceChildren,
+} from "./dom.js";
 import { createEvidenceCard } from "./evidence.js";
 import { createResultCards } from "./result.js";
-import { createOwnInputCard, createUploadCards } from "./upload.js";
+import { createOwnInputCard, createUploadCard } from "./upload.js";
 
 const PHASES = [
   "submission",
@@ -46,28 +55,33 @@ function createHeader(session) {
   ];
 }
 
-async function createBody(session, getState) {
+async function createBody(session, getState, onSubmit) {
   if (session.status === "refused") {
     return [
       createNote("Nothing was published. Your file can be submitted again."),
       createEvidenceCard(session, {}),
     ];
   }
-  const spec = await getImmutableJson(`/sessions/${session.id}/spec`);
+  const spec = await getSpec(session);
   if (session.status === "done") return createResultCards(session, spec, getState);
-  if (session.status !== "open") return createOwnInputCard(session, spec);
+  if (session.status !== "open") return createNote("Submissions are closed.");
   const deadline = spec.closes_at
     ? `closes ${formatTime(spec.closes_at)}`
     : "open until the organizer closes it";
   const summary = createNote(`${formatInteger(spec.lanes.length)} lanes; ${deadline}.`);
-  return [summary, await createUploadCards(session, spec, getState().node.is_organizer)];
+  return [summary, await createUploadCard(session, spec, getState().node.is_organizer, onSubmit)];
 }
 
 export function createSessionView(sessionId) {
-  const header = createElement("div");
-  const body = createElement("div");
+  const [header, body, ownInput] = Array.from({ length: 3 }, () => createElement("div"));
   let latestState = null;
-  let renderedStatus = null;
+  let renderedSession = null;
+
+  function renderOwnInput(session) {
+    replaceChildren(ownInput, session.finished_at === null && createOwnInputCard(session));
+  }
+
+  /** The body is replaced only when the status changes, which preserves a half-filled form. */
   function update(state) {
     latestState = state;
     const session = state.sessions.find(({ id }) => id === sessionId);
@@ -75,10 +89,15 @@ export function createSessionView(sessionId) {
       header,
       session ? createHeader(session) : createNote("The node does not know this session yet."),
     );
-    if (session && session.status !== renderedStatus) {
-      renderedStatus = session.status;
-      body.replaceChildren(createAsyncContainer(() => createBody(session, () => latestState)));
+    if (!session) return;
+    const hasNewStatus = session.status !== renderedSession?.status;
+    if (hasNewStatus) {
+      const onSubmit = () => renderOwnInput({ ...renderedSession, has_input: true });
+      body.replaceChildren(createAsyncContainer(() => createBody(session, () => latestState, onSubmit)));
     }
+    if (hasNewStatus || session.has_input !== renderedSession.has_input) renderOwnInput(session);
+    renderedSession = session;
   }
-  return { element: createElement("div", { class: "stack" }, header, body), update };
+
+  return { element: createElement("div", { class: "stack" }, header, body, ownInput), update };
 }

@@ -1,8 +1,18 @@
 // The cards of an open session: template, read options, dry run, submission and close.
 
-import { downloadFile, getImmutableJson, getOwnLanes, requestJson } from "./api.js";
-import { createActionButton, createAsyncContainer, createCard, createElement, createMessage } from "./dom.js";
-import { createNote, createNumberFormatter, createToolbar, formatIdentifier, formatInteger } from "./dom.js";
+import { downloadFile, getImmutableJson, getOwnLanes, getSpec, requestJson } from "./api.js";
+import {
+  createActionButton,
+  createAsyncContainer,
+  createCard,
+  createElement,
+  createMessage,
+  createNote,
+  createNumberFormatter,
+  createToolbar,
+  formatIdentifier,
+  formatInteger,
+} from "./dom.js";
 import { PagedTable } from "./table.js";
 
 const PAGE_SIZE = 10;
@@ -26,10 +36,10 @@ function createLaneTable(spec, lanes) {
   return new PagedTable(columns, lanes, PAGE_SIZE).element;
 }
 
-export function createOwnInputCard(session, spec) {
+export function createOwnInputCard(session) {
   const content = createAsyncContainer(async () =>
     session.has_input
-      ? createLaneTable(spec, await getOwnLanes(session))
+      ? createLaneTable(await getSpec(session), await getOwnLanes(session))
       : createNote("You have submitted nothing."),
   );
   return createCard("Your submission", content);
@@ -85,7 +95,7 @@ function createCloseButton(session, output) {
   });
 }
 
-export async function createUploadCards(session, spec, isOrganizer) {
+export async function createUploadCard(session, spec, isOrganizer, onSubmit) {
   const fileInput = createElement("input", {
     type: "file",
     accept: ".csv,.tsv,.txt,.xlsx",
@@ -99,7 +109,6 @@ export async function createUploadCards(session, spec, isOrganizer) {
     " Allow repeated data (can reveal it)",
   );
   const output = createElement("div", { role: "status" });
-  const ownInput = createElement("div", {}, createOwnInputCard(session, spec));
   const optionsForm = await createOptionsForm();
 
   async function sendFile(method, resource, extraQuery) {
@@ -128,14 +137,14 @@ export async function createUploadCards(session, spec, isOrganizer) {
       },
     );
     output.replaceChildren(createMessage("success", `Submitted ${formatInteger(receipt.lane_count)} lanes.`));
-    ownInput.replaceChildren(createOwnInputCard({ ...session, has_input: true }, spec));
+    onSubmit();
   }
 
   const createTemplateButton = (format) =>
     createActionButton(`Template (${format})`, output, () =>
       downloadFile(session, "template", format, { format }),
     );
-  const uploadCard = createCard(
+  return createCard(
     "Submit your costs",
     createNote(
       "CSV, TSV or xlsx. The file goes only to your own node. Until the close, a new file replaces it.",
@@ -156,5 +165,4 @@ export async function createUploadCards(session, spec, isOrganizer) {
     ),
     output,
   );
-  return [uploadCard, ownInput];
 }
