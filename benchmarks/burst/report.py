@@ -32,12 +32,17 @@ def build_report(host_figures: list[dict[str, Any]], node_count: int) -> dict[st
         "nodes": node_count,
         "sessions": len(sessions),
         "latency_seconds": dict(zip(("p50", "p99", "max"), percentiles, strict=True)),
-        "refusals": refusals,
+        "refused_sessions": len(refusals),
         "live_counted_share": round(add_sessions("counted_live_count") / add_sessions("live_count"), 5),
         "megabytes_sent": round(counters["peermean_peer_bytes_sent_total"] / pair_count / 1e6, 3),
         "cpu_milliseconds": get_milliseconds("cpu_seconds"),
         "cpu_milliseconds_after_close": get_milliseconds("cpu_seconds_after_close"),
         "host_cpu_milliseconds_after_close": get_milliseconds("host_cpu_seconds_after_close"),
+        "host_cpu_seconds_spread": np.percentile(
+            [figures["host_cpu_seconds_after_close"] for figures in host_figures], [0, 50, 90, 100]
+        )
+        .round(1)
+        .tolist(),
         "peak_megabytes": round(
             np.mean([max(figures["memory_samples"]) for figures in host_figures]) / 1e6, 1
         ),

@@ -146,6 +146,9 @@ class MemoryContext:
     def is_down(self, peer):
         return peer in self.network.detected_down[self.own_index]
 
+    def call_after_idle_ticks(self, tick_count, callback):
+        self.call_after_ticks(tick_count, callback)
+
     def call_after_ticks(self, tick_count, callback):
         self.network.schedule(tick_count, lambda: self.is_alive and callback())
 

@@ -99,6 +99,9 @@ class Member:
     def is_down(self, peer):
         return peer in self.network.down_members
 
+    def call_after_idle_ticks(self, tick_count, callback):
+        self.call_after_ticks(tick_count, callback)
+
     def call_after_ticks(self, tick_count, callback):
         self.network.schedule_event(tick_count, partial(self._run_callback, callback))
 

@@ -31,6 +31,11 @@ BACKLOG_SECONDS = 0.06
 MAX_LOAD_LEVEL = 3
 TICKS_PER_ROUND = 1.5
 TICKS_PER_LOADED_ROUND = 0.5
+IDLE_TICKS_PER_LOADED_ROUND = 0.05
+LOAD_CREDIT_FACTOR = 20
+"""For each second of its own backlog, a member believes the load reports of others for this long."""
+INITIAL_LOAD_CREDIT_SECONDS = 10.0
+MAX_LOAD_CREDIT_SECONDS = 300.0
 DOWN_AFTER_ROUNDS = 3.0
 """The round in which the probe is sent counts as the first."""
 LOADED_SILENCE_WEIGHT = 0.5
@@ -56,6 +61,29 @@ class PeerState:
     """None for a neighbor, which is always probed."""
 
 
+class _Timeline:
+    """Timers on one tick counter."""
+
+    def __init__(self) -> None:
+        self.now_ticks = 0.0
+        self.round_ticks = TICKS_PER_ROUND
+        """What the current round adds when it ends."""
+        self._timers: list[tuple[float, int, Callback]] = []
+        self._timer_order = itertools.count()
+
+    def add_timer(self, tick_count: float, elapsed_round_share: float, callback: Callback) -> None:
+        deadline = self.now_ticks + elapsed_round_share * self.round_ticks + tick_count
+        heapq.heappush(self._timers, (deadline, next(self._timer_order), callback))
+
+    def end_round(self, next_round_ticks: float) -> None:
+        self.now_ticks += min(self.round_ticks, next_round_ticks)
+        self.round_ticks = next_round_ticks
+
+    def run_due_timers(self) -> None:
+        while self._timers and self._timers[0][0] < self.now_ticks:
+            heapq.heappop(self._timers)[2]()
+
+
 class LogicalClock:
     def __init__(
         self,
@@ -66,7 +94,6 @@ class LogicalClock:
         on_round: Callback,
         on_peer_change: Callable[[int], None],
     ) -> None:
-        self.now_ticks = 0.0
         self.round_count = 0
         self.peers = {neighbor: PeerState() for neighbor in neighbors}
         self._late_members = late_members
@@ -76,8 +103,9 @@ class LogicalClock:
         self._on_round = on_round
         self._on_peer_change = on_peer_change
         self._incarnation = host.generate_random_bytes(8)
-        self._timers: list[tuple[float, int, Callback]] = []
-        self._timer_order = itertools.count()
+        self._ticks = _Timeline()
+        self._idle_ticks = _Timeline()
+        self._load_credit_seconds = INITIAL_LOAD_CREDIT_SECONDS
         self._is_active = False
         self._interval_seconds = IDLE_INTERVAL_SECONDS
         self._load_level = 0
@@ -87,6 +115,10 @@ class LogicalClock:
         self._last_wait_seconds = 0.0
         self._round_started_at_seconds = host.get_monotonic_seconds()
         self._check_generation = 0
+
+    @property
+    def now_ticks(self) -> float:
+        return self._ticks.now_ticks
 
     def start(self) -> None:
         self._schedule_check(0.0)
@@ -101,10 +133,11 @@ class LogicalClock:
 
     def call_after_ticks(self, tick_count: float, callback: Callback) -> None:
         """Call `callback` at the end of the first round by which about `tick_count` ticks have passed."""
-        elapsed_seconds = self._host.get_monotonic_seconds() - self._round_started_at_seconds
-        elapsed_share = min(elapsed_seconds / self._interval_seconds, 1.0)
-        deadline = self.now_ticks + elapsed_share * self._get_round_ticks() + tick_count
-        heapq.heappush(self._timers, (deadline, next(self._timer_order), callback))
+        self._ticks.add_timer(tick_count, self._get_elapsed_round_share(), callback)
+
+    def call_after_idle_ticks(self, tick_count: float, callback: Callback) -> None:
+        """Like `call_after_ticks`, but time under load hardly counts."""
+        self._idle_ticks.add_timer(tick_count, self._get_elapsed_round_share(), callback)
 
     def watch_peer(self, peer: int) -> PeerState:
         """Return the state of `peer`, and keep it current for the next `WATCH_ROUNDS` rounds."""
@@ -157,10 +190,9 @@ class LogicalClock:
         state.incarnation = frame.incarnation[: len(self._incarnation)]
         return has_restarted
 
-    def _get_round_ticks(self) -> float:
-        return (
-            TICKS_PER_LOADED_ROUND if self._interval_seconds == LOADED_INTERVAL_SECONDS else TICKS_PER_ROUND
-        )
+    def _get_elapsed_round_share(self) -> float:
+        elapsed_seconds = self._host.get_monotonic_seconds() - self._round_started_at_seconds
+        return min(elapsed_seconds / self._interval_seconds, 1.0)
 
     def _get_wait_seconds(self) -> float:
         """Return how long the current round has been waiting for answers."""
@@ -226,14 +258,31 @@ class LogicalClock:
         is_backlogged = self._is_backlogged()
         self._load_level = MAX_LOAD_LEVEL if is_backlogged else max(max(levels, default=0) - 1, 0)
         self.round_count += 1
-        self.now_ticks += self._get_round_ticks()
         newly_down = self._detect_failures(is_backlogged or levels.count(MAX_LOAD_LEVEL) > FAULT_BOUND)
-        self._begin_round(is_loaded=is_backlogged or any(levels))
+        is_loaded = is_backlogged or any(levels)
+        self._advance_timelines(is_backlogged, is_loaded)
+        self._begin_round(is_loaded)
         for peer in newly_down:
             self._on_peer_change(peer)
-        while self._timers and self._timers[0][0] < self.now_ticks:
-            heapq.heappop(self._timers)[2]()
+        self._ticks.run_due_timers()
+        self._idle_ticks.run_due_timers()
         self._on_round()
+
+    def _advance_timelines(self, is_backlogged: bool, is_loaded: bool) -> None:
+        """The credit bounds the delay that a neighbor causes by reporting load that does not exist."""
+        credit_seconds = self._load_credit_seconds
+        if is_backlogged:
+            credit_seconds += LOAD_CREDIT_FACTOR * LOADED_INTERVAL_SECONDS
+        elif is_loaded and self._is_active:
+            credit_seconds -= LOADED_INTERVAL_SECONDS
+        else:
+            credit_seconds = max(credit_seconds, INITIAL_LOAD_CREDIT_SECONDS)
+        self._load_credit_seconds = min(max(credit_seconds, 0.0), MAX_LOAD_CREDIT_SECONDS)
+        round_ticks = TICKS_PER_LOADED_ROUND if is_loaded else TICKS_PER_ROUND
+        self._ticks.end_round(round_ticks)
+        self._idle_ticks.end_round(
+            IDLE_TICKS_PER_LOADED_ROUND if is_loaded and credit_seconds > 0 else round_ticks
+        )
 
     def _detect_failures(self, is_neighborhood_loaded: bool) -> list[int]:
         newly_down = []

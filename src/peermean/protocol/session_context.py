@@ -128,6 +128,9 @@ class SessionContext:
     def call_after_ticks(self, tick_count: float, callback: Callback) -> None:
         self._services.clock.call_after_ticks(tick_count, self._defer(callback))
 
+    def call_after_idle_ticks(self, tick_count: float, callback: Callback) -> None:
+        self._services.clock.call_after_idle_ticks(tick_count, self._defer(callback))
+
     def call_soon(self, callback: Callback) -> None:
         self._services.scheduler.add_job(self.priority, partial(self._run_job, callback))
 

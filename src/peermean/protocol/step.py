@@ -72,6 +72,12 @@ class Context(Protocol):
     def call_after_ticks(self, tick_count: float, callback: Callback) -> None:
         """Call `callback` once the logical clock has advanced by `tick_count`."""
 
+    def call_after_idle_ticks(self, tick_count: float, callback: Callback) -> None:
+        """Like `call_after_ticks`, but time under load hardly counts.
+
+        For timeouts that exclude, distrust or replace a member, which must not hit one that is only slow.
+        """
+
     def call_soon(self, callback: Callback) -> None:
         """Call `callback` as a separate job, after the messages already queued for this session."""
 

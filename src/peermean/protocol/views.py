@@ -91,7 +91,7 @@ class ViewClock(Step):
         if self.is_running:
             self._announce_view()
             self._start_timer()
-        self.context.call_after_ticks(self._timeout_ticks, self._mark_overdue)
+        self.context.call_after_idle_ticks(self._timeout_ticks, self._mark_overdue)
 
     def stop(self) -> None:
         self.is_running = False
@@ -174,7 +174,7 @@ class ViewClock(Step):
             self._is_timer_running = True
             timer_id = self._timer_id
             timeout_ticks = self._timeout_ticks * self._backoff_factor
-            self.context.call_after_ticks(timeout_ticks, lambda: self._handle_timeout(timer_id))
+            self.context.call_after_idle_ticks(timeout_ticks, lambda: self._handle_timeout(timer_id))
 
     def _cancel_timer(self) -> None:
         self._timer_id += 1

@@ -38,6 +38,7 @@ class _Attempt:
     idle_ticks: int = 0
     had_outage: bool = False
     ticks_since_quorum: int = 0
+    is_report_timeout_over: bool = False
     fetch_ticks: int | None = None
     """None until the wait for reports is over."""
     polled_members: set[int] = field(default_factory=set)
@@ -147,6 +148,9 @@ class ReportCollector(Step):
 
     def _query_awaited_members(self, attempt: _Attempt) -> None:
         attempt.idle_ticks += 1
+        if attempt.ticks_since_quorum == 0:
+            expire = partial(setattr, attempt, "is_report_timeout_over", True)
+            self.context.call_after_idle_ticks(REPORT_TIMEOUT_TICKS, expire)
         attempt.ticks_since_quorum += 1
         is_overdue = attempt.ticks_since_quorum >= ASK_NEIGHBORS_AFTER_TICKS
         if is_overdue or attempt.idle_ticks >= POLL_AFTER_IDLE_TICKS:
@@ -178,7 +182,7 @@ class ReportCollector(Step):
         if attempt is not self._attempt:
             return
         if attempt.fetch_ticks is None:
-            if attempt.ticks_since_quorum < REPORT_TIMEOUT_TICKS and self._list_awaited_members(attempt):
+            if not attempt.is_report_timeout_over and self._list_awaited_members(attempt):
                 return
             attempt.fetch_ticks = 0
         entries = {member: certificates[0].entry for member, certificates in self._store.entries.items()}

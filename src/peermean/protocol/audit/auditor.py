@@ -41,7 +41,7 @@ from peermean.roster import FAULT_BOUND
 
 TAKEOVER_TICKS = 16
 """Per earlier auditor, counted from this member's own mixing result."""
-MIXING_TIMEOUT_TICKS = 100
+MIXING_TIMEOUT_TICKS = 140
 WATCHING_RANK_COUNT = 4
 ROW_TIMEOUT_TICKS = 3
 MAX_FETCHED_ROW_SHARE = 0.1
@@ -75,7 +75,7 @@ class Auditor(Step):
     def start(self, manifest: Manifest) -> None:
         self._manifest = manifest
         self._fetcher = ValueFetcher(self.context, manifest)
-        self.context.call_after_ticks(MIXING_TIMEOUT_TICKS, partial(self._advance_rotation, 0))
+        self.context.call_after_idle_ticks(MIXING_TIMEOUT_TICKS, partial(self._advance_rotation, 0))
         self._find_own_view(WATCHING_RANK_COUNT)
         self.handle_peer_change()
 
@@ -89,7 +89,7 @@ class Auditor(Step):
     def handle_mixing_result(self, result: FieldVector) -> None:
         self._mixing_result = result
         self.handle_peer_change()
-        self.context.call_after_ticks(TAKEOVER_TICKS, partial(self._advance_rotation, 1))
+        self.context.call_after_idle_ticks(TAKEOVER_TICKS, partial(self._advance_rotation, 1))
 
     def handle_peer_change(self) -> None:
         if self._view is not None and not self._has_started:
@@ -124,7 +124,7 @@ class Auditor(Step):
         if self._view is not None and len(self._predecessors) <= rank:
             self._begin_audit()
         else:
-            self.context.call_after_ticks(TAKEOVER_TICKS, partial(self._advance_rotation, rank + 1))
+            self.context.call_after_idle_ticks(TAKEOVER_TICKS, partial(self._advance_rotation, rank + 1))
 
     def _sign(self, kind: str, *parts: object) -> bytes:
         return self.context.identity.sign(compute_auditor_statement(self.context.session_id, kind, *parts))

@@ -126,7 +126,7 @@ class Dealer(Step):
         store_record(context, context.own_index, OwnStart())
         context.call_when_witnessed(self._handle_witnessed)
         context.call_after_ticks(ISOLATION_CHECK_TICKS, self._check_isolation)
-        context.call_after_ticks(ENTRY_TIMEOUT_TICKS, self._give_up)
+        context.call_after_idle_ticks(ENTRY_TIMEOUT_TICKS, self._give_up)
         builder = self._offer_masks()
         self._offer_round.begin(lambda: self._commit_input(builder, submission))
 

@@ -49,7 +49,7 @@ class Round:
             self._context.call_soon(self._end)
         elif not self._has_timer and 2 * len(awaited) < degree:
             self._has_timer = True
-            self._context.call_after_ticks(self._timeout_ticks, self._handle_timeout)
+            self._context.call_after_idle_ticks(self._timeout_ticks, self._handle_timeout)
 
     def _get_awaited(self) -> list[int]:
         return [neighbor for neighbor in self._missing if is_responsive(self._context, neighbor)]

@@ -79,7 +79,7 @@ class StreamFetcher:
     def start_deadlines(self, round_count: int) -> None:
         for round_index in range(round_count):
             tick_count = EXCUSE_BASE_TICKS + EXCUSE_TICKS_PER_ROUND * round_index
-            self._context.call_after_ticks(tick_count, partial(self._handle_deadline, round_index))
+            self._context.call_after_idle_ticks(tick_count, partial(self._handle_deadline, round_index))
 
     def fetch_stream(self, stream: Stream, sources: list[int], is_subscribed: bool) -> None:
         """Start filling `stream`. `is_subscribed` says that the vertex sends its states without a request."""
@@ -173,7 +173,7 @@ class StreamFetcher:
     def _schedule_check(self) -> None:
         if not self._is_check_scheduled:
             self._is_check_scheduled = True
-            self._context.call_after_ticks(CHECK_INTERVAL_TICKS, self._check_progress)
+            self._context.call_after_idle_ticks(CHECK_INTERVAL_TICKS, self._check_progress)
 
     def _check_progress(self) -> None:
         self._is_check_scheduled = False
@@ -191,8 +191,8 @@ class StreamFetcher:
         wait.is_queried = True
         context.send(wait.source, StallQuery(fetch.stream.vertex, wait.round_index))
         tick_count = REPLY_TIMEOUT_TICKS + (0 if wait.source in context.neighbors else CONNECT_TIMEOUT_TICKS)
-        context.call_after_ticks(tick_count, partial(self._handle_reply_timeout, fetch, wait))
-        context.call_after_ticks(EXCUSE_INTERVAL_TICKS, partial(self._allow_expiry, wait))
+        context.call_after_idle_ticks(tick_count, partial(self._handle_reply_timeout, fetch, wait))
+        context.call_after_idle_ticks(EXCUSE_INTERVAL_TICKS, partial(self._allow_expiry, wait))
 
     def _handle_reply_timeout(self, fetch: _Fetch, wait: _Wait) -> None:
         if fetch.is_pending(wait) and not wait.is_excused:
@@ -217,7 +217,7 @@ class StreamFetcher:
                 self._expired_excuse_count += 1
                 self._is_expiry_suspended = True
                 tick_count = EXCUSE_INTERVAL_TICKS * self._expired_excuse_count
-                self._context.call_after_ticks(tick_count, self._resume_expiry)
+                self._context.call_after_idle_ticks(tick_count, self._resume_expiry)
                 return
 
     def _resume_expiry(self) -> None:
