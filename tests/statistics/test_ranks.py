@@ -61,9 +61,9 @@ def test_median_error_against_the_honest_mean_is_below_3_percent(field, liar_cou
     assert np.median(np.abs(get_column(lanes, field) * 100 / costs.mean(axis=0) - 1)) < 0.03
 
 
-@pytest.mark.parametrize("member_count", [1000, 100_000])
+@pytest.mark.parametrize("member_count", [14, 1000, 100_000])
 def test_opened_values_do_not_depend_on_how_extreme_the_trimmed_costs_are(member_count):
-    spec = create_spec([(400, 6000)], statistics=("trimmed_mean",), bucket_count=25)
+    spec = create_spec([(400, 6000)], statistics=("trimmed_mean",))
     views = []
     for lowest, highest in ((40_000, 600_000), (60_000, 400_000)):
         costs = [lowest, lowest + 5000, *range(160_000, 200_000, 4000), highest - 5000, highest]

@@ -97,7 +97,8 @@ def test_malformed_json_is_invalid_input(data):
     [
         create_spec([(0, 1)] * 50_001),
         create_spec([(0, 1e12)]),
-        create_spec([(0, 1)] * 20_000, statistics=("median",), bucket_count=64),
+        create_spec([(0, 1)] * 20_000, statistics=("median",), bucket_count=17),
+        create_spec([(0, 1)] * 9231, objective=Objective("curve", max_slope=1)),
     ],
 )
 def test_limits(spec):

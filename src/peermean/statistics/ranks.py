@@ -25,6 +25,9 @@ from peermean.statistics.means import MeanSums
 from peermean.statistics.results import Columns, Interval, describe_statistic
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 
+# A small alliance could pack more, but would then open the counts far beyond the trim points.
+MAX_EDGES_PER_ELEMENT = 3
+
 # Maps the number of costs on each lane to the first and last rank of a window.
 WindowFunction = Callable[[IntegerArray], Interval]
 
@@ -52,6 +55,11 @@ def select_windows(spec: SessionSpec) -> dict[str, WindowFunction]:
     return windows
 
 
+def list_edge_elements(spec: SessionSpec, member_count: int) -> IntegerArray:
+    """Return the index of the element that holds each inner edge's counter."""
+    return np.arange(spec.bucket_count - 1) // len(_compute_multipliers(member_count))
+
+
 class BucketCounts:
     """The component behind the rank statistics. `means` locates the first element to open, if given."""
 
@@ -60,9 +68,8 @@ class BucketCounts:
         self._means = means
         self._windows = select_windows(frame.spec)
         self._radix = frame.member_count + 1
-        self._multipliers = compute_counter_multipliers(frame.member_count)
-        # The index of the element that holds each inner edge's counter.
-        self._edge_elements = np.arange(frame.spec.bucket_count - 1) // len(self._multipliers)
+        self._multipliers = _compute_multipliers(frame.member_count)
+        self._edge_elements = list_edge_elements(frame.spec, frame.member_count)
         self._element_count = int(self._edge_elements[-1]) + 1
         self.slots = frame.allocate_slots(self._element_count)
         self._indicators = [(block, self._add_indicators(block)) for block in frame.blocks]
@@ -161,6 +168,10 @@ class BucketCounts:
         fewest = np.vstack([zeros, np.where(is_opened, below, 0), totals.counts])
         most = np.vstack([zeros, np.where(is_opened, below, totals.counts), totals.counts])
         return np.maximum.accumulate(fewest), np.minimum.accumulate(most[::-1])[::-1]
+
+
+def _compute_multipliers(member_count: int) -> list[int]:
+    return compute_counter_multipliers(member_count)[:MAX_EDGES_PER_ELEMENT]
 
 
 def _average_window(

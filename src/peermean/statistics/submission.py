@@ -8,9 +8,10 @@ import numpy as np
 
 from peermean.errors import InvalidInputError
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
-from peermean.statistics.validation import MAX_TABLE_CELL_COUNT
 
-_Count = Annotated[int, msgspec.Meta(ge=0, le=MAX_TABLE_CELL_COUNT)]
+# More than any valid session has; it bounds what a malformed encoding can allocate.
+_MAX_VALUE_COUNT = 1_000_000
+_Count = Annotated[int, msgspec.Meta(ge=0, le=_MAX_VALUE_COUNT)]
 
 
 class _EncodedSubmission(msgspec.Struct, array_like=True):
@@ -64,8 +65,8 @@ class Submission:
             raise ValueError(f"malformed submission: {error}") from error
         if len(encoded.present) != (encoded.lane_count + 7) // 8:
             raise ValueError(f"malformed submission: presence bits for {encoded.lane_count} lanes expected")
-        if encoded.lane_count * max(encoded.grid_size, 1) > MAX_TABLE_CELL_COUNT:
-            raise ValueError(f"malformed submission: more than {MAX_TABLE_CELL_COUNT} values")
+        if encoded.lane_count * max(encoded.grid_size, 1) > _MAX_VALUE_COUNT:
+            raise ValueError(f"malformed submission: more than {_MAX_VALUE_COUNT} values")
         present = np.unpackbits(np.frombuffer(encoded.present, np.uint8))[: encoded.lane_count].astype(bool)
 
         def expand_column(column: bytes, dtype: str, *row_shape: int) -> np.ndarray:

@@ -8,6 +8,7 @@ from numpy.typing import ArrayLike
 
 from peermean.errors import InvalidInputError, LimitExceededError
 from peermean.statistics.constraints import PriceConstraints
+from peermean.statistics.ranks import list_edge_elements
 from peermean.statistics.spec import STATISTIC_NAMES, Objective, SessionSpec
 
 MAX_LANE_COUNT = 50_000
@@ -17,7 +18,8 @@ MAX_MAGNITUDE_UNITS = 2**44
 MAX_VOLUME = 10**7
 MAX_MEMBER_COUNT = 100_000
 MAX_TABLE_SIZE = 64
-MAX_TABLE_CELL_COUNT = 640_000
+# A lane-mask dealing has about 90 bytes per group and must fit in one frame of 16 MiB.
+MAX_GROUP_COUNT = 120_000
 MAX_PENALTY = 100
 MAX_TERM_COUNT = 100_000
 MAX_COEFFICIENT = 1e6
@@ -40,6 +42,7 @@ def check_spec(spec: SessionSpec, member_count: int) -> None:
         _check_objective(spec, spec.objective)
         _check_exposure(spec, spec.objective)
         _check_feasibility(spec)
+    _check_group_count(spec, member_count)
 
 
 def _check_name(field: str, name: str) -> None:
@@ -96,7 +99,7 @@ def _check_statistics(spec: SessionSpec) -> None:
     elif "weighted_mean" in spec.statistics:
         raise InvalidInputError("weighted_mean needs max_volume, the public cap on a member's volume")
     _check_interval("trim_count", spec.trim_count, 1, MAX_MEMBER_COUNT)
-    _check_table_size("bucket_count", spec.bucket_count, spec.lane_count, is_used=spec.needs_buckets)
+    _check_interval("bucket_count", spec.bucket_count, 2, MAX_TABLE_SIZE)
     if spec.trim_count < 2 and {"mean", "trimmed_mean"} <= set(spec.statistics):
         raise InvalidInputError(
             "mean and trimmed_mean with trim_count 1 would expose the highest cost on a lane, because their "
@@ -104,17 +107,23 @@ def _check_statistics(spec: SessionSpec) -> None:
         )
 
 
-def _check_table_size(field: str, size: int, lane_count: int, is_used: bool) -> None:
-    _check_interval(field, size, 2, MAX_TABLE_SIZE)
-    if is_used and size * lane_count > MAX_TABLE_CELL_COUNT:
+def _check_group_count(spec: SessionSpec, member_count: int) -> None:
+    slot_count = 1
+    if spec.needs_buckets:
+        slot_count += int(list_edge_elements(spec, member_count)[-1]) + 1
+    if spec.objective is not None and spec.objective.is_tabulated:
+        slot_count += spec.objective.grid_size
+    group_count = spec.lane_count * slot_count
+    if group_count > MAX_GROUP_COUNT:
         raise LimitExceededError(
-            f"{field} {size} times {lane_count} lanes exceeds the limit of {MAX_TABLE_CELL_COUNT}"
+            f"{spec.lane_count} lanes with these statistics have {group_count} separately opened sums, "
+            f"and the limit is {MAX_GROUP_COUNT}; split the catalog, or reduce grid_size or bucket_count"
         )
 
 
 def _check_objective(spec: SessionSpec, objective: Objective) -> None:
     _check_interval("below_cost_penalty", objective.below_cost_penalty, 1 / MAX_PENALTY, MAX_PENALTY)
-    _check_table_size("grid_size", objective.grid_size, spec.lane_count, is_used=objective.is_tabulated)
+    _check_interval("grid_size", objective.grid_size, 2, MAX_TABLE_SIZE)
     if objective.type == "curve":
         if objective.max_slope is None:
             raise InvalidInputError("a curve objective needs max_slope, the public cap on a curve's slope")
