@@ -21,6 +21,8 @@ LINK_PROTOCOL = "peermean/1"
 PROBE_PROTOCOL = "peermean-probe/1"
 PROBE_NAME_PREFIX = "probe."
 """With this server name prefix, an unknown dialer is rejected only after it has seen the certificate."""
+KEY_EXCHANGE_GROUP = "prime256v1"
+"""Fixed, because a platform's default can cost four times as much. Python 3.11.2 cannot select X25519."""
 
 # X509_V_FLAG_NO_CHECK_TIME, which the ssl module does not export.
 _NO_CHECK_TIME = 0x200000
@@ -72,6 +74,7 @@ def _create_context(side: ssl._SSLMethod, identity: Identity, protocols: list[st
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.check_hostname = False
     context.options &= ~ssl.OP_ENABLE_MIDDLEBOX_COMPAT
+    context.set_ecdh_curve(KEY_EXCHANGE_GROUP)
     context.set_alpn_protocols(protocols)
     # The ssl module loads keys only from files, so the key passes through one under a one-time password.
     password = secrets.token_hex(32).encode()

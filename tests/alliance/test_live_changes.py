@@ -1,0 +1,158 @@
+"""Roster changes and `peermean doctor` on running node processes."""
+
+import contextlib
+import json
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from peermean.alliance.approvals import assemble_roster
+from peermean.alliance.diagnosis import check_disk
+from peermean.alliance.drafts import RosterChanges, create_next_draft
+from peermean.alliance.member_directory import MemberDirectory
+from peermean.cli.common import ExitCode
+from peermean.identity import Identity
+from peermean.node.config import load_config, save_config
+from tests.cli.test_session_commands import run_command
+from tests.node.support import TIMEOUT_SECONDS, finish_session, open_session, run_cluster, wait_until
+
+COMMAND = [sys.executable, "-c", "from peermean.cli.main import main; main()"]
+
+
+def open_directory(node):
+    return MemberDirectory(Path(node.config_file))
+
+
+def adopt_changes(nodes, changes, seed_signers=()):
+    previous = open_directory(nodes[0]).load_latest_roster()
+    draft = create_next_draft(previous, changes, seed_signers)
+    approvers = [node for node in nodes if previous.find_index(node.name) is not None]
+    return assemble_roster(
+        draft, [open_directory(node).approve_draft(draft) for node in approvers], previous
+    )[0]
+
+
+def install_roster(nodes, roster):
+    for node in nodes:
+        open_directory(node).install_roster(roster)
+
+
+def wait_for_version(nodes, version):
+    for node in nodes:
+        with node.create_client() as client:
+            wait_until(lambda: (info := client.get_node()).ready and info.rosters[-1].version == version)
+
+
+def kill_nodes(nodes):
+    for node in nodes:
+        node.send_signal(signal.SIGKILL)
+    wait_until(lambda: all(node.get_running_pid() is None for node in nodes))
+
+
+def test_stalled_network_recovers_after_suspension_and_members_return(tmp_path):
+    with run_cluster(tmp_path, node_count=18) as cluster:
+        live_nodes, silent_nodes = cluster.nodes[:12], cluster.nodes[12:]
+        silent_names = [node.name for node in silent_nodes]
+        clients = [node.create_client() for node in live_nodes]
+        kill_nodes(silent_nodes)
+        session_id, _ = open_session(clients, seed=1)
+        clients[0].close_session(session_id)
+        wait_until(lambda: clients[0].get_session(session_id).status in ("delayed", "refused"))
+
+        live_neighbors = [name for name in live_nodes[0].neighbors if name not in silent_names]
+        roster = adopt_changes(live_nodes, RosterChanges(suspended=silent_names), live_neighbors[:3])
+        install_roster(cluster.nodes, roster)
+        wait_for_version(live_nodes, 2)
+        assert len(finish_session(clients, *open_session(clients, seed=2)).counted) == 12
+
+        install_roster(cluster.nodes, adopt_changes(live_nodes, RosterChanges(reinstated=silent_names)))
+        cluster.start()
+        wait_for_version(cluster.nodes, 3)
+        clients = [node.create_client() for node in cluster.nodes]
+        assert len(finish_session(clients, *open_session(clients, seed=3)).counted) == 18
+
+
+def test_open_session_survives_key_rotation_and_address_change(tmp_path):
+    with run_cluster(tmp_path, node_count=12) as cluster:
+        rotated, moved = cluster.nodes[3:5]
+        clients = [node.create_client() for node in cluster.nodes]
+        first_result = finish_session(clients, *open_session(clients, seed=1))
+        running_session = open_session(clients, seed=2)
+        requests = [open_directory(rotated).rotate_key(), open_directory(moved).create_request(None)]
+        install_roster(cluster.nodes, adopt_changes(cluster.nodes, RosterChanges(updated=requests)))
+        kill_nodes([rotated])
+        cluster.start()
+        wait_for_version(cluster.nodes, 2)
+        assert clients[3].wait_for_result(first_result.id, TIMEOUT_SECONDS) == first_result
+        assert rotated.name in finish_session(clients, *running_session).counted
+        assert len(finish_session(clients, *open_session(clients, seed=3)).counted) == 12
+
+
+@contextlib.contextmanager
+def run_with_own_rosters(node):
+    """Restart `node` with a copy of the roster directory that the cluster's nodes share."""
+    kill_nodes([node])
+    config_file = Path(node.config_file)
+    config = load_config(config_file)
+    roster_directory = shutil.copytree(config.roster_directory, config_file.with_name("own-rosters"))
+    save_config(replace(config, roster_directory=roster_directory), config_file)
+    with subprocess.Popen([*COMMAND, "node", "run", "--config", config_file]) as process:
+        try:
+            with node.create_client() as client:
+                wait_until(client.get_node)
+            yield
+        finally:
+            process.kill()
+
+
+def run_doctor(node, expected_code=ExitCode.SUCCESS):
+    """Return the codes of the findings that are not `ok`, by subject."""
+    process = subprocess.run(
+        [*COMMAND, "doctor", "--json", "--all", "--config", node.config_file], capture_output=True
+    )
+    assert process.returncode == expected_code, process.stdout
+    findings = json.loads(process.stdout)["findings"]
+    return {item["subject"]: item["code"] for item in findings if item["code"] not in ("ok", "disk-low")}
+
+
+def test_doctor_tells_failures_apart(tmp_path):
+    with run_cluster(tmp_path, node_count=12) as cluster:
+        observer, stopped, paused, rekeyed, stale = cluster.nodes[:5]
+        assert run_doctor(observer) == {}
+        assert "ready at" in run_command("doctor", "--config", observer.config_file)
+
+        with run_with_own_rosters(stale):
+            others = [node for node in cluster.nodes if node is not stale]
+            install_roster(
+                others,
+                adopt_changes(others, RosterChanges(policy={"minimum_inputs": 6}), observer.neighbors[-3:]),
+            )
+            wait_for_version(others, 2)
+            assert run_doctor(observer) == {stale.name: "stale-peer-roster"}
+            assert run_doctor(stale, ExitCode.FAILURE)[observer.name] == "stale-roster"
+
+        kill_nodes([stopped])
+        shutil.rmtree(stopped.state_directory)
+        paused.send_signal(signal.SIGSTOP)
+        Identity.generate(rekeyed.name).save(open_directory(rekeyed).config.key_file)
+        with run_with_own_rosters(rekeyed):
+            assert run_doctor(rekeyed, ExitCode.FAILURE)["roster"] == "wrong-certificate"
+            findings = run_doctor(stopped, ExitCode.FAILURE)
+        findings.pop("neighbors", None)
+        assert findings == {
+            "node": "node-down",
+            "disk": "missing-state",
+            stopped.name: "unreachable-peer",
+            stale.name: "unreachable-peer",
+            paused.name: "unresponsive-peer",
+            rekeyed.name: "wrong-certificate",
+        }
+
+
+def test_doctor_reports_a_full_disk(tmp_path):
+    assert check_disk(tmp_path, min_free_bytes=2**60).code == "disk-full"
+    assert check_disk(tmp_path, min_free_bytes=0).severity != "error"

@@ -1,0 +1,97 @@
+import json
+
+import pytest
+
+from peermean.alliance.member_directory import MemberDirectory
+from peermean.cli.common import ExitCode
+from peermean.identity import Identity
+from peermean.node.config import load_config
+from tests.cli.test_session_commands import run_command
+
+NAMES = [f"m{index}" for index in range(9)]
+
+
+@pytest.fixture(autouse=True)
+def _form_alliance(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    for name in NAMES:
+        run_command("init", name, "--directory", name, "--address", f"{name}.example:7400")
+    requests = [f"{name}/{name}.request.json" for name in NAMES]
+    run_command("roster", "draft", "--alliance", "carriers", "--organizer", "m0", *requests)
+    adopt_draft(NAMES)
+    for name in NAMES:
+        run_as(name, "roster", "install", "roster-000001.json")
+
+
+def run_as(name, *arguments, **options):
+    return run_command(*arguments, "--config", f"{name}/peermean.toml", **options)
+
+
+def adopt_draft(names):
+    for name in names:
+        run_as(name, "roster", "approve", "draft.json", "--yes")
+    return run_as(names[0], "roster", "assemble", "draft.json", *(f"{name}.approval.json" for name in names))
+
+
+def test_init_writes_private_files_and_never_overwrites_them(tmp_path):
+    config = load_config(tmp_path / "m0" / "peermean.toml")
+    assert config.listen_address == "0.0.0.0:7400"
+    assert {(tmp_path / "m0" / name).stat().st_mode & 0o777 for name in ("member.key", "peermean.toml")} == {
+        0o600
+    }
+    key = config.key_file.read_bytes()
+    run_command("init", "m0", "--directory", "m0", "--outbound-only", expected_code=ExitCode.CONFLICT)
+    assert config.key_file.read_bytes() == key
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ["new"],
+        ["new", "--outbound-only", "--address", "host:1"],
+        ["new", "--address", "0.0.0.0:1"],
+        ["new", "--outbound-only", "--api-address", "7401"],
+        ["two words", "--outbound-only"],
+    ],
+)
+def test_invalid_init_leaves_nothing_behind(tmp_path, arguments):
+    run_command("init", *arguments, "--directory", "new", expected_code=ExitCode.INVALID_INPUT)
+    assert not (tmp_path / "new").exists()
+
+
+def test_a_member_approves_one_draft_per_version():
+    approve = ("m1", "roster", "approve", "draft.json", "--yes")
+    run_as("m0", "roster", "amend", "--minimum-inputs", 6)
+    assert "set minimum_inputs to 6" in run_as(*approve) == run_as(*approve)
+    run_as("m0", "roster", "amend", "--minimum-inputs", 7)
+    assert "another draft of version 2" in run_as(*approve, expected_code=ExitCode.CONFLICT)
+    run_as(*approve, "--replace")
+
+
+def test_new_key_takes_effect_when_a_roster_lists_it(tmp_path):
+    key_file = tmp_path / "m3" / "member.key"
+    old_key = Identity.load(key_file).signing_key
+    fingerprint = json.loads(run_as("m3", "member", "rotate-key", "--json"))["fingerprint"]
+    assert fingerprint in run_as("m3", "member", "request", "--address", "moved.example:1")
+    run_as("m0", "roster", "amend", "--update", "m3/m3.request.json")
+    adopt_draft(NAMES)
+    assert Identity.load(key_file).signing_key == old_key
+    assert "Restart the node" in run_as("m3", "roster", "install", "roster-000002.json")
+    member = MemberDirectory(tmp_path / "m3" / "peermean.toml")
+    assert member.load_own_record() == member.identity.describe_member("moved.example:1")
+    assert member.identity.find_identity(old_key) not in (None, member.identity)
+    assert json.loads(run_as("m3", "roster", "show", "--json"))["members"][3]["fingerprint"] == fingerprint
+    assert "moved.example:1" in run_command("roster", "show", "roster-000002.json")
+
+
+def test_an_outsider_can_neither_approve_nor_install():
+    run_command("init", "m0", "--directory", "impostor", "--outbound-only")
+    run_as("impostor", "roster", "approve", "draft.json", "--yes", expected_code=ExitCode.FORBIDDEN)
+    run_as("impostor", "roster", "install", "roster-000001.json", expected_code=ExitCode.FORBIDDEN)
+
+
+def test_a_file_of_the_wrong_kind_is_named():
+    error = run_as("m0", "roster", "install", "draft.json", expected_code=ExitCode.INVALID_INPUT)
+    assert "draft.json is not a valid roster" in error
+    error = run_as("m0", "roster", "amend", "--add", "m0/member.key", expected_code=ExitCode.INVALID_INPUT)
+    assert "member.key is not a valid join request" in error

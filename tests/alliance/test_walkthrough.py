@@ -1,0 +1,118 @@
+"""Runs the commands of docs/alliance-walkthrough.md, with installations outside the checkout.
+
+Members with an even number use an installed wheel, and everyone else an installation from a git URL. Both
+take their dependencies from the test environment, unless PEERMEAN_TEST_FULL_INSTALL is set.
+"""
+
+import contextlib
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import sysconfig
+import venv
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from peermean.testing.cluster_plan import allocate_ports
+
+REPOSITORY = Path(__file__).parents[2]
+IS_FULL_INSTALL = "PEERMEAN_TEST_FULL_INSTALL" in os.environ
+PIP_OPTIONS = [] if IS_FULL_INSTALL else ["--no-deps", "--no-index", "--no-build-isolation"]
+
+
+def run_program(*arguments, cwd=None):
+    process = subprocess.run(list(map(str, arguments)), cwd=cwd, capture_output=True, text=True)
+    assert process.returncode == 0, process.stderr
+    return process.stdout
+
+
+def commit_sources(directory):
+    """Copy the working tree's package into a new repository, so that uncommitted changes are tested."""
+    shutil.copytree(REPOSITORY / "src", directory / "src", ignore=shutil.ignore_patterns("__pycache__"))
+    for name in ("pyproject.toml", "README.md", ".gitignore"):
+        shutil.copy(REPOSITORY / name, directory)
+    run_program("git", "init", cwd=directory)
+    run_program("git", "add", ".", cwd=directory)
+    author = ["-c", "user.name=test", "-c", "user.email=test@example.invalid"]
+    run_program("git", *author, "commit", "--no-gpg-sign", "--message", "Sources", cwd=directory)
+
+
+def install_package(directory, requirement):
+    venv.create(directory, symlinks=True, with_pip=IS_FULL_INSTALL)
+    python = directory / "bin" / "python"
+    if not IS_FULL_INSTALL:
+        site_directory = next(directory.glob("lib/python*/site-packages"))
+        (site_directory / "dependencies.pth").write_text(sysconfig.get_path("purelib"))
+    run_program(
+        python, "-m", "pip", "install", "--ignore-installed", *PIP_OPTIONS, requirement, cwd=directory
+    )
+    # Importing compiles the kernels once, instead of once in each node.
+    code = "import peermean.node.runtime as module; print(module.__file__)"
+    assert run_program(python, "-c", code, cwd=directory).startswith(str(directory))
+
+
+@pytest.fixture
+def search_path(tmp_path):
+    source, launcher = tmp_path / "source", tmp_path / "bin" / "peermean"
+    commit_sources(source)
+    run_program(sys.executable, "-m", "hatchling", "build", "--target", "wheel", cwd=source)
+    requirements = [next(source.glob("dist/*.whl")), f"git+{source.as_uri()}"]
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(install_package, [tmp_path / "wheel", tmp_path / "git"], requirements))
+    shutil.rmtree(source)
+    launcher.parent.mkdir()
+    launcher.write_text(
+        '#!/bin/sh\ncase "$PWD" in *[02468]) origin=wheel ;; *) origin=git ;; esac\n'
+        f'exec "{tmp_path}/$origin/bin/peermean" "$@"\n'
+    )
+    launcher.chmod(0o755)
+    return os.pathsep.join([str(launcher.parent), str(tmp_path / "wheel" / "bin"), os.environ["PATH"]])
+
+
+def run_walkthrough(directory, search_path):
+    document = (REPOSITORY / "docs" / "alliance-walkthrough.md").read_text()
+    script = "".join(re.findall(r"```bash\n(.*?)```", document, flags=re.DOTALL))
+    environment = os.environ | {"PATH": search_path, "FIRST_PORT": str(allocate_ports(28))}
+    log_file = directory / "walkthrough.log"
+    with log_file.open("w") as log:
+        shell = subprocess.Popen(
+            ["bash", "-euc", script],
+            cwd=directory,
+            env=environment,
+            stdout=log,
+            stderr=log,
+            start_new_session=True,
+        )
+        try:
+            assert shell.wait() == 0, log_file.read_text()[-4000:]
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(shell.pid, signal.SIGKILL)
+    return log_file.read_text()
+
+
+def test_twelve_members_form_an_alliance_and_replace_one(tmp_path, search_path):
+    directory = tmp_path / "alliance"
+    directory.mkdir()
+    output = run_walkthrough(directory, search_path)
+    assert "Valid: certified under roster version 1" in output
+    for month, numbers, expected_mean in (
+        ("01", set(range(1, 13)), 1065),
+        ("02", set(range(1, 14)) - {7}, 2070),
+    ):
+        names = sorted(f"carrier-{number:02}" for number in numbers)
+        result, *others = (
+            json.loads((directory / name / f"result-{month}.json").read_text()) for name in names
+        )
+        assert others == [result] * 11
+        assert (result["counted"], result["excluded"]) == (names, {})
+        assert [(lane["count"], lane["mean"]) for lane in result["lanes"]] == [(12, expected_mean), (4, None)]
+    exchanged = b"".join(path.read_bytes() for path in (directory / "exchange").iterdir())
+    for key_file in directory.glob("carrier-*/member.key"):
+        assert json.loads(key_file.read_text())["seed"].encode() not in exchanged
