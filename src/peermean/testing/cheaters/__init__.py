@@ -1,0 +1,21 @@
+"""Byzantine members for the simulator and for local clusters, one module per strategy.
+
+Each module subclasses the production steps, overrides single decisions, and exports a `CheatingEngine`.
+"""
+
+from importlib import import_module
+from typing import TYPE_CHECKING
+
+from peermean.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from peermean.protocol.engine import Engine
+
+STRATEGIES = ("silent", "out-of-range", "max-input", "drift", "equivocate", "withhold")
+
+
+def get_engine_class(strategy: str) -> type["Engine"]:
+    if strategy not in STRATEGIES:
+        raise InvalidInputError(f"unknown cheater strategy {strategy!r}; choose from {', '.join(STRATEGIES)}")
+    engine_class: type[Engine] = import_module(f"{__name__}.{strategy.replace('-', '_')}").CheatingEngine
+    return engine_class

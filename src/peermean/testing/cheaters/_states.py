@@ -1,0 +1,30 @@
+"""Mixing states that are wrong but inside the trim band, so that the neighbor filter accepts them."""
+
+import numpy as np
+
+from peermean.protocol.mixing.codec import decode_codes, encode_codes
+from peermean.protocol.mixing.consensus import Mixing
+from peermean.protocol.mixing.messages import MixingState
+
+
+class BiasedMixing(Mixing):
+    """Adds `choose_bias` to every code that it sends."""
+
+    _last_biased: tuple[MixingState, int, MixingState] | None = None
+
+    def choose_bias(self, peer: int, state: MixingState) -> int:
+        raise NotImplementedError
+
+    def get_outgoing_state(self, peer: int, state: MixingState) -> MixingState | None:
+        bias = self.choose_bias(peer, state) if state.round_index > 0 else 0
+        if bias == 0:
+            return state
+        if self._last_biased is None or self._last_biased[:2] != (state, bias):
+            self._last_biased = (state, bias, self._add_bias(state, bias))
+        return self._last_biased[2]
+
+    def _add_bias(self, state: MixingState, bias: int) -> MixingState:
+        band = self.manifest.schedule.bands[state.round_index]
+        codes = decode_codes(state.payload, self.context.layout.length, band).astype(np.int32)
+        biased_codes = np.clip(codes + bias, -band, band).astype(np.int16)
+        return MixingState(state.vertex, state.round_index, encode_codes(biased_codes))

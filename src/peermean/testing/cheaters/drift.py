@@ -1,0 +1,25 @@
+"""Contributes its submitted input, then adds a bias inside the trim band to its state in every round.
+
+Defense: the audit rejects the mixed sum and adds the values directly. Blame finds the sender, and its
+neighbors recompute its states in later sessions.
+"""
+
+from peermean.protocol.engine import Engine
+from peermean.protocol.mixing.messages import MixingState
+from peermean.protocol.session import Session
+from peermean.testing.cheaters._states import BiasedMixing
+
+BIAS = 3
+
+
+class DriftingMixing(BiasedMixing):
+    def choose_bias(self, peer: int, state: MixingState) -> int:
+        return BIAS if state.vertex == self.context.own_index else 0
+
+
+class DriftSession(Session):
+    mixing_class = DriftingMixing
+
+
+class CheatingEngine(Engine):
+    session_class = DriftSession

@@ -1,0 +1,25 @@
+"""Contributes its submitted input, then sends each neighbor a different state inside the trim band.
+
+Defense: as for `drift`.
+"""
+
+from peermean.protocol.engine import Engine
+from peermean.protocol.mixing.messages import MixingState
+from peermean.protocol.session import Session
+from peermean.testing.cheaters._states import BiasedMixing
+
+
+class _Mixing(BiasedMixing):
+    def choose_bias(self, peer: int, state: MixingState) -> int:
+        neighbors = self.context.neighbors
+        if state.vertex != self.context.own_index or peer not in neighbors:
+            return 0
+        return neighbors.index(peer) - len(neighbors) // 2
+
+
+class _Session(Session):
+    mixing_class = _Mixing
+
+
+class CheatingEngine(Engine):
+    session_class = _Session
