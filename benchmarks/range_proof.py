@@ -72,7 +72,7 @@ def print_measurement(lane_count: int, circuit: Circuit, witness: Witness, repea
 
 def sweep_parameters(lane_count: int, repeat_count: int) -> None:
     block_shapes = ((lane_count, DIGIT_COUNT + 2), (BLINDING_LENGTH, 1))
-    for arguments in itertools.product((512, 1024, 2048), (5, 6, 7), (0, 12, 16)):
+    for arguments in itertools.product((512, 1024, 2048), (5, 6, 7), (0, 13, 16)):
         if parameters := find_parameters(block_shapes, *arguments):
             circuit, witness = build_statement(lane_count)
             circuit.parameters = parameters

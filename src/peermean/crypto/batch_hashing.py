@@ -17,7 +17,7 @@ WordMatrix = NDArray[np.uint32]
 # 224-bit digests: two of them fit one compression, and finding a collision takes 2^112 evaluations.
 DIGEST_WORD_COUNT = 7
 
-_BATCH_SIZE = 128
+_BATCH_SIZE = 32
 _BLOCK_WORD_COUNT = 16
 _INITIAL_STATE = np.array(
     [0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19], uint32
@@ -37,13 +37,18 @@ _MESSAGE_SCHEDULE = np.array(
     ]
 )
 
-# Offsets into one flat buffer, in which each word takes `_BATCH_SIZE` consecutive elements. Constant
-# offsets let LLVM prove that the words do not alias, which it needs in order to vectorize.
-_WORK = 0
-_SCHEDULED = 16 * _BATCH_SIZE
-_BLOCK = 32 * _BATCH_SIZE
-_CHAIN = 48 * _BATCH_SIZE
-_BUFFER_SIZE = 56 * _BATCH_SIZE
+# One flat buffer holds 16 work words, 16 message words and 8 chaining words, each for a whole batch.
+# Constant offsets let LLVM prove that the words do not alias, which it needs in order to vectorize.
+_BLOCK = 16 * _BATCH_SIZE
+_CHAIN = 32 * _BATCH_SIZE
+_BUFFER_SIZE = 40 * _BATCH_SIZE
+
+
+@compile_inline
+def _allocate_buffer() -> NDArray[uint32]:
+    """Allocate at a 64-byte boundary, so that no vector access spans two cache lines."""
+    buffer = np.zeros(_BUFFER_SIZE + 16, uint32)
+    return buffer[(64 - int(buffer.ctypes.data) % 64) // 4 :]
 
 
 @compile_inline
@@ -52,18 +57,21 @@ def _rotate_right(word: Any, bit_count: int) -> uint32:
 
 
 @compile_inline
-def _mix_words(buffer: NDArray[uint32], step: int, a: int, b: int, c: int, d: int) -> None:
+def _mix_words(buffer: NDArray[uint32], round_index: int, step: int, a: int, b: int, c: int, d: int) -> None:
     """Apply the function G of RFC 7693 to the work words `a`, `b`, `c` and `d`."""
+    # The mask changes no value; it tells LLVM that the message words cannot alias the work words.
+    first_word = _BLOCK + (_MESSAGE_SCHEDULE[round_index, 2 * step] & 15) * _BATCH_SIZE
+    second_word = _BLOCK + (_MESSAGE_SCHEDULE[round_index, 2 * step + 1] & 15) * _BATCH_SIZE
     for lane in range(_BATCH_SIZE):
         word_a = buffer[a * _BATCH_SIZE + lane]
         word_b = buffer[b * _BATCH_SIZE + lane]
         word_c = buffer[c * _BATCH_SIZE + lane]
         word_d = buffer[d * _BATCH_SIZE + lane]
-        word_a = uint32(word_a + word_b + buffer[_SCHEDULED + 2 * step * _BATCH_SIZE + lane])
+        word_a = uint32(word_a + word_b + buffer[first_word + lane])
         word_d = _rotate_right(word_d ^ word_a, 16)
         word_c = uint32(word_c + word_d)
         word_b = _rotate_right(word_b ^ word_c, 12)
-        word_a = uint32(word_a + word_b + buffer[_SCHEDULED + (2 * step + 1) * _BATCH_SIZE + lane])
+        word_a = uint32(word_a + word_b + buffer[second_word + lane])
         word_d = _rotate_right(word_d ^ word_a, 8)
         word_c = uint32(word_c + word_d)
         buffer[a * _BATCH_SIZE + lane] = word_a
@@ -83,18 +91,14 @@ def _compress_blocks(buffer: NDArray[uint32], byte_count: int, is_last: bool) ->
         for lane in range(_BATCH_SIZE):
             buffer[(8 + word) * _BATCH_SIZE + lane] = constant
     for round_index in range(len(_MESSAGE_SCHEDULE)):
-        for word in range(_BLOCK_WORD_COUNT):
-            source = _BLOCK + (_MESSAGE_SCHEDULE[round_index, word] & 15) * _BATCH_SIZE
-            for lane in range(_BATCH_SIZE):
-                buffer[_SCHEDULED + word * _BATCH_SIZE + lane] = buffer[source + lane]
-        _mix_words(buffer, 0, 0, 4, 8, 12)
-        _mix_words(buffer, 1, 1, 5, 9, 13)
-        _mix_words(buffer, 2, 2, 6, 10, 14)
-        _mix_words(buffer, 3, 3, 7, 11, 15)
-        _mix_words(buffer, 4, 0, 5, 10, 15)
-        _mix_words(buffer, 5, 1, 6, 11, 12)
-        _mix_words(buffer, 6, 2, 7, 8, 13)
-        _mix_words(buffer, 7, 3, 4, 9, 14)
+        _mix_words(buffer, round_index, 0, 0, 4, 8, 12)
+        _mix_words(buffer, round_index, 1, 1, 5, 9, 13)
+        _mix_words(buffer, round_index, 2, 2, 6, 10, 14)
+        _mix_words(buffer, round_index, 3, 3, 7, 11, 15)
+        _mix_words(buffer, round_index, 4, 0, 5, 10, 15)
+        _mix_words(buffer, round_index, 5, 1, 6, 11, 12)
+        _mix_words(buffer, round_index, 6, 2, 7, 8, 13)
+        _mix_words(buffer, round_index, 7, 3, 4, 9, 14)
     for index in range(8 * _BATCH_SIZE):
         buffer[_CHAIN + index] ^= buffer[index] ^ buffer[8 * _BATCH_SIZE + index]
 
@@ -119,7 +123,7 @@ def hash_rows(prefixes: WordMatrix, suffixes: WordMatrix, node_depth: int) -> Wo
     initial_state[3] ^= node_depth << 16
     word_count = prefixes.shape[1] + suffixes.shape[1]
     digests = np.empty((len(prefixes), DIGEST_WORD_COUNT), uint32)
-    buffer = np.zeros(_BUFFER_SIZE, uint32)
+    buffer = _allocate_buffer()
     for first in range(0, len(prefixes), _BATCH_SIZE):
         count = min(_BATCH_SIZE, len(prefixes) - first)
         for index in range(8 * _BATCH_SIZE):

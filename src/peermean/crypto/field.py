@@ -139,7 +139,8 @@ def _multiply_matrices(left: FieldMatrix, right: FieldMatrix) -> FieldMatrix:
     product = np.zeros((len(left), right.shape[1]), np.uint32)
     for inner_index in range(len(right)):
         for row_index in range(len(left)):
-            add_multiple(product[row_index], right[inner_index], left[row_index, inner_index])
+            if left[row_index, inner_index]:
+                add_multiple(product[row_index], right[inner_index], left[row_index, inner_index])
     return product
 
 

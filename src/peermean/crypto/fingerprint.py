@@ -4,7 +4,7 @@ The fingerprint of `x` is the sum of x[i] * z^i at a challenge point z in the de
 is linear over the base field.
 
 Binding: two different vectors that are fixed before the challenge have the same fingerprint with
-probability below length / 2^123.
+probability below length / 2^122.
 
 Hiding: z lies in no proper subfield, so its minimal polynomial has degree 4, and a fingerprint is
 the remainder of `x` modulo that polynomial. By the Chinese remainder theorem, 4 * m consecutive
@@ -30,19 +30,24 @@ FINGERPRINT_LENGTH = EXTENSION_DEGREE
 DEFAULT_ROW_LENGTH = 256
 
 
+def derive_point(seed: bytes) -> FieldVector:
+    """Return the challenge point z that `seed` selects."""
+    point = expand_seed(compute_digest("fingerprint-point", seed), EXTENSION_DEGREE)
+    # The proper subfields contain only elements of the form a + b * X^2.
+    point[1] = point[1] or 1
+    return point
+
+
 class Challenge:
     """The fingerprint function that `seed` selects, for vectors of `length` elements.
 
-    `row_length` is the number of powers of `point` that are precomputed. It trades construction time
+    `row_length` is the number of powers of z that are precomputed. It trades construction time
     and memory against evaluation time, and has no effect on the fingerprints.
     """
 
     def __init__(self, seed: bytes, length: int, row_length: int = DEFAULT_ROW_LENGTH) -> None:
         self.length = length
-        self.point = expand_seed(compute_digest("fingerprint-point", seed), EXTENSION_DEGREE)
-        # The proper subfields contain only elements of the form a + b * X^2.
-        self.point[1] = self.point[1] or 1
-        self._powers = compute_extension_powers(self.point, max(min(row_length, length), 1) + 1)
+        self._powers = compute_extension_powers(derive_point(seed), max(min(row_length, length), 1) + 1)
 
     def compute_fingerprint(self, vector: FieldVector) -> FieldVector:
         """Return the 4 coordinates of the fingerprint of `vector`."""

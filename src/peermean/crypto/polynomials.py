@@ -49,15 +49,22 @@ def evaluate_polynomials(coefficients: FieldMatrix, start: int, count: int, cose
 
 
 def evaluate_samples(
-    coefficients: FieldMatrix, indexes: NDArray[np.int64], coset_size: int, stratum_size: int
+    coefficients: FieldMatrix,
+    indexes: NDArray[np.int64],
+    coset_size: int,
+    stratum_size: int,
+    run_size: int = 1,
 ) -> FieldMatrix:
-    """Evaluate on the points `indexes`: ascending, and at most one per coset of `stratum_size` points.
+    """Evaluate on the aligned run of `run_size` points around each of `indexes`.
 
-    The transform is pruned: below `stratum_size`, it follows only the half that contains the point.
+    The indexes ascend, with at most one in each aligned range of `stratum_size` points. The transform is
+    pruned: inside a stratum, it follows only the half that contains the run.
     """
     points = get_points((int(indexes[-1]) // coset_size + 1) * coset_size)
     coefficients = np.ascontiguousarray(coefficients)
-    return _evaluate_samples(coefficients, points, indexes.astype(np.uint32), coset_size, stratum_size)
+    return _evaluate_samples(
+        coefficients, points, indexes.astype(np.uint32), coset_size, stratum_size, run_size
+    )
 
 
 def interpolate_polynomials(values: FieldMatrix, start: int = 0) -> FieldMatrix:
@@ -67,20 +74,6 @@ def interpolate_polynomials(values: FieldMatrix, start: int = 0) -> FieldMatrix:
     inverse_points = _compute_points((start + size - 1).bit_length(), pow(_GENERATOR, -1, MODULUS))
     _interpolate_coset(coefficients, inverse_points, start // size)
     return coefficients
-
-
-@compile_kernel(INPUT_VECTOR, INTEGER)
-def raise_elements(bases: FieldVector, exponent: int) -> FieldVector:
-    """Raise each of `bases` to the non-negative `exponent`."""
-    powers = np.ones(len(bases), np.uint32)
-    squares = bases.copy()
-    while exponent:
-        for index in range(len(bases)):
-            if exponent & 1:
-                powers[index] = multiply_elements(powers[index], squares[index])
-            squares[index] = multiply_elements(squares[index], squares[index])
-        exponent >>= 1
-    return powers
 
 
 @lru_cache(maxsize=32)
@@ -131,27 +124,30 @@ def _evaluate_cosets(
         _split_coset(cosets[index], coefficients.reshape(-1), points, first_coset + index, coset_size)
 
 
-@compile_kernel(INPUT_MATRIX, INPUT_VECTOR, INPUT_VECTOR, INTEGER, INTEGER)
+@compile_kernel(INPUT_MATRIX, INPUT_VECTOR, INPUT_VECTOR, INTEGER, INTEGER, INTEGER)
 def _evaluate_samples(
-    coefficients: FieldMatrix, points: FieldVector, indexes: FieldVector, coset_size: int, stratum_size: int
+    coefficients: FieldMatrix,
+    points: FieldVector,
+    indexes: FieldVector,
+    coset_size: int,
+    stratum_size: int,
+    run_size: int,
 ) -> FieldMatrix:
     width = coefficients.shape[1]
-    values = np.empty((len(indexes), width), np.uint32)
+    runs = np.empty((len(indexes), run_size * width), np.uint32)
     data = np.empty(coset_size * width, np.uint32)
     for sample, index in enumerate(indexes):
         if sample == 0 or index // coset_size != indexes[sample - 1] // coset_size:
             _split_coset(
                 data, coefficients.reshape(-1), points, index // coset_size, coset_size // stratum_size
             )
-        start = index % coset_size // stratum_size * stratum_size * width
+        remainder = data[index % coset_size // stratum_size * stratum_size * width :]
         half = stratum_size // 2
-        while half:
-            upper_half = data[start + half * width : start + 2 * half * width]
-            add_multiple(data[start:], upper_half, points[index // half])
+        while half >= run_size:
+            add_multiple(remainder, remainder[half * width : 2 * half * width], points[index // half])
             half //= 2
-        for column in range(width):
-            values[sample, column] = data[start + column]
-    return values
+        _split_coset(runs[sample], remainder[: run_size * width], points, index // run_size, run_size)
+    return runs.reshape(-1, width)
 
 
 @compile_kernel(MATRIX, INPUT_VECTOR, INTEGER)

@@ -16,10 +16,9 @@ from peermean.crypto.proof_parameters import SALT_WORD_COUNT, ProofParameters
 
 
 class Proof(NamedTuple):
-    """Polynomials have one row per coefficient; `columns` and `salts` have one row per query."""
+    """`response` has one row per coefficient; `columns` and `salts` have one row per query."""
 
-    mask_fingerprint: FieldVector
-    quotient: FieldMatrix
+    test_fingerprint: FieldVector
     response: FieldMatrix
     columns: FieldMatrix
     salts: WordMatrix
@@ -37,7 +36,6 @@ def decode_proof(parameters: ProofParameters, data: bytes) -> Proof:
         raise ValueError(f"proof has {len(data)} bytes, expected {parameters.proof_size}")
     element_shapes = [
         (EXTENSION_DEGREE,),
-        (parameters.quotient_length, EXTENSION_DEGREE),
         (parameters.dimension, EXTENSION_DEGREE),
         (parameters.query_count, parameters.committed_row_count),
     ]

@@ -5,8 +5,8 @@ docs/range-proof.md derives the formulas.
 
 import bisect
 import math
-from dataclasses import dataclass
 from functools import lru_cache
+from typing import NamedTuple
 
 from peermean.crypto.batch_hashing import DIGEST_WORD_COUNT
 from peermean.crypto.extension import EXTENSION_DEGREE, EXTENSION_ORDER
@@ -16,14 +16,12 @@ SECURITY_BITS = 100
 MAX_OUTPUT_LENGTH = 2**22
 
 SALT_WORD_COUNT = 4
-# Three polynomials over the extension: one masks the proximity test and two mask the quotient.
-MASK_ROW_COUNT = 3 * EXTENSION_DEGREE
 
 _ROW_LENGTHS = (128, 256, 512, 1024, 2048, 4096, 8192)
 _TREE_DEPTHS = range(3, 8)
-_GRINDING_BITS = (8, 10, 12, 14)
+_GRINDING_BITS = range(10, 17)
 
-# The cost model of `estimate_cost`, in nanoseconds; journal/range-proof.md has the measurements.
+# The cost model of `estimate_cost`, in nanoseconds; journal/range-proof.md compares it with measurements.
 _VERIFIER_COUNT = 5
 _BYTE_COST = 20
 _CODEWORD_ELEMENT_COST = 4
@@ -32,8 +30,7 @@ _GRINDING_TRIAL_COST = 20
 _VERIFIER_PRODUCT_COST = 2
 
 
-@dataclass(frozen=True)
-class ProofParameters:
+class ProofParameters(NamedTuple):
     """`row_count` witness rows of `row_length` slots, opened at one leaf of each of `query_count` trees."""
 
     row_count: int
@@ -44,40 +41,34 @@ class ProofParameters:
 
     @property
     def committed_row_count(self) -> int:
-        return self.row_count + MASK_ROW_COUNT
+        return self.row_count + EXTENSION_DEGREE
 
     @property
     def dimension(self) -> int:
-        """The number of coefficients of a row polynomial: the slots, and a random one per query."""
-        return self.row_length + self.query_count
+        """The number of coefficients of the response: a product of two rows, divided by X^row_length - 1.
+
+        A row has one coefficient per slot, and a random one per query.
+        """
+        return self.row_length + 2 * self.query_count - 1
 
     @property
     def column_count(self) -> int:
         return self.query_count << self.tree_depth
 
     @property
-    def quotient_length(self) -> int:
-        """The number of coefficients of a product of two rows divided by the vanishing polynomial."""
-        return 2 * self.dimension - 1 - self.row_length
-
-    @property
-    def quotient_domain_size(self) -> int:
-        return 1 << (self.quotient_length - 1).bit_length()
+    def interpolation_size(self) -> int:
+        """The number of leading columns from which the prover interpolates the response."""
+        return 1 << (self.dimension - 1).bit_length()
 
     @property
     def domain_start(self) -> int:
-        """The point index of column 0. The first columns form the coset that determines the quotient."""
-        return self.quotient_domain_size
-
-    @property
-    def mask_shift(self) -> int:
-        """The power of X by which the upper half of the quotient's mask is multiplied."""
-        return self.quotient_length - self.dimension
+        """The point index of column 0: past the slots, and the start of a coset of `interpolation_size`."""
+        return self.interpolation_size
 
     @property
     def proof_size(self) -> int:
         """The bytes of the extension elements, the openings and the one-word nonce."""
-        extension_count = 1 + self.quotient_length + self.dimension
+        extension_count = 1 + self.dimension
         opening_word_count = self.committed_row_count + SALT_WORD_COUNT + DIGEST_WORD_COUNT * self.tree_depth
         return ELEMENT_SIZE * (EXTENSION_DEGREE * extension_count + self.query_count * opening_word_count + 1)
 
@@ -85,11 +76,11 @@ class ProofParameters:
     def soundness_bits(self) -> float:
         """The negated base-2 logarithm of a forgery's success probability per hash evaluation."""
         column_count = self.column_count
-        proximity_error = ((column_count + self.dimension) / (2 * column_count)) ** self.query_count
-        constraint_error = min((2 * self.dimension - 2) / column_count, 1.0) ** self.query_count
-        query_error = (proximity_error + constraint_error) / 2**self.grinding_bits
-        challenge_error = (MAX_OUTPUT_LENGTH + 4 * column_count + 2) / EXTENSION_ORDER
-        return -math.log2(query_error + challenge_error)
+        agreement_count = max((column_count + self.dimension) / 2, 2 * self.dimension - 2)
+        query_bits = self.grinding_bits - self.query_count * math.log2(min(agreement_count / column_count, 1))
+        combination_bits = math.log2(EXTENSION_ORDER / (column_count + 1))
+        fingerprint_bits = math.log2(EXTENSION_ORDER / (2 * MAX_OUTPUT_LENGTH))
+        return min(query_bits, combination_bits, fingerprint_bits)
 
     def estimate_cost(self) -> float:
         """Estimate the nanoseconds to prove once, and to send and verify the proof 5 times."""
@@ -131,13 +122,8 @@ def select_parameters(block_shapes: tuple[tuple[int, int], ...]) -> ProofParamet
 def _find_query_count(row_length: int, tree_depth: int, grinding_bits: int) -> int | None:
     def is_sound(query_count: int) -> bool:
         parameters = ProofParameters(0, row_length, query_count, tree_depth, grinding_bits)
-        return (
-            parameters.column_count >= parameters.quotient_domain_size
-            and parameters.soundness_bits >= SECURITY_BITS
-        )
+        return parameters.soundness_bits >= SECURITY_BITS
 
-    # Zero knowledge: the two halves of the quotient's mask overlap in row_length + 1 coefficients,
-    # and each query reveals one of them.
-    query_counts = range(SECURITY_BITS - grinding_bits, min(row_length + 1, 2 * SECURITY_BITS) + 1)
+    query_counts = range(SECURITY_BITS - grinding_bits, 2 * SECURITY_BITS)
     index = bisect.bisect_left(query_counts, True, key=is_sound)
     return query_counts[index] if index < len(query_counts) else None

@@ -4,8 +4,6 @@ Each challenge hashes the statement, the parameters and every earlier message, u
 The prover and the verifier call the methods of `Transcript` in the order of their definition.
 """
 
-from dataclasses import astuple
-
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
@@ -18,6 +16,7 @@ from peermean.crypto.extension import (
     compute_extension_powers,
 )
 from peermean.crypto.field import FieldMatrix, FieldVector, encode_vector, expand_seed
+from peermean.crypto.fingerprint import derive_point
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.polynomials import evaluate_polynomials
 
@@ -28,15 +27,15 @@ _TRIALS_PER_BATCH = 512
 
 def compute_commitment(circuit: Circuit, roots: WordMatrix) -> bytes:
     """Bind the roots of the Merkle forest to the statement and the parameters."""
-    statement = (circuit.constraint_system.digest, astuple(circuit.parameters))
+    statement = (circuit.constraint_system.digest, circuit.parameters)
     return compute_digest("range-proof/commitment", statement, encode_vector(roots))
 
 
 class Transcript:
-    """The challenges of one proof. Weights are extension vectors with one entry per committed row.
+    """The challenges of one proof.
 
-    `proximity_weights` is random, except that the first mask rows are the coordinates of one extension
-    polynomial with weight 1. `output_weights` combines the rows into the output's fingerprint.
+    `row_weights` and `constraint_weights` are random extension vectors. `output_weights` combines the
+    slot fingerprints of the witness rows into the fingerprint of the output vector.
     """
 
     def __init__(
@@ -47,18 +46,11 @@ class Transcript:
         self._state = compute_digest(
             "range-proof/statement", commitment, challenge_seed, encode_vector(fingerprint)
         )
-        row_count = system.row_count
-
-        point = circuit.create_challenge(challenge_seed).point
+        point = derive_point(challenge_seed)
         self._slot_weights = compute_extension_powers(point, system.row_length)
-        self.output_weights = np.zeros((EXTENSION_DEGREE, self._parameters.committed_row_count), np.uint32)
-        self.output_weights[:, :row_count] = system.compute_row_weights(point)
-
+        self.output_weights = system.compute_row_weights(point)
+        self.row_weights = self._draw_extension_vector("rows", system.row_count)
         self.constraint_weights = self._draw_extension_vector("constraints", system.constraint_count)
-        self.proximity_weights = self._draw_extension_vector(
-            "proximity", self._parameters.committed_row_count
-        )
-        self.proximity_weights[:, row_count : row_count + EXTENSION_DEGREE] = np.eye(EXTENSION_DEGREE)
 
     def compute_slot_fingerprint(self, polynomial: FieldMatrix) -> FieldVector:
         """Fingerprint the values that an extension polynomial takes on the slots."""
@@ -66,10 +58,9 @@ class Transcript:
         slot_values = evaluate_polynomials(polynomial, 0, row_length, row_length)
         return compute_extension_inner_product(slot_values.T, self._slot_weights)
 
-    def draw_output_factor(self, mask_fingerprint: FieldVector, quotient: FieldMatrix) -> FieldVector:
-        """Absorb the first message, and return the factor of the output rows in the response."""
-        message = (encode_vector(mask_fingerprint), encode_vector(quotient))
-        self._state = compute_digest("range-proof/quotient", self._state, message)
+    def draw_output_factor(self, test_fingerprint: FieldVector) -> FieldVector:
+        """Absorb the first message, and return the factor of the output polynomial in the response."""
+        self._state = compute_digest("range-proof/test", self._state, encode_vector(test_fingerprint))
         return self._draw_extension_vector("output-factor", 1).ravel()
 
     def absorb_response(self, response: FieldMatrix) -> None:
@@ -90,12 +81,15 @@ class Transcript:
         query_count, tree_depth = self._parameters.query_count, self._parameters.tree_depth
         stream = blake3(compute_digest("range-proof/queries", self._state, nonce))
         words = np.frombuffer(stream.digest(2 * query_count), "<u2")
-        return (np.arange(query_count, dtype=np.int64) << tree_depth) + (words & (1 << tree_depth) - 1)
+        queries = np.arange(query_count, dtype=np.int64) << tree_depth
+        queries += words % (1 << tree_depth)
+        return queries
 
     def _test_nonces(self, start: int, count: int) -> NDArray[np.bool_]:
         stream = blake3(b"range-proof/grinding", key=self._state)
         blocks = np.frombuffer(stream.digest(_TRIAL_SIZE * count, seek=_TRIAL_SIZE * start), "<u4")
-        return blocks.reshape(count, -1)[:, 0] < 1 << (32 - self._parameters.grinding_bits)
+        first_words: NDArray[np.uint32] = blocks.reshape(count, -1)[:, 0]
+        return first_words < 1 << (32 - self._parameters.grinding_bits)
 
     def _draw_extension_vector(self, purpose: str, length: int) -> FieldMatrix:
         seed = compute_digest("range-proof/weights", self._state, purpose)

@@ -4,23 +4,28 @@ The construction is Ligero (Ames, Hazay, Ishai and Venkitasubramaniam) under the
 docs/range-proof.md has the soundness and zero-knowledge arguments.
 
 Commitment. Each witness row is interpolated on the slots, a subgroup with vanishing polynomial Z, and
-Z times `query_count` random coefficients is added. Three random extension polynomials follow: M, L and
-U. All are evaluated on points outside the slots, and each column is a salted Merkle leaf.
+Z times `query_count` random coefficients is added. A random polynomial M over the extension field
+follows. All are evaluated on points outside the slots, and each column is a salted Merkle leaf.
 
-Proof, with the weights of `Transcript`:
-1. quotient = (weighted sum of the constraints) / Z + L + X^mask_shift * U, and mask_fingerprint, the
-   slot fingerprint of A = M + (randomly weighted sum of all other rows).
-2. response = A + output_factor * (sum of the rows under `output_weights`).
-3. A proof-of-work nonce, which selects one column of each tree to open.
+With the weights of `Transcript`, the rows define two polynomials:
+
+    test   = M + (randomly weighted rows) + (randomly weighted constraints) / Z
+    output = the combination of rows whose slot fingerprint is the fingerprint of the output vector
+
+Proof.
+1. The prover sends the slot fingerprint of `test`, and receives `output_factor`.
+2. It sends response = test + output_factor * output.
+3. A proof-of-work nonce selects one column of each tree, which the prover opens.
+
+The verifier checks the response's slot fingerprint, and recomputes its value from each opened column.
 
 Departures from the paper:
-- The fingerprint's coefficients are a tensor product, so the proximity test's response also serves as
-  the linear test. Other linear constraints are part of the quadratic test.
+- One response serves as the proximity, linear and quadratic test. The constraints' quotient is a
+  polynomial only if they hold on the slots, and the fingerprint's coefficients are a tensor product.
 - Constraints relate only values in the same slot, so no row is a permuted copy of another.
 - Queries are stratified, which makes the length of a proof constant.
 """
 
-from collections.abc import Callable
 from functools import lru_cache
 
 import numpy as np
@@ -31,11 +36,11 @@ from peermean.crypto.batch_hashing import WordMatrix
 from peermean.crypto.circuit import BLINDING_LENGTH, Circuit, Witness
 from peermean.crypto.extension import EXTENSION_DEGREE, multiply_extension_elements, scale_extension_vector
 from peermean.crypto.field import (
+    ELEMENT_SIZE,
     MODULUS,
     FieldMatrix,
     FieldVector,
     add_vectors,
-    compute_inner_products,
     expand_seed,
     multiply_matrices,
     multiply_vectors,
@@ -48,17 +53,16 @@ from peermean.crypto.polynomials import (
     evaluate_samples,
     get_points,
     interpolate_polynomials,
-    raise_elements,
 )
 from peermean.crypto.proof_encoding import Proof, decode_proof, encode_proof
-from peermean.crypto.proof_parameters import MASK_ROW_COUNT, SALT_WORD_COUNT
+from peermean.crypto.proof_parameters import SALT_WORD_COUNT, ProofParameters
 from peermean.crypto.proof_transcript import Transcript, compute_commitment
 
-# The committed rows L and U, which mask the quotient.
-_LOWER_MASK = slice(-2 * EXTENSION_DEGREE, -EXTENSION_DEGREE)
-_UPPER_MASK = slice(-EXTENSION_DEGREE, None)
 # The prover keeps the Merkle levels from this height on, and recomputes lower ones around each query.
 _RETAINED_HEIGHT = 3
+# Column counts for hashing and for combining, which bound the prover's temporary arrays.
+_MIN_BATCH_SIZE = 1024
+_TILE_SIZE = 512
 
 
 class Prover:
@@ -77,7 +81,7 @@ class Prover:
         rows = self._build_rows(witness)
         self.output = circuit.constraint_system.compute_output(rows)
         self._packed_rows = _PackedRows(rows)
-        leaves = hash_leaves(self._derive_salts(), self._encode_rows(self._build_polynomials(rows)))
+        leaves = self._hash_columns(self._build_polynomials(rows))
         self._upper_levels = build_levels(leaves, self._parameters.tree_depth)[_RETAINED_HEIGHT:]
         self.commitment = compute_commitment(circuit, self._upper_levels[-1])
 
@@ -89,87 +93,91 @@ class Prover:
         fingerprint = self._circuit.create_challenge(challenge_seed).compute_fingerprint(self.output)
         transcript = Transcript(self._circuit, self.commitment, challenge_seed, fingerprint)
         polynomials = self._build_polynomials(self._packed_rows.unpack())
-        codewords = self._encode_rows(polynomials)
-
-        quotient = self._compute_quotient(transcript, polynomials, codewords)
-        mask_fingerprint, response = self._compute_response(transcript, polynomials, quotient)
+        test_fingerprint, response = self._compute_response(transcript, polynomials)
         transcript.absorb_response(response)
         nonce = self._find_nonce(transcript)
-        opening = self._open_columns(codewords, transcript.draw_queries(nonce))
-        return encode_proof(
-            Proof(mask_fingerprint, quotient, response, *opening, np.array([nonce], np.uint32))
-        )
+        opening = self._open_columns(polynomials, transcript.draw_queries(nonce))
+        return encode_proof(Proof(test_fingerprint, response, *opening, np.array([nonce], np.uint32)))
 
     def _build_rows(self, witness: Witness) -> FieldMatrix:
         return self._circuit.build_rows(witness, self._draw_matrix("blinding", 1, BLINDING_LENGTH)[0])
 
     def _build_polynomials(self, rows: FieldMatrix) -> FieldMatrix:
-        """Return the coefficients of all committed rows, one column per row."""
+        """Return the coefficients of the witness rows and of M, one matrix column per polynomial."""
         parameters = self._parameters
-        padding = self._draw_matrix("padding", parameters.query_count, len(rows))
-        polynomials = np.empty((parameters.dimension, parameters.committed_row_count), np.uint32)
-        coefficients = polynomials[:, : len(rows)]
-        coefficients[: parameters.row_length] = interpolate_polynomials(rows.T)
-        # Add padding * Z, where Z = X^row_length - 1.
-        coefficients[parameters.row_length :] = padding
-        coefficients[: len(padding)] = subtract_vectors(coefficients[: len(padding)], padding)
-        polynomials[:, len(rows) :] = self._draw_matrix("masks", parameters.dimension, MASK_ROW_COUNT)
+        row_count, row_length = rows.shape
+        polynomials = np.zeros((parameters.dimension, parameters.committed_row_count), np.uint32)
+        polynomials[:, row_count:] = self._draw_matrix("mask", parameters.dimension, EXTENSION_DEGREE)
+        coefficients = polynomials[:, :row_count]
+        coefficients[:row_length] = interpolate_polynomials(rows.T)
+        # Add cofactors * Z, where Z = X^row_length - 1.
+        cofactors = self._draw_matrix("cofactors", parameters.query_count, row_count)
+        coefficients[row_length : row_length + len(cofactors)] = cofactors
+        coefficients[: len(cofactors)] = subtract_vectors(coefficients[: len(cofactors)], cofactors)
         return polynomials
 
-    def _encode_rows(self, polynomials: FieldMatrix) -> FieldMatrix:
-        """Return the Reed-Solomon codewords, as one matrix row per Merkle leaf."""
+    def _hash_columns(self, polynomials: FieldMatrix) -> WordMatrix:
+        """Return the Merkle leaves. The codewords are computed in batches that fit the processor's cache."""
+        parameters, salts = self._parameters, self._derive_salts()
+        batch_size = max(parameters.row_length, _MIN_BATCH_SIZE)
+        leaves = []
+        for start in range(0, parameters.column_count, batch_size):
+            batch_salts = salts[start : start + batch_size]
+            leaves.append(
+                hash_leaves(batch_salts, self._evaluate_columns(polynomials, start, len(batch_salts)))
+            )
+        return np.concatenate(leaves)
+
+    def _evaluate_columns(self, polynomials: FieldMatrix, start: int, count: int) -> FieldMatrix:
         parameters = self._parameters
         return evaluate_polynomials(
-            polynomials, parameters.domain_start, parameters.column_count, parameters.row_length
+            polynomials, parameters.domain_start + start, count, parameters.row_length
         )
-
-    def _compute_quotient(
-        self, transcript: Transcript, polynomials: FieldMatrix, codewords: FieldMatrix
-    ) -> FieldMatrix:
-        parameters, system = self._parameters, self._circuit.constraint_system
-        start, size = parameters.domain_start, parameters.quotient_domain_size
-        public_values = evaluate_polynomials(system.public_polynomials, start, size, parameters.row_length)
-        constraint_sum = _combine_constraints(self._circuit, transcript, codewords[:size], public_values)
-        values = multiply_vectors(
-            constraint_sum, _invert_vanishing_values(start, size, parameters.row_length)
-        )
-        quotient = interpolate_polynomials(values, start)[: parameters.quotient_length]
-        for shift, mask_rows in ((0, _LOWER_MASK), (parameters.mask_shift, _UPPER_MASK)):
-            degrees = slice(shift, shift + parameters.dimension)
-            quotient[degrees] = add_vectors(quotient[degrees], polynomials[:, mask_rows])
-        return quotient
 
     def _compute_response(
-        self, transcript: Transcript, polynomials: FieldMatrix, quotient: FieldMatrix
+        self, transcript: Transcript, polynomials: FieldMatrix
     ) -> tuple[FieldVector, FieldMatrix]:
-        """Return the mask fingerprint and the response."""
-        mask = compute_inner_products(polynomials, transcript.proximity_weights)
-        mask_fingerprint = transcript.compute_slot_fingerprint(mask)
-        output_factor = transcript.draw_output_factor(mask_fingerprint, quotient)
-        return mask_fingerprint, compute_inner_products(
-            polynomials, _combine_weights(transcript, output_factor)
-        )
+        """Return the slot fingerprint of the test polynomial, and the response."""
+        parameters = self._parameters
+        count = parameters.interpolation_size
+        columns = self._evaluate_columns(polynomials, 0, count)
+        public_columns = self._evaluate_columns(self._circuit.constraint_system.public_polynomials, 0, count)
+        values = np.empty((count, 2 * EXTENSION_DEGREE), np.uint32)
+        for start in range(0, count, _TILE_SIZE):
+            tile = slice(start, start + _TILE_SIZE)
+            pair = combine_columns(
+                self._circuit, transcript, np.arange(count)[tile], columns[tile], public_columns[tile]
+            )
+            values[tile] = np.concatenate(pair).T
+        coefficients = interpolate_polynomials(values, parameters.domain_start)[: parameters.dimension]
+        test, output = coefficients[:, :EXTENSION_DEGREE], coefficients[:, EXTENSION_DEGREE:]
+        test_fingerprint = transcript.compute_slot_fingerprint(test)
+        output_factor = transcript.draw_output_factor(test_fingerprint)
+        return test_fingerprint, add_vectors(test, scale_extension_vector(output.T.copy(), output_factor).T)
 
     def _find_nonce(self, transcript: Transcript) -> int:
         return transcript.find_nonce()
 
     def _open_columns(
-        self, codewords: FieldMatrix, queries: NDArray[np.int64]
+        self, polynomials: FieldMatrix, queries: NDArray[np.int64]
     ) -> tuple[FieldMatrix, WordMatrix, NDArray[np.uint32]]:
         """Return the columns `queries`, their salts and their authentication paths."""
-        salts = self._derive_salts()
         subtrees, subtree_size = queries >> _RETAINED_HEIGHT, 1 << _RETAINED_HEIGHT
-        leaf_indexes = (subtree_size * subtrees[:, np.newaxis] + np.arange(subtree_size)).ravel()
-        leaves = hash_leaves(salts[leaf_indexes], codewords[leaf_indexes])
-        lower_indexes = subtree_size * np.arange(len(queries)) + queries % subtree_size
-        paths = get_paths(build_levels(leaves, _RETAINED_HEIGHT - 1), lower_indexes)
+        columns = _evaluate_at_queries(self._parameters, polynomials, queries, subtree_size)
+        salts = (
+            self._derive_salts()
+            .reshape(-1, subtree_size, SALT_WORD_COUNT)[subtrees]
+            .reshape(len(columns), -1)
+        )
+        indexes = subtree_size * np.arange(len(queries)) + queries % subtree_size
+        paths = get_paths(build_levels(hash_leaves(salts, columns), _RETAINED_HEIGHT - 1), indexes)
         paths += get_paths(self._upper_levels[:-1], subtrees)
-        return codewords[queries], salts[queries], np.array(paths)
+        return columns[indexes], salts[indexes], np.array(paths)
 
     def _derive_salts(self) -> WordMatrix:
         stream = blake3(compute_digest("range-proof/salts", self._random_seed))
-        words = np.frombuffer(stream.digest(4 * SALT_WORD_COUNT * self._parameters.column_count), "<u4")
-        return words.reshape(-1, SALT_WORD_COUNT)
+        byte_count = ELEMENT_SIZE * SALT_WORD_COUNT * self._parameters.column_count
+        return np.frombuffer(stream.digest(byte_count), "<u4").reshape(-1, SALT_WORD_COUNT)
 
     def _draw_matrix(self, purpose: str, row_count: int, column_count: int) -> FieldMatrix:
         seed = compute_digest("range-proof/randomness", self._random_seed, purpose)
@@ -192,7 +200,7 @@ class _PackedRows:
 
 
 class Verifier:
-    """The checks of one decoded proof, which is valid if all of them pass."""
+    """The checks of one decoded proof, which is valid if all four pass."""
 
     def __init__(
         self,
@@ -203,64 +211,39 @@ class Verifier:
         proof: Proof,
     ) -> None:
         self._circuit = circuit
-        self._parameters = circuit.parameters
         self._commitment = commitment
-        self._fingerprint = fingerprint
+        self._fingerprint = fingerprint.astype(np.uint32)
         self._proof = proof
-        self._transcript = Transcript(circuit, commitment, challenge_seed, fingerprint)
-        self._output_factor = self._transcript.draw_output_factor(proof.mask_fingerprint, proof.quotient)
-        self._transcript.absorb_response(proof.response)
-        self._queries = self._transcript.draw_queries(int(proof.nonce[0]))
+        self.transcript = Transcript(circuit, commitment, challenge_seed, fingerprint)
+        self._output_factor = self.transcript.draw_output_factor(proof.test_fingerprint)
+        self.transcript.absorb_response(proof.response)
+        self.queries = self.transcript.draw_queries(int(proof.nonce[0]))
 
-    def get_checks(self) -> tuple[Callable[[], bool], ...]:
-        return (
-            self.check_nonce,
-            self.check_fingerprint,
-            self.check_paths,
-            self.check_proximity,
-            self.check_constraints,
-        )
+    def verify_nonce(self) -> bool:
+        return self.transcript.verify_nonce(int(self._proof.nonce[0]))
 
-    def check_nonce(self) -> bool:
-        return self._transcript.verify_nonce(int(self._proof.nonce[0]))
+    def verify_fingerprint(self) -> bool:
+        """Check the response's slots against the first message and the claimed fingerprint."""
+        output_part = multiply_extension_elements(self._output_factor, self._fingerprint)
+        expected = add_vectors(self._proof.test_fingerprint, output_part)
+        return np.array_equal(self.transcript.compute_slot_fingerprint(self._proof.response), expected)
 
-    def check_fingerprint(self) -> bool:
-        """The response's slots have the fingerprint that the first message and the statement imply."""
-        output_part = multiply_extension_elements(self._output_factor, self._fingerprint.copy())
-        expected = add_vectors(self._proof.mask_fingerprint, output_part)
-        return np.array_equal(self._transcript.compute_slot_fingerprint(self._proof.response), expected)
-
-    def check_paths(self) -> bool:
-        """The opened columns are the committed ones."""
+    def verify_paths(self) -> bool:
+        """Check that the opened columns are the committed ones."""
         leaves = hash_leaves(self._proof.salts, self._proof.columns)
-        roots = compute_roots(leaves, self._queries, self._proof.paths)
+        roots = compute_roots(leaves, self.queries, self._proof.paths)
         return compute_commitment(self._circuit, roots) == self._commitment
 
-    def check_proximity(self) -> bool:
-        """The response is the weighted sum of the rows at each opened column."""
-        weights = _combine_weights(self._transcript, self._output_factor)
-        expected = compute_inner_products(self._proof.columns, weights)
-        return np.array_equal(self._evaluate_at_queries(self._proof.response), expected)
-
-    def check_constraints(self) -> bool:
-        """The unmasked quotient times Z is the weighted sum of the constraints at each opened column."""
-        parameters, columns = self._parameters, self._proof.columns
-        points = get_points(parameters.domain_start + parameters.column_count)[
-            parameters.domain_start + self._queries
-        ]
-        shifts = raise_elements(points, parameters.mask_shift)[:, np.newaxis]
-        masks = add_vectors(columns[:, _LOWER_MASK], multiply_vectors(columns[:, _UPPER_MASK], shifts))
-        quotients = subtract_vectors(self._evaluate_at_queries(self._proof.quotient), masks)
-        public_values = self._evaluate_at_queries(self._circuit.constraint_system.public_polynomials)
+    def verify_columns(self) -> bool:
+        """Check that the response takes the value that each opened column implies."""
+        circuit, proof = self._circuit, self._proof
+        public_polynomials = circuit.constraint_system.public_polynomials
+        public_columns = _evaluate_at_queries(circuit.parameters, public_polynomials, self.queries)
+        test, output = combine_columns(circuit, self.transcript, self.queries, proof.columns, public_columns)
+        expected = add_vectors(test, scale_extension_vector(output, self._output_factor))
         return np.array_equal(
-            multiply_vectors(quotients, _evaluate_vanishing_polynomial(points, parameters.row_length)),
-            _combine_constraints(self._circuit, self._transcript, columns, public_values),
+            _evaluate_at_queries(circuit.parameters, proof.response, self.queries).T, expected
         )
-
-    def _evaluate_at_queries(self, polynomials: FieldMatrix) -> FieldMatrix:
-        parameters = self._parameters
-        indexes = parameters.domain_start + self._queries
-        return evaluate_samples(polynomials, indexes, parameters.row_length, 1 << parameters.tree_depth)
 
 
 def verify_proof(
@@ -278,30 +261,46 @@ def verify_proof(
     except ValueError:
         return False
     verifier = Verifier(circuit, commitment, challenge_seed, fingerprint, decoded_proof)
-    return all(check() for check in verifier.get_checks())
+    return (
+        verifier.verify_nonce()
+        and verifier.verify_fingerprint()
+        and verifier.verify_paths()
+        and verifier.verify_columns()
+    )
 
 
-def _combine_weights(transcript: Transcript, output_factor: FieldVector) -> FieldMatrix:
-    """Return the weight of each committed row in the response."""
-    output_weights = scale_extension_vector(transcript.output_weights, output_factor)
-    return add_vectors(transcript.proximity_weights, output_weights)
+def combine_columns(
+    circuit: Circuit,
+    transcript: Transcript,
+    column_indexes: NDArray[np.int64],
+    columns: FieldMatrix,
+    public_columns: FieldMatrix,
+) -> tuple[FieldMatrix, FieldMatrix]:
+    """Return the values of the test and output polynomials at `column_indexes`, as extension vectors."""
+    system, parameters = circuit.constraint_system, circuit.parameters
+    rows = np.ascontiguousarray(columns.T)
+    witness_rows, mask = rows[: system.row_count], rows[system.row_count :]
+    constraints = system.evaluate_constraints(witness_rows, np.ascontiguousarray(public_columns.T))
+    quotient = multiply_vectors(
+        multiply_matrices(transcript.constraint_weights, constraints),
+        _invert_vanishing_polynomial(parameters)[column_indexes // parameters.row_length],
+    )
+    test = add_vectors(add_vectors(mask, quotient), multiply_matrices(transcript.row_weights, witness_rows))
+    return test, multiply_matrices(transcript.output_weights, witness_rows)
 
 
-def _combine_constraints(
-    circuit: Circuit, transcript: Transcript, columns: FieldMatrix, public_values: FieldMatrix
+def _evaluate_at_queries(
+    parameters: ProofParameters, polynomials: FieldMatrix, queries: NDArray[np.int64], run_size: int = 1
 ) -> FieldMatrix:
-    """Return the weighted sum of the constraints at each point; all matrices have one row per point."""
-    system = circuit.constraint_system
-    values = system.evaluate_constraints(columns[:, : system.row_count].T, public_values.T)
-    return multiply_matrices(transcript.constraint_weights, values).T
+    indexes = parameters.domain_start + queries
+    return evaluate_samples(polynomials, indexes, parameters.row_length, 1 << parameters.tree_depth, run_size)
 
 
-def _evaluate_vanishing_polynomial(points: FieldVector, row_length: int) -> FieldMatrix:
-    """Return Z at `points`, none of which is a slot or zero, as a matrix with one row per point."""
-    return raise_elements(points, row_length)[:, np.newaxis] - np.uint32(1)
-
-
-@lru_cache(maxsize=8)
-def _invert_vanishing_values(start: int, count: int, row_length: int) -> FieldMatrix:
-    values = _evaluate_vanishing_polynomial(get_points(start + count)[start : start + count], row_length)
-    return raise_elements(values.ravel(), MODULUS - 2)[:, np.newaxis]
+@lru_cache(maxsize=64)
+def _invert_vanishing_polynomial(parameters: ProofParameters) -> FieldVector:
+    """Return 1 / Z on each run of `row_length` columns: a coset of the slots, on which Z is constant."""
+    end = parameters.domain_start + parameters.column_count
+    points = get_points(end)[parameters.domain_start : end : parameters.row_length].tolist()
+    return np.array(
+        [pow(pow(point, parameters.row_length, MODULUS) - 1, -1, MODULUS) for point in points], np.uint32
+    )
