@@ -96,6 +96,10 @@ class _Demo:
             return float(expected.weighted_sums[index] / expected.volume_sums[index] / CENTS_PER_DOLLAR)
 
         _compare_lanes(result.lanes, expected, "price", compute_price, PRICE_TOLERANCE)
+        print(
+            "The max-input cheater also claims the largest volume, so it moves these prices far more than a"
+        )
+        print("mean, though within the stated influence. A lower max_volume limits that.")
 
     def _submit_inputs(self, market: Market, spec: dict[str, Any]) -> str:
         with _report_step("Each member submits a CSV file to its own node"):

@@ -1,12 +1,20 @@
-"""Runs the engines' jobs on the event loop, in slices between which sockets and API requests are served."""
+"""Runs the engines' jobs on the event loop, in slices between which sockets and API requests are served.
+
+Waking up, writing to a socket and committing cost far more than handling a message. While many sessions run,
+the node therefore works in cycles: it handles everything that has arrived, writes once per link, commits once,
+and sleeps for the rest of the cycle (journal/speed.md).
+"""
 
 import asyncio
 import logging
+import os
 import time
 from collections.abc import Callable
 from typing import Protocol, TypeVarTuple
 
-SLICE_SECONDS = 0.004
+MIN_SLICE_SECONDS = 0.004
+CYCLE_SECONDS_PER_SESSION = float(os.environ.get("PM_CYCLE", 0.002))
+MAX_CYCLE_SECONDS = float(os.environ.get("PM_MAXCYCLE", 0.05))
 
 logger = logging.getLogger(__name__)
 Arguments = TypeVarTuple("Arguments")
@@ -14,6 +22,9 @@ Arguments = TypeVarTuple("Arguments")
 
 class JobSource(Protocol):
     """The part of an engine that the scheduler drives."""
+
+    @property
+    def running_session_count(self) -> int: ...
 
     def run_job(self) -> bool:
         """Run one job. Return False if there was none."""
@@ -50,13 +61,26 @@ class Scheduler:
         self._is_stopped = True
 
     def _run_slice(self) -> None:
-        self._is_scheduled = False
-        deadline = time.monotonic() + SLICE_SECONDS
-        while not self._is_stopped and self._run_round():
-            if time.monotonic() >= deadline:
-                self.wake()
-                break
+        session_count = sum(source.running_session_count for source in self.sources)
+        cycle_seconds = min(CYCLE_SECONDS_PER_SESSION * (session_count - 1), MAX_CYCLE_SECONDS)
+        started_at = time.monotonic()
+        deadline = started_at + max(cycle_seconds, MIN_SLICE_SECONDS)
+        has_run = is_interrupted = False
+        while not is_interrupted and not self._is_stopped and self._run_round():
+            has_run, is_interrupted = True, time.monotonic() >= deadline
+        if is_interrupted:
+            self._loop.call_soon(self._run_slice)
+        elif has_run and cycle_seconds > 0:
+            # One iteration of the loop performs the socket writes and starts the commit.
+            self._loop.call_soon(self._loop.call_soon, self._finish_cycle, started_at + cycle_seconds)
+        else:
+            self._is_scheduled = False
         self._on_slice_end()
+
+    def _finish_cycle(self, end_time: float) -> None:
+        # The sleep blocks the loop on purpose: otherwise each arriving segment would wake the process.
+        time.sleep(max(end_time - time.monotonic(), 0))
+        self._loop.call_soon(self._run_slice)
 
     def _run_round(self) -> bool:
         has_run = False
