@@ -63,7 +63,8 @@ class NodeRequests:
         """Return the user and system time of the nodes, which also works while they are paused."""
         return sum(sum(psutil.Process(node.pid).cpu_times()[:2]) for node in self.nodes.values())
 
-    def sample_memory_bytes(self, sample_size: int = 8) -> float:
-        """Return the mean proportional set size of a few nodes."""
+    def sample_memory_bytes(self) -> float:
+        """Return the mean proportional set size of a few nodes, because reading it is costly."""
+        sample_size = min(len(self.nodes) // 16 + 1, 8)
         sample = list(self.nodes.values())[:: max(len(self.nodes) // sample_size, 1)]
         return sum(psutil.Process(node.pid).memory_full_info().pss for node in sample) / len(sample)

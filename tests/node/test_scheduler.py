@@ -7,6 +7,8 @@ from peermean.node.scheduler import Scheduler
 
 
 class JobList:
+    running_session_count = 0
+
     def __init__(self, *jobs):
         self.jobs = list(jobs)
 

@@ -62,7 +62,8 @@ class NodeHost:
         )
 
     def get_monotonic_seconds(self) -> float:
-        return time.monotonic()
+        # The scheduler's deliberate sleep must not look like a backlog or a starved process.
+        return time.monotonic() - self._scheduler.slept_seconds
 
     def get_unix_seconds(self) -> float:
         return time.time()

@@ -1,20 +1,19 @@
 """Runs the engines' jobs on the event loop, in slices between which sockets and API requests are served.
 
 Waking up, writing to a socket and committing cost far more than handling a message. While many sessions run,
-the node therefore works in cycles: it handles everything that has arrived, writes once per link, commits once,
-and sleeps for the rest of the cycle (journal/speed.md).
+the node therefore works in cycles: it handles everything that has arrived, writes once per link, commits
+once, and sleeps for the rest of the cycle (journal/speed.md).
 """
 
 import asyncio
 import logging
-import os
 import time
 from collections.abc import Callable
 from typing import Protocol, TypeVarTuple
 
 MIN_SLICE_SECONDS = 0.004
-CYCLE_SECONDS_PER_SESSION = float(os.environ.get("PM_CYCLE", 0.002))
-MAX_CYCLE_SECONDS = float(os.environ.get("PM_MAXCYCLE", 0.05))
+CYCLE_SECONDS_PER_SESSION = 0.005
+MAX_CYCLE_SECONDS = 0.15
 
 logger = logging.getLogger(__name__)
 Arguments = TypeVarTuple("Arguments")
@@ -36,6 +35,7 @@ class Scheduler:
     def __init__(self, on_slice_end: Callable[[], None]) -> None:
         self.sources: list[JobSource] = []
         self.failure_count = 0
+        self.slept_seconds = 0.0
         self._on_slice_end = on_slice_end
         self._loop = asyncio.get_running_loop()
         self._is_scheduled = False
@@ -79,7 +79,9 @@ class Scheduler:
 
     def _finish_cycle(self, end_time: float) -> None:
         # The sleep blocks the loop on purpose: otherwise each arriving segment would wake the process.
-        time.sleep(max(end_time - time.monotonic(), 0))
+        sleep_seconds = max(end_time - time.monotonic(), 0)
+        time.sleep(sleep_seconds)
+        self.slept_seconds += sleep_seconds
         self._loop.call_soon(self._run_slice)
 
     def _run_round(self) -> bool:

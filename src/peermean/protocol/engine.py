@@ -31,6 +31,7 @@ from peermean.statistics.submission import Submission, validate_submission
 
 STORAGE_CHECK_ROUNDS = 4
 """How long the disk check waits for neighbors that still have their records."""
+_NOT_READY_MESSAGE = "this node has not caught up with its neighbors since it started; retry"
 
 
 class Engine:
@@ -87,6 +88,7 @@ class Engine:
             frames.Inventory: self._catch_up.handle_inventory,
             frames.AnnouncementRequest: self._catch_up.handle_announcement_request,
             frames.AnnouncementReply: self._catch_up.handle_announcement_reply,
+            frames.ForkRequest: self._catch_up.handle_fork_request,
             frames.WitnessStore: self._witness.handle_store,
             frames.WitnessAcknowledgement: self._witness.handle_acknowledgement,
             frames.WitnessQuery: self._witness.handle_query,
@@ -125,6 +127,10 @@ class Engine:
     @property
     def has_jobs(self) -> bool:
         return self._scheduler.has_jobs
+
+    @property
+    def running_session_count(self) -> int:
+        return len(self._pool.sessions)
 
     def run_job(self) -> bool:
         """Run the next job, and return whether there was one."""
@@ -170,6 +176,7 @@ class Engine:
 
     def submit_input(self, session_id: str, submission: Submission, allow_repeat: bool) -> None:
         record = self._find_record(session_id)
+        self._check_submission_allowed(record)
         if record.close_signature is not None or record.finished_at is not None:
             stored = self._submissions.read_submission(record)
             if stored is not None and stored.to_bytes() == submission.to_bytes():
@@ -190,8 +197,7 @@ class Engine:
             self._close(record, self._identity.sign(compute_close_statement(record.session_id)))
 
     def get_spec(self, session_id: str) -> SessionSpec:
-        record = self._find_record(session_id)
-        return self._registry.get_spec(record.organizer, record.sequence)
+        return self._registry.get_spec(self._find_record(session_id))
 
     def get_submission(self, session_id: str) -> Submission | None:
         return self._submissions.read_submission(self._find_record(session_id))
@@ -238,11 +244,21 @@ class Engine:
         is_outcome_durable = record.session_id not in self._unreported_ids
         return describe_session(self._services, record, session, is_outcome_durable)
 
+    def _check_submission_allowed(self, record: SessionRecord) -> None:
+        """On an old disk, a session can look open although it has counted an earlier input."""
+        if not self.is_ready:
+            raise UnavailableError(_NOT_READY_MESSAGE)
+        if self._witness.may_have_forgotten(record.organizer, record.sequence):
+            raise ConflictError(
+                f"this node lost data after it may have joined session {record.session_id.hex()}, "
+                "so it accepts no input for it"
+            )
+
     def _check_announcement_allowed(self) -> None:
         if not self.accepts_announcements:
             raise ConflictError(f"roster version {self._roster.version} is superseded")
         if not self._witness.is_ready or not self._catch_up.has_all_announcements(self._own_index):
-            raise UnavailableError("this node has not caught up with its neighbors since it started; retry")
+            raise UnavailableError(_NOT_READY_MESSAGE)
         if not self._registry.has_room(self._own_index):
             raise LimitExceededError(
                 f"this organizer already has {MAX_UNFINISHED_SESSIONS} unfinished sessions"

@@ -35,7 +35,7 @@ class Host(Protocol):
         """Return a monotonic time, for timeouts."""
 
     def get_unix_seconds(self) -> float:
-        """Return the wall-clock time. Only `closes_at` and displayed times depend on it."""
+        """Return the wall-clock time. Only `closes_at`, admission and displayed states depend on it."""
 
     def generate_random_bytes(self, size: int) -> bytes:
         """Return `size` cryptographically secure random bytes."""

@@ -13,6 +13,9 @@ from peermean.protocol.step import Callback, Context, ProtocolViolationError
 from peermean.statistics.spec import BooleanArray
 
 PRICES_ROLE = "prices"
+WITHHELD_PRICES = b""
+FIRST_WITHHOLDING_VIEW = 8
+"""If this many coordinators fail on a badly conditioned problem, the result omits the linked prices."""
 
 
 class PriceAgreement(Subject[bytes]):
@@ -32,9 +35,14 @@ class PriceAgreement(Subject[bytes]):
         return data
 
     def build_proposal(self, view: int, propose: Callable[[bytes | None], None]) -> None:
-        propose(self._layout.propose_prices(*self._totals))
+        prices = self._layout.propose_prices(*self._totals)
+        if self._layout.check_prices(*self._totals, prices):
+            propose(prices)
+        else:
+            propose(WITHHELD_PRICES if view >= FIRST_WITHHOLDING_VIEW else None)
 
     def validate_value(self, value: bytes, view: int, leader: int, on_valid: Callback) -> None:
-        if not self._layout.check_prices(*self._totals, value):
+        is_withheld = value == WITHHELD_PRICES and view >= FIRST_WITHHOLDING_VIEW
+        if not is_withheld and not self._layout.check_prices(*self._totals, value):
             raise ProtocolViolationError("the proposed prices are not optimal")
         on_valid()

@@ -78,7 +78,7 @@ class Session:
     ) -> None:
         self.record = record
         self.phase = "contribution"
-        self.phase_started_at_seconds = services.host.get_monotonic_seconds()
+        self.phase_started_at_seconds = services.host.get_unix_seconds()
         self._services = services
         self._announcement = announcement
         self._on_outcome = on_outcome
@@ -174,7 +174,7 @@ class Session:
                 self.context.call_soon(partial(self.dispatch, sender, message))
 
     def _enter_phase(self, phase: str) -> None:
-        now_seconds = self._services.host.get_monotonic_seconds()
+        now_seconds = self._services.host.get_unix_seconds()
         elapsed_milliseconds = round(1000 * (now_seconds - self.phase_started_at_seconds))
         self._services.counters[f"milliseconds_in_{self.phase}"] += elapsed_milliseconds
         self.phase, self.phase_started_at_seconds = phase, now_seconds

@@ -168,7 +168,7 @@ class SessionPool:
     def _admit_sessions(self) -> None:
         if not self._waiting:
             return
-        cutoff_seconds = self._services.host.get_monotonic_seconds() - SLOT_SECONDS
+        cutoff_seconds = self._services.host.get_unix_seconds() - SLOT_SECONDS
         running_count = sum(
             session.record.finished_at is None and session.phase_started_at_seconds > cutoff_seconds
             for session in self.sessions.values()
@@ -182,7 +182,7 @@ class SessionPool:
 
     def _start_session(self, record: SessionRecord) -> None:
         services, roster = self._services, self._services.roster
-        spec = self._registry.get_spec(record.organizer, record.sequence)
+        spec = self._registry.get_spec(record)
         session = self.sessions[record.session_id] = self._session_class(
             services,
             record,

@@ -56,7 +56,7 @@ def describe_session(
 
 
 def _describe_delay(services: Services, session: Session) -> str | None:
-    elapsed_seconds = services.host.get_monotonic_seconds() - session.phase_started_at_seconds
+    elapsed_seconds = services.host.get_unix_seconds() - session.phase_started_at_seconds
     if elapsed_seconds < DELAYED_AFTER_SECONDS:
         return None
     neighbors = session.context.neighbors
