@@ -32,7 +32,7 @@ def run_sources(sources, on_slice_end=lambda: None):
 
 
 def test_sources_take_turns_and_each_slice_is_flushed(monkeypatch):
-    monkeypatch.setattr(scheduler_module, "SLICE_SECONDS", 0)
+    monkeypatch.setattr(scheduler_module, "MIN_SLICE_SECONDS", 0)
     events = []
     sources = [
         JobList(*[lambda name=name: events.append(name)] * count) for name, count in (("a", 3), ("b", 1))
@@ -49,3 +49,14 @@ def test_failing_job_is_logged_without_its_message_and_later_jobs_run(caplog):
     line = JsonFormatter().format(caplog.records[0])
     assert json.loads(line)["exception"] == "ValueError"
     assert cost not in line
+
+
+def test_node_with_many_sessions_sleeps_once_after_a_batch(monkeypatch):
+    sleeps = []
+    monkeypatch.setattr(scheduler_module.time, "sleep", sleeps.append)
+    events = []
+    source = JobList(*[lambda: events.append("job")] * 3)
+    source.running_session_count = 40
+    scheduler = run_sources([source], lambda: events.append("flush"))
+    assert events == ["job", "job", "job", "flush", "flush"]
+    assert sleeps == [scheduler.slept_seconds]
