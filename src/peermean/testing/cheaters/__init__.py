@@ -1,6 +1,7 @@
 """Byzantine members for the simulator and for local clusters, one module per strategy.
 
 Each module subclasses the production steps, overrides single decisions, and exports a `CheatingEngine`.
+Its docstring names the defense that stops it. `trials` runs sessions with cheaters and checks the results.
 """
 
 from importlib import import_module
@@ -11,7 +12,34 @@ from peermean.errors import InvalidInputError
 if TYPE_CHECKING:
     from peermean.protocol.engine import Engine
 
-STRATEGIES = ("silent", "out-of-range", "max-input", "drift", "equivocate", "withhold")
+STRATEGIES = (
+    "silent",
+    "out-of-range",
+    "max-input",
+    "drift",
+    "equivocate",
+    "withhold",
+    "value-without-presence",
+    "bad-shares",
+    "false-hash",
+    "two-dealings",
+    "uncancelled-masks",
+    "single-lie",
+    "staggered-lies",
+    "lying-recomputation",
+    "false-reports",
+    "false-accusations",
+    "replay",
+    "corrupt-frames",
+    "slow",
+    "false-load",
+    "stalling-leader",
+    "equivocating-coordinator",
+    "refusing-coordinator",
+    "isolating-coordinator",
+    "equivocating-auditor",
+    "different-tables",
+)
 
 
 def get_engine_class(strategy: str) -> type["Engine"]:

@@ -8,8 +8,9 @@ from peermean.protocol.mixing.messages import MixingState
 
 
 class BiasedMixing(Mixing):
-    """Adds `choose_bias` to every code that it sends."""
+    """Adds `choose_bias` to the codes at `biased_positions` of every state that it sends."""
 
+    biased_positions = slice(None)
     _last_biased: tuple[MixingState, int, MixingState] | None = None
 
     def choose_bias(self, peer: int, state: MixingState) -> int:
@@ -26,5 +27,6 @@ class BiasedMixing(Mixing):
     def _add_bias(self, state: MixingState, bias: int) -> MixingState:
         band = self.manifest.schedule.bands[state.round_index]
         codes = decode_codes(state.payload, self.context.layout.length, band).astype(np.int32)
-        biased_codes = np.clip(codes + bias, -band, band).astype(np.int16)
+        codes[self.biased_positions] += bias
+        biased_codes = np.clip(codes, -band, band).astype(np.int16)
         return MixingState(state.vertex, state.round_index, encode_codes(biased_codes))

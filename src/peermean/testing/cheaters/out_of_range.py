@@ -1,18 +1,17 @@
 """Contributes costs far above the lanes' maximums, with a proof that is valid except for the digit test.
 
-Defense: the neighbors reject the range proof and sign complaints instead of receipts.
+Defense: its accomplices sign, but the honest neighbors reject the range proof and sign complaints.
 """
 
 from peermean.crypto.circuit import Circuit, Witness
 from peermean.crypto.range_proof import Prover
-from peermean.protocol.contribution import Contribution
 from peermean.protocol.contribution.dealer import Dealer
 from peermean.protocol.contribution.items import SEED_SIZE
 from peermean.protocol.engine import Engine
 from peermean.statistics.submission import Submission
+from peermean.testing.cheaters._collusion import ColludingContribution, ColludingSession
 from peermean.testing.cheaters.max_input import MaxInputSession
 
-PRESENCE_ROW = 0
 LOWEST_DIGIT_ROW = 1
 FORGED_DIGIT = 100_000_000
 
@@ -27,11 +26,11 @@ class ForgingDealer(Dealer):
         return Prover(circuit, witness, self.context.generate_random_bytes(SEED_SIZE))
 
 
-class _Contribution(Contribution):
+class _Contribution(ColludingContribution):
     dealer_class = ForgingDealer
 
 
-class _Session(MaxInputSession):
+class _Session(ColludingSession, MaxInputSession):
     contribution_class = _Contribution
 
 

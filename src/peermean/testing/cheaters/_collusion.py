@@ -1,0 +1,81 @@
+"""Cheaters that find their accomplices among their neighbors, and sign whatever those send.
+
+A cheater greets its neighbors with a message that honest members ignore. Links deliver in order, so the
+greeting arrives before any other message of the session.
+"""
+
+from functools import cached_property
+from typing import cast
+
+from peermean.protocol.certificates import Entry, compute_dealing_statement, compute_entry_statement
+from peermean.protocol.contribution import Contribution
+from peermean.protocol.contribution.entries import verify_used_mask
+from peermean.protocol.contribution.holder import Holder
+from peermean.protocol.contribution.messages import (
+    Dealing,
+    DealingReceipt,
+    EntryReceipt,
+    EntryRequest,
+    Excerpt,
+)
+from peermean.protocol.contribution.scheme import PublicDealing
+from peermean.protocol.mixing.messages import StallReply
+from peermean.protocol.session import Session
+from peermean.protocol.session_context import SessionContext
+from peermean.protocol.step import Context, Message
+
+GREETING = StallReply(vertex=-1, round_index=-1)
+
+
+class CollusionContext(SessionContext):
+    @cached_property
+    def accomplices(self) -> set[int]:
+        return set()
+
+
+def get_accomplices(context: Context) -> set[int]:
+    return cast(CollusionContext, context).accomplices
+
+
+class ColludingHolder(Holder):
+    """Signs any number of dealings and entries of an accomplice, and neither checks nor stores them."""
+
+    def _handle_dealing(self, sender: int, message: Dealing) -> None:
+        if sender not in get_accomplices(self.context):
+            super()._handle_dealing(sender, message)
+            return
+        digest = PublicDealing(self.scheme, sender, message.header).digest
+        statement = compute_dealing_statement(self.context.session_id, sender, digest)
+        self._sign_when_durable(sender, DealingReceipt, statement)
+
+    def _handle_entry_request(self, sender: int, message: EntryRequest) -> None:
+        if sender not in get_accomplices(self.context):
+            super()._handle_entry_request(sender, message)
+            return
+        dealing = PublicDealing(self.scheme, sender, message.header)
+        used_dealings = tuple(
+            verify_used_mask(dealing, offset, evidence)[0] if isinstance(evidence, Excerpt) else b""
+            for offset, evidence in enumerate(message.mask_evidence)
+        )
+        entry = Entry(sender, dealing.digest, message.header.commitment.is_empty, used_dealings)
+        self._sign_when_durable(sender, EntryReceipt, compute_entry_statement(self.context.session_id, entry))
+
+
+class ColludingContribution(Contribution):
+    holder_class = ColludingHolder
+
+
+class ColludingSession(Session):
+    context_class = CollusionContext
+    contribution_class = ColludingContribution
+
+    def start(self) -> None:
+        for neighbor in self.context.neighbors:
+            self.context.send(neighbor, GREETING)
+        super().start()
+
+    def dispatch(self, sender: int, message: Message) -> None:
+        if message == GREETING:
+            get_accomplices(self.context).add(sender)
+        else:
+            super().dispatch(sender, message)

@@ -1,0 +1,54 @@
+"""Building blocks of cheating coordinators and auditors."""
+
+from collections.abc import Collection
+
+import numpy as np
+
+from peermean.crypto.field import FieldVector
+from peermean.protocol.agreement import Consensus, ManifestAgreement
+from peermean.protocol.agreement.planning import select_lane_mask_issuers
+from peermean.protocol.agreement.proposer import Proposer
+from peermean.protocol.audit.auditor import Auditor
+from peermean.protocol.manifest import Accusation, Manifest, build_manifest
+from peermean.protocol.mixing.schedule import plan_schedule
+from peermean.protocol.step import Context
+
+
+def create_agreement_class(proposer_class: type[Proposer[Manifest]]) -> type[ManifestAgreement]:
+    class CheatingConsensus(Consensus[Manifest]):
+        def create_proposer(self) -> Proposer[Manifest]:
+            return proposer_class(self.context, self.subject, self.clock, self.voter, self.publish_message)
+
+    class CheatingAgreement(ManifestAgreement):
+        def create_consensus(self) -> Consensus[Manifest]:
+            return CheatingConsensus(self.context, self, self.handle_decision)
+
+    return CheatingAgreement
+
+
+def choose_victim(context: Context, manifest: Manifest) -> int:
+    """Return the first counted member other than this one."""
+    return next(member for member in manifest.counted if member != context.own_index)
+
+
+def omit_entries(
+    context: Context, manifest: Manifest, omitted: Collection[int], accusations: Collection[Accusation] = ()
+) -> Manifest:
+    """Return `manifest` without the entries of `omitted`. Only the privacy rule may no longer hold."""
+    roster = context.roster
+    members = [member for member in np.flatnonzero(manifest.entry_mask).tolist() if member not in omitted]
+    entries = [entry for entry in map(manifest.get_entry, members) if entry is not None]
+    draft = build_manifest(roster, entries, (), None)
+    issuers = select_lane_mask_issuers(roster, context.rotation_seed, draft.entry_mask) or ()
+    schedule = plan_schedule(roster, draft.dealer_mask)
+    return build_manifest(roster, entries, issuers, schedule, context.own_index, (), accusations)
+
+
+class EagerAuditor(Auditor):
+    """Starts as soon as it has a mixing result, whatever its rank."""
+
+    def handle_mixing_result(self, result: FieldVector) -> None:
+        self._mixing_result = result
+        self._find_own_view(self.context.roster.member_count)
+        if not self._has_started:
+            self._begin_audit()

@@ -1,0 +1,48 @@
+"""Precedes some of its frames with a copy in which one field, at any depth, has a wrong value.
+
+Defense: strict decoding, and bounds on every index and length that a peer supplies.
+"""
+
+import random
+from typing import Any
+
+import msgspec
+
+from peermean.identity import Identity
+from peermean.protocol.host import Host
+from peermean.roster import Roster
+from peermean.testing.cheaters._frames import InterceptingEngine
+
+CORRUPTED_SHARE = 0.2
+EXTREME_INTEGERS = (-(2**63), -1, 0, 2**31, 2**64 - 1)
+
+
+class CheatingEngine(InterceptingEngine):
+    def __init__(self, roster: Roster, identity: Identity, host: Host) -> None:
+        super().__init__(roster, identity, host)
+        self._random = random.Random(host.generate_random_bytes(16))
+
+    def send_frame(self, peer: int, frame: bytes) -> None:
+        if self._random.random() < CORRUPTED_SHARE:
+            super().send_frame(
+                peer, msgspec.msgpack.encode(self._corrupt_value(msgspec.msgpack.decode(frame)))
+            )
+        super().send_frame(peer, frame)
+
+    def _corrupt_value(self, value: Any) -> Any:
+        choose = self._random.choice
+        if isinstance(value, list) and value:
+            # The last field of a frame is the message, which has most of the structure.
+            index = choose((len(value) - 1, self._random.randrange(len(value))))
+            replacement = [self._corrupt_value(value[index])]
+            items = choose((replacement,) * 8 + ([], [value[index]] * 2))
+            return [*value[:index], *items, *value[index + 1 :]]
+        if isinstance(value, bytes):
+            return choose(
+                (b"", value[:-1], value + b"\0", value[::-1], bytes(len(value)), b"\xff" * len(value))
+            )
+        if isinstance(value, bool):
+            return not value
+        if isinstance(value, int):
+            return choose((*EXTREME_INTEGERS, value ^ 1, self._random.randrange(self._roster.member_count)))
+        return choose((None, 0, b"", [], {}))

@@ -1,0 +1,61 @@
+"""Audits a false sum out of turn, and shows each member a table whose false row that member cannot check.
+
+The table for most members hides the error in the cheater's own row. Its neighbors get a table that hides it
+in a distant row. Both tables add up to the false sum, so nearly every member votes.
+
+Defense: a vote covers the table's digest. No honest neighbor signs the first table, so the certificate must
+open the cheater's value, which contradicts the row.
+"""
+
+from peermean.crypto.field import FieldVector, add_vectors, encode_vector, subtract_vectors, sum_vectors
+from peermean.protocol.audit.checks import CandidateCheck, Rows
+from peermean.protocol.audit.messages import Table
+from peermean.protocol.engine import Engine
+from peermean.protocol.session import Session
+from peermean.protocol.step import Message
+from peermean.testing.cheaters._leadership import EagerAuditor
+from peermean.testing.cheaters._vectors import add_offset
+
+
+class _Auditor(EagerAuditor):
+    _false_candidate: CandidateCheck | None = None
+
+    def publish_candidate(self, vector: FieldVector, is_direct: bool) -> CandidateCheck:
+        self._false_candidate = super().publish_candidate(add_offset(vector), is_direct)
+        return self._false_candidate
+
+    def _begin_direct_sum(self) -> None:
+        """The honest auditor falls back here, because the true rows do not add up to the false sum."""
+        candidate, context = self._false_candidate, self.context
+        if candidate is None or self._view is None:
+            return
+        distances = context.roster.get_distances(context.own_index)
+        distant_vertex = int((distances * self._manifest.dealer_mask).argmax())
+        rows = encode_vector(self._forge_rows(candidate, distant_vertex).ravel())
+        neighbor_table = Table(self._view, False, rows, self._sign("table", self._view, False, rows))
+        for neighbor in context.neighbors:
+            context.send(neighbor, neighbor_table)
+        self.publish_table(candidate, self._forge_rows(candidate, context.own_index), is_direct=False)
+
+    def publish(self, message: Message) -> None:
+        if not isinstance(message, Table):
+            super().publish(message)
+            return
+        for member in range(self.context.roster.member_count):
+            if member not in self.context.neighbors:
+                self.context.send(member, message)
+
+    def _forge_rows(self, candidate: CandidateCheck, vertex: int) -> Rows:
+        """Return the true rows, changed at `vertex` so that they add up to `candidate`."""
+        rows = self._rows.copy()
+        error = subtract_vectors(candidate.compute_row(candidate.vector), sum_vectors(list(rows)))
+        rows[vertex] = add_vectors(rows[vertex], error)
+        return rows
+
+
+class _Session(Session):
+    auditor_class = _Auditor
+
+
+class CheatingEngine(Engine):
+    session_class = _Session

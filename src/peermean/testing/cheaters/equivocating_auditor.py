@@ -1,0 +1,33 @@
+"""Audits out of turn, and sends half of the members a false candidate sum in place of the true one.
+
+Defense: a vote covers the candidate's digest, and a member signs only a table that adds up to its candidate.
+The next auditor takes over.
+"""
+
+from peermean.crypto.field import FieldVector, encode_vector
+from peermean.protocol.audit.checks import CandidateCheck
+from peermean.protocol.audit.messages import Candidate
+from peermean.protocol.engine import Engine
+from peermean.protocol.session import Session
+from peermean.testing.cheaters._leadership import EagerAuditor
+from peermean.testing.cheaters._vectors import add_offset
+
+
+class _Auditor(EagerAuditor):
+    def publish_candidate(self, vector: FieldVector, is_direct: bool) -> CandidateCheck:
+        assert self._view is not None
+        context, false_sum = self.context, encode_vector(add_offset(vector))
+        signature = self._sign("candidate", self._view, is_direct, false_sum)
+        false_candidate = Candidate(self._view, is_direct, false_sum, signature)
+        for member in range(0, context.roster.member_count, 2):
+            if member != context.own_index:
+                context.send(member, false_candidate)
+        return super().publish_candidate(vector, is_direct)
+
+
+class _Session(Session):
+    auditor_class = _Auditor
+
+
+class CheatingEngine(Engine):
+    session_class = _Session

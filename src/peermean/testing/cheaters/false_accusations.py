@@ -1,0 +1,34 @@
+"""Drifts, and excuses itself by accusing honest neighbors of a wrong state in an earlier round.
+
+As an auditor, it names as many other members as a verdict allows.
+
+Defense: both parties to an unproven dispute are distrusted, and distrust only costs traffic.
+"""
+
+from peermean.crypto.field import FieldVector
+from peermean.protocol.engine import Engine
+from peermean.protocol.mixing.blame import Blame
+from peermean.protocol.mixing.distrust import get_distrust_limit
+from peermean.protocol.mixing.messages import StateOrigin
+from peermean.testing.cheaters._collusion import ColludingSession, get_accomplices
+from peermean.testing.cheaters.drift import DriftSession
+
+
+class _Blame(Blame):
+    def find_wrong_states(self, positions: list[int], columns: FieldVector) -> list[StateOrigin]:
+        accomplices = get_accomplices(self.context)
+        return [StateOrigin(0, peer, peer) for peer in self.context.neighbors if peer not in accomplices]
+
+    def choose_suspects(self) -> list[int]:
+        context = self.context
+        spared = {context.own_index, *get_accomplices(context), *super().choose_suspects()}
+        others = [member for member in range(context.roster.member_count) if member not in spared]
+        return others[: get_distrust_limit(context)]
+
+
+class _Session(ColludingSession, DriftSession):
+    blame_class = _Blame
+
+
+class CheatingEngine(Engine):
+    session_class = _Session

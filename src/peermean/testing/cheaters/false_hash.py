@@ -1,0 +1,56 @@
+"""Shares its masked input correctly, but commits to the hash of another vector, and later opens that one.
+
+No holder can check the hash of the secret, so the dealing is certified.
+
+Defense: an opened vector must also match its fingerprint, and any F + 1 shares open the true one.
+"""
+
+from msgspec.structs import replace
+
+from peermean.protocol.contribution import Contribution
+from peermean.protocol.contribution.builder import DealingBuilder, Sharing
+from peermean.protocol.contribution.dealer import Dealer
+from peermean.protocol.contribution.items import INPUT_ITEM
+from peermean.protocol.contribution.records import OwnDealing, load_record
+from peermean.protocol.engine import Engine
+from peermean.protocol.opening import Opening
+from peermean.protocol.opening.messages import Share, VertexShares
+from peermean.protocol.session import Session
+from peermean.testing.cheaters._vectors import add_offset_to_payload
+
+
+class _Builder(DealingBuilder):
+    def compute_sharing(self, item: int) -> Sharing:
+        sharing = super().compute_sharing(item)
+        if item == INPUT_ITEM:
+            sharing.payloads[0] = add_offset_to_payload(sharing.payloads[0], self.scheme.layout.length)
+        return sharing
+
+
+class _Dealer(Dealer):
+    builder_class = _Builder
+
+
+class _Contribution(Contribution):
+    dealer_class = _Dealer
+
+
+class _Opening(Opening):
+    def send_shares(self, peer: int, message: VertexShares) -> None:
+        context = self.context
+        own = load_record(context, context.own_index, OwnDealing)
+        if own is not None and message.vertex == context.own_index and message.dealings:
+            dealing = message.dealings[0]
+            false_input = Share(INPUT_ITEM, 0, add_offset_to_payload(own.masked_input, context.layout.length))
+            masks = (share for share in dealing.shares if share.item != INPUT_ITEM)
+            message = replace(message, dealings=(replace(dealing, shares=(false_input, *masks)),))
+        super().send_shares(peer, message)
+
+
+class _Session(Session):
+    contribution_class = _Contribution
+    opening_class = _Opening
+
+
+class CheatingEngine(Engine):
+    session_class = _Session

@@ -1,0 +1,29 @@
+"""As a coordinator, omits all but F neighbors of a victim. If those collude, they learn the victim's input.
+
+Defense: the committees check the privacy rule and do not vote, and then every member checks it.
+"""
+
+from peermean.protocol.agreement import ManifestAgreement
+from peermean.protocol.engine import Engine
+from peermean.protocol.manifest import Manifest
+from peermean.protocol.session import Session
+from peermean.roster import FAULT_BOUND
+from peermean.testing.cheaters._leadership import omit_entries
+
+
+class _Agreement(ManifestAgreement):
+    def encode_proposal(self, manifest: Manifest, view: int) -> bytes | None:
+        context = self.context
+        victims = [neighbor for neighbor in context.neighbors if neighbor in manifest.counted]
+        if victims:
+            others = [peer for peer in context.roster.neighbors[victims[0]] if peer != context.own_index]
+            manifest = omit_entries(context, manifest, others[FAULT_BOUND - 1 :])
+        return super().encode_proposal(manifest, view)
+
+
+class _Session(Session):
+    agreement_class = _Agreement
+
+
+class CheatingEngine(Engine):
+    session_class = _Session

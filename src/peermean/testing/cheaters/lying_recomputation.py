@@ -1,0 +1,36 @@
+"""Forces recomputations with states outside the trim band, and lies in every state that serves one.
+
+Those are the states that it recomputes or forwards for a neighbor, and its own states for a non-neighbor.
+
+Defense: the filter discards the first kind. For the second, blame names the source of a wrong state rather
+than its vertex, and members then skip that source.
+"""
+
+import numpy as np
+
+from peermean.protocol.engine import Engine
+from peermean.protocol.mixing.codec import encode_codes
+from peermean.protocol.mixing.messages import MixingState
+from peermean.protocol.session import Session
+from peermean.testing.cheaters._states import BiasedMixing
+from peermean.testing.cheaters.drift import BIAS
+
+
+class _Mixing(BiasedMixing):
+    def choose_bias(self, peer: int, state: MixingState) -> int:
+        return BIAS
+
+    def get_outgoing_state(self, peer: int, state: MixingState) -> MixingState | None:
+        context = self.context
+        if state.vertex != context.own_index or peer not in context.neighbors:
+            return super().get_outgoing_state(peer, state)
+        codes = np.full(context.layout.length, np.iinfo(np.int16).min, np.int16)
+        return MixingState(state.vertex, state.round_index, encode_codes(codes))
+
+
+class _Session(Session):
+    mixing_class = _Mixing
+
+
+class CheatingEngine(Engine):
+    session_class = _Session

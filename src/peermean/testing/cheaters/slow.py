@@ -1,0 +1,88 @@
+"""Follows the protocol, but sends each message just before the timeout that waits for it.
+
+Defense: every timeout is bounded, and later rounds wait longer than earlier ones, so an honest member that
+waited for the cheater is still in time.
+"""
+
+from functools import cached_property, partial
+
+from peermean.protocol.agreement.collection import REPORT_TIMEOUT_TICKS
+from peermean.protocol.agreement.messages import Certificate, Proposal, Report
+from peermean.protocol.agreement.proposer import Proposer
+from peermean.protocol.audit.auditor import TAKEOVER_TICKS, Auditor
+from peermean.protocol.contribution import dealer, entry_sender, messages
+from peermean.protocol.engine import Engine
+from peermean.protocol.manifest import Manifest
+from peermean.protocol.mixing.fetching import EXCUSE_BASE_TICKS, EXCUSE_TICKS_PER_ROUND
+from peermean.protocol.mixing.messages import MixingState
+from peermean.protocol.opening.lane_committee import ISSUER_TIMEOUT_TICKS
+from peermean.protocol.opening.messages import LaneShare, VertexShares
+from peermean.protocol.opening.step import DEALER_TIMEOUT_TICKS
+from peermean.protocol.quorum import GRACE_TICKS, Vote
+from peermean.protocol.session import Session
+from peermean.protocol.session_context import SessionContext
+from peermean.protocol.step import Message
+from peermean.protocol.views import VIEW_TIMEOUT_TICKS
+from peermean.testing.cheaters._leadership import create_agreement_class
+
+MARGIN_TICKS = 2
+"""A timer fires at the end of a round of the clock, up to 1.5 ticks late."""
+TIMEOUT_TICKS: dict[type[Message], float] = {
+    messages.MaskOffer: dealer.OFFER_TIMEOUT_TICKS,
+    messages.MaskChallenge: dealer.CHALLENGE_TIMEOUT_TICKS - dealer.OFFER_TIMEOUT_TICKS,
+    messages.DealingCertified: dealer.CERTIFICATE_TIMEOUT_TICKS,
+    messages.EntryReceipt: entry_sender.ESCALATION_TICKS,
+    Report: REPORT_TIMEOUT_TICKS / 2,
+    Vote: GRACE_TICKS,
+    VertexShares: DEALER_TIMEOUT_TICKS,
+    LaneShare: ISSUER_TIMEOUT_TICKS,
+}
+
+
+class SlowContext(SessionContext):
+    @cached_property
+    def _mixing_start_ticks(self) -> float:
+        return self._services.clock.now_ticks
+
+    def get_delay_ticks(self, message: Message) -> float:
+        if isinstance(message, MixingState):
+            deadline = (
+                self._mixing_start_ticks + EXCUSE_BASE_TICKS + EXCUSE_TICKS_PER_ROUND * message.round_index
+            )
+            return deadline - DEALER_TIMEOUT_TICKS - self._services.clock.now_ticks - MARGIN_TICKS
+        return TIMEOUT_TICKS.get(type(message), 0) - MARGIN_TICKS
+
+    def send(self, peer: int, message: Message) -> None:
+        if peer != self.own_index and (delay_ticks := self.get_delay_ticks(message)) > 0:
+            self.call_after_ticks(delay_ticks, partial(super().send, peer, message))
+        else:
+            super().send(peer, message)
+
+    def send_to_collector(self, collector: int, message: Message) -> None:
+        self.send(collector, message)
+
+
+class _Proposer(Proposer[Manifest]):
+    def send_proposal(self, proposal: Proposal) -> None:
+        delay_ticks = VIEW_TIMEOUT_TICKS - REPORT_TIMEOUT_TICKS - MARGIN_TICKS
+        self.context.call_after_ticks(delay_ticks, partial(super().send_proposal, proposal))
+
+    def send_certificate(self, certificate: Certificate) -> None:
+        delay_ticks = VIEW_TIMEOUT_TICKS - GRACE_TICKS - MARGIN_TICKS
+        self.context.call_after_ticks(delay_ticks, partial(super().send_certificate, certificate))
+
+
+class _Auditor(Auditor):
+    def _begin_audit(self) -> None:
+        self._has_started = True
+        self.context.call_after_ticks(TAKEOVER_TICKS - MARGIN_TICKS, super()._begin_audit)
+
+
+class _Session(Session):
+    context_class = SlowContext
+    agreement_class = create_agreement_class(_Proposer)
+    auditor_class = _Auditor
+
+
+class CheatingEngine(Engine):
+    session_class = _Session

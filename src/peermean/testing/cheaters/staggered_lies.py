@@ -1,0 +1,23 @@
+"""Each cheater starts to drift in another round, so the errors of the earlier ones excuse the later ones.
+
+Defense: as for `drift`. Every fallback exposes at least the earliest liar that is still trusted.
+"""
+
+from peermean.protocol.engine import Engine
+from peermean.protocol.mixing.messages import MixingState
+from peermean.protocol.session import Session
+from peermean.testing.cheaters.drift import DriftingMixing
+
+
+class _Mixing(DriftingMixing):
+    def choose_bias(self, peer: int, state: MixingState) -> int:
+        first_round = 1 + self.context.own_index % (2 * self.manifest.schedule.round_count // 3)
+        return super().choose_bias(peer, state) if state.round_index >= first_round else 0
+
+
+class _Session(Session):
+    mixing_class = _Mixing
+
+
+class CheatingEngine(Engine):
+    session_class = _Session

@@ -1,0 +1,58 @@
+"""Stalls wherever others depend on it alone, and keeps answering probes.
+
+As a coordinator, it lets the members lock on its manifest and withholds the commit certificate. As an
+auditor, it withholds the certificate, and as a lane-mask issuer, the opening. It drops every vote and report
+that it should relay.
+
+Defense: the next coordinator proposes the locked manifest, the next auditor takes over, the holders open the
+lane mask, and collectors poll the missing members directly.
+"""
+
+from peermean.protocol.agreement.messages import Certificate, Phase
+from peermean.protocol.agreement.proposer import Proposer
+from peermean.protocol.audit.auditor import Auditor
+from peermean.protocol.audit.messages import AuditCertificate
+from peermean.protocol.frames import Relayed, decode_frame
+from peermean.protocol.manifest import Manifest
+from peermean.protocol.opening import LaneOpening
+from peermean.protocol.opening.lane_committee import CommitteeMember
+from peermean.protocol.session import Session
+from peermean.protocol.step import Message
+from peermean.testing.cheaters._frames import InterceptingEngine
+from peermean.testing.cheaters._leadership import create_agreement_class
+
+
+class _Proposer(Proposer[Manifest]):
+    def send_certificate(self, certificate: Certificate) -> None:
+        if certificate.phase is not Phase.COMMIT:
+            super().send_certificate(certificate)
+
+
+class _Auditor(Auditor):
+    def publish(self, message: Message) -> None:
+        if not isinstance(message, AuditCertificate):
+            super().publish(message)
+
+
+class _CommitteeMember(CommitteeMember):
+    def start(self) -> None:
+        pass
+
+
+class _LaneOpening(LaneOpening):
+    committee_class = _CommitteeMember
+
+
+class _Session(Session):
+    agreement_class = create_agreement_class(_Proposer)
+    auditor_class = _Auditor
+    lane_opening_class = _LaneOpening
+
+
+class CheatingEngine(InterceptingEngine):
+    session_class = _Session
+
+    def send_frame(self, peer: int, frame: bytes) -> None:
+        decoded = decode_frame(frame)
+        if not isinstance(decoded, Relayed) or decoded.source == self._own_index:
+            super().send_frame(peer, frame)

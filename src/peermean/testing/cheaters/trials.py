@@ -1,0 +1,184 @@
+"""Simulated sessions with cheaters, and the comparison of each result with the promises."""
+
+import itertools
+import random
+from collections import Counter
+from collections.abc import Collection, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from peermean.graph import place_cheaters
+from peermean.protocol.announcement import Announcement
+from peermean.protocol.audit.messages import DirectSumRequest
+from peermean.protocol.certificates import RECEIPT_THRESHOLD
+from peermean.protocol.frames import Gossip, decode_frame
+from peermean.protocol.outcome import VerifiedOutcome, verify_outcome
+from peermean.protocol.quorum import get_leader
+from peermean.protocol.session import decode_message
+from peermean.protocol.step import ProtocolViolationError
+from peermean.roster import Roster
+from peermean.statistics.results import LaneResult
+from peermean.testing.cheaters import get_engine_class
+from peermean.testing.freight import Market
+from peermean.testing.scenario import FreightSession
+from peermean.testing.simulator import Simulation, SimulationTimeoutError, create_members
+
+DEGREE = 8
+LANE_COUNT = 6
+TIMEOUT_SECONDS = 300.0
+BLAME_SECONDS = 3.0
+"""The pause after a session, in which the verdict of its blame spreads."""
+MAX_PLACEMENT_ATTEMPTS = 10_000
+
+
+class ResultLike(Protocol):
+    counted: list[str]
+    excluded: dict[str, str]
+    lanes: list[LaneResult]
+
+
+@dataclass
+class SessionReport:
+    status: str
+    """`exact`, `refused` or `delayed`, or `wrong` if a result is inexact or honest members disagree."""
+    duration_seconds: float = 0.0
+    counted: list[int] = field(default_factory=list)
+    named_honest: list[int] = field(default_factory=list)
+    """Honest members that the result calls invalid."""
+    omitted_honest: list[int] = field(default_factory=list)
+    """Live honest members that are not counted although they have 2F + 1 live honest neighbors."""
+    isolated_honest: list[int] = field(default_factory=list)
+    """Live honest members that are not counted and have fewer."""
+    has_direct_sum: bool = False
+
+
+def check_results(
+    roster: Roster,
+    market: Market,
+    strategies: Mapping[int, str],
+    results: Mapping[int, ResultLike],
+) -> SessionReport:
+    """Compare `results`, one per live honest member, with each other and with the direct computation."""
+    result = next(iter(results.values()))
+    counted = [roster.get_index(name) for name in result.counted]
+    max_input_members = [member for member, strategy in strategies.items() if strategy == "max-input"]
+    expected = market.compute_expected(counted, max_input_members)
+    is_exact = all(other == result for other in results.values()) and all(
+        (lane.count, lane.mean) == (expected.counts[index], expected.get_mean(index))
+        for index, lane in enumerate(result.lanes)
+    )
+    report = SessionReport("exact" if is_exact else "wrong", counted=counted)
+    for name, reason in result.excluded.items():
+        member = roster.get_index(name)
+        if member not in strategies and reason.startswith("invalid"):
+            report.named_honest.append(member)
+        if member in results:
+            is_isolated = sum(peer in results for peer in roster.neighbors[member]) < RECEIPT_THRESHOLD
+            (report.isolated_honest if is_isolated else report.omitted_honest).append(member)
+    return report
+
+
+def get_roster(member_count: int, roster_seed: int = 0) -> Roster:
+    return create_members(member_count, DEGREE, roster_seed)[1]
+
+
+def get_first_leader(roster: Roster, role: str) -> int:
+    """Return the leader of view 0 in the first session that member 0 announces."""
+    return get_leader(roster, Announcement(0, 0, b"", b"").compute_rotation_seed(roster), role, 0)
+
+
+def place_coalition(
+    roster: Roster, count: int | None, seed: int, required: Collection[int] = ()
+) -> list[int]:
+    """Like `place_cheaters`, but draw again until the placement contains `required`."""
+    for attempt in range(MAX_PLACEMENT_ATTEMPTS):
+        members = place_cheaters(roster.neighbors, count, f"{seed}/{attempt}".encode())
+        if set(required).issubset(members):
+            return members
+    raise ValueError(f"no placement of {count} cheaters contains the members {sorted(required)}")
+
+
+def assign_strategies(members: Sequence[int], strategies: Sequence[str], seed: int) -> dict[int, str]:
+    """Distribute `strategies` over `members` in a random order, as evenly as possible."""
+    shuffled = random.Random(seed).sample(strategies, len(strategies))
+    return dict(zip(members, itertools.cycle(shuffled), strict=False))
+
+
+class Trial:
+    """One simulated network in which every member has an input on every lane."""
+
+    def __init__(
+        self, member_count: int, strategies: Mapping[int, str], seed: int, roster_seed: int = 0
+    ) -> None:
+        self.strategies = strategies
+        engine_classes = {member: get_engine_class(strategy) for member, strategy in strategies.items()}
+        self.simulation = Simulation(member_count, seed, DEGREE, engine_classes, roster_seed)
+        self.sessions: list[FreightSession] = []
+        self._direct_sum_ids: set[str] = set()
+        self.simulation.frame_listeners.append(self._detect_direct_sum)
+
+    def list_honest_members(self) -> list[int]:
+        return [member for member in self.simulation.list_live_members() if member not in self.strategies]
+
+    def run_sessions(self, session_count: int = 1, paused: Collection[int] = ()) -> list[SessionReport]:
+        """Run `session_count` concurrent sessions. Pause the members `paused` just before they close."""
+        simulation = self.simulation
+        submitters = [
+            member for member in simulation.list_live_members() if self.strategies.get(member) != "silent"
+        ]
+        numbers = range(len(self.sessions), len(self.sessions) + session_count)
+        sessions = [
+            FreightSession(simulation, number, LANE_COUNT, submitters, dense=True) for number in numbers
+        ]
+        self.sessions += sessions
+        for member in paused:
+            simulation.pause(member)
+        for session in sessions:
+            session.close()
+        start_seconds = simulation.now_seconds
+        durations = []
+        for session in sessions:
+            with suppress(SimulationTimeoutError):
+                remaining_seconds = start_seconds + TIMEOUT_SECONDS - simulation.now_seconds
+                simulation.wait_until_final(session.id, self.list_honest_members(), remaining_seconds)
+            durations.append(simulation.now_seconds - start_seconds)
+        simulation.run_for(BLAME_SECONDS)
+        reports = [self._check_session(session) for session in sessions]
+        for report, session, duration_seconds in zip(reports, sessions, durations, strict=True):
+            report.duration_seconds = duration_seconds
+            report.has_direct_sum = session.id in self._direct_sum_ids
+        return reports
+
+    def get_outcome(self, member: int = 0) -> VerifiedOutcome:
+        """Return the verified outcome of the latest session."""
+        engine = self.simulation.nodes[member].engine
+        return verify_outcome(self.simulation.roster, engine.get_outcome(self.sessions[-1].id))
+
+    def count_observations(self) -> Counter[tuple[int, str]]:
+        """Return how many honest members noted each (member, description) in the latest session."""
+        simulation = self.simulation
+        return Counter(
+            (simulation.roster.get_index(observation.member), observation.description)
+            for member in self.list_honest_members()
+            for observation in simulation.nodes[member].engine.get_status(self.sessions[-1].id).observations
+        )
+
+    def _check_session(self, session: FreightSession) -> SessionReport:
+        simulation, members = self.simulation, self.list_honest_members()
+        statuses = {simulation.get_status(member, session.id) for member in members}
+        if statuses.issuperset(("done", "refused")):
+            return SessionReport("wrong")
+        if statuses != {"done"}:
+            return SessionReport("refused" if statuses == {"refused"} else "delayed")
+        verify_outcome(simulation.roster, simulation.nodes[members[0]].engine.get_outcome(session.id))
+        results = {member: simulation.get_result(member, session.id) for member in members}
+        return check_results(simulation.roster, session.market, self.strategies, results)
+
+    def _detect_direct_sum(self, source: int, destination: int, frame: bytes) -> None:
+        # Member 0 is honest, and floods each valid request.
+        if source == 0:
+            with suppress(ProtocolViolationError):
+                decoded = decode_frame(frame)
+                if isinstance(decoded, Gossip) and isinstance(decode_message(decoded.body), DirectSumRequest):
+                    self._direct_sum_ids.add(decoded.session_id.hex())

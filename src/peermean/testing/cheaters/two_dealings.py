@@ -1,0 +1,101 @@
+"""Runs two independent dealings, each with a part of its honest neighbors and with all its accomplices.
+
+With F accomplices at degree 8, both dealings and both entries are certified, and honest members use masks
+from each.
+
+Defense: the manifest lists every used dealing and at most one entry, so the input counts once, the masks
+cancel, and no user is excluded.
+"""
+
+from contextlib import suppress
+from functools import partial
+from typing import Any, cast
+
+from peermean.protocol.certificates import RECEIPT_THRESHOLD
+from peermean.protocol.contribution.dealer import Dealer
+from peermean.protocol.contribution.directory import CertificateDirectory
+from peermean.protocol.engine import Engine
+from peermean.protocol.step import Callback, Context, Handlers, Message, ProtocolViolationError, Step
+from peermean.statistics.submission import Submission
+from peermean.testing.cheaters._collusion import ColludingContribution, ColludingSession, get_accomplices
+
+GREETING_TIMEOUT_TICKS = 1
+
+
+class _PartialContext:
+    """Sends only to `audience`, and stores under `key_prefix`."""
+
+    def __init__(self, context: Context, key_prefix: str) -> None:
+        self.audience = set(context.neighbors)
+        self._context = context
+        self._key_prefix = key_prefix
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._context, name)
+
+    def send(self, peer: int, message: Message) -> None:
+        if peer in self.audience:
+            self._context.send(peer, message)
+
+    def store(self, key: str, value: bytes) -> None:
+        self._context.store(self._key_prefix + key, value)
+
+    def load(self, key: str) -> bytes | None:
+        return self._context.load(self._key_prefix + key)
+
+
+class _Multiplexer(Step):
+    """Delivers each message to both dealers, since a receipt does not say which dealing it signs."""
+
+    def __init__(self, context: Context, dealers: tuple[Dealer, Dealer]) -> None:
+        super().__init__(context)
+        self._dealers = dealers
+
+    def get_handlers(self) -> Handlers:
+        return dict.fromkeys(self._dealers[0].get_handlers(), self._deliver_message)
+
+    def handle_peer_change(self) -> None:
+        for dealer in self._dealers:
+            dealer.handle_peer_change()
+
+    def _deliver_message(self, sender: int, message: Message) -> None:
+        for dealer in self._dealers:
+            with suppress(ProtocolViolationError):
+                dealer.get_handlers()[type(message)](sender, message)
+
+
+class _Contribution(ColludingContribution):
+    def __init__(self, context: Context, on_report: Callback) -> None:
+        self._context = context
+        self._first_context = _PartialContext(context, "")
+        self._second_context = _PartialContext(context, "second/")
+        super().__init__(context, on_report)
+        self.dealer.context = cast(Context, self._first_context)
+        self._second_dealer = Dealer(
+            cast(Context, self._second_context), self.dealer.scheme, CertificateDirectory(context), on_report
+        )
+        self.steps = (_Multiplexer(context, (self.dealer, self._second_dealer)), self.holder)
+
+    def start(self, submission: Submission | None) -> None:
+        self._context.call_after_ticks(GREETING_TIMEOUT_TICKS, partial(self._start_dealers, submission))
+
+    def stop(self) -> None:
+        super().stop()
+        self._second_dealer.stop()
+
+    def _start_dealers(self, submission: Submission | None) -> None:
+        accomplices = get_accomplices(self._context)
+        honest_neighbors = [peer for peer in self._context.neighbors if peer not in accomplices]
+        first_count = max(RECEIPT_THRESHOLD - len(accomplices), 0)
+        self._first_context.audience = accomplices.union(honest_neighbors[:first_count])
+        self._second_context.audience = accomplices.union(honest_neighbors[first_count:])
+        self.dealer.start(submission)
+        self._second_dealer.start(submission)
+
+
+class _Session(ColludingSession):
+    contribution_class = _Contribution
+
+
+class CheatingEngine(Engine):
+    session_class = _Session

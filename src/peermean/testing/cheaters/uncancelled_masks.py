@@ -1,0 +1,105 @@
+"""An adjacent pair whose mask does not cancel: the user adds more than the issuer subtracts.
+
+The accomplice with the lower index is the issuer. It publishes the fingerprints of the larger mask under the
+user's challenge, so the user's range proof verifies and its entry is certified. As a coordinator, a cheater
+includes such entries.
+
+Defense: the issuer's holders check that binding, so its dealing gets no certificate. An honest coordinator
+drops an entry that uses an uncertified dealing, and the issuer's neighbors do not vote for a manifest with
+one.
+"""
+
+import dataclasses
+from collections.abc import Sequence
+from typing import cast
+
+from msgspec.structs import replace
+
+from peermean.protocol.agreement import ManifestAgreement
+from peermean.protocol.agreement.manifest_agreement import Plan
+from peermean.protocol.certificates import DealingCertificate, Entry
+from peermean.protocol.contribution.builder import CompleteDealing, DealingBuilder, Sharing
+from peermean.protocol.contribution.dealer import Dealer
+from peermean.protocol.contribution.headers import create_excerpts
+from peermean.protocol.contribution.messages import Commitment, DealingCertified, Excerpt
+from peermean.protocol.contribution.scheme import PublicDealing
+from peermean.protocol.engine import Engine
+from peermean.protocol.manifest import Accusation
+from peermean.statistics.submission import Submission
+from peermean.testing.cheaters._collusion import ColludingContribution, ColludingSession, get_accomplices
+from peermean.testing.cheaters._vectors import add_offset
+
+
+class _Builder(DealingBuilder):
+    forged_offsets: Sequence[int] = ()
+
+    def complete_dealing(self, commitment: Commitment, user_seeds: Sequence[bytes | None]) -> CompleteDealing:
+        dealing = super().complete_dealing(commitment, user_seeds)
+        bindings = list(dealing.header.bindings)
+        for offset in self.forged_offsets:
+            if (user_seed := user_seeds[offset]) is not None:
+                vectors = dealing.sharings[offset + 1].vectors
+                larger_mask = Sharing({point: add_offset(vector) for point, vector in vectors.items()}, {})
+                bindings[offset] = self.bind_mask(larger_mask, user_seed)
+        return dataclasses.replace(dealing, header=replace(dealing.header, bindings=tuple(bindings)))
+
+
+class _Dealer(Dealer):
+    builder_class = _Builder
+
+    def send_dealing(self, neighbor: int, dealing: CompleteDealing) -> None:
+        super().send_dealing(neighbor, dealing)
+        if self._is_colluding_user(neighbor):
+            context = self.context
+            digest = PublicDealing(self.scheme, context.own_index, dealing.header).digest
+            excerpt = create_excerpts(dealing.header)[context.neighbors.index(neighbor)]
+            context.send(
+                neighbor, DealingCertified(DealingCertificate(context.own_index, digest, ()), excerpt)
+            )
+
+    def choose_mask_evidence(self, dealing: PublicDealing, offset: int) -> Excerpt | bytes | None:
+        issuer = self.context.neighbors[offset]
+        if self._is_colluding_issuer(issuer) and issuer in self._certified_masks:
+            return self._certified_masks[issuer].excerpt
+        return super().choose_mask_evidence(dealing, offset)
+
+    def _is_colluding_user(self, neighbor: int) -> bool:
+        return neighbor in get_accomplices(self.context) and neighbor > self.context.own_index
+
+    def _is_colluding_issuer(self, neighbor: int) -> bool:
+        return neighbor in get_accomplices(self.context) and neighbor < self.context.own_index
+
+    def _commit_input(self, builder: DealingBuilder, submission: Submission | None) -> None:
+        neighbors = self.context.neighbors
+        for _ in filter(self._is_colluding_issuer, neighbors):
+            builder.masked_input = add_offset(builder.masked_input)
+        users = filter(self._is_colluding_user, neighbors)
+        cast(_Builder, builder).forged_offsets = [neighbors.index(user) for user in users]
+        super()._commit_input(builder, submission)
+
+    def _handle_dealing_certificate(self, sender: int, message: DealingCertified) -> None:
+        if self._is_colluding_issuer(sender):
+            self._certified_masks.setdefault(sender, message)
+            self._certificate_round.record_answer(sender)
+        else:
+            super()._handle_dealing_certificate(sender, message)
+
+
+class _Contribution(ColludingContribution):
+    dealer_class = _Dealer
+
+
+class _Agreement(ManifestAgreement):
+    def create_plan(self, entries: list[Entry], accusations: list[Accusation]) -> Plan:
+        return super().create_plan(
+            [certificates[0].entry for certificates in self.store.entries.values()], []
+        )
+
+
+class _Session(ColludingSession):
+    contribution_class = _Contribution
+    agreement_class = _Agreement
+
+
+class CheatingEngine(Engine):
+    session_class = _Session
