@@ -65,8 +65,7 @@ def test_every_node_publishes_the_statistics_of_the_counted_inputs(name, fault_s
     assert all(simulation.get_result(member, session_id) == result for member in range(MEMBER_COUNT))
     verify_outcome(simulation.roster, simulation.nodes[RESTARTED].engine.get_outcome(session_id))
     counted = {simulation.roster.get_index(name) for name in result.counted}
-    with_input = {member for member, submission in enumerate(submissions) if submission.present.any()}
-    assert with_input - {PAUSED, RESTARTED} <= counted <= with_input, result.excluded
+    assert set(range(MEMBER_COUNT)) - counted <= {PAUSED, RESTARTED}, result.excluded
     expected = aggregate_submissions(spec, [submissions[member] for member in counted], MEMBER_COUNT)
     assert result.lanes == expected.decode_lanes(simulation.roster.byzantine_bound)
     assert result.lanes[0].mean is not None

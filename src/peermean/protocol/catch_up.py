@@ -3,6 +3,9 @@
 Neighbors exchange inventories when one changes, when a link returns, and periodically. A member requests the
 announcements that it lacks, in order, and then the outcome of each session that a peer reports as finished.
 Everything fetched is verified, and a request that goes unanswered moves to another peer.
+
+Two announcements with one sequence number, a fork, are two sessions. A member notices a fork when a neighbor
+that is not ahead lists an unknown session. From then on its inventory lists both, so that everyone gets both.
 """
 
 from collections import Counter
@@ -15,13 +18,14 @@ from peermean.protocol.frames import (
     AnnouncementReply,
     AnnouncementRequest,
     Finished,
+    ForkRequest,
     Inventory,
     OutcomeReply,
     OutcomeRequest,
     encode,
 )
 from peermean.protocol.host import Host
-from peermean.protocol.registry import MAX_UNFINISHED_SESSIONS, Registry
+from peermean.protocol.registry import MAX_FORKED_SESSIONS, MAX_UNFINISHED_SESSIONS, Registry
 from peermean.protocol.step import ProtocolViolationError
 from peermean.roster import FAULT_BOUND, Roster
 from peermean.statistics.spec import SessionSpec
@@ -91,6 +95,7 @@ class CatchUp:
             peer not in self._neighbors
             or not organizers.issuperset(frame.announcement_counts)
             or len(frame.unfinished_ids) > MAX_UNFINISHED_SESSIONS * len(organizers)
+            or len(frame.forked_ids) > MAX_FORKED_SESSIONS * len(organizers)
         ):
             raise ProtocolViolationError("inventory from a non-neighbor or past the limits")
         self._peer_counts[peer] = frame.announcement_counts
@@ -99,6 +104,7 @@ class CatchUp:
                 self._host.send_frame(peer, encode(Finished(session_id)))
         for organizer in frame.announcement_counts:
             self._fetch_announcements(organizer)
+        self._fetch_forks(peer, frame)
 
     def handle_announcement_request(self, peer: int, frame: AnnouncementRequest) -> None:
         self._count_request(peer)
@@ -111,15 +117,20 @@ class CatchUp:
         reply = encode(AnnouncementReply(tuple(announcements)))
         self._host.call_when_durable(partial(self._host.send_frame, peer, reply))
 
+    def handle_fork_request(self, peer: int, frame: ForkRequest) -> None:
+        self._count_request(peer)
+        record = self._registry.get_record(frame.session_id)
+        if record is not None:
+            reply = encode(AnnouncementReply((encode(self._registry.read_announcement(record)),)))
+            self._host.call_when_durable(partial(self._host.send_frame, peer, reply))
+
     def handle_announcement_reply(self, peer: int, frame: AnnouncementReply) -> None:
         self._count_request(peer)
         advanced_organizers = set()
         for announcement in map(decode_announcement, frame.announcements):
-            organizer = announcement.organizer
-            is_next = announcement.sequence == self._registry.announcement_counts.get(organizer, 0)
-            if is_next and self._registry.has_room(organizer):
+            if self._registry.can_add(announcement):
                 self._on_announcement(announcement, verify_announcement(self._roster, announcement))
-                advanced_organizers.add(organizer)
+                advanced_organizers.add(announcement.organizer)
         for organizer in advanced_organizers:
             self._announcement_fetches.pop(organizer, None)
             self._fetch_announcements(organizer)
@@ -161,7 +172,9 @@ class CatchUp:
             raise ProtocolViolationError(f"more than {MAX_REQUESTS_PER_ROUND} catch-up frames in one round")
 
     def _encode_inventory(self) -> bytes:
-        return encode(Inventory(self._registry.announcement_counts, tuple(self._registry.unfinished)))
+        registry = self._registry
+        unfinished_ids, forked_ids = tuple(registry.unfinished), tuple(registry.forked_ids)
+        return encode(Inventory(registry.announcement_counts, unfinished_ids, forked_ids))
 
     def _send_inventories(self, frame: bytes) -> None:
         self._is_inventory_scheduled = False
@@ -194,6 +207,14 @@ class CatchUp:
                 self._fetch_announcements(organizer)
 
         self._clock.call_after_ticks(FETCH_TIMEOUT_TICKS, retry)
+
+    def _fetch_forks(self, peer: int, inventory: Inventory) -> None:
+        """Request each unknown session of a peer that is not ahead. The next inventory is the retry."""
+        own_counts = self._registry.announcement_counts
+        if all(count <= own_counts.get(key, 0) for key, count in inventory.announcement_counts.items()):
+            for session_id in (*inventory.unfinished_ids, *inventory.forked_ids):
+                if self._registry.get_record(session_id) is None:
+                    self._host.send_frame(peer, encode(ForkRequest(session_id)))
 
     def _fetch_outcomes(self) -> None:
         for session_id, sources in self._outcome_sources.items():

@@ -102,11 +102,19 @@ class Inventory(_Frame, tag=13, frozen=True):
 
     announcement_counts: dict[int, int]
     unfinished_ids: tuple[bytes, ...]
+    forked_ids: tuple[bytes, ...]
+    """The sessions that share their organizer and sequence number with another one."""
 
 
 class AnnouncementRequest(_Frame, tag=14, frozen=True):
     organizer: int
     first_sequence: int
+
+
+class ForkRequest(_Frame, tag=21, frozen=True):
+    """Asks for the announcement of a session whose sequence number the sender knows under another ID."""
+
+    session_id: bytes
 
 
 class AnnouncementReply(_Frame, tag=15, frozen=True):
@@ -147,6 +155,7 @@ Frame = (
     | OutcomeReply
     | Inventory
     | AnnouncementRequest
+    | ForkRequest
     | AnnouncementReply
     | WitnessStore
     | WitnessAcknowledgement

@@ -12,6 +12,8 @@ from peermean.statistics.spec import SessionSpec, decode_encoded_spec
 
 MAX_UNFINISHED_SESSIONS = 256
 """Per organizer."""
+MAX_FORKED_SESSIONS = 128
+"""Per organizer. One that loses its disk, or cheats, can sign two announcements with one sequence number."""
 
 
 class Observation(msgspec.Struct, frozen=True):
@@ -29,6 +31,8 @@ class SessionRecord(msgspec.Struct):
     period: str
     announced_at: float
     closes_at: float | None
+    is_fork: bool = False
+    """Whether this member already had another announcement with this sequence number."""
     has_input: bool = False
     close_signature: bytes | None = None
     has_started: bool = False
@@ -40,6 +44,11 @@ class SessionRecord(msgspec.Struct):
 def get_scratch_prefix(session_id: bytes) -> str:
     """Return the prefix of the keys, such as shares and votes, that are erased when the session ends."""
     return f"scratch/{session_id.hex()}/"
+
+
+def _get_announcement_key(record: SessionRecord) -> str:
+    name = f"fork-{record.session_id.hex()}" if record.is_fork else record.sequence
+    return f"announcement/{record.organizer}/{name}"
 
 
 class Registry:
@@ -54,7 +63,11 @@ class Registry:
         )
         records = sorted(self._read_records("unfinished/"), key=lambda record: record.announced_at)
         self.unfinished = {record.session_id: record for record in records}
-        self.get_spec = lru_cache(maxsize=2)(self._read_spec)
+        self.forked_ids = [bytes.fromhex(key.rpartition("/")[2]) for key in host.list_keys("forked/")]
+        self._get_spec_by_key = lru_cache(maxsize=2)(self._read_spec)
+
+    def get_spec(self, record: SessionRecord) -> SessionSpec:
+        return self._get_spec_by_key(_get_announcement_key(record))
 
     def get_record(self, session_id: bytes) -> SessionRecord | None:
         return self.unfinished.get(session_id) or self._read_record(f"finished/{session_id.hex()}")
@@ -71,6 +84,17 @@ class Registry:
         count = sum(record.organizer == organizer for record in self.unfinished.values())
         return count < MAX_UNFINISHED_SESSIONS
 
+    def can_add(self, announcement: Announcement) -> bool:
+        """Return whether `announcement` is the next of its organizer or a new fork, within the limits."""
+        organizer = announcement.organizer
+        count = self.announcement_counts.get(organizer, 0)
+        if not 0 <= announcement.sequence <= count or not self.has_room(organizer):
+            return False
+        return announcement.sequence == count or (
+            self.get_record(announcement.compute_session_id(self._roster)) is None
+            and len(self._host.list_keys(f"forked/{organizer}/")) + 2 <= MAX_FORKED_SESSIONS
+        )
+
     def add_announcement(self, announcement: Announcement, spec: SessionSpec) -> SessionRecord:
         record = SessionRecord(
             announcement.compute_session_id(self._roster),
@@ -80,11 +104,15 @@ class Registry:
             spec.period,
             announced_at=self._host.get_unix_seconds(),
             closes_at=spec.closes_at,
+            is_fork=announcement.sequence < self.announcement_counts.get(announcement.organizer, 0),
         )
         self.unfinished[record.session_id] = record
-        self.announcement_counts[record.organizer] = record.sequence + 1
-        self._host.write(f"announcement/{record.organizer}/{record.sequence}", encode(announcement))
-        self._host.write("announcement-counts", encode(self.announcement_counts))
+        self._host.write(_get_announcement_key(record), encode(announcement))
+        if record.is_fork:
+            self._record_fork(record)
+        else:
+            self.announcement_counts[record.organizer] = record.sequence + 1
+            self._host.write("announcement-counts", encode(self.announcement_counts))
         self.save_record(record)
         return record
 
@@ -92,7 +120,7 @@ class Registry:
         return self._read_required(f"announcement/{organizer}/{sequence}")
 
     def read_announcement(self, record: SessionRecord) -> Announcement:
-        return decode_announcement(self.read_encoded_announcement(record.organizer, record.sequence))
+        return decode_announcement(self._read_required(_get_announcement_key(record)))
 
     def finish_session(self, record: SessionRecord, outcome: bytes, refusal: str | None) -> None:
         record.finished_at = self._host.get_unix_seconds()
@@ -111,9 +139,15 @@ class Registry:
             if bytes.fromhex(key_id) not in self.unfinished:
                 self._host.delete_prefix(get_scratch_prefix(bytes.fromhex(key_id)))
 
-    def _read_spec(self, organizer: int, sequence: int) -> SessionSpec:
-        announcement = decode_announcement(self.read_encoded_announcement(organizer, sequence))
-        return decode_encoded_spec(announcement.encoded_spec)
+    def _record_fork(self, record: SessionRecord) -> None:
+        first = decode_announcement(self.read_encoded_announcement(record.organizer, record.sequence))
+        for session_id in (first.compute_session_id(self._roster), record.session_id):
+            if session_id not in self.forked_ids:
+                self.forked_ids.append(session_id)
+                self._host.write(f"forked/{record.organizer}/{session_id.hex()}", b"1")
+
+    def _read_spec(self, announcement_key: str) -> SessionSpec:
+        return decode_encoded_spec(decode_announcement(self._read_required(announcement_key)).encoded_spec)
 
     def _read_required(self, key: str) -> bytes:
         value = self._host.read(key)

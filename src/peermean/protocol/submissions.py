@@ -22,8 +22,8 @@ _OVERRIDE_HINT = (
 
 
 class _Lock(msgspec.Struct, array_like=True):
-    summary: bytes = b""
-    """Empty if the lock was restored from a result after the submission was lost."""
+    summary: bytes | None = None
+    """None if the lock was restored from a result after the submission was lost."""
     allows_repeat: bool = False
 
 
@@ -50,7 +50,7 @@ class SubmissionStore:
         if lock is None or lock.allows_repeat:
             return None
         keys = self._host.list_keys(_get_period_prefix(record))
-        restored = (key for key in keys if (other := self._read_lock(key)) and not other.summary)
+        restored = (key for key in keys if (other := self._read_lock(key)) and other.summary is None)
         return next(map(_get_session_id, restored), None)
 
     def restore_lock(self, record: SessionRecord) -> None:

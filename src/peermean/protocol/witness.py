@@ -7,7 +7,8 @@ of them honest, so a disk that is behind is noticed. The member then abstains in
 covers.
 
 A neighbor that has itself lost data says so. If too few others remain, the member cannot check its disk, and
-abstains in every session that was announced by the time it has caught up.
+abstains in every session that was announced by the time it has caught up. Abstention is permanent, so the
+member first waits for unreachable neighbors whose answers could still complete the check.
 """
 
 from collections.abc import Callable
@@ -29,6 +30,7 @@ _OWN_KEY = "witness/own"
 RECOVERY_COUNTER_STEP = 1000
 """Exceeds any counter that was sent to only a few neighbors before the disk was lost."""
 MAX_RECORD_BYTES = 65_536
+UNREACHABLE_WITNESS_TIMEOUT_SECONDS = 120.0
 
 
 class Progress(msgspec.Struct, array_like=True):
@@ -66,6 +68,7 @@ class Witness:
         stored = host.read(_OWN_KEY)
         self._has_own_record = stored is not None
         self._progress = msgspec.msgpack.decode(stored, type=Progress) if stored else Progress()
+        self._started_at_seconds = host.get_monotonic_seconds()
         self._nonce = host.generate_random_bytes(16)
         self._answers: dict[int, Progress | None] = {}
         self._store_frame: bytes | None = None
@@ -129,7 +132,11 @@ class Witness:
 
     def give_up_check(self, announced_sequences: dict[int, int]) -> None:
         """Become ready if enough neighbors have answered but too many of them have lost their records."""
-        if not self.is_ready and len(self._answers) >= self._get_required_answer_count():
+        if self.is_ready or len(self._answers) < self._get_required_answer_count():
+            return
+        lost_count = sum(answer is None for answer in self._answers.values())
+        elapsed_seconds = self._host.get_monotonic_seconds() - self._started_at_seconds
+        if lost_count > FAULT_BOUND or elapsed_seconds > UNREACHABLE_WITNESS_TIMEOUT_SECONDS:
             self._finish_check(announced_sequences)
 
     def _get_required_answer_count(self) -> int:

@@ -114,6 +114,8 @@ class SimulatedNode:
         self.disk = dict(GENESIS_RECORDS)
         self.clock_skew_seconds = 0.0
         self.max_commit_seconds = 0.002
+        self.max_job_seconds = 0.0
+        """If positive, jobs take time, so frames, timers and commits interleave with them."""
         self.commits_until_crash: int | None = None
         """If set, the member crashes during that many commits from now, and loses the commit."""
         self.is_paused = False
@@ -121,10 +123,11 @@ class SimulatedNode:
         self.engine: Engine
         self._simulation = simulation
         self._backlog: list[tuple[SimulatedHost, Callback]] = []
+        self._is_busy = False
 
     def start(self) -> None:
         simulation = self._simulation
-        self.is_paused, self._backlog = False, []
+        self.is_paused, self._backlog, self._is_busy = False, [], False
         self.host = SimulatedHost(simulation, self)
         self.engine = self.engine_class(simulation.roster, simulation.identities[self.index], self.host)
         self.execute(self.host, self.engine.start)
@@ -137,8 +140,13 @@ class SimulatedNode:
             self._backlog.append((host, action))
             return
         action()
-        while host is self.host and self.engine.run_job():
-            pass
+        while host is self.host and not self._is_busy and self.engine.run_job():
+            if self.max_job_seconds > 0:
+                self._is_busy = True
+                host.call_later(self._simulation.random.uniform(0, self.max_job_seconds), self._finish_job)
+
+    def _finish_job(self) -> None:
+        self._is_busy = False
 
     def resume(self) -> None:
         self.is_paused = False
@@ -236,9 +244,9 @@ class Simulation:
     def submit(
         self, member: int, session_id: str, submission: Submission, allow_repeat: bool = False
     ) -> None:
-        """Wait until `member` knows the session, then submit. The write is durable a commit later."""
+        """Wait until `member` is ready and knows the session, then submit. It is durable a commit later."""
         node = self.nodes[member]
-        self.run_until(lambda: self.get_status(member, session_id))
+        self.run_until(lambda: node.engine.is_ready and self.get_status(member, session_id))
         node.execute(node.host, lambda: node.engine.submit_input(session_id, submission, allow_repeat))
 
     def close(self, session_id: str, organizer: int = 0) -> None:

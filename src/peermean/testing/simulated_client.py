@@ -1,0 +1,136 @@
+"""The owners of all members in a simulation. They retry like real clients, and record what they see."""
+
+import json
+from collections.abc import Callable
+from functools import partial
+
+from peermean.errors import ConflictError, NotFoundError, PeermeanError, UnavailableError
+from peermean.protocol.outcome import render_result, verify_outcome
+from peermean.statistics.spec import SessionSpec, decode_spec
+from peermean.statistics.submission import Submission
+from peermean.testing.freight import Market
+from peermean.testing.history import History
+from peermean.testing.simulator import SimulatedHost, Simulation
+
+ORGANIZER = 0
+
+
+def create_spec(market: Market, period: str, topic: str = "freight") -> SessionSpec:
+    return decode_spec(json.dumps(market.get_spec_document(topic, period)))
+
+
+class SimulatedClient:
+    """`poll` reads every status, and retries every request that has no answer."""
+
+    def __init__(self, simulation: Simulation, history: History) -> None:
+        self._simulation = simulation
+        self._history = history
+        self._requests: list[Callable[[], bool]] = []
+        """Each sends its request if necessary, and returns whether it is complete."""
+        self._closed_ids: list[str] = []
+        self._result_hosts: dict[tuple[int, str], SimulatedHost | None] = {}
+        self._results: dict[bytes, bytes] = {}
+
+    def announce_session(self, spec: SessionSpec, on_announced: Callable[[str], None]) -> None:
+        node = self._simulation.nodes[ORGANIZER]
+
+        def send_request(acknowledge: Callable[[], bool]) -> None:
+            def handle_response(session_id: str) -> None:
+                self._history.record_session(session_id, spec)
+                if acknowledge():
+                    on_announced(session_id)
+
+            node.engine.announce_session(spec, handle_response)
+
+        self._add_request(ORGANIZER, send_request)
+
+    def submit_inputs(self, member: int, session_id: str, submissions: list[Submission]) -> None:
+        """Send each of `submissions` once the one before it is answered."""
+        node = self._simulation.nodes[member]
+
+        def send_request(acknowledge: Callable[[], bool]) -> None:
+            node.engine.get_status(session_id)
+            attempt = self._history.record_submission(member, session_id, submissions[0])
+
+            def handle_commit() -> None:
+                attempt.response = "accepted"
+                if acknowledge():
+                    self.submit_inputs(member, session_id, submissions[1:])
+
+            try:
+                node.engine.submit_input(session_id, submissions[0], allow_repeat=False)
+            except PeermeanError:
+                attempt.response = "rejected"
+                raise
+            assert node.host is not None
+            node.host.call_when_durable(handle_commit)
+
+        if submissions:
+            self._add_request(member, send_request)
+
+    def close_session(self, session_id: str) -> None:
+        """Close the session now, and again whenever the organizer reports it as open."""
+        self._closed_ids.append(session_id)
+        self._close_if_open(session_id)
+
+    def poll(self) -> None:
+        requests, self._requests = self._requests, []
+        self._requests += [request for request in requests if not request()]
+        for session_id in self._closed_ids:
+            self._close_if_open(session_id)
+        for member in self._simulation.list_live_members():
+            if member in self._history.honest_members:
+                self._read_sessions(member)
+
+    def _add_request(self, member: int, send_request: Callable[[Callable[[], bool]], None]) -> None:
+        node = self._simulation.nodes[member]
+        receiving_host: SimulatedHost | None = None
+        is_complete = False
+
+        def acknowledge() -> bool:
+            nonlocal is_complete
+            was_complete, is_complete = is_complete, True
+            return not was_complete
+
+        def send() -> None:
+            nonlocal receiving_host
+            try:
+                send_request(acknowledge)
+                receiving_host = node.host
+            except ConflictError:
+                acknowledge()
+            except (NotFoundError, UnavailableError):
+                pass
+
+        def retry() -> bool:
+            if not is_complete and not node.is_paused and node.host is not receiving_host:
+                node.execute(node.host, send)
+            return is_complete
+
+        if not retry():
+            self._requests.append(retry)
+
+    def _close_if_open(self, session_id: str) -> None:
+        simulation, node = self._simulation, self._simulation.nodes[ORGANIZER]
+        is_live = node.host is not None and not node.is_paused
+        if is_live and simulation.get_status(ORGANIZER, session_id) == "open":
+            node.execute(node.host, partial(node.engine.close_session, session_id))
+
+    def _read_sessions(self, member: int) -> None:
+        node, roster = self._simulation.nodes[member], self._simulation.roster
+        statuses = {status.id: status for status in node.engine.list_sessions()}
+        for session_id in statuses.keys() - self._history.sessions.keys():
+            self._history.record_session(session_id, node.engine.get_spec(session_id))
+        for session_id in self._history.sessions:
+            status = statuses.get(session_id)
+            if status is None:
+                self._history.record_status(member, session_id, None, None)
+                continue
+            self._history.record_status(member, session_id, status.status, status.reason)
+            if status.status == "done" and self._result_hosts.get((member, session_id)) is not node.host:
+                self._result_hosts[member, session_id] = node.host
+                outcome = node.engine.get_outcome(session_id)
+                if outcome not in self._results:
+                    verify_outcome(roster, outcome)
+                    self._results[outcome] = render_result(roster, outcome)
+                self._history.record_result(member, session_id, self._results[outcome])

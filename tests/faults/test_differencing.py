@@ -1,0 +1,97 @@
+"""A member's data is counted once, across concurrent sessions, restarts and lost disks."""
+
+import numpy as np
+import pytest
+
+from peermean.errors import ConflictError
+from peermean.statistics.submission import Submission
+from peermean.testing.scenario import FreightSession
+from peermean.testing.simulated_client import create_spec
+from peermean.testing.simulator import Simulation
+
+MEMBERS = range(10)
+MEMBER = 5
+
+
+@pytest.fixture
+def simulation():
+    return Simulation(len(MEMBERS), seed=1)
+
+
+def submit_new_data(simulation, period, allow_repeat=False):
+    session = FreightSession(simulation, period, submitters=[], dense=True)
+    simulation.submit(MEMBER, session.id, session.market.get_submission(MEMBER), allow_repeat)
+
+
+def submit_same_data(simulation, session, period):
+    session_id = simulation.announce(create_spec(session.market, str(period)))
+    simulation.submit(MEMBER, session_id, session.market.get_submission(MEMBER))
+
+
+def test_open_session_locks_period_and_data_across_a_restart(simulation):
+    session = FreightSession(simulation, 0, dense=True)
+    simulation.restart(MEMBER)
+    with pytest.raises(ConflictError, match=f"already have a submission in session {session.id}"):
+        submit_new_data(simulation, 0)
+    with pytest.raises(ConflictError, match=f"mostly repeats the submission to session {session.id}"):
+        submit_same_data(simulation, session, 1)
+    submit_new_data(simulation, 2)
+    submit_new_data(simulation, 0, allow_repeat=True)
+
+
+@pytest.mark.parametrize("is_disk_empty", [True, False])
+@pytest.mark.parametrize("is_finished", [True, False])
+def test_period_stays_locked_after_a_lost_disk(simulation, is_disk_empty, is_finished):
+    simulation.run_for(1)
+    old_disk = {} if is_disk_empty else dict(simulation.nodes[MEMBER].disk)
+    session = FreightSession(simulation, 0, dense=True)
+    session.close()
+    if not is_finished:
+        engine = simulation.nodes[MEMBER].engine
+        simulation.run_until(lambda: engine.get_status(session.id).phase == "mixing", step_seconds=0.001)
+        for member in (7, 8, 9):
+            simulation.pause(member)
+    else:
+        session.wait_for_result(MEMBERS)
+    simulation.crash(MEMBER)
+    simulation.nodes[MEMBER].disk = old_disk
+    simulation.restart(MEMBER)
+    simulation.resume(9)
+    with pytest.raises(ConflictError, match=f"already have a submission in session {session.id}"):
+        submit_new_data(simulation, 0)
+    assert MEMBER in session.list_counted(session.wait_for_result([MEMBER]))
+
+
+def test_refusal_releases_the_lock(simulation):
+    session = FreightSession(simulation, 0, submitters=[MEMBER], dense=True)
+    session.close()
+    simulation.wait_until_final(session.id, MEMBERS)
+    assert simulation.get_status(MEMBER, session.id) == "refused"
+    submit_same_data(simulation, session, 0)
+
+
+def test_exclusion_releases_the_lock_only_once_it_is_final(simulation):
+    session = FreightSession(simulation, 0, dense=True)
+    other_session = FreightSession(simulation, 0, submitters=[], dense=True)
+    submission = other_session.market.get_submission(MEMBER)
+    others = [member for member in MEMBERS if member != MEMBER]
+    simulation.partition([MEMBER], others)
+    session.close()
+    assert session.list_counted(session.wait_for_result(others)) == others
+    with pytest.raises(ConflictError, match=session.id):
+        simulation.submit(MEMBER, other_session.id, submission)
+    simulation.heal()
+    simulation.wait_until_final(session.id, [MEMBER])
+    simulation.submit(MEMBER, other_session.id, submission)
+
+
+def test_submission_without_lanes_is_not_taken_for_a_lost_one(simulation):
+    session = FreightSession(simulation, 0, dense=True)
+    lane_count = session.spec.lane_count
+    empty = Submission(np.zeros(lane_count, np.bool_), np.zeros(lane_count, np.int64), None)
+    simulation.submit(MEMBER, session.id, empty)
+    session.close()
+    simulation.wait_until_final(session.id, MEMBERS)
+    result = simulation.get_result(MEMBER, session.id)
+    assert (result.excluded, result.lanes[0].count) == ({}, len(MEMBERS) - 1)
+    assert simulation.nodes[MEMBER].engine.get_status(session.id).observations == []
