@@ -172,6 +172,9 @@ class MemoryContext:
         if self.own_index not in self.network.abstainers:
             self.call_when_durable(lambda: self.call_after_ticks(0.2, callback))
 
+    def generate_random_bytes(self, size):
+        return random.Random(self.own_index).randbytes(size)
+
     def record_observation(self, member, description):
         self.network.observations.append((self.own_index, member, description))
 

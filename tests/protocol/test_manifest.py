@@ -74,7 +74,7 @@ def test_decoded_manifest_reproduces_random_entries(roster, manifest, seed):
 def test_dealers_are_the_entries_and_the_issuers_of_used_masks(manifest):
     assert np.flatnonzero(~manifest.dealer_mask).tolist() == [ABSENT]
     assert manifest.counted == list(range(3, MEMBER_COUNT))
-    assert satisfies_privacy_rule(manifest)
+    assert satisfies_privacy_rule(manifest, secret_seed=bytes(32))
 
 
 @pytest.mark.parametrize(

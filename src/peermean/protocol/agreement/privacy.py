@@ -29,8 +29,10 @@ def get_edge_mask(manifest: Manifest) -> NDArray[np.bool_]:
     return edge_mask
 
 
-def satisfies_privacy_rule(manifest: Manifest) -> bool:
-    spectrum = compute_spectrum(manifest.roster.neighbor_array, manifest.entry_mask, get_edge_mask(manifest))
+def satisfies_privacy_rule(manifest: Manifest, secret_seed: bytes) -> bool:
+    """Check the rule. The coordinator must not know `secret_seed`, which selects the start vector."""
+    neighbor_array = manifest.roster.neighbor_array
+    spectrum = compute_spectrum(neighbor_array, manifest.entry_mask, get_edge_mask(manifest), secret_seed)
     return spectrum.second_smallest > REQUIRED_CONNECTIVITY
 
 

@@ -10,6 +10,7 @@
 import msgspec
 import numpy as np
 
+from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.protocol.agreement.evidence import EvidenceStore
 from peermean.protocol.agreement.messages import Evidence
 from peermean.protocol.agreement.privacy import satisfies_privacy_rule
@@ -123,7 +124,7 @@ class ManifestValidator:
         if self._global_verdict is None or self._global_verdict[0] != manifest.digest:
             is_valid = (
                 verify_accusations(self._context.session_id, manifest)
-                and satisfies_privacy_rule(manifest)
+                and satisfies_privacy_rule(manifest, self._context.generate_random_bytes(DIGEST_SIZE))
                 and verify_schedule(manifest.roster, manifest.dealer_mask, manifest.schedule)
             )
             self._global_verdict = (manifest.digest, is_valid)

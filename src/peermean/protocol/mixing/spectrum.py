@@ -4,7 +4,8 @@ The Lanczos iteration runs on the complement of the constant vector, from a Gaus
 derived from the subgraph's hash. Its estimates lie inside the true spectrum. By the bound of Kuczynski and
 Wozniakowski, an estimate is off by more than `SPECTRUM_TOLERANCE` with probability at most
 `1.65 * sqrt(n) * exp(-sqrt(tolerance / largest) * (2 * iterations - 1))`: under 2^-45 at 4,000 vertices of
-degree 8. The observed error is below 1e-6.
+degree 8. The observed error is below 1e-6. That probability is per subgraph, and a peer can search many
+subgraphs for a bad start vector, so a check on which safety depends adds a secret to the hash.
 """
 
 from typing import NamedTuple
@@ -32,6 +33,7 @@ def compute_spectrum(
     neighbor_array: NDArray[np.int32],
     vertex_mask: NDArray[np.bool_],
     edge_mask: NDArray[np.bool_] | None = None,
+    secret_seed: bytes = b"",
 ) -> Spectrum:
     """Return the spectrum of the subgraph induced by `vertex_mask`; zeros if it has under two vertices.
 
@@ -41,7 +43,7 @@ def compute_spectrum(
     vertex_count = int(np.count_nonzero(vertex_mask))
     if vertex_count < 2:
         return Spectrum(0.0, 0.0)
-    seed = int.from_bytes(compute_digest("lanczos start", edges.tobytes()))
+    seed = int.from_bytes(compute_digest("lanczos start", secret_seed, edges.tobytes()))
     diagonal, off_diagonal = _tridiagonalize(edges, np.random.default_rng(seed).standard_normal(vertex_count))
     limit = 2.0 * neighbor_array.shape[1] + 1.0
     return Spectrum(
