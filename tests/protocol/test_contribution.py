@@ -241,7 +241,10 @@ def test_member_without_a_witness_releases_no_dealing_and_no_seed():
 
 def test_holder_signs_nothing_before_its_write_is_durable():
     network = Network()
-    network.members[CHEATER].call_when_durable = lambda callback: None
+    # Only the member's own start becomes durable.
+    network.schedule_event(
+        0.01, lambda: setattr(network.members[CHEATER], "call_when_durable", lambda _: None)
+    )
     network.run_contribution()
     assert CHEATER not in {
         sender for sender, _, _ in network.get_sent_messages(DealingReceipt | EntryReceipt)

@@ -127,8 +127,7 @@ class Dealer(Step):
         context.call_when_witnessed(self._handle_witnessed)
         context.call_after_ticks(ISOLATION_CHECK_TICKS, self._check_isolation)
         context.call_after_idle_ticks(ENTRY_TIMEOUT_TICKS, self._give_up)
-        builder = self._offer_masks()
-        self._offer_round.begin(lambda: self._commit_input(builder, submission))
+        context.call_when_durable(lambda: self._begin_rounds(submission))
 
     def resume(self) -> None:
         """Announce the stored entry certificate, or abstain."""
@@ -185,6 +184,12 @@ class Dealer(Step):
             self.context.record_observation(issuer, f"issued an invalid mask: {error}")
             return seed
         return message.excerpt if digest == message.certificate.dealing_digest else seed
+
+    def _begin_rounds(self, submission: Submission | None) -> None:
+        """Run once the start is durable. After a restart, new offers would contradict the earlier ones."""
+        if not self._is_stopped:
+            builder = self._offer_masks()
+            self._offer_round.begin(lambda: self._commit_input(builder, submission))
 
     def _offer_masks(self) -> DealingBuilder:
         context = self.context
