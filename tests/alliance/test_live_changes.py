@@ -84,8 +84,6 @@ def test_open_session_survives_key_rotation_and_address_change(tmp_path):
         running_session = open_session(clients, seed=2)
         requests = [open_directory(rotated).rotate_key(), open_directory(moved).create_request(None)]
         install_roster(cluster.nodes, adopt_changes(cluster.nodes, RosterChanges(updated=requests)))
-        kill_nodes([rotated])
-        cluster.start()
         wait_for_version(cluster.nodes, 2)
         assert clients[3].wait_for_result(first_result.id, TIMEOUT_SECONDS) == first_result
         assert rotated.name in finish_session(clients, *running_session).counted

@@ -76,7 +76,7 @@ def test_new_key_takes_effect_when_a_roster_lists_it(tmp_path):
     run_as("m0", "roster", "amend", "--update", "m3/m3.request.json")
     adopt_draft(NAMES)
     assert Identity.load(key_file).signing_key == old_key
-    assert "Restart the node" in run_as("m3", "roster", "install", "roster-000002.json")
+    assert "new key is now in effect" in run_as("m3", "roster", "install", "roster-000002.json")
     member = MemberDirectory(tmp_path / "m3" / "peermean.toml")
     assert member.load_own_record() == member.identity.describe_member("moved.example:1")
     assert member.identity.find_identity(old_key) not in (None, member.identity)

@@ -172,7 +172,7 @@ def install_rosters(
         installation = member.install_roster(roster)
         print(f"{'Installed' if installation.is_new else 'Already installed'}: {_describe_roster(roster)}")
         if installation.is_key_rotated:
-            print("Your new key is now in effect. Restart the node.")
+            print("Your new key is now in effect. Back up the key file.")
         elif not installation.is_listed:
             print(
                 f"warning: the newest roster does not list {member.identity.name} with your key",
