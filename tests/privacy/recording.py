@@ -7,8 +7,14 @@ from types import SimpleNamespace
 
 import msgspec
 
+from peermean.crypto.secret_sharing import interpolate_share
 from peermean.protocol.contribution.encryption import SEED_ROLE, SHARES_ROLE, decrypt_payload
-from peermean.protocol.contribution.items import get_share_hash, hash_payload
+from peermean.protocol.contribution.items import (
+    SHARE_THRESHOLD,
+    get_secret_point,
+    get_share_hash,
+    hash_payload,
+)
 from peermean.protocol.contribution.messages import Dealing, MaskOffer
 from peermean.protocol.contribution.scheme import PublicDealing, Scheme
 from peermean.protocol.frames import Direct, Gossip, Relayed, decode_frame
@@ -83,6 +89,27 @@ class Recording:
             if isinstance(message, Dealing)
         }
 
+    @cached_property
+    def sharings(self):
+        """Per (dealer, item): the dealt vector at every point, as a holder of all keys computes it."""
+        sharings = {}
+        for key, shares in self.create_view(range(self.roster.member_count)).shares.items():
+            basis = dict(list(shares.items())[:SHARE_THRESHOLD])
+            sharings[key] = {
+                point: interpolate_share(basis, point) for point in range(self.scheme.degree + 1)
+            }
+        return sharings
+
+    def list_input_terms(self, member):
+        """Return the signs by (dealer, item) of the secrets that add up to the input of `member`."""
+        dealing = self.dealings[member]
+        terms = {(member, item): 1 for item in range(dealing.item_count)}
+        received_masks = dealing.header.commitment.received_masks
+        for issuer, mask in zip(self.roster.neighbors[member], received_masks, strict=True):
+            if mask is not None:
+                terms[issuer, self.scheme.get_point(issuer, member)] = -1
+        return terms
+
     def get_input_vector(self, member):
         """Return the encoded submission of `member`, with zeros at the blinding positions."""
         witness = self.layout.build_witness(self.session.market.get_submission(member), b"")
@@ -129,9 +156,17 @@ class View:
         self.strings = strings
         self.shares = defaultdict(dict)
         """Per (dealer, item) and point: the dealt vector."""
+        self._scheme = recording.scheme
         payloads = {hash_payload(string): string for string in strings}
         for dealer, dealing in recording.dealings.items():
             for item, hashes in enumerate(dealing.header.commitment.share_hashes):
                 for point in range(recording.scheme.degree + 1):
                     if payload := payloads.get(get_share_hash(hashes, point)):
                         self.shares[dealer, item][point] = recording.scheme.expand_item(item, payload)
+
+    def find_secret(self, dealer, item):
+        """Return the item's secret at the layout's positions, or None if the shares leave it uniform."""
+        shares, point = self.shares[dealer, item], get_secret_point(item, self._scheme.degree)
+        if point not in shares and len(shares) < SHARE_THRESHOLD:
+            return None
+        return self._scheme.scatter_item(item, interpolate_share(shares, point))

@@ -1,0 +1,167 @@
+"""Builds other inputs and sharings that produce every share and fingerprint that an observer has seen.
+
+The rest of a view is hashes of vectors with at least 8 unknown uniform elements, ciphertexts under unknown
+keys, and zero-knowledge proofs. Those hide computationally, so no alternative can reproduce their bytes.
+"""
+
+import numpy as np
+import pytest
+
+from peermean.crypto.field import MODULUS, add_vectors, combine_vectors, subtract_vectors
+from peermean.crypto.fingerprint import FINGERPRINT_LENGTH
+from peermean.crypto.secret_sharing import interpolate_share
+from peermean.protocol.contribution.items import (
+    INPUT_ITEM,
+    SHARE_THRESHOLD,
+    TABLE_POINTS,
+    encode_table,
+    get_secret_point,
+)
+from peermean.statistics.submission import Submission
+from tests.privacy.linear_algebra import reduce_rows
+
+
+def encode_submission(recording, present, costs):
+    """Return the vector of a submission that the range proof would accept."""
+    circuit = recording.layout.circuit
+    witness = recording.layout.build_witness(Submission(present, costs * present, None), b"")
+    assert circuit.is_satisfied(witness)
+    return circuit.compute_output(witness)
+
+
+def add_blinding(recording, difference, dealers):
+    """Return `difference` with the blinding that makes its fingerprints zero for each of `dealers`."""
+    positions = recording.layout.circuit.blinding_positions[: FINGERPRINT_LENGTH * len(dealers)]
+    vectors = np.vstack([np.eye(len(difference), dtype=np.uint32)[positions], difference])
+    challenges = [recording.dealings[dealer].challenge for dealer in dealers]
+    rows, _ = reduce_rows(np.hstack([challenge.compute_fingerprints(vectors) for challenge in challenges]).T)
+    blinded = difference.copy()
+    blinded[positions] = -rows[:, -1] % MODULUS
+    return blinded
+
+
+def shift_secret(recording, view, dealer, item, difference):
+    """Return the sharings with `difference` added to one secret, and up to F shares in `view` unchanged."""
+    secret_point = get_secret_point(item, recording.scheme.degree)
+    sharing = recording.sharings[dealer, item]
+    points = dict.fromkeys([secret_point, *view.shares[dealer, item], *sharing])
+    basis = {point: sharing[point] for point in list(points)[:SHARE_THRESHOLD]}
+    basis[secret_point] = add_vectors(basis[secret_point], difference)
+    return recording.sharings | {
+        (dealer, item): {point: interpolate_share(basis, point) for point in sharing}
+    }
+
+
+def compute_input(recording, sharings, member):
+    scheme, terms = recording.scheme, recording.list_input_terms(member)
+    secrets = [
+        scheme.scatter_item(item, sharings[dealer, item][get_secret_point(item, scheme.degree)])
+        for dealer, item in terms
+    ]
+    vector = combine_vectors(list(terms.values()), secrets)
+    vector[recording.layout.circuit.blinding_positions] = 0
+    return vector
+
+
+def list_contradictions(recording, view, sharings):
+    """Return the kinds of the observations in `view` that `sharings` would not have produced."""
+    scheme, kinds = recording.scheme, set()
+    for key, shares in view.shares.items():
+        if any(not np.array_equal(share, sharings[key][point]) for point, share in shares.items()):
+            kinds.add("share")
+    for dealer, dealing in recording.dealings.items():
+        if dealing.header.fingerprints != encode_table(
+            dealing.challenge.compute_fingerprint(scheme.scatter_item(item, sharings[dealer, item][point]))
+            for point in TABLE_POINTS
+            for item in range(dealing.item_count)
+        ):
+            kinds.add("fingerprint")
+        for item, binding in enumerate(dealing.header.bindings, start=1):
+            challenge = scheme.create_challenge(binding.challenge_seed)
+            rows = (challenge.compute_fingerprint(sharings[dealer, item][point]) for point in TABLE_POINTS)
+            if binding.fingerprints != encode_table(rows):
+                kinds.add("binding")
+    return kinds
+
+
+def list_hidden_links(recording):
+    """Return (victim, issuer) for a few links between counted members."""
+    counted = recording.manifest.counted
+    return [
+        (victim, next(issuer for issuer in recording.roster.neighbors[victim][offset:] if issuer in counted))
+        for offset, victim in enumerate(counted[::11])
+    ]
+
+
+def create_link_view(recording, victim, issuer):
+    """Return the view of an observer of all links but one, who has the keys of all other neighbors."""
+    key_owners = set(recording.roster.neighbors[victim]) - {issuer}
+    return recording.create_view(key_owners, [link for link in recording.frames if link != (issuer, victim)])
+
+
+def test_victim_with_one_hidden_link_may_have_the_input_of_the_issuer(recording):
+    """The two members' inputs are exchanged, which keeps them in range and the result the same."""
+    distances = []
+    for victim, issuer in list_hidden_links(recording):
+        view = create_link_view(recording, victim, issuer)
+        victim_input, issuer_input = map(recording.get_input_vector, (victim, issuer))
+        difference = add_blinding(recording, subtract_vectors(victim_input, issuer_input), (victim, issuer))
+        sharings = shift_secret(
+            recording, view, issuer, recording.scheme.get_point(issuer, victim), difference
+        )
+        assert list_contradictions(recording, view, sharings) == set()
+        assert np.array_equal(compute_input(recording, sharings, victim), issuer_input)
+        assert np.array_equal(compute_input(recording, sharings, issuer), victim_input)
+        victim_costs, issuer_costs = (
+            recording.session.market.get_submission(m).costs for m in (victim, issuer)
+        )
+        distances.append(np.abs(victim_costs - issuer_costs).max())
+    assert max(distances) > 100_000
+
+
+@pytest.mark.parametrize("bound", ["minimums", "maximums"])
+def test_victim_with_one_hidden_link_may_have_either_end_of_every_range(recording, bound):
+    """The observer sees the victim's links only, so the issuer's input absorbs the difference."""
+    victim, issuer = list_hidden_links(recording)[0]
+    key_owners = set(recording.roster.neighbors[victim]) - {issuer}
+    links = [link for link in recording.list_links(victim) if link != (issuer, victim)]
+    view, spec = recording.create_view(key_owners, links), recording.session.spec
+    alternative = encode_submission(recording, np.ones(spec.lane_count, np.bool_), getattr(spec, bound))
+    difference = subtract_vectors(recording.get_input_vector(victim), alternative)
+    item = recording.scheme.get_point(issuer, victim)
+    sharings = shift_secret(
+        recording, view, issuer, item, add_blinding(recording, difference, (victim, issuer))
+    )
+    assert list_contradictions(recording, view, sharings) == set()
+    assert np.array_equal(compute_input(recording, sharings, victim), alternative)
+
+
+def test_control_the_hidden_link_or_missing_blinding_would_contradict_the_alternative(recording):
+    victim, issuer = list_hidden_links(recording)[0]
+    spec, item = recording.session.spec, recording.scheme.get_point(issuer, victim)
+    alternative = encode_submission(recording, np.ones(spec.lane_count, np.bool_), spec.maximums)
+    difference = subtract_vectors(recording.get_input_vector(victim), alternative)
+
+    view = create_link_view(recording, victim, issuer)
+    sharings = shift_secret(recording, view, issuer, item, difference)
+    assert list_contradictions(recording, view, sharings) == {"fingerprint", "binding"}
+
+    view = recording.create_view(recording.roster.neighbors[victim])
+    sharings = shift_secret(
+        recording, view, issuer, item, add_blinding(recording, difference, (victim, issuer))
+    )
+    assert list_contradictions(recording, view, sharings) == {"share"}
+
+
+def test_excluded_member_may_have_any_input_although_its_masks_are_opened(recording):
+    member, spec = recording.excluded_member, recording.session.spec
+    view = recording.create_view(recording.coalition)
+    unknown = [key for key in recording.list_input_terms(member) if view.find_secret(*key) is None]
+    assert set(unknown) - {(member, recording.scheme.lane_item)} == {(member, INPUT_ITEM)}
+    alternative = encode_submission(recording, np.ones(spec.lane_count, np.bool_), spec.maximums)
+    difference = subtract_vectors(alternative, recording.get_input_vector(member))
+    sharings = shift_secret(
+        recording, view, member, INPUT_ITEM, add_blinding(recording, difference, [member])
+    )
+    assert list_contradictions(recording, view, sharings) == set()
+    assert np.array_equal(compute_input(recording, sharings, member), alternative)
