@@ -131,6 +131,17 @@ def test_second_count_for_a_period_needs_an_override(allow_repeat, expected):
     assert check_result(history, create_result(range(7)), session_id="second") == expected
 
 
+def test_announcement_may_be_lost_only_with_the_organizers_disk():
+    history = create_history()
+    for member in MEMBERS:
+        history.record_status(member, SESSION_ID, None, None)
+    assert list_failed_checks(history) == ["progress"]
+    history.record_disk_loss(0)
+    assert list_failed_checks(history) == []
+    history.record_status(1, SESSION_ID, "open", None)
+    assert list_failed_checks(history) == ["progress"]
+
+
 def test_delay_without_a_reason_is_reported():
     history = create_history()
     history.record_status(1, SESSION_ID, "delayed", None)

@@ -56,6 +56,9 @@ class SubmissionAttempt:
 @dataclass
 class SessionHistory:
     spec: SessionSpec
+    organizer: int
+    holders: set[int] = field(default_factory=set)
+    """The members that knew the session when they were last asked."""
     attempts: defaultdict[int, list[SubmissionAttempt]] = field(default_factory=lambda: defaultdict(list))
     answers: defaultdict[tuple[str, bytes], set[int]] = field(default_factory=lambda: defaultdict(set))
     """The members that gave each final answer: `done` with the result, or `refused` with the reason."""
@@ -67,24 +70,33 @@ class SessionHistory:
 
 
 class History:
-    """Members are roster indexes. `strategies` names the cheaters, whose answers are ignored."""
+    """Members are roster indexes. `strategies` names the cheaters, whose answers are ignored.
+
+    The disks of `volatile_members` can be lost at times that the client does not know.
+    """
 
     def __init__(
-        self, member_names: Sequence[str], contributor_threshold: int, strategies: Mapping[int, str]
+        self,
+        member_names: Sequence[str],
+        contributor_threshold: int,
+        strategies: Mapping[int, str],
+        volatile_members: Collection[int] = (),
     ) -> None:
         self.sessions: dict[str, SessionHistory] = {}
         self.honest_members = [member for member in range(len(member_names)) if member not in strategies]
         self._indexes = {name: index for index, name in enumerate(member_names)}
         self._contributor_threshold = contributor_threshold
         self._strategies = strategies
+        self._volatile_members = volatile_members
         self._disk_generations = [0] * len(member_names)
         self._statements: dict[tuple[int, str, str], Hashable] = {}
         self._violations: list[Violation] = []
 
     # Recording
 
-    def record_session(self, session_id: str, spec: SessionSpec) -> None:
-        self.sessions.setdefault(session_id, SessionHistory(spec))
+    def record_session(self, session_id: str, spec: SessionSpec, organizer: int = 0) -> None:
+        if session_id not in self.sessions:
+            self.sessions[session_id] = SessionHistory(spec, organizer, holders={organizer})
 
     def record_submission(
         self, member: int, session_id: str, submission: Submission, allow_repeat: bool = False
@@ -107,9 +119,15 @@ class History:
             self._report("delay", session_id, f"member {member} reports {status} without a reason")
         if status == "refused":
             session.answers[status, (reason or "").encode()].add(member)
+        if status is None:
+            session.holders.discard(member)
+        else:
+            session.holders.add(member)
         if status in FINAL_STATUSES:
             session.final_generations[member] = generation
-        elif session.final_generations.get(member) == generation:
+        elif (
+            session.final_generations.pop(member, None) == generation and member not in self._volatile_members
+        ):
             self._report("finality", session_id, f"member {member} went from a final status to {status}")
 
     def record_result(self, member: int, session_id: str, body: bytes) -> None:
@@ -128,6 +146,8 @@ class History:
     def list_pending_members(self, session_id: str, members: Collection[int]) -> list[int]:
         """Return those of `members` that have given no final answer from their current disk."""
         session = self.sessions[session_id]
+        if not session.holders and not session.answers and self._may_have_lost_disk(session.organizer):
+            return []  # The only copy of the announcement was lost before it spread.
         answered: set[int] = set().union(*session.answers.values())
         return [
             member
@@ -178,8 +198,13 @@ class History:
                 return
         yield "exactness", f"the counts or means are not those of the {len(counted)} counted submissions"
 
+    def _may_have_lost_disk(self, member: int, since_generation: int = 0) -> bool:
+        return member in self._volatile_members or self._disk_generations[member] > since_generation
+
     def _is_durable(self, member: int, attempt: SubmissionAttempt) -> bool:
-        return attempt.response == "accepted" and attempt.disk_generation == self._disk_generations[member]
+        return attempt.response == "accepted" and not self._may_have_lost_disk(
+            member, attempt.disk_generation
+        )
 
     def _has_durable_submission(self, session: SessionHistory, member: int) -> bool:
         is_honest = member not in self._strategies

@@ -1,0 +1,67 @@
+"""Run many seeded fault simulations in parallel. Exit with 1 if any violates a promise.
+
+python -m benchmarks.fault_sweep --runs 10000 --processes 12
+python -m benchmarks.fault_sweep --first-seed 4711 --runs 1    # reproduces one run
+"""
+
+import argparse
+import json
+import multiprocessing
+import os
+import sys
+import time
+import traceback
+from collections import Counter
+from functools import partial
+
+import numpy as np
+
+from peermean.testing.fault_run import FaultRun, RunReport
+from peermean.testing.history import Violation
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--runs", type=int, default=10_000)
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--members", type=int, help="default: 9 to 16, by seed")
+    parser.add_argument("--processes", type=int, default=os.cpu_count())
+    return parser.parse_args()
+
+
+def run_seed(member_count: int | None, seed: int) -> RunReport:
+    """Return the report of one run. An exception in the engine is a violation."""
+    try:
+        return FaultRun(seed, member_count).run()
+    except Exception:
+        return RunReport(seed, [Violation("exception", "", traceback.format_exc(limit=-4))], Counter(), 0, "")
+
+
+def main() -> None:
+    options = parse_options()
+    started_at = time.monotonic()
+    seeds = range(options.first_seed, options.first_seed + options.runs)
+    reports = []
+    with multiprocessing.Pool(options.processes) as pool:
+        for report in pool.imap_unordered(partial(run_seed, options.members), seeds):
+            reports.append(report)
+            for check, session_id, description in report.violations:
+                print(f"seed {report.seed}: {check}: session {session_id[:8]}: {description}", flush=True)
+            if len(reports) % 500 == 0:
+                print(f"{len(reports)} runs", file=sys.stderr, flush=True)
+    failed_seeds = sorted(report.seed for report in reports if report.violations)
+    quantiles = np.quantile([report.recovery_seconds for report in reports], (0.5, 0.99, 1.0))
+    summary = {
+        "runs": len(reports),
+        "failed_seeds": failed_seeds,
+        "recovery_virtual_seconds": dict(zip(("median", "p99", "max"), quantiles.round(1), strict=True)),
+        "slowest_seed": max(reports, key=lambda report: report.recovery_seconds).seed,
+        "events": dict(sorted(sum((report.counters for report in reports), Counter()).items())),
+        "elapsed_seconds": round(time.monotonic() - started_at),
+    }
+    print(json.dumps(summary))
+    sys.exit(1 if failed_seeds else 0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,162 @@
+"""One seeded run: concurrent sessions under random faults and cheaters, checked against the promises.
+
+Transient faults hit any number of members. Cheaters and members that lose their disk are together at most F
+per neighborhood, the condition under which every session must finish once the faults stop.
+"""
+
+import contextlib
+import random
+from collections import Counter
+from dataclasses import dataclass
+from functools import partial
+
+from blake3 import blake3
+
+from peermean.graph import place_cheaters
+from peermean.protocol.engine import Engine
+from peermean.testing.cheaters import STRATEGIES, get_engine_class
+from peermean.testing.fault_schedule import (
+    DISK_FAULT_KINDS,
+    Fault,
+    FaultInjector,
+    draw_log_uniform,
+    plan_faults,
+)
+from peermean.testing.frame_recorder import FrameRecorder
+from peermean.testing.freight import Market, generate_market
+from peermean.testing.history import History, Violation
+from peermean.testing.simulated_client import SimulatedClient, create_spec
+from peermean.testing.simulator import Simulation, SimulationTimeoutError, create_members
+
+MEMBER_COUNTS = (9, 10, 10, 10, 11, 12, 12, 12, 14, 16)
+DEGREE = 8
+LANE_COUNT = 3
+MESSAGE_DELAYS_SECONDS = (0.001, 0.005, 0.005, 0.04)
+SESSION_MESSAGE_DELAYS = 60
+"""About the length of a session without faults, in maximum message delays."""
+POLL_SECONDS = 0.1
+PROGRESS_TIMEOUT_SECONDS = 300.0
+
+
+@dataclass(frozen=True)
+class RunReport:
+    seed: int
+    violations: list[Violation]
+    counters: Counter[str]
+    recovery_seconds: float
+    """The virtual time from the end of the last fault until every honest member had every answer."""
+    trace_digest: str
+
+
+class FaultRun:
+    """`engine_class` runs on the members that are not cheaters."""
+
+    def __init__(
+        self, seed: int, member_count: int | None = None, engine_class: type[Engine] = Engine
+    ) -> None:
+        self.seed = seed
+        generator = self._generator = random.Random(f"fault run {seed}")
+        member_count = member_count or generator.choice(MEMBER_COUNTS)
+        roster = create_members(member_count, DEGREE, 0)[1]
+        self.strategies: dict[int, str] = {}
+        damaged_members = []
+        for member in place_cheaters(roster.neighbors, None, seed, excluded=()):
+            draw = generator.random()
+            if draw < 0.35 and member not in roster.organizers:
+                self.strategies[member] = generator.choice(sorted(STRATEGIES))
+            elif draw < 0.75:
+                damaged_members.append(member)
+        classes = dict.fromkeys(range(member_count), engine_class)
+        classes |= {member: get_engine_class(name) for member, name in self.strategies.items()}
+        delay_seconds = generator.choice(MESSAGE_DELAYS_SECONDS)
+        self.simulation = Simulation(member_count, seed, DEGREE, classes, max_delay_seconds=delay_seconds)
+        names = [member.name for member in roster.members]
+        self.history = History(names, roster.policy.contributor_threshold, self.strategies)
+        self._client = SimulatedClient(self.simulation, self.history)
+        self._recorder = FrameRecorder(self.history)
+        self._trace = blake3()
+        self.simulation.frame_listeners += [self._recorder.handle_frame, self._hash_frame]
+        self._close_times = [generator.uniform(1.0, 1.5) for _ in range(generator.choice((1, 1, 2, 2, 3)))]
+        self._markets: dict[str, Market] = {}
+        """Per acknowledged announcement."""
+        self.faults: list[Fault] = plan_faults(generator, member_count, damaged_members, self._draw_start)
+
+    def run(self) -> RunReport:
+        simulation = self.simulation
+        injector = FaultInjector(simulation, self.history)
+        for fault in self.faults:
+            injector.schedule_fault(fault)
+            if fault.kind in DISK_FAULT_KINDS and self._generator.random() < 0.5:
+                simulation.call_later(fault.end_seconds, partial(self._resubmit_inputs, fault.members[0]))
+        for number, close_seconds in enumerate(self._close_times):
+            start_seconds = self._generator.uniform(0.0, close_seconds - 0.5)
+            start_session = partial(self._start_session, number, close_seconds - start_seconds)
+            simulation.call_later(start_seconds, start_session)
+        self._poll_periodically()
+        end_seconds = max(fault.end_seconds for fault in self.faults)
+        simulation.run_for(end_seconds + POLL_SECONDS)
+        with contextlib.suppress(SimulationTimeoutError):
+            simulation.run_until(self._is_finished, PROGRESS_TIMEOUT_SECONDS, POLL_SECONDS)
+        violations = self.history.find_violations(self.history.honest_members)
+        if len(self._markets) < len(self._close_times):
+            violations.append(Violation("progress", "", "the organizer did not accept an announcement"))
+        recovery_seconds = simulation.now_seconds - end_seconds
+        return RunReport(
+            self.seed, violations, self._count_events(), recovery_seconds, self._trace.hexdigest()
+        )
+
+    def _draw_start(self) -> float:
+        """Most faults start while a session would be running, and the others before or after it."""
+        generator, draw = self._generator, self._generator.random()
+        close_seconds = generator.choice(self._close_times)
+        if draw < 0.15:
+            return generator.uniform(0.0, close_seconds)
+        if draw < 0.7:
+            session_seconds = SESSION_MESSAGE_DELAYS * self.simulation.max_delay_seconds
+            return close_seconds + session_seconds * generator.random() ** 2
+        return close_seconds + draw_log_uniform(generator, 0.05, 4.0)
+
+    def _start_session(self, number: int, open_seconds: float) -> None:
+        """Some sessions repeat the first one's period, and some members correct or omit their input."""
+        generator, member_count = self._generator, len(self.simulation.nodes)
+        market = generate_market(3 * member_count, LANE_COUNT, generator.getrandbits(32), number == 0)
+        spec = create_spec(market, period=str(number if generator.random() < 0.85 else 0))
+        close_seconds = self.simulation.now_seconds + open_seconds
+
+        def submit_inputs(session_id: str) -> None:
+            self._markets[session_id] = market
+            for member in range(member_count):
+                indexes = generator.choices([[], [member_count + member, member], [member]], (1, 1, 12))[0]
+                self._client.submit_inputs(member, session_id, [market.get_submission(i) for i in indexes])
+            delay_seconds = max(close_seconds - self.simulation.now_seconds, 3 * POLL_SECONDS)
+            self.simulation.call_later(delay_seconds, partial(self._client.close_session, session_id))
+
+        self._client.announce_session(spec, submit_inputs)
+
+    def _resubmit_inputs(self, member: int) -> None:
+        """The owner of a lost disk submits new data to every session."""
+        for session_id, market in self._markets.items():
+            submission = market.get_submission(2 * len(self.simulation.nodes) + member)
+            self._client.submit_inputs(member, session_id, [submission])
+
+    def _poll_periodically(self) -> None:
+        self._client.poll()
+        self.simulation.call_later(POLL_SECONDS, self._poll_periodically)
+
+    def _is_finished(self) -> bool:
+        history = self.history
+        return len(self._markets) == len(self._close_times) and not any(
+            history.list_pending_members(session_id, history.honest_members)
+            for session_id in history.sessions
+        )
+
+    def _hash_frame(self, source: int, destination: int, frame: bytes) -> None:
+        self._trace.update(b"%r %d %d " % (self.simulation.now_seconds, source, destination)).update(frame)
+
+    def _count_events(self) -> Counter[str]:
+        counters = Counter(f"fault: {fault.kind}" for fault in self.faults)
+        counters.update(f"cheater: {strategy}" for strategy in self.strategies.values())
+        for session in self.history.sessions.values():
+            counters.update(f"session: {status}" for status, _ in session.answers)
+        counters["recorded votes"] = self._recorder.vote_count
+        return counters
