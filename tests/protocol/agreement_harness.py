@@ -57,6 +57,7 @@ class TableContribution:
 
     def __init__(self):
         self.own_entry_certificate = None
+        self.is_in_progress = False
         self.complaints = {}
         self.entries = {}
         self.dealings = {}

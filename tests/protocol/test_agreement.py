@@ -69,6 +69,21 @@ def test_slow_member_is_awaited():
     assert network.start().run_to_decision().counted == list(network.members)
 
 
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("report_ticks", "is_counted"), [(70, True), (225, True), (100_000, False)])
+def test_member_with_a_slow_clock_is_awaited_for_a_bounded_time(report_ticks, is_counted, seed):
+    network = Network(seed=seed)
+    (slow_member,) = pick_followers(network, 1)
+    entry = network.contributions[slow_member].own_entry_certificate.entry
+    network.remove_entry(slow_member)
+    network.contributions[slow_member].is_in_progress = True
+    network.report_ticks[slow_member] = report_ticks
+    network.schedule(report_ticks - 1, network.certify_entry, entry)
+    manifest = network.start().run_to_decision()
+    assert manifest.counted == [member for member in network.members if is_counted or member != slow_member]
+    assert network.get_decision().view <= 2
+
+
 def test_two_suspicions_do_not_end_the_wait():
     network = Network()
     (slow_member,) = pick_followers(network, 1)

@@ -4,6 +4,8 @@
 2. It waits for each other member until it has the member's report or entry certificate, F + 1 neighbors
    suspect the member, the member does not answer probes, or `REPORT_TIMEOUT_TICKS` have passed. After a long
    wait for the quorum, suspicions and probes are ignored, because they date from the outage.
+   Until `DEALING_DEADLINE_TICKS`, the timeout starts again while an awaited member says that it is still
+   dealing. One neighbor that reports load makes a member's clock far slower than the coordinator's.
 3. It fetches the certificate of each used dealing that no entry certificate implies, and drops the users of
    those that nobody supplies. An honest user always has them.
 """
@@ -16,7 +18,7 @@ from functools import partial
 import numpy as np
 
 from peermean.protocol.agreement.evidence import EvidenceStore, check_evidence_size
-from peermean.protocol.agreement.messages import EvidenceRequest, Report
+from peermean.protocol.agreement.messages import EvidenceRequest, ProgressQuery, ProgressReply, Report
 from peermean.protocol.certificates import Entry, Receipt, compute_complaint_statement, verify_receipts
 from peermean.protocol.manifest import Accusation
 from peermean.protocol.quorum import STALL_TICKS, describe_missing_quorum
@@ -26,6 +28,8 @@ from peermean.roster import FAULT_BOUND
 POLL_AFTER_IDLE_TICKS = 3
 ASK_NEIGHBORS_AFTER_TICKS = 12
 REPORT_TIMEOUT_TICKS = 40
+DEALING_DEADLINE_TICKS = 230
+"""From the start of the session, so that a false `ProgressReply` wastes two views rather than all."""
 ASK_ALL_AFTER_TICKS = 2
 FETCH_TIMEOUT_TICKS = 12
 
@@ -55,11 +59,18 @@ class ReportCollector(Step):
         self._attempt: _Attempt | None = None
         self._has_reported = np.zeros(context.roster.member_count, dtype=np.bool_)
         self._is_suspected = np.zeros(context.roster.member_count, dtype=np.bool_)
+        self._queried_members: set[int] = set()
+        self._dealing_members: set[int] = set()
+        self._is_dealing_overdue = False
         self._suspicions: defaultdict[int, set[int]] = defaultdict(set)
         self._complaints: defaultdict[int, dict[int, Receipt]] = defaultdict(dict)
 
     def get_handlers(self) -> Handlers:
-        return {Report: self._handle_report}
+        return {Report: self._handle_report, ProgressReply: self._handle_progress_reply}
+
+    def start_deadline(self) -> None:
+        expire = partial(setattr, self, "_is_dealing_overdue", True)
+        self.context.call_after_idle_ticks(DEALING_DEADLINE_TICKS, expire)
 
     def collect(self, on_complete: CollectionCallback) -> None:
         """Call `on_complete(entries, accusations)` once, never synchronously, unless cancelled."""
@@ -112,6 +123,9 @@ class ReportCollector(Step):
         self._has_reported[sender] = True
         self.queue_evaluation()
 
+    def _handle_progress_reply(self, sender: int, _reply: ProgressReply) -> None:
+        self._dealing_members.add(sender)
+
     def _list_awaited_members(self, attempt: _Attempt) -> list[int]:
         if attempt.had_outage:
             missing_members: list[int] = np.flatnonzero(~self._has_reported).tolist()
@@ -149,8 +163,7 @@ class ReportCollector(Step):
     def _query_awaited_members(self, attempt: _Attempt) -> None:
         attempt.idle_ticks += 1
         if attempt.ticks_since_quorum == 0:
-            expire = partial(setattr, attempt, "is_report_timeout_over", True)
-            self.context.call_after_idle_ticks(REPORT_TIMEOUT_TICKS, expire)
+            self._start_report_timer(attempt)
         attempt.ticks_since_quorum += 1
         is_overdue = attempt.ticks_since_quorum >= ASK_NEIGHBORS_AFTER_TICKS
         if is_overdue or attempt.idle_ticks >= POLL_AFTER_IDLE_TICKS:
@@ -159,6 +172,23 @@ class ReportCollector(Step):
             for member in self._list_awaited_members(attempt):
                 holders = self._list_reported_neighbors(member)[: FAULT_BOUND + 1]
                 self._request_evidence(attempt, holders, EvidenceRequest(member, ()))
+                if member not in self._queried_members:
+                    self._queried_members.add(member)
+                    self.context.send(member, ProgressQuery())
+
+    def _start_report_timer(self, attempt: _Attempt) -> None:
+        self.context.call_after_idle_ticks(
+            REPORT_TIMEOUT_TICKS, partial(self._handle_report_timeout, attempt)
+        )
+
+    def _handle_report_timeout(self, attempt: _Attempt) -> None:
+        if attempt is not self._attempt:
+            return
+        dealing_members = self._dealing_members.intersection(self._list_awaited_members(attempt))
+        if not self._is_dealing_overdue and not all(map(self.context.is_down, dealing_members)):
+            self._start_report_timer(attempt)
+        else:
+            attempt.is_report_timeout_over = True
 
     def _poll_members(self, attempt: _Attempt, members: list[int]) -> None:
         for member in members:

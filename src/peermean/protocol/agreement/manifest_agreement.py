@@ -48,7 +48,7 @@ class ManifestAgreement(Subject[Manifest]):
         self.collector = ReportCollector(context, self.store)
         self.validator = ManifestValidator(context, self.store)
         self.consensus = self.create_consensus()
-        self.steps: tuple[Step, ...] = (self.store, self.collector, *self.consensus.steps)
+        self.steps: tuple[Step, ...] = (self.store, self.reporter, self.collector, *self.consensus.steps)
         self._on_decision = on_decision
         self._plan: Plan | None = None
         self._pending_vote: tuple[Manifest, Callback] | None = None
@@ -57,6 +57,7 @@ class ManifestAgreement(Subject[Manifest]):
         return Consensus(self.context, self, self.handle_decision)
 
     def start(self) -> None:
+        self.collector.start_deadline()
         self.consensus.start()
 
     def submit_report(self) -> None:

@@ -77,6 +77,14 @@ class Report(Message, tag=49, frozen=True):
     """Its signed complaints, each with the accused neighbor."""
 
 
+class ProgressQuery(Message, tag=50, frozen=True):
+    """Asks a member why its report is overdue."""
+
+
+class ProgressReply(Message, tag=51, frozen=True):
+    """Says that the sender is still waiting for its neighbors, and will report."""
+
+
 MESSAGE_TYPES: tuple[type[Message], ...] = (
     Vote,
     ViewNotice,
@@ -88,4 +96,6 @@ MESSAGE_TYPES: tuple[type[Message], ...] = (
     Evidence,
     EvidenceRequest,
     Report,
+    ProgressQuery,
+    ProgressReply,
 )

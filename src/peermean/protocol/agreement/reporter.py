@@ -1,15 +1,16 @@
 """A member's report to the coordinator of the current view, sent again whenever there is more to report."""
 
 from peermean.protocol.agreement.evidence import ContributionView, EvidenceStore
-from peermean.protocol.agreement.messages import Report
-from peermean.protocol.step import Context
+from peermean.protocol.agreement.messages import ProgressQuery, ProgressReply, Report
+from peermean.protocol.step import Context, Handlers, Step
 
 REFRESH_INTERVAL_TICKS = 2
 
 
-class Reporter:
+class Reporter(Step):
     def __init__(self, context: Context, contribution: ContributionView, store: EvidenceStore) -> None:
-        self._context = context
+        super().__init__(context)
+        self._answered_peers: set[int] = set()
         self._contribution = contribution
         self._store = store
         self._leader: int | None = None
@@ -17,6 +18,9 @@ class Reporter:
         self._is_refresh_scheduled = False
         self._suspects: set[int] = set()
         self._sent_report: Report | None = None
+
+    def get_handlers(self) -> Handlers:
+        return {ProgressQuery: self._handle_progress_query}
 
     def set_leader(self, leader: int | None) -> None:
         """Report to `leader` from now on, or to nobody."""
@@ -36,13 +40,13 @@ class Reporter:
         report = self.build_report()
         if report != self._sent_report:
             self._sent_report = report
-            self._context.send_to_collector(self._leader, report)
+            self.context.send_to_collector(self._leader, report)
         if not self._is_refresh_scheduled:
             self._is_refresh_scheduled = True
-            self._context.call_after_ticks(REFRESH_INTERVAL_TICKS, self._refresh_report)
+            self.context.call_after_ticks(REFRESH_INTERVAL_TICKS, self._refresh_report)
 
     def build_report(self) -> Report:
-        context, complaints = self._context, self._contribution.complaints
+        context, complaints = self.context, self._contribution.complaints
         # Suspects only accumulate during a view, so a flapping neighbor causes one more report at most.
         self._suspects.update(
             neighbor
@@ -60,6 +64,11 @@ class Reporter:
         vertices = (context.own_index, *suspects)
         evidence = self._store.gather_evidence((vertex, digests.get(vertex, ())) for vertex in vertices)
         return Report(evidence, suspects, tuple(sorted(complaints.items())))
+
+    def _handle_progress_query(self, sender: int, _query: ProgressQuery) -> None:
+        if self._contribution.is_in_progress and sender not in self._answered_peers:
+            self._answered_peers.add(sender)
+            self.context.send(sender, ProgressReply())
 
     def _refresh_report(self) -> None:
         self._is_refresh_scheduled = False

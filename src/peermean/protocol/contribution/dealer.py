@@ -97,8 +97,13 @@ class Dealer(Step):
         self._proof = b""
         self._is_witnessed = False
         self._on_witnessed: Callback | None = None
+        self._has_started = False
         self._has_reported = False
         self._is_stopped = False
+
+    @property
+    def is_in_progress(self) -> bool:
+        return self._has_started and not self._has_reported and not self._is_stopped
 
     def get_handlers(self) -> Handlers:
         return {
@@ -123,6 +128,7 @@ class Dealer(Step):
         if load_record(context, context.own_index, OwnStart) is not None:
             self.resume()
             return
+        self._has_started = True
         store_record(context, context.own_index, OwnStart())
         context.call_when_witnessed(self._handle_witnessed)
         context.call_after_ticks(ISOLATION_CHECK_TICKS, self._check_isolation)

@@ -41,6 +41,11 @@ class Contribution:
         return self.get_entry_certificate(self._own_index)
 
     @property
+    def is_in_progress(self) -> bool:
+        """Whether this member has started to deal and has not reported yet."""
+        return self.dealer.is_in_progress
+
+    @property
     def complaints(self) -> dict[int, Receipt]:
         """This member's signed complaints, by accused neighbor."""
         return self.holder.complaints
