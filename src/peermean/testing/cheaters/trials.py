@@ -99,6 +99,13 @@ def place_coalition(
     raise ValueError(f"no placement of {count} cheaters contains the members {sorted(required)}")
 
 
+def place_excess(roster: Roster, count: int, has_cheating_center: bool, leader: int) -> list[int]:
+    """Return `count` neighbors of one center, with `leader` among them unless it is member 0."""
+    center = next(vertex for vertex in roster.neighbors[leader] if vertex != 0)
+    neighbors = sorted(set(roster.neighbors[center]) - {0}, key=lambda member: member != leader)
+    return neighbors[:count] + [center] * has_cheating_center
+
+
 def assign_strategies(members: Sequence[int], strategies: Sequence[str], seed: int) -> dict[int, str]:
     """Distribute `strategies` over `members` in a random order, as evenly as possible."""
     shuffled = random.Random(seed).sample(strategies, len(strategies))
