@@ -18,7 +18,7 @@ Each has a test in `tests/privacy/test_regressions.py`.
 
 | | Severity | Finding | Fix |
 |---|---|---|---|
-| 1 | Medium | The privacy rule's Lanczos start vector was the hash of the subgraph. Its error bound (2^-45 at degree 8, 2^-18 at degree 32) is per subgraph, and a coordinator can try subgraphs offline. One with a start vector nearly orthogonal to the Fiedler vector would pass on every verifier, although it isolates honest members. No such subgraph was searched for | Each verifier adds secret randomness. The schedule's check stays deterministic, because it affects only speed |
+| 1 | Medium | The privacy rule's Lanczos start vector was the hash of the subgraph. Its error bound (2^-45 at degree 8, 2^-19 at degree 32) is per subgraph, and a coordinator can try subgraphs offline. One with a start vector nearly orthogonal to the Fiedler vector would pass on every verifier, although it isolates honest members. No such subgraph was searched for | Each verifier adds secret randomness. The schedule's check stays deterministic, because it affects only speed |
 | 2 | Low | Mask offers left before the start of the dealing was durable. A member that restarted in between sent second offers, all its masks went unused, and its neighbors recorded it as a cheater. Reproduced in 3 of 3 seeds with a 300 ms disk. Nothing leaked, because no dealing had left | The offers wait for the commit, which the dealing had to wait for anyway |
 | 3 | Hardening | One pairwise key served as the AES-GCM key of all sessions and as the relay's MAC key | A derived key per role, session and direction |
 
