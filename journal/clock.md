@@ -1,0 +1,33 @@
+# Timeouts on a logical clock
+
+## Problem
+
+Users set no timeouts, and overload must delay a session rather than exclude members. Latency jumps by a factor
+of 1,000 when a burst starts, so a timeout estimated from past round trips is wrong exactly when it matters.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Multiples of a smoothed round-trip time | Not built. The estimate lags the burst, and a paused process wakes up with every timer expired |
+| A clock that ticks when most neighbors have answered a probe | Chosen. It stands still while a member is paused or cut off, and 2 neighbors can neither stop nor hurry it |
+
+## What went wrong, in order
+
+1. **Probes cost more than the session.** The first version probed all 8 neighbors every 80 ms and each replied:
+   200 frames a second per node. On one host with 1,000 processes, a session took 41 s and 927 ms of CPU per node.
+   I had priced a frame at 25 µs. With cold caches it is nearer 150 µs, because the wake-up dominates.
+   Now any frame counts as an answer, only silent links are probed, and rounds take 120 ms, or 200 ms under load.
+2. **One slowdown factor was not enough.** Ticks under load counted for a sixth. On 128 machines whose speed differs
+   by a factor of 2 or more, the slow ones fell 10 s and more behind in a 40-session burst. Their neighbors ran into
+   the 6-tick timeout, marked them late for all sessions, and 13 of 40 sessions were refused by the privacy rule
+   "with 0 members absent". Timeouts that exclude, distrust or replace a member now count *idle ticks*, which almost
+   stop under load. Retries keep the faster ticks. With that change alone: 0 refusals, 99.97% of live members counted.
+   A neighbor could freeze the idle clock by reporting load forever, so reports are believed only for 20 times the
+   member's own backlog time, at least 10 s and at most 300 s.
+3. **One failure threshold was not enough either.** Declaring a member down costs it its masks, so the threshold allows for
+   queues, and reached about 4 s under load. Mixing is in lockstep and waited that long for each of 2.9 new pauses a
+   second. Recomputing a live member's states costs only traffic, so mixing, opening and gossip now act on *suspicion*:
+   two missed rounds plus the minimum round trip. Mean time in mixing during the burst fell from 47 s to 22 s.
+4. A timer set in a callback waited one extra round, so a self-rearming 1-tick timer fired every 3 ticks. Deadlines
+   now count from the elapsed share of the round.
