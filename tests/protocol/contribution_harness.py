@@ -99,6 +99,9 @@ class Member:
     def is_down(self, peer):
         return peer in self.network.down_members
 
+    def is_suspected(self, peer):
+        return self.is_down(peer)
+
     def call_after_idle_ticks(self, tick_count, callback):
         self.call_after_ticks(tick_count, callback)
 

@@ -22,7 +22,7 @@ from peermean.protocol.step import Callback
 from peermean.roster import FAULT_BOUND
 
 ACTIVE_INTERVAL_SECONDS = 0.12
-LOADED_INTERVAL_SECONDS = 0.3
+LOADED_INTERVAL_SECONDS = 0.2
 IDLE_INTERVAL_SECONDS = 2.0
 STALLED_ROUND_SECONDS = 3.0
 """After this long, F + 1 answers complete a round, and after five times as long, none is needed."""
@@ -31,14 +31,15 @@ BACKLOG_SECONDS = 0.06
 MAX_LOAD_LEVEL = 3
 TICKS_PER_ROUND = 1.5
 TICKS_PER_LOADED_ROUND = 0.5
-IDLE_TICKS_PER_LOADED_ROUND = 0.05
+IDLE_TICKS_PER_LOADED_ROUND = 0.04
 LOAD_CREDIT_FACTOR = 20
 """For each second of its own backlog, a member believes the load reports of others for this long."""
 INITIAL_LOAD_CREDIT_SECONDS = 10.0
 MAX_LOAD_CREDIT_SECONDS = 300.0
 DOWN_AFTER_ROUNDS = 3.0
 """The round in which the probe is sent counts as the first."""
-LOADED_SILENCE_WEIGHT = 0.5
+SUSPECTED_AFTER_ROUNDS = 2
+LOADED_SILENCE_WEIGHT = 0.4
 CONNECT_ALLOWANCE_ROUNDS = 2
 WATCH_ROUNDS = 30
 MAX_ROUND_TRIP_SECONDS = 1.0
@@ -47,7 +48,10 @@ MAX_ROUND_TRIP_SECONDS = 1.0
 @dataclass(slots=True)
 class PeerState:
     silent_rounds: float = 0.0
+    """Weighted by load."""
+    missed_round_count: int = 0
     was_heard: bool = False
+    is_suspected: bool = False
     is_down: bool = False
     is_connected: bool = False
     """False from a link loss until the next frame from the peer."""
@@ -57,6 +61,7 @@ class PeerState:
     incarnation: bytes = b""
     probed_at_seconds: float | None = None
     round_trip_seconds: float = 0.0
+    min_round_trip_seconds: float = MAX_ROUND_TRIP_SECONDS
     watched_until_round: int | None = None
     """None for a neighbor, which is always probed."""
 
@@ -143,7 +148,9 @@ class LogicalClock:
         """Return the state of `peer`, and keep it current for the next `WATCH_ROUNDS` rounds."""
         state = self.peers.get(peer)
         if state is None:
-            state = self.peers[peer] = PeerState(-CONNECT_ALLOWANCE_ROUNDS, is_connected=True)
+            state = self.peers[peer] = PeerState(
+                -CONNECT_ALLOWANCE_ROUNDS, -CONNECT_ALLOWANCE_ROUNDS, is_connected=True
+            )
             self._send_probe(peer, state)
         if peer not in self._neighbor_states:
             state.watched_until_round = self.round_count + WATCH_ROUNDS
@@ -161,7 +168,8 @@ class LogicalClock:
         if state is None or state.was_heard:
             return
         state.was_heard = True
-        state.silent_rounds = 0.0
+        state.silent_rounds = state.missed_round_count = 0
+        state.is_suspected = False
         if state.is_down or not state.is_connected:
             state.is_down = False
             state.is_connected = True
@@ -184,6 +192,7 @@ class LogicalClock:
         elif isinstance(frame, ProbeReply) and state.probed_at_seconds is not None:
             sample = self._host.get_monotonic_seconds() - state.probed_at_seconds
             state.round_trip_seconds += (min(sample, MAX_ROUND_TRIP_SECONDS) - state.round_trip_seconds) / 8
+            state.min_round_trip_seconds = min(sample, state.min_round_trip_seconds)
             state.probed_at_seconds = None
         state.load_level = min(frame.load_level, MAX_LOAD_LEVEL)
         has_restarted = state.incarnation not in (b"", frame.incarnation)
@@ -258,11 +267,11 @@ class LogicalClock:
         is_backlogged = self._is_backlogged()
         self._load_level = MAX_LOAD_LEVEL if is_backlogged else max(max(levels, default=0) - 1, 0)
         self.round_count += 1
-        newly_down = self._detect_failures(is_backlogged or levels.count(MAX_LOAD_LEVEL) > FAULT_BOUND)
+        changed_peers = self._detect_failures(is_backlogged or levels.count(MAX_LOAD_LEVEL) > FAULT_BOUND)
         is_loaded = is_backlogged or any(levels)
         self._advance_timelines(is_backlogged, is_loaded)
         self._begin_round(is_loaded)
-        for peer in newly_down:
+        for peer in changed_peers:
             self._on_peer_change(peer)
         self._ticks.run_due_timers()
         self._idle_ticks.run_due_timers()
@@ -285,18 +294,30 @@ class LogicalClock:
         )
 
     def _detect_failures(self, is_neighborhood_loaded: bool) -> list[int]:
-        newly_down = []
+        changed_peers = []
         for peer, state in list(self.peers.items()):
             if state.watched_until_round is not None and state.watched_until_round < self.round_count:
                 del self.peers[peer]
             elif not state.was_heard and not state.is_down:
-                is_loaded = is_neighborhood_loaded or state.load_level == MAX_LOAD_LEVEL
-                state.silent_rounds += LOADED_SILENCE_WEIGHT if is_loaded and state.silent_rounds else 1.0
-                allowance_rounds = int(2 * state.round_trip_seconds / self._interval_seconds)
-                if state.silent_rounds >= DOWN_AFTER_ROUNDS + allowance_rounds:
-                    state.is_down = True
-                    newly_down.append(peer)
-        return newly_down
+                was_suspected = state.is_suspected
+                self._record_missed_round(state, is_neighborhood_loaded)
+                if state.is_down or state.is_suspected != was_suspected:
+                    changed_peers.append(peer)
+        return changed_peers
+
+    def _record_missed_round(self, state: PeerState, is_neighborhood_loaded: bool) -> None:
+        """Suspicion allows for the peer's distance only, and being down also for queues."""
+        is_loaded = is_neighborhood_loaded or state.load_level == MAX_LOAD_LEVEL
+        state.silent_rounds += LOADED_SILENCE_WEIGHT if is_loaded and state.silent_rounds else 1.0
+        state.missed_round_count += 1
+        queue_rounds = int(2 * state.round_trip_seconds / self._interval_seconds)
+        distance_rounds = int(
+            min(state.min_round_trip_seconds, state.round_trip_seconds) / self._interval_seconds
+        )
+        state.is_down = state.silent_rounds >= DOWN_AFTER_ROUNDS + queue_rounds
+        state.is_suspected = (
+            state.is_down or state.missed_round_count >= SUSPECTED_AFTER_ROUNDS + distance_rounds
+        )
 
     def _begin_round(self, is_loaded: bool) -> None:
         self._round_started_at_seconds = self._host.get_monotonic_seconds()

@@ -328,8 +328,9 @@ class Engine:
             self._clock.record_frame(peer)
 
     def _handle_peer_change(self, peer: int) -> None:
-        if self._clock.peers[peer].is_down:
-            self.counters["peers_marked_down"] += 1
+        state = self._clock.peers[peer]
+        if state.is_suspected:
+            self.counters["peers_marked_down" if state.is_down else "peers_suspected"] += 1
         elif peer in self._unsynchronized_neighbors:
             self._unsynchronized_neighbors.remove(peer)
             self._witness.handle_link_restored(peer)

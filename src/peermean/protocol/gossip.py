@@ -68,7 +68,7 @@ class Broadcaster:
             return
         parent = self._find_parent(self._context.own_index, frame.origin)
         self._missing[frame.digest] = (parent, [peer])
-        if parent == peer or self._context.is_down(parent):
+        if parent == peer or self._context.is_suspected(parent):
             self._request_message(frame.digest)
         self._schedule_request(frame.digest)
 
@@ -80,7 +80,7 @@ class Broadcaster:
 
     def handle_peer_change(self) -> None:
         for digest, (expected_sender, _) in list(self._missing.items()):
-            if self._context.is_down(expected_sender):
+            if self._context.is_suspected(expected_sender):
                 self._request_message(digest)
 
     def _find_parent(self, member: int, origin: int) -> int:

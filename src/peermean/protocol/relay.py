@@ -66,7 +66,7 @@ class Relay:
         peers = self._clock.peers
         distances = self._roster.get_distances(frame.destination).data
         candidates = [
-            (peers[neighbor].silent_rounds > 1, distances[neighbor], neighbor)
+            (peers[neighbor].is_suspected, distances[neighbor], neighbor)
             for neighbor in neighbors
             if neighbor != previous_hop and not peers[neighbor].is_down
         ]

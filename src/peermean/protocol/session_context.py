@@ -125,6 +125,9 @@ class SessionContext:
     def is_down(self, peer: int) -> bool:
         return peer != self.own_index and self._services.clock.watch_peer(peer).is_down
 
+    def is_suspected(self, peer: int) -> bool:
+        return peer != self.own_index and self._services.clock.watch_peer(peer).is_suspected
+
     def call_after_ticks(self, tick_count: float, callback: Callback) -> None:
         self._services.clock.call_after_ticks(tick_count, self._defer(callback))
 

@@ -69,6 +69,9 @@ class Context(Protocol):
         A change for any probed peer calls `Step.handle_peer_change`.
         """
 
+    def is_suspected(self, peer: int) -> bool:
+        """Like `is_down`, but sooner and more often wrong. For reactions that cost only traffic."""
+
     def call_after_ticks(self, tick_count: float, callback: Callback) -> None:
         """Call `callback` once the logical clock has advanced by `tick_count`."""
 

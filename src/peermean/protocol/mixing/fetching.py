@@ -141,7 +141,7 @@ class StreamFetcher:
         return [(fetch, fetch.wait) for fetch in fetches if fetch.wait and not fetch.stream.is_complete]
 
     def _is_responsive(self, source: int) -> bool:
-        return source not in self._context.memory.late_members and not self._context.is_down(source)
+        return source not in self._context.memory.late_members and not self._context.is_suspected(source)
 
     def _choose_source(self, candidates: list[int]) -> int:
         context = self._context

@@ -86,7 +86,7 @@ class Opening(Step):
         for vertex in list(self._assemblers):
             if vertex in self._recoveries:
                 self._request_shares(vertex)
-            elif vertex == self.context.own_index or not is_responsive(self.context, vertex):
+            elif vertex == self.context.own_index or not self._is_opening_expected(vertex):
                 self._start_recovery(vertex)
 
     def describe_delay(self) -> str | None:
@@ -95,6 +95,11 @@ class Opening(Step):
         if not names:
             return None
         return f"too few neighbors of {', '.join(names)} are reachable to open its shares"
+
+    def _is_opening_expected(self, vertex: int) -> bool:
+        context = self.context
+        is_doubtful = context.is_suspected(vertex) or vertex in context.memory.distrusted_members
+        return is_responsive(context, vertex) and not is_doubtful
 
     def _assemble_values(self) -> None:
         for vertex in (self.context.own_index, *self.context.neighbors):
