@@ -206,6 +206,13 @@ def test_codes_round_trip_up_to_the_band(peak, sign):
         decode_codes(payload, 500, peak - 1)
 
 
+@pytest.mark.parametrize(("code_type", "band"), [(np.int8, 127), (np.int16, 32767)])
+def test_most_negative_code_is_outside_every_band(code_type, band):
+    payload = zstandard.compress(np.array([1, np.iinfo(code_type).min], code_type).tobytes())
+    with pytest.raises(ProtocolViolationError, match="trim band"):
+        decode_codes(payload, 2, band)
+
+
 def test_typical_codes_take_under_five_bits():
     codes = np.rint(np.random.default_rng(0).normal(0, 6, 4000)).astype(np.int16)
     assert len(encode_codes(codes)) < 4000 * 5 / 8

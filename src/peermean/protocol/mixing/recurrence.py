@@ -115,7 +115,8 @@ def find_peak(codes: Codes) -> int:
     for position in range(len(codes)):
         smallest = min(smallest, codes[position])
         largest = max(largest, codes[position])
-    return max(int(largest), -int(smallest))
+    # In numba, `int` keeps the width, in which the most negative value has no magnitude.
+    return max(np.int64(largest), -np.int64(smallest))  # type: ignore[return-value]
 
 
 @njit(  # type: ignore[untyped-decorator]
