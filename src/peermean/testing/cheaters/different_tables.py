@@ -38,11 +38,9 @@ class _Auditor(EagerAuditor):
         self.publish_table(candidate, self._forge_rows(candidate, context.own_index), is_direct=False)
 
     def publish(self, message: Message) -> None:
-        if not isinstance(message, Table):
-            super().publish(message)
-            return
+        """Send directly, because the neighbors would forward neither the first table nor its certificate."""
         for member in range(self.context.roster.member_count):
-            if member not in self.context.neighbors:
+            if member not in self.context.neighbors or not isinstance(message, Table):
                 self.context.send(member, message)
 
     def _forge_rows(self, candidate: CandidateCheck, vertex: int) -> Rows:

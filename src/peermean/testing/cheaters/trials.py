@@ -27,6 +27,7 @@ from peermean.testing.simulator import Simulation, SimulationTimeoutError, creat
 DEGREE = 8
 LANE_COUNT = 6
 TIMEOUT_SECONDS = 300.0
+READY_TIMEOUT_SECONDS = 30.0
 BLAME_SECONDS = 3.0
 """The pause after a session, in which the verdict of its blame spreads."""
 MAX_PLACEMENT_ATTEMPTS = 10_000
@@ -131,9 +132,7 @@ class Trial:
     def run_sessions(self, session_count: int = 1, paused: Collection[int] = ()) -> list[SessionReport]:
         """Run `session_count` concurrent sessions. Pause the members `paused` just before they close."""
         simulation = self.simulation
-        submitters = [
-            member for member in simulation.list_live_members() if self.strategies.get(member) != "silent"
-        ]
+        submitters = self._wait_for_submitters()
         numbers = range(len(self.sessions), len(self.sessions) + session_count)
         sessions = [
             FreightSession(simulation, number, LANE_COUNT, submitters, dense=True) for number in numbers
@@ -170,6 +169,20 @@ class Trial:
             for member in self.list_honest_members()
             for observation in simulation.nodes[member].engine.get_status(self.sessions[-1].id).observations
         )
+
+    def _wait_for_submitters(self) -> list[int]:
+        """Return the members that accept an input. One with more than F silent neighbors does not."""
+        simulation = self.simulation
+        members = [
+            member for member in simulation.list_live_members() if self.strategies.get(member) != "silent"
+        ]
+
+        def list_ready_members() -> list[int]:
+            return [member for member in members if simulation.nodes[member].engine.is_ready]
+
+        with suppress(SimulationTimeoutError):
+            simulation.run_until(lambda: list_ready_members() == members, READY_TIMEOUT_SECONDS)
+        return list_ready_members()
 
     def _check_session(self, session: FreightSession) -> SessionReport:
         simulation, members = self.simulation, self.list_honest_members()

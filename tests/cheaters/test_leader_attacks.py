@@ -1,0 +1,129 @@
+"""Attacks by coordinators, auditors and reporters, and attacks on the timeouts."""
+
+from peermean.protocol.agreement.messages import Certificate, Phase, Proposal, Report
+from peermean.protocol.audit.messages import AuditCertificate, Candidate, Table
+from peermean.protocol.frames import Probe, ProbeReply, decode_frame
+from peermean.protocol.manifest import decode_manifest
+from peermean.protocol.mixing.messages import StallReply
+from peermean.protocol.quorum import decode_bitmap
+from peermean.roster import FAULT_BOUND
+from peermean.testing.cheaters import trials
+from tests.cheaters.support import (
+    AUDITOR,
+    COORDINATOR,
+    MEMBER_COUNT,
+    ROSTER,
+    create_trial,
+    list_observed,
+    record_messages,
+    run_exact_session,
+)
+
+EVERYONE = list(range(MEMBER_COUNT))
+
+
+def run_coordinator_attack(strategy, rejection):
+    """Return the manifests of view 0, after checking that a later coordinator counted everyone."""
+    trial = create_trial(strategy, [COORDINATOR])
+    proposals = record_messages(trial, Proposal)
+    assert run_exact_session(trial).counted == EVERYONE
+    assert COORDINATOR in list_observed(trial, rejection)
+    assert set(list_observed(trial, "")).issubset(trial.strategies)
+    assert trial.get_outcome().manifest.coordinator not in trial.strategies
+    values = {proposal.value for _, _, proposal in proposals if proposal.view == 0}
+    return [decode_manifest(ROSTER, value) for value in values]
+
+
+def test_equivocating_coordinator_is_replaced():
+    manifests = run_coordinator_attack("equivocating-coordinator", "two proposals in one view")
+    assert sorted(len(manifest.counted) for manifest in manifests) == [MEMBER_COUNT - 1, MEMBER_COUNT]
+
+
+def test_early_refusal_gets_no_votes():
+    (manifest,) = run_coordinator_attack("refusing-coordinator", "a refusal was proposed before view")
+    assert manifest.refusal.startswith("too many members absent")
+
+
+def test_manifest_that_isolates_a_victim_breaks_the_privacy_rule():
+    (manifest,) = run_coordinator_attack("isolating-coordinator", "breaks the privacy rule")
+    assert manifest.entry_mask[ROSTER.neighbor_array[manifest.counted]].sum(axis=1).min() == FAULT_BOUND
+
+
+def test_forged_accusation_is_not_agreed():
+    (manifest,) = run_coordinator_attack("false-reports", "wrong schedule or accusation")
+    assert manifest.get_exclusions()[0].startswith("invalid contribution")
+
+
+def test_two_false_reports_neither_exclude_a_member_nor_replace_a_coordinator():
+    cheaters = [peer for peer in ROSTER.neighbors[COORDINATOR] if peer != 0][:FAULT_BOUND]
+    trial = trials.Trial(MEMBER_COUNT, dict.fromkeys(cheaters, "false-reports"), seed=0)
+    reports = record_messages(trial, Report)
+    report = run_exact_session(trial)
+    assert (report.counted, report.has_direct_sum) == (EVERYONE, False)
+    accusers = {source for source, _, message in reports if COORDINATOR in dict(message.complaints)}
+    assert accusers == set(cheaters)
+    assert trial.get_outcome().outcome.decision.view == 0
+    assert list_observed(trial, "a vote with an invalid signature") == cheaters
+
+
+def test_manifest_of_a_stalling_coordinator_is_decided_in_a_later_view():
+    trial = create_trial("stalling-leader", [COORDINATOR])
+    certificates = record_messages(trial, Certificate)
+    assert run_exact_session(trial).counted == EVERYONE
+    assert {message.phase for _, _, message in certificates if message.view == 0} == {Phase.PREPARE}
+    verified = trial.get_outcome()
+    assert verified.manifest.coordinator == COORDINATOR
+    assert verified.outcome.decision.view > 0
+
+
+def run_auditor_attack(strategy, message_type):
+    """Return the trial and the auditor's different messages, after checking that it was replaced."""
+    trial = create_trial(strategy, [AUDITOR])
+    records = record_messages(trial, message_type)
+    assert run_exact_session(trial).counted == EVERYONE
+    assert trial.get_outcome().outcome.certified_sum.certificate.view > 0
+    return trial, {message for _, _, message in records if message.view == 0}
+
+
+def test_stalling_auditor_is_replaced():
+    _, messages = run_auditor_attack("stalling-leader", Table | AuditCertificate)
+    assert [type(message) for message in messages] == [Table]
+
+
+def test_equivocating_auditor_gets_no_certificate():
+    _, messages = run_auditor_attack("equivocating-auditor", Candidate | AuditCertificate)
+    assert [type(message) for message in messages] == [Candidate, Candidate]
+
+
+def test_false_sum_with_a_quorum_fails_on_the_evidence():
+    trial, messages = run_auditor_attack("different-tables", Table | AuditCertificate)
+    (certificate,) = (message for message in messages if isinstance(message, AuditCertificate))
+    assert len(messages - {certificate}) == 2
+    assert decode_bitmap(certificate.quorum.signers, MEMBER_COUNT).sum() >= ROSTER.quorum
+    assert AUDITOR in list_observed(trial, f"the evidence for vertex {AUDITOR} does not match its audit row")
+
+
+def test_slow_members_miss_no_timeout_and_exclude_nobody():
+    trial = create_trial("slow", [COORDINATOR])
+    excuses = record_messages(trial, StallReply)
+    assert run_exact_session(trial).counted == EVERYONE
+    verified = trial.get_outcome()
+    assert (verified.outcome.decision.view, verified.manifest.used_masks.min()) == (0, 1)
+    assert {source for source, _, _ in excuses}.issuperset(trial.strategies)
+
+
+def test_false_load_delays_a_victim_but_excludes_nobody():
+    cheater = 5
+    victim = ROSTER.neighbors[cheater][0]
+    trial = trials.Trial(MEMBER_COUNT, {cheater: "false-load"}, seed=0)
+    loaded_members = set()
+
+    def record_load(source, _, data):
+        frame = decode_frame(data)
+        if isinstance(frame, Probe | ProbeReply) and frame.load_level:
+            loaded_members.add(source)
+
+    trial.simulation.frame_listeners.append(record_load)
+    assert run_exact_session(trial).counted == EVERYONE
+    assert {cheater, victim} <= loaded_members
+    assert trial.get_outcome().manifest.used_masks[victim, ROSTER.neighbors[victim].index(cheater)] == 0
