@@ -1,6 +1,6 @@
 """Run many seeded fault simulations in parallel. Exit with 1 if any violates a promise.
 
-python -m benchmarks.fault_sweep --runs 10000 --processes 12
+OPENBLAS_NUM_THREADS=1 python -m benchmarks.fault_sweep --runs 10000 --processes 12
 python -m benchmarks.fault_sweep --first-seed 4711 --runs 1    # reproduces one run
 """
 
@@ -16,7 +16,7 @@ from functools import partial
 
 import numpy as np
 
-from peermean.testing.fault_run import FaultRun, RunReport
+from peermean.testing.fault_run import FaultRun, RunOptions, RunReport
 from peermean.testing.history import Violation
 
 
@@ -25,14 +25,16 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--runs", type=int, default=10_000)
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--members", type=int, help="default: 9 to 16, by seed")
+    parser.add_argument("--session-fields", type=json.loads, default={}, help="JSON added to each session")
+    parser.add_argument("--excess-disks", type=int, default=0, help="lost disks beyond F; checks only safety")
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     return parser.parse_args()
 
 
-def run_seed(member_count: int | None, seed: int) -> RunReport:
+def run_seed(options: RunOptions, seed: int) -> RunReport:
     """Return the report of one run. An exception in the engine is a violation."""
     try:
-        return FaultRun(seed, member_count).run()
+        return FaultRun(seed, options).run()
     except Exception:
         return RunReport(seed, [Violation("exception", "", traceback.format_exc(limit=-4))], Counter(), 0, "")
 
@@ -41,9 +43,10 @@ def main() -> None:
     options = parse_options()
     started_at = time.monotonic()
     seeds = range(options.first_seed, options.first_seed + options.runs)
+    run_options = RunOptions(options.members, options.session_fields, options.excess_disks)
     reports = []
     with multiprocessing.Pool(options.processes) as pool:
-        for report in pool.imap_unordered(partial(run_seed, options.members), seeds):
+        for report in pool.imap_unordered(partial(run_seed, run_options), seeds):
             reports.append(report)
             for check, session_id, description in report.violations:
                 print(f"seed {report.seed}: {check}: session {session_id[:8]}: {description}", flush=True)

@@ -166,7 +166,8 @@ def main() -> None:
     options = parse_options()
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
-    api_host = LOOPBACK_HOST if options.hosts == (LOOPBACK_HOST,) else "0.0.0.0"
+    # An API listens on its own host's address. With 0.0.0.0, the plan gives the URLs of all hosts.
+    api_host = "0.0.0.0" if options.command == "check" else options.hosts[options.host_index]
     cheaters = dict(Counter(options.cheaters))
     plan = create_plan(
         options.nodes, options.degree, cheaters, options.seed, options.hosts, api_host, options.first_port

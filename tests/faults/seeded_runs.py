@@ -1,8 +1,10 @@
 """The seeds that CI runs. Their test files are separate so that they run in parallel."""
 
-from peermean.testing.fault_run import FaultRun
+from peermean.testing.fault_run import FaultRun, RunOptions
 
 SEEDS_PER_PART = 50
+MEMBER_COUNTS = (9, 10, 10, 12)
+"""Small, since the cost of a run grows with its members."""
 
 
 def list_seeds(part):
@@ -10,5 +12,6 @@ def list_seeds(part):
 
 
 def check_seed(seed):
-    run = FaultRun(seed)
-    assert run.run().violations == [], f"cheaters: {run.strategies}; faults: {run.faults}"
+    member_count = MEMBER_COUNTS[seed % len(MEMBER_COUNTS)]
+    run = FaultRun(seed, RunOptions(member_count))
+    assert run.run().violations == [], f"{member_count} members; {run.strategies}; {run.faults}"

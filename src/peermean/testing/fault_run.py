@@ -7,13 +7,13 @@ per neighborhood, the condition under which every session must finish once the f
 import contextlib
 import random
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
+from typing import Any
 
 from blake3 import blake3
 
 from peermean.graph import place_cheaters
-from peermean.protocol.engine import Engine
 from peermean.testing.cheaters import STRATEGIES, get_engine_class
 from peermean.testing.fault_schedule import (
     DISK_FAULT_KINDS,
@@ -39,6 +39,19 @@ PROGRESS_TIMEOUT_SECONDS = 300.0
 
 
 @dataclass(frozen=True)
+class RunOptions:
+    member_count: int | None = None
+    """By default, the seed selects one of `MEMBER_COUNTS`."""
+    session_fields: dict[str, Any] = field(default_factory=dict)
+    """Added to each session's document, for example further statistics."""
+    excess_disk_count: int = 0
+    """This many further members lose their disk, regardless of F. Progress is then not required."""
+
+
+DEFAULT_OPTIONS = RunOptions()
+
+
+@dataclass(frozen=True)
 class RunReport:
     seed: int
     violations: list[Violation]
@@ -49,14 +62,11 @@ class RunReport:
 
 
 class FaultRun:
-    """`engine_class` runs on the members that are not cheaters."""
-
-    def __init__(
-        self, seed: int, member_count: int | None = None, engine_class: type[Engine] = Engine
-    ) -> None:
+    def __init__(self, seed: int, options: RunOptions = DEFAULT_OPTIONS) -> None:
+        self._options = options
         self.seed = seed
         generator = self._generator = random.Random(f"fault run {seed}")
-        member_count = member_count or generator.choice(MEMBER_COUNTS)
+        member_count = options.member_count or generator.choice(MEMBER_COUNTS)
         roster = create_members(member_count, DEGREE, 0)[1]
         self.strategies: dict[int, str] = {}
         damaged_members = []
@@ -66,8 +76,9 @@ class FaultRun:
                 self.strategies[member] = generator.choice(sorted(STRATEGIES))
             elif draw < 0.75:
                 damaged_members.append(member)
-        classes = dict.fromkeys(range(member_count), engine_class)
-        classes |= {member: get_engine_class(name) for member, name in self.strategies.items()}
+        honest_members = [member for member in range(member_count) if member not in self.strategies]
+        damaged_members += generator.sample(honest_members, options.excess_disk_count)
+        classes = {member: get_engine_class(name) for member, name in self.strategies.items()}
         delay_seconds = generator.choice(MESSAGE_DELAYS_SECONDS)
         self.simulation = Simulation(member_count, seed, DEGREE, classes, max_delay_seconds=delay_seconds)
         names = [member.name for member in roster.members]
@@ -100,10 +111,12 @@ class FaultRun:
         violations = self.history.find_violations(self.history.honest_members)
         if len(self._markets) < len(self._close_times):
             violations.append(Violation("progress", "", "the organizer did not accept an announcement"))
+        counters = self._count_events()
+        if self._options.excess_disk_count:
+            counters["runs without progress"] = int(not self._is_finished())
+            violations = [violation for violation in violations if violation.check != "progress"]
         recovery_seconds = simulation.now_seconds - end_seconds
-        return RunReport(
-            self.seed, violations, self._count_events(), recovery_seconds, self._trace.hexdigest()
-        )
+        return RunReport(self.seed, violations, counters, recovery_seconds, self._trace.hexdigest())
 
     def _draw_start(self) -> float:
         """Most faults start while a session would be running, and the others before or after it."""
@@ -120,7 +133,8 @@ class FaultRun:
         """Some sessions repeat the first one's period, and some members correct or omit their input."""
         generator, member_count = self._generator, len(self.simulation.nodes)
         market = generate_market(3 * member_count, LANE_COUNT, generator.getrandbits(32), number == 0)
-        spec = create_spec(market, period=str(number if generator.random() < 0.85 else 0))
+        period = str(number if generator.random() < 0.85 else 0)
+        spec = create_spec(market, period, **self._options.session_fields)
         close_seconds = self.simulation.now_seconds + open_seconds
 
         def submit_inputs(session_id: str) -> None:

@@ -3,6 +3,7 @@
 import json
 from collections.abc import Callable
 from functools import partial
+from typing import Any
 
 from peermean.errors import ConflictError, NotFoundError, PeermeanError, UnavailableError
 from peermean.protocol.outcome import render_result, verify_outcome
@@ -15,8 +16,8 @@ from peermean.testing.simulator import SimulatedHost, Simulation
 ORGANIZER = 0
 
 
-def create_spec(market: Market, period: str, topic: str = "freight") -> SessionSpec:
-    return decode_spec(json.dumps(market.get_spec_document(topic, period)))
+def create_spec(market: Market, period: str, **extra_fields: Any) -> SessionSpec:
+    return decode_spec(json.dumps(market.get_spec_document("freight", period, **extra_fields)))
 
 
 class SimulatedClient:
