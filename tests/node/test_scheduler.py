@@ -1,6 +1,8 @@
 import asyncio
 import json
 
+import pytest
+
 from peermean.node import scheduler as scheduler_module
 from peermean.node.logs import JsonFormatter
 from peermean.node.scheduler import Scheduler
@@ -19,10 +21,11 @@ class JobList:
         return True
 
 
-def run_sources(sources, on_slice_end=lambda: None):
+def run_sources(sources, on_slice_end=lambda: None, contention=0.0):
     async def run():
         scheduler = Scheduler(on_slice_end)
         scheduler.sources += sources
+        scheduler.contention = contention
         scheduler.wake()
         for _ in range(20):
             await asyncio.sleep(0)
@@ -51,12 +54,15 @@ def test_failing_job_is_logged_without_its_message_and_later_jobs_run(caplog):
     assert cost not in line
 
 
-def test_node_with_many_sessions_sleeps_once_after_a_batch(monkeypatch):
+@pytest.mark.parametrize(("session_count", "contention", "sleep_count"), [(40, 3, 1), (40, 0, 0), (1, 3, 0)])
+def test_only_a_contended_node_with_several_sessions_sleeps(
+    monkeypatch, session_count, contention, sleep_count
+):
     sleeps = []
     monkeypatch.setattr(scheduler_module.time, "sleep", sleeps.append)
     events = []
     source = JobList(*[lambda: events.append("job")] * 3)
-    source.running_session_count = 40
-    scheduler = run_sources([source], lambda: events.append("flush"))
-    assert events == ["job", "job", "job", "flush", "flush"]
-    assert sleeps == [scheduler.slept_seconds]
+    source.running_session_count = session_count
+    scheduler = run_sources([source], lambda: events.append("flush"), contention)
+    assert (events.count("job"), events[-1]) == (3, "flush")
+    assert (len(sleeps), sum(sleeps)) == (sleep_count, scheduler.slept_seconds)

@@ -1,8 +1,8 @@
 """Runs the engines' jobs on the event loop, in slices between which sockets and API requests are served.
 
-Waking up, writing to a socket and committing cost far more than handling a message. While many sessions run,
-the node therefore works in cycles: it handles everything that has arrived, writes once per link, commits
-once, and sleeps for the rest of the cycle (journal/speed.md).
+Waking up, writing to a socket and committing cost far more than handling a message. While several
+sessions run and the node competes for a processor, it therefore works in cycles: it handles everything that
+has arrived, writes once per link, commits once, and sleeps for the rest of the cycle (journal/speed.md).
 """
 
 import asyncio
@@ -14,6 +14,10 @@ from typing import Protocol, TypeVarTuple
 MIN_SLICE_SECONDS = 0.004
 CYCLE_SECONDS_PER_SESSION = 0.005
 MAX_CYCLE_SECONDS = 0.15
+CONTENTION_WINDOW_SECONDS = 0.1
+"""The contention is averaged over about this much processor time."""
+FULL_CYCLE_CONTENTION = 0.7
+"""Seconds of waiting for a processor per second of work, from which cycles have their full length."""
 
 logger = logging.getLogger(__name__)
 Arguments = TypeVarTuple("Arguments")
@@ -36,6 +40,7 @@ class Scheduler:
         self.sources: list[JobSource] = []
         self.failure_count = 0
         self.slept_seconds = 0.0
+        self.contention = 0.0
         self._on_slice_end = on_slice_end
         self._loop = asyncio.get_running_loop()
         self._is_scheduled = False
@@ -63,19 +68,27 @@ class Scheduler:
     def _run_slice(self) -> None:
         session_count = sum(source.running_session_count for source in self.sources)
         cycle_seconds = min(CYCLE_SECONDS_PER_SESSION * (session_count - 1), MAX_CYCLE_SECONDS)
-        started_at = time.monotonic()
+        cycle_seconds *= min(self.contention / FULL_CYCLE_CONTENTION, 1)
+        started_at, cpu_started_at = time.monotonic(), time.thread_time()
         deadline = started_at + max(cycle_seconds, MIN_SLICE_SECONDS)
         has_run = is_interrupted = False
         while not is_interrupted and not self._is_stopped and self._run_round():
             has_run, is_interrupted = True, time.monotonic() >= deadline
+        if has_run:
+            self._record_contention(time.monotonic() - started_at, time.thread_time() - cpu_started_at)
         if is_interrupted:
             self._loop.call_soon(self._run_slice)
-        elif has_run and cycle_seconds > 0:
+        elif has_run and cycle_seconds > MIN_SLICE_SECONDS:
             # One iteration of the loop performs the socket writes and starts the commit.
             self._loop.call_soon(self._loop.call_soon, self._finish_cycle, started_at + cycle_seconds)
         else:
             self._is_scheduled = False
         self._on_slice_end()
+
+    def _record_contention(self, elapsed_seconds: float, cpu_seconds: float) -> None:
+        waited_seconds = min(elapsed_seconds - cpu_seconds, MAX_CYCLE_SECONDS)
+        weighted_wait_seconds = self.contention * CONTENTION_WINDOW_SECONDS + waited_seconds
+        self.contention = weighted_wait_seconds / (CONTENTION_WINDOW_SECONDS + cpu_seconds)
 
     def _finish_cycle(self, end_time: float) -> None:
         # The sleep blocks the loop on purpose: otherwise each arriving segment would wake the process.

@@ -30,6 +30,8 @@ GRACE_TICKS = 8
 """The longest wait for coverage after the quorum."""
 TOLERATED_UNCOVERED_COUNT = 2
 """Up to this many vertices, verifying evidence is cheaper than polling for more votes."""
+UNAWAITED_UNCOVERED_SHARE = 0.004
+"""In a large roster a few vertices always stay uncovered, so the collector does not wait for the last ones."""
 RETAINED_VOTES_PER_MEMBER = 4
 LISTED_NAME_COUNT = 5
 
@@ -225,8 +227,9 @@ class VoteCollector(Step):
         if tally.find_uncovered is None or tally.grace_ticks > GRACE_TICKS:
             return True
         uncovered_vertices = tally.find_uncovered(tally.signers)
-        if not uncovered_vertices or tally.idle_ticks <= CHECK_INTERVAL_TICKS:
-            return not uncovered_vertices
+        is_covered = len(uncovered_vertices) <= UNAWAITED_UNCOVERED_SHARE * roster.member_count
+        if is_covered or tally.idle_ticks <= CHECK_INTERVAL_TICKS:
+            return is_covered
         if len(uncovered_vertices) <= TOLERATED_UNCOVERED_COUNT:
             return True
         neighbors = np.unique(roster.neighbor_array[uncovered_vertices])

@@ -194,6 +194,7 @@ class Session:
             self._finish()
             return
         self._enter_phase("mixing")
+        self.context.watched_peers.clear()
         self.participant.start(manifest)
         self._add_steps(self.participant)
         self._deliver_early_messages()

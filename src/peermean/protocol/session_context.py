@@ -8,7 +8,7 @@ from functools import partial
 import msgspec
 
 from peermean.identity import Identity
-from peermean.protocol.clock import LogicalClock
+from peermean.protocol.clock import LogicalClock, PeerState
 from peermean.protocol.frames import Direct, Poll, encode
 from peermean.protocol.gossip import Broadcaster
 from peermean.protocol.host import Host
@@ -63,6 +63,8 @@ class SessionContext:
         self.outbox = Outbox(services.host, services.clock)
         self.broadcaster = Broadcaster(self, self.outbox)
         self.alive_until_ticks = 0.0
+        self.watched_peers: set[int] = set()
+        """The non-neighbors whose state a step of the current phase has asked for."""
         self._services = services
         self._record = record
         self._dispatch = dispatch
@@ -123,10 +125,10 @@ class SessionContext:
         self.broadcaster.broadcast(encode(message), origin)
 
     def is_down(self, peer: int) -> bool:
-        return peer != self.own_index and self._services.clock.watch_peer(peer).is_down
+        return peer != self.own_index and self._watch_peer(peer).is_down
 
     def is_suspected(self, peer: int) -> bool:
-        return peer != self.own_index and self._services.clock.watch_peer(peer).is_suspected
+        return peer != self.own_index and self._watch_peer(peer).is_suspected
 
     def call_after_ticks(self, tick_count: float, callback: Callback) -> None:
         self._services.clock.call_after_ticks(tick_count, self._defer(callback))
@@ -161,6 +163,11 @@ class SessionContext:
         observations = self._record.observations
         if observation not in observations and len(observations) < MAX_OBSERVATIONS:
             observations.append(observation)
+
+    def _watch_peer(self, peer: int) -> PeerState:
+        if peer not in self.neighbors:
+            self.watched_peers.add(peer)
+        return self._services.clock.watch_peer(peer)
 
     def _defer(self, callback: Callback) -> Callback:
         """Return a trigger that queues `callback` as a job, and does not keep it alive after `end`."""

@@ -18,6 +18,7 @@ from peermean.statistics.layout import build_layout
 MAX_RUNNING_SESSIONS = 64
 SLOT_SECONDS = 120.0
 """A session that stays in one phase for this long no longer counts toward `MAX_RUNNING_SESSIONS`."""
+COLLECTOR_PRIORITY = -1
 LINGER_TICKS = 3
 """How long a finished session keeps serving, so that slower neighbors need not fetch the whole outcome."""
 MAX_QUEUED_BYTES_PER_PEER = 64 * 2**20
@@ -62,7 +63,9 @@ class SessionPool:
             size += QUEUED_FRAME_OVERHEAD_BYTES
             self._queued_bytes[sender] += size
             job = partial(self._deliver_frame, sender, frame, size)
-            self._services.scheduler.add_job(session.context.priority, job)
+            # Every member waits for a collector, so its reports and votes precede older sessions' work.
+            priority = COLLECTOR_PRIORITY if isinstance(frame, Relayed) else session.context.priority
+            self._services.scheduler.add_job(priority, job)
         elif not isinstance(frame, Relayed):
             self.handle_unexpected_frame(sender, session_id)
 
@@ -106,6 +109,8 @@ class SessionPool:
             if session.record.finished_at is not None and context.alive_until_ticks < clock.now_ticks:
                 self._end_session(session)
                 continue
+            for peer in context.watched_peers:
+                clock.watch_peer(peer)
             for peer in context.outbox.list_waiting_peers():
                 clock.watch_peer(peer)
                 context.outbox.flush(peer)

@@ -14,6 +14,7 @@ import importlib
 import json
 import logging
 import os
+import pkgutil
 import sys
 from pathlib import Path
 from typing import NoReturn
@@ -33,6 +34,10 @@ PRELOADED_MODULES = (
     "peermean.statistics.constraints",
 )
 """Modules that a node would otherwise import on first use, each into its own memory."""
+
+ENGINE_VARIABLE = "PEERMEAN_TEST_ENGINE"
+"""Names another class for the honest nodes, so that benchmarks can compare designs."""
+DEFAULT_ENGINE = "peermean.protocol.engine:Engine"
 
 logger = logging.getLogger(__name__)
 
@@ -57,7 +62,8 @@ def launch_nodes(directory: Path, names: set[str]) -> None:
 
 def _get_engine_class(strategy: str | None) -> type[Engine]:
     if strategy is None:
-        return Engine
+        engine_class: type[Engine] = pkgutil.resolve_name(os.environ.get(ENGINE_VARIABLE, DEFAULT_ENGINE))
+        return engine_class
     from peermean.testing.cheaters import get_engine_class
 
     return get_engine_class(strategy)

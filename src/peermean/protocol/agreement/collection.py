@@ -26,6 +26,8 @@ from peermean.protocol.step import Context, Handlers, ProtocolViolationError, St
 from peermean.roster import FAULT_BOUND
 
 POLL_AFTER_IDLE_TICKS = 3
+EARLY_POLL_SHARE = 0.04
+"""In a large roster, resuming members keep reports arriving, so idleness alone would start the polls late."""
 ASK_NEIGHBORS_AFTER_TICKS = 12
 REPORT_TIMEOUT_TICKS = 40
 DEALING_DEADLINE_TICKS = 230
@@ -166,10 +168,12 @@ class ReportCollector(Step):
             self._start_report_timer(attempt)
         attempt.ticks_since_quorum += 1
         is_overdue = attempt.ticks_since_quorum >= ASK_NEIGHBORS_AFTER_TICKS
-        if is_overdue or attempt.idle_ticks >= POLL_AFTER_IDLE_TICKS:
-            self._poll_members(attempt, self._list_awaited_members(attempt))
+        awaited_members = self._list_awaited_members(attempt)
+        are_few = len(awaited_members) <= EARLY_POLL_SHARE * self.context.roster.member_count
+        if is_overdue or are_few or attempt.idle_ticks >= POLL_AFTER_IDLE_TICKS:
+            self._poll_members(attempt, awaited_members)
         if is_overdue:
-            for member in self._list_awaited_members(attempt):
+            for member in awaited_members:
                 holders = self._list_reported_neighbors(member)[: FAULT_BOUND + 1]
                 self._request_evidence(attempt, holders, EvidenceRequest(member, ()))
                 if member not in self._queried_members:

@@ -43,8 +43,9 @@ TAKEOVER_TICKS = 16
 """Per earlier auditor, counted from this member's own mixing result."""
 MIXING_TIMEOUT_TICKS = 140
 WATCHING_RANK_COUNT = 4
-ROW_TIMEOUT_TICKS = 3
-MAX_FETCHED_ROW_SHARE = 0.1
+ROW_CHECK_TICKS = 2
+MAX_ROW_CHECKS = 8
+MAX_FETCHED_ROW_SHARE = 0.02
 
 
 class Auditor(Step):
@@ -136,7 +137,7 @@ class Auditor(Step):
             return
         self._candidate = self.publish_candidate(self._mixing_result, is_direct=False)
         self._missing_rows = set(np.flatnonzero(self._manifest.dealer_mask).tolist())
-        self.context.call_after_ticks(ROW_TIMEOUT_TICKS, partial(self._check_row_progress, 0, 0))
+        self.context.call_after_ticks(ROW_CHECK_TICKS, partial(self._check_row_progress, 1))
 
     def publish_candidate(self, vector: FieldVector, is_direct: bool) -> CandidateCheck:
         assert self._view is not None
@@ -164,24 +165,20 @@ class Auditor(Step):
         if self._fetcher is not None:
             self._fetcher.handle_reply(sender, reply)
 
-    def _check_row_progress(self, earlier_report_count: int, stall_count: int) -> None:
-        """Once reports stop arriving, fetch the values of the remaining rows."""
+    def _check_row_progress(self, check_count: int) -> None:
+        """Fetch the values of the remaining rows, once they are few or their reports are overdue."""
         candidate = self._candidate
         if candidate is None or self._fetcher is None:
             return
-        stall_count += len(self._reporters) == earlier_report_count
-        is_nearly_complete = (
-            len(self._missing_rows) <= MAX_FETCHED_ROW_SHARE * self.context.roster.member_count
-        )
-        if stall_count >= (1 if is_nearly_complete else 4):
+        few_row_count = MAX_FETCHED_ROW_SHARE * self.context.roster.member_count + FAULT_BOUND
+        if len(self._missing_rows) <= few_row_count or check_count >= MAX_ROW_CHECKS:
             self._fetcher.fetch(
                 sorted(self._missing_rows),
                 lambda vertex, value, _: self._set_row(vertex, candidate.compute_row(value)),
                 on_complete=lambda: None,
             )
         else:
-            check = partial(self._check_row_progress, len(self._reporters), stall_count)
-            self.context.call_after_ticks(ROW_TIMEOUT_TICKS, check)
+            self.context.call_after_ticks(ROW_CHECK_TICKS, partial(self._check_row_progress, check_count + 1))
 
     def _set_row(self, vertex: int, row: FieldVector) -> None:
         candidate = self._candidate

@@ -9,7 +9,7 @@ from peermean.protocol.step import Context
 
 LIAR_SESSION_COUNT = 500
 STALLER_SESSION_COUNT = 50
-SILENT_SESSION_COUNT = 10
+SILENT_SESSION_COUNT = 50
 """Short, because an honest member under overload can be silent too."""
 
 

@@ -30,6 +30,7 @@ from peermean.protocol.mixing.streams import Stream
 from peermean.protocol.step import Context
 
 NONCE_SIZE = 8
+FIRST_STATE_TIMEOUT_TICKS = 2
 CHECK_INTERVAL_TICKS = 1
 REPLY_TIMEOUT_TICKS = 3
 CONNECT_TIMEOUT_TICKS = 3
@@ -161,10 +162,18 @@ class StreamFetcher:
         if source == self._context.own_index:
             self._start_recomputation(stream.vertex)
             return
-        fetch.wait = _Wait(source, stream.next_round)
+        wait = fetch.wait = _Wait(source, stream.next_round)
+        self._context.call_after_ticks(
+            FIRST_STATE_TIMEOUT_TICKS, partial(self._check_first_state, fetch, wait)
+        )
         if source not in fetch.accepted_sources:
             fetch.accepted_sources.add(source)
             self._context.send(source, StreamRequest(stream.vertex, stream.next_round, self._nonce))
+
+    def _check_first_state(self, fetch: _Fetch, wait: _Wait) -> None:
+        """Query a source that has sent nothing at all, even under load, when the periodic check is suspended."""
+        if fetch.is_pending(wait) and not wait.is_queried:
+            self._query_source(fetch, wait)
 
     def _replace_overdue_source(self, fetch: _Fetch, wait: _Wait) -> None:
         fetch.overdue_sources[wait.source] = wait
@@ -191,7 +200,7 @@ class StreamFetcher:
         wait.is_queried = True
         context.send(wait.source, StallQuery(fetch.stream.vertex, wait.round_index))
         tick_count = REPLY_TIMEOUT_TICKS + (0 if wait.source in context.neighbors else CONNECT_TIMEOUT_TICKS)
-        context.call_after_idle_ticks(tick_count, partial(self._handle_reply_timeout, fetch, wait))
+        context.call_after_ticks(tick_count, partial(self._handle_reply_timeout, fetch, wait))
         context.call_after_idle_ticks(EXCUSE_INTERVAL_TICKS, partial(self._allow_expiry, wait))
 
     def _handle_reply_timeout(self, fetch: _Fetch, wait: _Wait) -> None:

@@ -1,0 +1,48 @@
+"""Designs that the default engine is measured against (journal/speed.md).
+
+    PYTHONPATH=. PEERMEAN_TEST_ENGINE=benchmarks.alternatives.engines:DirectSumEngine \\
+        python -m benchmarks.burst --cheater-share 0
+"""
+
+from peermean.protocol.audit.auditor import Auditor
+from peermean.protocol.engine import Engine
+from peermean.protocol.mixing.consensus import Mixing
+from peermean.protocol.session import Session
+from peermean.protocol.session_context import SessionContext
+
+
+class _DirectVoteContext(SessionContext):
+    def send_to_collector(self, collector, message):
+        self.send(collector, message)
+
+
+class _DirectVoteSession(Session):
+    context_class = _DirectVoteContext
+
+
+class DirectVoteEngine(Engine):
+    """Every member opens a connection to each coordinator and auditor, instead of relaying."""
+
+    session_class = _DirectVoteSession
+
+
+class _NoMixing(Mixing):
+    def start(self, manifest):
+        self.manifest = manifest
+
+
+class _DirectSumAuditor(Auditor):
+    def start(self, manifest):
+        super().start(manifest)
+        self._advance_rotation(0)
+
+
+class _DirectSumSession(Session):
+    mixing_class = _NoMixing
+    auditor_class = _DirectSumAuditor
+
+
+class DirectSumEngine(Engine):
+    """No mixing: the auditor fetches and adds every value at once, as it otherwise does after a lie."""
+
+    session_class = _DirectSumSession
