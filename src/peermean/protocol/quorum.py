@@ -31,7 +31,7 @@ GRACE_TICKS = 8
 TOLERATED_UNCOVERED_COUNT = 2
 """Up to this many vertices, verifying evidence is cheaper than polling for more votes."""
 UNAWAITED_UNCOVERED_SHARE = 0.004
-"""In a large roster a few vertices always stay uncovered, so the collector does not wait for the last ones."""
+"""In a large roster a few vertices always stay uncovered, so the collector does not wait for them."""
 RETAINED_VOTES_PER_MEMBER = 4
 LISTED_NAME_COUNT = 5
 

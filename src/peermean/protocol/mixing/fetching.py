@@ -171,7 +171,7 @@ class StreamFetcher:
             self._context.send(source, StreamRequest(stream.vertex, stream.next_round, self._nonce))
 
     def _check_first_state(self, fetch: _Fetch, wait: _Wait) -> None:
-        """Query a source that has sent nothing at all, even under load, when the periodic check is suspended."""
+        """Query a source that has sent nothing at all. Unlike the periodic check, this runs under load."""
         if fetch.is_pending(wait) and not wait.is_queried:
             self._query_source(fetch, wait)
 
