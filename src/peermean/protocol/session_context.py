@@ -69,6 +69,8 @@ class SessionContext:
         self._record = record
         self._dispatch = dispatch
         self._scratch_prefix = get_scratch_prefix(record.session_id)
+        self._stored_keys = set(services.host.list_keys(self._scratch_prefix))
+        """Most loads only look for a record from before a restart, and need not reach the store."""
         self._relayed_messages: defaultdict[int, list[Message]] = defaultdict(list)
         self._polling_collectors: set[int] = set()
         self._polled_members: set[int] = set()
@@ -140,10 +142,13 @@ class SessionContext:
         self._services.scheduler.add_job(self.priority, partial(self._run_job, callback))
 
     def store(self, key: str, value: bytes) -> None:
-        self._services.host.write(self._scratch_prefix + key, value)
+        key = self._scratch_prefix + key
+        self._stored_keys.add(key)
+        self._services.host.write(key, value)
 
     def load(self, key: str) -> bytes | None:
-        return self._services.host.read(self._scratch_prefix + key)
+        key = self._scratch_prefix + key
+        return self._services.host.read(key) if key in self._stored_keys else None
 
     def call_when_durable(self, callback: Callback) -> None:
         self._services.scheduler.call_when_durable(self._defer(callback))

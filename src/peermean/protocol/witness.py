@@ -71,6 +71,8 @@ class Witness:
         self._started_at_seconds = host.get_monotonic_seconds()
         self._nonce = host.generate_random_bytes(16)
         self._answers: dict[int, Progress | None] = {}
+        self._peer_records: dict[int, WitnessStore] = {}
+        """The neighbors' records that were written since the start."""
         self._store_frame: bytes | None = None
         self._acknowledged: set[int] = set()
         self._waiting: list[Callback] = []
@@ -104,6 +106,7 @@ class Witness:
         stored = self._read_peer_record(peer)
         if stored is None or frame.counter >= stored.counter:
             if frame != stored:
+                self._peer_records[peer] = frame
                 self._host.write(f"{_PEERS_PREFIX}{peer}", encode(frame))
             acknowledgement = encode(WitnessAcknowledgement(frame.counter))
             self._call_when_durable(lambda: self._host.send_frame(peer, acknowledgement))
@@ -143,6 +146,8 @@ class Witness:
         return len(self._neighbors) - FAULT_BOUND
 
     def _read_peer_record(self, peer: int) -> WitnessStore | None:
+        if peer in self._peer_records:
+            return self._peer_records[peer]
         stored = self._host.read(f"{_PEERS_PREFIX}{peer}")
         return msgspec.msgpack.decode(stored, type=WitnessStore) if stored else None
 
@@ -173,6 +178,7 @@ class Witness:
             progress.counter = max(progress.counter, highest_counter) + RECOVERY_COUNTER_STEP
         if is_behind and self._has_own_record:
             self._host.delete_prefix(_PEERS_PREFIX)  # The records of the neighbors are as old as the disk.
+            self._peer_records.clear()
         self.is_ready = True
         self._waiting.append(lambda: None)
         self._start_batch()
