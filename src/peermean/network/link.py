@@ -180,6 +180,7 @@ class Link(asyncio.Protocol):
         return b"".join(records)
 
     def _deliver_frames(self, plaintext: bytes) -> None:
+        now_seconds = time.monotonic()
         for frame_type, payload in self.decoder.decode_frames(plaintext):
             if self._is_aborted or self._acknowledged_count is not None:
                 return
@@ -188,7 +189,7 @@ class Link(asyncio.Protocol):
                 self._received_count += 1
                 self._counters.frames_received += 1
                 if not self.is_closing:
-                    self.last_activity_seconds = time.monotonic()
+                    self.last_activity_seconds = now_seconds
                 self.owner.handle_frame(payload)
             elif frame_type == CLOSE_FRAME and self._socket is not None:
                 self._acknowledged_count = int.from_bytes(payload)

@@ -37,6 +37,7 @@ MESSAGE_TYPES: tuple[type[Message], ...] = (
 )
 MAX_RESENDS_PER_PEER = 16
 MAX_EARLY_MESSAGES_PER_PEER = 32
+_MESSAGE_FRAMES = (Direct, Relayed)
 
 _message_decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     reduce(operator.or_, MESSAGE_TYPES)
@@ -122,7 +123,7 @@ class Session:
 
     def handle_frame(self, peer: int, frame: SessionFrame | Relayed) -> None:
         broadcaster = self.context.broadcaster
-        if isinstance(frame, Direct | Relayed):
+        if isinstance(frame, _MESSAGE_FRAMES):
             self.dispatch(peer, decode_message(frame.body))
         elif isinstance(frame, Gossip):
             if broadcaster.accept_gossip(peer, frame):

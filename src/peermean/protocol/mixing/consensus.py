@@ -113,7 +113,9 @@ class Mixing(Step):
             self._fetcher.reject_source(state.vertex, sender)
             raise
         self._publish_state(stream, state.round_index)
-        self._advance_replicas()
+        if stream.is_awaited:
+            stream.is_awaited = False
+            self._advance_replicas()
 
     def handle_stream_request(self, sender: int, request: StreamRequest) -> None:
         if not self._subscriptions.admit_request(sender, request) or not self.is_started:
@@ -202,11 +204,13 @@ class Mixing(Step):
         output, recurrence = replica.output, replica.recurrence
         if recurrence is None:
             if output.value is None:
+                output.is_awaited = True
                 return False
             recurrence = replica.recurrence = Recurrence(self.manifest.schedule, output.value)
         round_index = recurrence.round_index
         for stream in replica.inputs:
             if round_index not in stream.sources:
+                stream.is_awaited = True
                 return False
         recurrence.advance_round([stream.get_codes(round_index) for stream in replica.inputs])
         if recurrence.is_finished:

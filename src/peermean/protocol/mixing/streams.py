@@ -34,6 +34,8 @@ class Stream:
         """The first missing round. A member that learns the value in the opening does not fetch round 0."""
         self.last_round = schedule.round_count - 1
         self.value: FieldVector | None = None
+        self.is_awaited = False
+        """Whether a replica is blocked on this stream. A state of any other stream cannot unblock one."""
         self._schedule = schedule
         self._length = length
         self._payloads: dict[int, bytes] = {}
