@@ -61,6 +61,8 @@ class EngineGroup:
         self._engine_class = engine_class
         self._versions_by_tag: dict[bytes, RosterEngine] = {}
         self.latest_roster: Roster | None = None
+        self.is_loaded = False
+        """Whether the versions that existed at the start are running. Until then, sessions are missing."""
         self._dropped_frame_senders: set[str] = set()
 
     @property
@@ -88,6 +90,7 @@ class EngineGroup:
                 self._update_members()
         if is_new_member and self.versions:
             self._store.delete_prefix(NEW_MEMBER_KEY)
+        self.is_loaded = True
 
     def release_drained_versions(self) -> None:
         """Disconnect the members that only superseded versions without running sessions need."""

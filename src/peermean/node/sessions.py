@@ -33,6 +33,7 @@ class SessionService:
     async def announce_session(self, spec: SessionSpec) -> str:
         """Announce `spec` under the newest roster and return the session's identifier."""
         self._check_storage()
+        self._check_loaded()
         if self._engines.current is None:
             raise ForbiddenError("the newest roster does not list this member")
         future: asyncio.Future[str] = asyncio.Future()
@@ -76,6 +77,7 @@ class SessionService:
         return _describe_session(version, version.engine.get_status(session_id))
 
     def list_sessions(self) -> list[SessionInfo]:
+        self._check_loaded()
         return [
             _describe_session(version, status)
             for version in self._engines.versions
@@ -104,12 +106,17 @@ class SessionService:
             with contextlib.suppress(NotFoundError):
                 version.engine.get_status(session_id)
                 return version
+        self._check_loaded()
         raise NotFoundError(f"this node does not know session {session_id}")
 
     def _handle_status_change(self, session_id: str) -> None:
         event = self._status_events.pop(session_id, None)
         if event is not None:
             event.set()
+
+    def _check_loaded(self) -> None:
+        if not self._engines.is_loaded:
+            raise UnavailableError("the node is starting and has not loaded its sessions yet; retry")
 
     def _check_storage(self) -> None:
         if self._store.error is not None:

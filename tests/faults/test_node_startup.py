@@ -1,0 +1,34 @@
+"""The API listens before the engines start, and must not deny stored sessions in between."""
+
+import asyncio
+
+import pytest
+
+from peermean.errors import NotFoundError, UnavailableError
+from peermean.identity import Identity
+from peermean.node.database import Database
+from peermean.node.engines import EngineGroup
+from peermean.node.sessions import SessionService
+from peermean.node.store import Store
+from peermean.protocol.engine import Engine
+
+SESSION_ID = "00" * 32
+
+
+async def check_answers_around_startup(directory):
+    store = Store(Database(directory), on_corruption=pytest.fail)
+    engines = EngineGroup(Identity.generate("member"), None, store, Engine)
+    sessions = SessionService(engines, store)
+    with pytest.raises(UnavailableError, match="starting"):
+        sessions.list_sessions()
+    with pytest.raises(UnavailableError, match="starting"):
+        sessions.get_session(SESSION_ID)
+    await engines.install_rosters([])
+    assert sessions.list_sessions() == []
+    with pytest.raises(NotFoundError):
+        sessions.get_session(SESSION_ID)
+    await store.close()
+
+
+def test_starting_node_asks_for_a_retry_instead_of_denying_sessions(tmp_path):
+    asyncio.run(check_answers_around_startup(tmp_path))
