@@ -2,6 +2,7 @@ import random
 
 import pytest
 from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from peermean.crypto.signatures import SigningKey, verify_signature
 from peermean.crypto.tls_certificates import compute_subject_name, extract_public_key
@@ -12,6 +13,11 @@ def test_rfc_8032_vector():
     key = SigningKey(bytes.fromhex("4ccd089b28ff96da9db6c346ec114e0f5b8a319f35aba624da8cf6ed4fb8a6fb"))
     assert key.public_key.hex() == "3d4017c3e843895a92b70aa74d1b7ebc9c982ccf2ec4968cc0cd55f12af4660c"
     assert key.sign(b"\x72").hex().startswith("92a009a9f0d4cab8720e820b5f642540a2b27b5416503f8f")
+
+
+def test_a_signature_from_another_process_is_verified():
+    key = Ed25519PrivateKey.from_private_bytes(bytes(range(32)))
+    assert verify_signature(key.public_key().public_bytes_raw(), b"digest", key.sign(b"digest"))
 
 
 @pytest.mark.parametrize("seed", range(20))

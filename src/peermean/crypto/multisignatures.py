@@ -2,8 +2,8 @@
 
 Points are encoded uncompressed, and a collector adds votes without subgroup checks. That is sound
 because every verification checks the subgroup of the sum. Keys are checked once, together with their
-proofs of possession. blst performs the operations on secret keys, in constant time; arkworks performs
-the public ones, because only its binding decodes unchecked points. See journal/roster.md.
+proofs of possession. blst signs in constant time, and hashes and pairs faster; arkworks adds points,
+because only its binding decodes unchecked ones. See journal/roster.md and journal/speed-contribution.md.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -12,8 +12,8 @@ from functools import cache, cached_property, lru_cache
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
-from py_arkworks_bls12381 import GT, G1Point, G2Point
-from pyblst import BlstP1Element, BlstP2Element
+from py_arkworks_bls12381 import G1Point, G2Point
+from pyblst import BlstP1Element, BlstP2Element, final_verify, miller_loop
 
 VOTE_KEY_SIZE = 192
 VOTE_SIGNATURE_SIZE = 96
@@ -21,7 +21,6 @@ VOTE_SIGNATURE_SIZE = 96
 _GROUP_ORDER = 0x73EDA753299D7D483339D80809A1D80553BDA402FFFE5BFEFFFFFFFF00000001
 _VOTE_DOMAIN = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 _POSSESSION_DOMAIN = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
-_NEGATED_GENERATOR = -G2Point()
 
 
 class VoteSecretKey:
@@ -36,13 +35,13 @@ class VoteSecretKey:
         return G2Point.from_compressed_bytes_unchecked(compressed).to_xy_bytes_be()
 
     def sign(self, digest: bytes) -> bytes:
-        return self._sign_message(digest, _VOTE_DOMAIN)
+        return self._sign_point(_hash_vote(digest))
 
     def prove_possession(self) -> bytes:
-        return self._sign_message(self.public_key, _POSSESSION_DOMAIN)
+        return self._sign_point(_hash_key(self.public_key))
 
-    def _sign_message(self, message: bytes, domain: bytes) -> bytes:
-        compressed = BlstP1Element().hash_to_group(message, domain).scalar_mul(self._scalar).compress()
+    def _sign_point(self, message: BlstP1Element) -> bytes:
+        compressed = message.scalar_mul(self._scalar).compress()
         return G1Point.from_compressed_bytes_unchecked(compressed).to_xy_bytes_be()
 
 
@@ -53,7 +52,7 @@ def verify_possession(public_key: bytes, proof: bytes) -> bool:
         signature = _decode_signature(proof)
     except ValueError:
         return False
-    return _check_pairing(G1Point.hash_to_curve(public_key, _POSSESSION_DOMAIN), key, signature)
+    return _check_pairing(_hash_key(public_key), key, signature)
 
 
 def aggregate_signatures(signatures: Iterable[bytes]) -> bytes:
@@ -123,9 +122,14 @@ def _sum_signatures(points: Mapping[int, G1Point], signers: Iterable[int]) -> G1
     return sum(map(points.__getitem__, signers), G1Point.identity())
 
 
-@lru_cache(maxsize=64)
-def _hash_vote(digest: bytes) -> G1Point:
-    return G1Point.hash_to_curve(digest, _VOTE_DOMAIN)
+def _hash_key(public_key: bytes) -> BlstP1Element:
+    return BlstP1Element().hash_to_group(public_key, _POSSESSION_DOMAIN)
+
+
+@lru_cache(maxsize=256)
+def _hash_vote(digest: bytes) -> BlstP1Element:
+    """Cached, because a voter later verifies the certificate of the same digest."""
+    return BlstP1Element().hash_to_group(digest, _VOTE_DOMAIN)
 
 
 @lru_cache(maxsize=128)
@@ -137,9 +141,11 @@ def _verify_vote(digest: bytes, key: G2Point, signature: bytes) -> bool:
         return False
 
 
-def _check_pairing(message: G1Point, key: G2Point, signature: G1Point) -> bool:
-    return (
-        key != G2Point.identity()
-        and signature.is_in_subgroup()
-        and GT.pairing_check([message, signature], [key, _NEGATED_GENERATOR])
+def _check_pairing(message: BlstP1Element, key: G2Point, signature: G1Point) -> bool:
+    if key == G2Point.identity() or not signature.is_in_subgroup():
+        return False
+    blst_key = BlstP2Element().uncompress(key.to_compressed_bytes())
+    blst_signature = BlstP1Element().uncompress(signature.to_compressed_bytes())
+    return bool(
+        final_verify(miller_loop(message, blst_key), miller_loop(blst_signature, _get_blst_generator()))
     )
