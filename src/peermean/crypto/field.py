@@ -27,6 +27,7 @@ FieldMatrix = NDArray[np.uint32]
 
 ELEMENT_SIZE = 4
 _WIRE_TYPE = np.dtype("<u4")
+_MODULUS_SCALAR = np.uint32(MODULUS)
 
 
 def reduce_integers(values: ArrayLike) -> FieldVector:
@@ -37,14 +38,14 @@ def reduce_integers(values: ArrayLike) -> FieldVector:
 def add_vectors(left: FieldVector, right: FieldVector) -> FieldVector:
     """Add elementwise, with numpy's broadcasting."""
     total = left + right
-    np.minimum(total, total - np.uint32(MODULUS), out=total)
+    np.minimum(total, total - _MODULUS_SCALAR, out=total)
     return total
 
 
 def subtract_vectors(left: FieldVector, right: FieldVector) -> FieldVector:
     """Subtract elementwise, with numpy's broadcasting."""
     difference = left - right
-    np.minimum(difference, difference + np.uint32(MODULUS), out=difference)
+    np.minimum(difference, difference + _MODULUS_SCALAR, out=difference)
     return difference
 
 
@@ -115,9 +116,17 @@ def decode_vector(data: bytes | memoryview, length: int) -> FieldVector:
     if len(data) != ELEMENT_SIZE * length:
         raise ValueError(f"vector has {len(data)} bytes, expected {ELEMENT_SIZE * length}")
     vector = np.frombuffer(data, _WIRE_TYPE)
-    if length and vector.max() >= MODULUS:
+    if _find_maximum(vector) >= MODULUS:
         raise ValueError(f"vector has an element that is not below the modulus {MODULUS}")
     return vector
+
+
+@compile_kernel(INPUT_VECTOR)
+def _find_maximum(vector: FieldVector) -> np.uint32:
+    maximum = np.uint32(0)
+    for index in range(len(vector)):
+        maximum = max(maximum, vector[index])
+    return maximum
 
 
 @compile_kernel(VECTOR, INPUT_VECTOR, INTEGER)

@@ -24,7 +24,13 @@ from peermean.crypto.extension import (
 )
 from peermean.crypto.field import FieldMatrix, FieldVector, expand_seed
 from peermean.crypto.hashing import compute_digest
-from peermean.crypto.modular import INPUT_MATRIX, add_elements, compile_kernel, compute_inner_product
+from peermean.crypto.modular import (
+    INPUT_MATRIX,
+    INPUT_VECTOR,
+    add_elements,
+    compile_kernel,
+    compute_inner_product,
+)
 
 FINGERPRINT_LENGTH = EXTENSION_DEGREE
 DEFAULT_ROW_LENGTH = 256
@@ -51,8 +57,9 @@ class Challenge:
 
     def compute_fingerprint(self, vector: FieldVector) -> FieldVector:
         """Return the 4 coordinates of the fingerprint of `vector`."""
-        fingerprint: FieldVector = self.compute_fingerprints(vector[np.newaxis])[0]
-        return fingerprint
+        if vector.shape != (self.length,):
+            raise ValueError(f"vector has shape {vector.shape}, expected length {self.length}")
+        return _evaluate_vector(np.ascontiguousarray(vector), self._powers)
 
     def compute_fingerprints(self, matrix: FieldMatrix) -> FieldMatrix:
         """Return the fingerprint of each row of `matrix`, as a row of 4 coordinates."""
@@ -61,20 +68,26 @@ class Challenge:
         return _evaluate_rows(np.ascontiguousarray(matrix), self._powers)
 
 
-@compile_kernel(INPUT_MATRIX, INPUT_MATRIX)
-def _evaluate_rows(matrix: FieldMatrix, powers: FieldMatrix) -> FieldMatrix:
-    """Apply Horner's rule to segments of each row; the last column of `powers` is the multiplier."""
+@compile_kernel(INPUT_VECTOR, INPUT_MATRIX)
+def _evaluate_vector(vector: FieldVector, powers: FieldMatrix) -> FieldVector:
+    """Apply Horner's rule to segments of `vector`; the last column of `powers` is the multiplier."""
     segment_length = powers.shape[1] - 1
     multiplier = powers[:, segment_length].copy()
-    last_start = (matrix.shape[1] - 1) // segment_length * segment_length
-    fingerprints = np.zeros((len(matrix), EXTENSION_DEGREE), np.uint32)
+    last_start = (len(vector) - 1) // segment_length * segment_length
+    fingerprint = np.zeros(EXTENSION_DEGREE, np.uint32)
+    for start in range(last_start, -1, -segment_length):
+        segment = vector[start : start + segment_length]
+        if start < last_start:
+            fingerprint = multiply_extension_elements(fingerprint, multiplier)
+        for coordinate in range(EXTENSION_DEGREE):
+            segment_value = compute_inner_product(segment, powers[coordinate])
+            fingerprint[coordinate] = add_elements(fingerprint[coordinate], segment_value)
+    return fingerprint
+
+
+@compile_kernel(INPUT_MATRIX, INPUT_MATRIX)
+def _evaluate_rows(matrix: FieldMatrix, powers: FieldMatrix) -> FieldMatrix:
+    fingerprints = np.empty((len(matrix), EXTENSION_DEGREE), np.uint32)
     for row_index in range(len(matrix)):
-        fingerprint = fingerprints[row_index]
-        for start in range(last_start, -1, -segment_length):
-            segment = matrix[row_index, start : start + segment_length]
-            if start < last_start:
-                fingerprint[:] = multiply_extension_elements(fingerprint, multiplier)
-            for coordinate in range(EXTENSION_DEGREE):
-                segment_value = compute_inner_product(segment, powers[coordinate])
-                fingerprint[coordinate] = add_elements(fingerprint[coordinate], segment_value)
+        fingerprints[row_index] = _evaluate_vector(matrix[row_index], powers)
     return fingerprints

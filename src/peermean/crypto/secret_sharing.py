@@ -8,7 +8,9 @@ from collections.abc import Mapping
 from functools import lru_cache
 from math import prod
 
-from peermean.crypto.field import MODULUS, FieldVector, combine_vectors
+import numpy as np
+
+from peermean.crypto.field import MODULUS, FieldMatrix, FieldVector, combine_vectors, multiply_matrices
 
 
 @lru_cache(maxsize=4096)
@@ -26,3 +28,18 @@ def interpolate_share(shares: Mapping[int, FieldVector], target: int) -> FieldVe
     if target in shares:
         return shares[target]
     return combine_vectors(compute_lagrange_weights(tuple(shares), target), list(shares.values()))
+
+
+def interpolate_shares(shares: Mapping[int, FieldVector], targets: range) -> dict[int, FieldVector]:
+    """Return `interpolate_share` for each of `targets`, from one matrix product."""
+    missing_points = tuple(target for target in targets if target not in shares)
+    weights = _compute_weight_matrix(tuple(shares), missing_points)
+    rows = multiply_matrices(weights, np.array(list(shares.values())))
+    vectors = {**shares, **dict(zip(missing_points, rows, strict=True))}
+    return {target: vectors[target] for target in targets}
+
+
+@lru_cache(maxsize=256)
+def _compute_weight_matrix(points: tuple[int, ...], targets: tuple[int, ...]) -> FieldMatrix:
+    weights = [compute_lagrange_weights(points, target) for target in targets]
+    return np.array(weights, np.uint32).reshape(len(targets), len(points))

@@ -11,7 +11,7 @@ import numpy as np
 
 from peermean.crypto.field import FieldVector, encode_vector, subtract_vectors, sum_vectors
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
-from peermean.crypto.secret_sharing import interpolate_share
+from peermean.crypto.secret_sharing import interpolate_shares
 from peermean.protocol.contribution.headers import (
     compute_challenge_seed,
     compute_issuer_commitment,
@@ -128,7 +128,7 @@ class DealingBuilder:
         if item == INPUT_ITEM:
             basis[0] = self.masked_input
         points = range(0 if 0 in basis else 1, degree + 1)
-        vectors = {point: interpolate_share(basis, point) for point in points}
+        vectors = interpolate_shares(basis, points)
         return Sharing(
             vectors, {point: seeds.get(point) or encode_vector(vectors[point]) for point in points}
         )

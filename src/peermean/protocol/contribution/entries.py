@@ -7,11 +7,11 @@ proof is then checked against the result. The manifest, not the entry, ensures t
 certified.
 """
 
-from peermean.crypto.field import FieldVector, subtract_vectors, sum_vectors
+from peermean.crypto.field import FieldVector, subtract_vectors
 from peermean.crypto.range_proof import verify_proof
 from peermean.protocol.certificates import Entry
 from peermean.protocol.contribution.headers import compute_excerpt_digest
-from peermean.protocol.contribution.items import evaluate_table, get_secret_point
+from peermean.protocol.contribution.items import evaluate_table, get_secret_point, sum_table_rows
 from peermean.protocol.contribution.messages import EntryRequest, Excerpt
 from peermean.protocol.contribution.scheme import PublicDealing
 from peermean.protocol.step import ProtocolViolationError
@@ -22,12 +22,8 @@ def verify_entry(dealing: PublicDealing, request: EntryRequest) -> Entry:
     scheme, commitment = dealing.scheme, dealing.header.commitment
     if len(request.mask_evidence) != scheme.degree:
         raise ProtocolViolationError(f"expected evidence for {scheme.degree} masks")
-    fingerprint = sum_vectors(
-        [
-            dealing.get_fingerprints(get_secret_point(item, scheme.degree))[item]
-            for item in range(dealing.item_count)
-        ]
-    )
+    secret_points = tuple(get_secret_point(item, scheme.degree) for item in range(dealing.item_count))
+    fingerprint = sum_table_rows(dealing.header.fingerprints, secret_points)
     used_dealings = [b""] * scheme.degree
     for offset, evidence in enumerate(request.mask_evidence):
         if isinstance(evidence, Excerpt):

@@ -22,10 +22,10 @@ from blake3 import blake3
 from peermean.crypto.field import (
     FieldMatrix,
     FieldVector,
-    compute_inner_products,
     decode_vector,
     encode_vector,
     expand_seed,
+    multiply_matrices,
 )
 from peermean.crypto.fingerprint import FINGERPRINT_LENGTH
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
@@ -83,14 +83,25 @@ def expand_payload(payload: bytes, length: int) -> FieldVector:
 
 def encode_table(rows: Iterable[FieldVector]) -> bytes:
     """Encode the fingerprints at `TABLE_POINTS`."""
-    return b"".join(encode_vector(row.reshape(-1)) for row in rows)
+    return b"".join(map(encode_vector, rows))
 
 
 def evaluate_table(table: bytes, row_count: int, point: int) -> FieldVector:
     """Return the `row_count` fingerprints that `table` implies at `point`, as a matrix."""
     rows = decode_peer_vector(table, SHARE_THRESHOLD * row_count * FINGERPRINT_LENGTH)
-    fingerprints = compute_inner_products(_get_table_weights(point), rows.reshape(SHARE_THRESHOLD, -1).T)
+    fingerprints = multiply_matrices(_get_table_weights(point), rows.reshape(SHARE_THRESHOLD, -1))
     return fingerprints.reshape(row_count, FINGERPRINT_LENGTH)
+
+
+def sum_table_rows(table: bytes, points: tuple[int, ...]) -> FieldVector:
+    """Return the sum of the fingerprints that `table` implies for each row `i` at `points[i]`."""
+    rows = decode_peer_vector(table, SHARE_THRESHOLD * len(points) * FINGERPRINT_LENGTH)
+    return multiply_matrices(_get_row_weights(points), rows.reshape(-1, FINGERPRINT_LENGTH)).ravel()
+
+
+@cache
+def _get_row_weights(points: tuple[int, ...]) -> FieldMatrix:
+    return np.concatenate([_get_table_weights(point) for point in points]).T.reshape(1, -1).copy()
 
 
 @cache

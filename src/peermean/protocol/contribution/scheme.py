@@ -7,11 +7,14 @@ open the same value.
 """
 
 from functools import cached_property
+from typing import NamedTuple
+from weakref import WeakKeyDictionary
 
 import numpy as np
 
 from peermean.crypto.field import FieldVector
 from peermean.crypto.fingerprint import Challenge
+from peermean.crypto.hashing import compute_digest
 from peermean.protocol.contribution.headers import (
     compute_challenge_seed,
     compute_dealing_digest,
@@ -29,9 +32,15 @@ from peermean.protocol.contribution.items import (
 )
 from peermean.protocol.contribution.lane_masks import LaneGeometry, compute_group_fingerprints
 from peermean.protocol.contribution.messages import DealingHeader
-from peermean.protocol.step import ProtocolViolationError
+from peermean.protocol.step import Context, ProtocolViolationError
 from peermean.roster import Roster
 from peermean.statistics.layout import Layout
+
+
+class _HeaderDigests(NamedTuple):
+    encoding_digest: bytes
+    dealing_digest: bytes
+    challenge_seed: bytes
 
 
 class Scheme:
@@ -43,6 +52,7 @@ class Scheme:
         self.layout = layout
         self.degree = len(roster.neighbors[0])
         self.lane_item = get_lane_item(self.degree)
+        self._header_digests: dict[int, _HeaderDigests] = {}
 
     @cached_property
     def lane_geometry(self) -> LaneGeometry:
@@ -52,6 +62,19 @@ class Scheme:
         if holder not in self.roster.neighbors[dealer]:
             raise ProtocolViolationError(f"member {holder} is not a neighbor of member {dealer}")
         return self.roster.neighbors[dealer].index(holder) + 1
+
+    def digest_header(self, dealer: int, header: DealingHeader) -> tuple[bytes, bytes]:
+        """Validate `header` and return its dealing digest and challenge seed. Cached for each `dealer`."""
+        encoding_digest = compute_digest("header encoding", header)
+        digests = self._header_digests.get(dealer)
+        if digests is None or digests.encoding_digest != encoding_digest:
+            validate_header(header, self.degree)
+            digests = self._header_digests[dealer] = _HeaderDigests(
+                encoding_digest,
+                compute_dealing_digest(self.session_id, dealer, header),
+                compute_challenge_seed(self.session_id, dealer, header.commitment),
+            )
+        return digests.dealing_digest, digests.challenge_seed
 
     def create_challenge(self, challenge_seed: bytes) -> Challenge:
         return self.layout.circuit.create_challenge(challenge_seed)
@@ -66,18 +89,26 @@ class Scheme:
         return self.lane_geometry.scatter_values(dealt_vector) if item == self.lane_item else dealt_vector
 
 
+_schemes: WeakKeyDictionary[Context, Scheme] = WeakKeyDictionary()
+
+
+def get_scheme(context: Context) -> Scheme:
+    """Return the scheme that all steps of `context` share, and with it the header digests and geometry."""
+    if context not in _schemes:
+        _schemes[context] = Scheme(context.roster, context.session_id, context.layout)
+    return _schemes[context]
+
+
 class PublicDealing:
     """A well-formed header and its derived values. A failed check raises ProtocolViolationError."""
 
     def __init__(self, scheme: Scheme, dealer: int, header: DealingHeader) -> None:
-        validate_header(header, scheme.degree)
+        self.digest, self.challenge_seed = scheme.digest_header(dealer, header)
         self.scheme = scheme
         self.dealer = dealer
         self.header = header
         self.item_count = len(header.commitment.share_hashes)
         self.has_lane_mask = bool(header.commitment.lane_roots)
-        self.digest = compute_dealing_digest(scheme.session_id, dealer, header)
-        self.challenge_seed = compute_challenge_seed(scheme.session_id, dealer, header.commitment)
 
     @cached_property
     def challenge(self) -> Challenge:
@@ -99,8 +130,11 @@ class PublicDealing:
         if len(payloads) != self.item_count:
             raise ProtocolViolationError(f"expected {self.item_count} payloads, got {len(payloads)}")
         vectors = [self._expand_committed(item, point, payload) for item, payload in enumerate(payloads)]
-        matrix = np.stack([self.scheme.scatter_item(item, vector) for item, vector in enumerate(vectors)])
-        require_equal(self.challenge.compute_fingerprints(matrix), self.get_fingerprints(point), "a share")
+        fingerprints = [
+            self.challenge.compute_fingerprint(self.scheme.scatter_item(item, vector))
+            for item, vector in enumerate(vectors)
+        ]
+        require_equal(np.concatenate(fingerprints), self.get_fingerprints(point), "a share")
         for item, binding in enumerate(self.header.bindings, start=1):
             if binding is not None:
                 challenge = self.scheme.create_challenge(binding.challenge_seed)

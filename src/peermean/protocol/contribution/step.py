@@ -4,7 +4,7 @@ from peermean.protocol.certificates import DealingCertificate, EntryCertificate,
 from peermean.protocol.contribution.dealer import Dealer
 from peermean.protocol.contribution.directory import CertificateDirectory
 from peermean.protocol.contribution.holder import Holder
-from peermean.protocol.contribution.scheme import Scheme
+from peermean.protocol.contribution.scheme import get_scheme
 from peermean.protocol.step import Callback, Context, Step
 from peermean.statistics.submission import Submission
 
@@ -16,7 +16,7 @@ class Contribution:
     holder_class: type[Holder] = Holder
 
     def __init__(self, context: Context, on_report: Callback) -> None:
-        scheme = Scheme(context.roster, context.session_id, context.layout)
+        scheme = get_scheme(context)
         self._own_index = context.own_index
         self._directory = CertificateDirectory(context)
         self.dealer = self.dealer_class(context, scheme, self._directory, on_report)

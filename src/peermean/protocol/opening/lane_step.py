@@ -10,7 +10,7 @@ from functools import partial
 
 from peermean.crypto.field import FieldVector
 from peermean.protocol.contribution.rounds import require_neighbor
-from peermean.protocol.contribution.scheme import Scheme
+from peermean.protocol.contribution.scheme import get_scheme
 from peermean.protocol.manifest import Manifest
 from peermean.protocol.opening.backlog import Backlog, require_neighborhood
 from peermean.protocol.opening.lane_committee import CommitteeMember
@@ -38,7 +38,7 @@ class LaneOpening(Step):
     def __init__(self, context: Context, on_complete: Callable[[LaneEvidence], None]) -> None:
         super().__init__(context)
         self._on_complete = on_complete
-        self._scheme = Scheme(context.roster, context.session_id, context.layout)
+        self._scheme = get_scheme(context)
         self._backlog = Backlog(context)
         self._stage = -1
         self._overdue_stage: int | None = None

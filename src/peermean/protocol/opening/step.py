@@ -14,7 +14,7 @@ from itertools import islice
 from peermean.crypto.field import FieldVector
 from peermean.protocol.contribution.items import SHARE_THRESHOLD
 from peermean.protocol.contribution.rounds import is_responsive
-from peermean.protocol.contribution.scheme import Scheme
+from peermean.protocol.contribution.scheme import get_scheme
 from peermean.protocol.manifest import Manifest
 from peermean.protocol.opening.assembler import VertexAssembler
 from peermean.protocol.opening.backlog import Backlog, require_neighborhood
@@ -46,7 +46,7 @@ class Opening(Step):
     def __init__(self, context: Context, on_value: Callable[[int], None]) -> None:
         super().__init__(context)
         self._on_value = on_value
-        self._scheme = Scheme(context.roster, context.session_id, context.layout)
+        self._scheme = get_scheme(context)
         self._backlog: Backlog | None = Backlog(context)
         self._values: dict[int, FieldVector] = {}
         self._assemblers: dict[int, VertexAssembler] = {}
