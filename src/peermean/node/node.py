@@ -12,6 +12,7 @@ from peermean.node.config import NodeConfig
 from peermean.node.database import CorruptionError, Database
 from peermean.node.documents import Health, NodeInfo, RosterInfo
 from peermean.node.engines import EngineGroup
+from peermean.node.memory import SessionReclaimer
 from peermean.node.roster_watcher import RosterWatcher
 from peermean.node.sessions import SessionService
 from peermean.node.store import Store
@@ -42,6 +43,7 @@ class Node:
         self.sessions = SessionService(self.engines, self.store)
         self._roster_watcher = roster_watcher
         self._automation = Automation(config, self.sessions)
+        self._reclaimer = SessionReclaimer()
 
     async def start(self) -> None:
         """Accept peer connections."""
@@ -53,6 +55,7 @@ class Node:
             self._roster_watcher.refresh()
             await self.engines.install_rosters(self._roster_watcher.rosters)
             self.engines.release_drained_versions()
+            self._reclaim_sessions()
             if self.get_health().status == "ready":
                 await self._automation.run_due_actions()
             await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
@@ -96,4 +99,11 @@ class Node:
                 for roster in self._roster_watcher.rosters
             ],
             neighbors=self.get_neighbor_health(),
+        )
+
+    def _reclaim_sessions(self) -> None:
+        engines = [version.engine for version in self.engines.versions]
+        self._reclaimer.reclaim_sessions(
+            sum(engine.counters["ended_sessions"] for engine in engines),
+            sum(engine.running_session_count for engine in engines),
         )

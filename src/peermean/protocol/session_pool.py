@@ -150,6 +150,7 @@ class SessionPool:
         del self.sessions[session.record.session_id]
         self._registry.save_record(session.record)  # It may have gained observations.
         session.context.end()
+        self._services.counters["ended_sessions"] += 1
 
     def _deliver_frame(self, sender: int, frame: SessionFrame | Relayed, size: int) -> None:
         self._queued_bytes[sender] -= size
