@@ -128,26 +128,31 @@ class Database:
             self._writer.execute("BEGIN IMMEDIATE")
             key_ranges = [(prefix, prefix + _LAST_CHARACTER) for prefix in deleted_prefixes]
             erased_count = self._erase(key_ranges + [(key, key) for key in values])
-            for key, value in values.items():
-                self._insert(key, value)
+            self._insert(values)
         return erased_count
 
     def _erase(self, key_ranges: list[tuple[str, str]]) -> int:
-        statement = "DELETE FROM records WHERE key BETWEEN ? AND ? RETURNING ciphertext_id"
-        ids = [row for key_range in key_ranges for row in self._writer.execute(statement, key_range)]
+        # DELETE ... RETURNING would create a temporary table for each range, although most are empty.
+        query = "SELECT key, ciphertext_id FROM records WHERE key BETWEEN ? AND ?"
+        ids = dict(row for key_range in key_ranges for row in self._writer.execute(query, key_range))
         if ids:
+            self._writer.executemany("DELETE FROM records WHERE key = ?", zip(ids.keys()))
             self._writer.execute("PRAGMA secure_delete = OFF")
             try:
-                self._writer.executemany("DELETE FROM ciphertexts WHERE id = ?", ids)
+                self._writer.executemany("DELETE FROM ciphertexts WHERE id = ?", zip(ids.values()))
             finally:
                 self._writer.execute("PRAGMA secure_delete = ON")
         return len(ids)
 
-    def _insert(self, key: str, value: bytes) -> None:
-        cipher_key = os.urandom(_CIPHER_KEY_SIZE)
-        ciphertext = AESGCM(cipher_key).encrypt(_NONCE, value, key.encode())
-        cursor = self._writer.execute("INSERT INTO ciphertexts (data) VALUES (?)", (ciphertext,))
-        self._writer.execute("INSERT INTO records VALUES (?, ?, ?)", (key, cipher_key, cursor.lastrowid))
+    def _insert(self, values: Mapping[str, bytes]) -> None:
+        cipher_keys = os.urandom(_CIPHER_KEY_SIZE * len(values))
+        cursor, records = self._writer.cursor(), []
+        for index, (key, value) in enumerate(values.items()):
+            cipher_key = cipher_keys[_CIPHER_KEY_SIZE * index : _CIPHER_KEY_SIZE * (index + 1)]
+            ciphertext = AESGCM(cipher_key).encrypt(_NONCE, value, key.encode())
+            cursor.execute("INSERT INTO ciphertexts (data) VALUES (?)", (ciphertext,))
+            records.append((key, cipher_key, cursor.lastrowid))
+        cursor.executemany("INSERT INTO records VALUES (?, ?, ?)", records)
 
     def commit(self) -> None:
         """Put the staged transaction on stable storage."""
