@@ -6,12 +6,17 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from peermean.errors import InvalidInputError, LimitExceededError
+from peermean.statistics.layout import build_layout
 from peermean.statistics.spec import (
     Constraint,
+    LaneSpec,
     Objective,
+    SessionSpec,
     decode_encoded_spec,
     decode_spec,
     encode_spec,
+    load_lazy_spec,
+    remove_catalog,
     validate_spec,
 )
 from tests.statistics.support import create_spec
@@ -30,6 +35,15 @@ def test_defaults_and_fixed_point_ranges():
     validate_spec(spec, 1000)
     assert (spec.decimals, spec.statistics, spec.needs_volumes) == (2, ("mean",), False)
     assert (spec.minimums.tolist(), spec.maximums.tolist()) == ([40_000, -7], [600_000, 110])
+
+
+def test_lazy_spec_has_the_ranges_and_lanes_of_the_decoded_one():
+    spec = parse_spec(max_volume=9)
+    lazy_spec = load_lazy_spec(encode_spec(spec))
+    assert (lazy_spec.minimums.tolist(), lazy_spec.maximums.tolist()) == ([40_000, -7], [600_000, 110])
+    assert (lazy_spec.lane_count, lazy_spec.max_volume) == (2, 9)
+    assert tuple(lazy_spec.lanes) == spec.lanes
+    assert encode_spec(lazy_spec) == encode_spec(spec)
 
 
 @pytest.mark.parametrize("closes_at", [1_800_000_000, "2027-01-15T08:00:00Z", "2027-01-15T02:00:00-06:00"])
@@ -132,3 +146,11 @@ def test_a_corrupted_encoding_is_rejected_or_canonical(position, replacement, re
     except (ValueError, InvalidInputError, LimitExceededError):
         return
     assert encode_spec(spec) == data
+
+
+def test_a_spec_without_its_catalog_has_the_same_circuit():
+    lanes = tuple(LaneSpec(f"lane-{index}", index, 100 + 7.25 * index) for index in range(30))
+    spec = decode_encoded_spec(encode_spec(SessionSpec("topic", "period", lanes)))
+    expected, actual = (build_layout(variant, 100, 5) for variant in (spec, remove_catalog(spec)))
+    assert actual.circuit.constraint_system.digest == expected.circuit.constraint_system.digest
+    assert actual.position_groups.tolist() == expected.position_groups.tolist()

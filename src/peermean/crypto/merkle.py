@@ -34,8 +34,8 @@ def get_paths(levels: Sequence[WordMatrix], indexes: NDArray[np.int64]) -> list[
 def compute_roots(leaves: WordMatrix, indexes: NDArray[np.int64], paths: NDArray[np.uint32]) -> WordMatrix:
     """Return the root that each leaf leads to; `paths` holds one matrix of siblings per height."""
     nodes = leaves
-    for height, siblings in enumerate(paths):
-        is_right_child = (indexes >> height & 1).astype(bool)[:, np.newaxis]
+    path_bits = (indexes >> np.arange(len(paths))[:, np.newaxis] & 1).astype(bool)[:, :, np.newaxis]
+    for height, (siblings, is_right_child) in enumerate(zip(paths, path_bits, strict=True)):
         nodes = hash_rows(
             np.where(is_right_child, siblings, nodes), np.where(is_right_child, nodes, siblings), height + 1
         )

@@ -6,9 +6,10 @@ Users write the JSON form (`decode_spec`). Peers exchange and hash a compact can
 """
 
 import re
+from collections.abc import Sequence
 from datetime import datetime
 from functools import cached_property
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 import numpy as np
@@ -129,7 +130,7 @@ class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
         """The largest noise that a member adds to its cost on each lane, in fixed-point units."""
         return np.ceil((self.maximums - self.minimums) * self.noise).astype(np.int64)
 
-    def _convert_to_units(self, values: list[float]) -> IntegerArray:
+    def _convert_to_units(self, values: list[float] | FloatArray) -> IntegerArray:
         return np.rint(np.array(values, dtype=np.float64) * self.scale).astype(np.int64)
 
 
@@ -139,6 +140,34 @@ class _EncodedSpec(Struct, array_like=True, forbid_unknown_fields=True):
     names: list[str]
     minimums: bytes
     maximums: bytes
+
+
+class _SpecWithoutNames(Struct, array_like=True):
+    """An `_EncodedSpec` whose lane names stay encoded."""
+
+    version: int
+    parameters: SessionSpec
+    names: msgspec.Raw
+    minimums: bytes
+    maximums: bytes
+
+
+class _LazyLanes(Sequence[LaneSpec]):
+    """The lanes of an encoded specification, decoded when the first one is read."""
+
+    def __init__(self, data: bytes, lane_count: int) -> None:
+        self._data = data
+        self._lane_count = lane_count
+
+    def __len__(self) -> int:
+        return self._lane_count
+
+    def __getitem__(self, index: Any) -> Any:
+        return self._lanes[index]
+
+    @cached_property
+    def _lanes(self) -> tuple[LaneSpec, ...]:
+        return decode_encoded_spec(self._data).lanes
 
 
 _encoder = msgspec.msgpack.Encoder(order="deterministic")
@@ -187,11 +216,42 @@ def decode_encoded_spec(data: bytes) -> SessionSpec:
     bounds = np.stack([np.frombuffer(encoded.minimums, "<i8"), np.frombuffer(encoded.maximums, "<i8")])
     if bounds.shape[1] != len(encoded.names) or np.any(np.abs(bounds.astype(np.float64)) > 2**53):
         raise ValueError("the lane ranges do not match the lane names or exceed 53 bits")
-    minimums, maximums = (bounds / encoded.parameters.scale).tolist()
-    lanes = tuple(map(LaneSpec, encoded.names, minimums, maximums))
+    costs = bounds / encoded.parameters.scale
+    lanes = tuple(map(LaneSpec, encoded.names, *costs.tolist()))
     spec = msgspec.structs.replace(encoded.parameters, lanes=lanes)
+    # Fill the cached properties from the columns instead of iterating over the lanes.
+    minimums, maximums = spec._convert_to_units(costs)
+    vars(spec).update(lane_names=encoded.names, minimums=minimums, maximums=maximums)
     if encode_spec(spec) != data:
         raise ValueError(f"the session encoding is not canonical for version {ENCODING_VERSION}")
+    return spec
+
+
+def remove_catalog(spec: SessionSpec) -> SessionSpec:
+    """Return `spec` without its per-lane objects, which take about 150 bytes per lane.
+
+    The result has `lane_count`, `minimums` and `maximums`, which suffice for a layout that decodes no
+    results. A specification with an objective is returned unchanged, because its terms name lanes.
+    """
+    if spec.objective is not None:
+        return spec
+    reduced_spec = msgspec.structs.replace(spec, lanes=(LaneSpec("", 0, 0),) * spec.lane_count)
+    vars(reduced_spec).update(minimums=spec.minimums, maximums=spec.maximums)
+    return reduced_spec
+
+
+def load_lazy_spec(data: bytes) -> SessionSpec:
+    """Decode `data`, which `decode_encoded_spec` has accepted, for `build_layout`.
+
+    Most layouts read only the arrays of ranges, so the four objects per lane are created on demand. The result
+    cannot be compared or written as JSON.
+    """
+    encoded = msgspec.msgpack.decode(data, type=_SpecWithoutNames)
+    minimums, maximums = (
+        np.frombuffer(bounds, "<i8").astype(np.int64) for bounds in (encoded.minimums, encoded.maximums)
+    )
+    spec = msgspec.structs.replace(encoded.parameters, lanes=_LazyLanes(data, len(minimums)))
+    vars(spec).update(minimums=minimums, maximums=maximums)  # Fills the cached properties.
     return spec
 
 
