@@ -7,6 +7,7 @@ from peermean.protocol.outcome import verify_outcome
 from peermean.statistics.curves import tabulate_curves
 from peermean.statistics.spec import Constraint, Objective, decode_spec
 from peermean.statistics.submission import create_extreme_submission
+from peermean.testing.cheaters import get_engine_class
 from peermean.testing.freight import MAX_VOLUME, generate_market
 from peermean.testing.simulator import Simulation
 from tests.statistics.support import aggregate_submissions
@@ -69,3 +70,31 @@ def test_every_node_publishes_the_statistics_of_the_counted_inputs(name, fault_s
     expected = aggregate_submissions(spec, [submissions[member] for member in counted], MEMBER_COUNT)
     assert result.lanes == expected.decode_lanes(simulation.roster.byzantine_bound)
     assert result.lanes[0].mean is not None
+
+
+@pytest.mark.parametrize("strategies", [("out-of-range", "drift"), ("equivocate", "withhold")])
+@pytest.mark.parametrize("name", SESSIONS)
+def test_cheaters_do_not_change_the_statistics_of_the_counted_inputs(name, strategies):
+    member_count = 12
+    market = generate_market(member_count, 4, seed=2, dense=True)
+    document = market.get_spec_document("topic", "period", max_volume=MAX_VOLUME, **SESSIONS[name])
+    spec = decode_spec(msgspec.json.encode(document))
+    submissions = [create_submission(spec, market, member) for member in range(member_count)]
+    cheaters = dict(zip((3, 8), map(get_engine_class, strategies), strict=True))
+    simulation = Simulation(member_count, seed=len(name), cheaters=cheaters)
+    session_id = simulation.announce(spec)
+    for member, submission in enumerate(submissions):
+        simulation.submit(member, session_id, submission)
+    simulation.run_for(0.05)
+
+    simulation.close(session_id)
+    honest_members = set(range(member_count)) - cheaters.keys()
+    simulation.wait_until_final(session_id, honest_members)
+
+    result = simulation.get_result(0, session_id)
+    assert all(simulation.get_result(member, session_id) == result for member in honest_members)
+    counted = {simulation.roster.get_index(name) for name in result.counted}
+    assert counted >= honest_members
+    assert "out-of-range" not in strategies or 3 not in counted
+    expected = aggregate_submissions(spec, [submissions[member] for member in counted], member_count)
+    assert result.lanes == expected.decode_lanes(simulation.roster.byzantine_bound)

@@ -24,25 +24,24 @@ class CheatingEngine(InterceptingEngine):
 
     def send_frame(self, peer: int, frame: bytes) -> None:
         if self._random.random() < CORRUPTED_SHARE:
-            super().send_frame(
-                peer, msgspec.msgpack.encode(self._corrupt_value(msgspec.msgpack.decode(frame)))
-            )
+            corrupted = corrupt_value(msgspec.msgpack.decode(frame), self._random, self._roster.member_count)
+            super().send_frame(peer, msgspec.msgpack.encode(corrupted))
         super().send_frame(peer, frame)
 
-    def _corrupt_value(self, value: Any) -> Any:
-        choose = self._random.choice
-        if isinstance(value, list) and value:
-            # The last field of a frame is the message, which has most of the structure.
-            index = choose((len(value) - 1, self._random.randrange(len(value))))
-            replacement = [self._corrupt_value(value[index])]
-            items = choose((replacement,) * 8 + ([], [value[index]] * 2))
-            return [*value[:index], *items, *value[index + 1 :]]
-        if isinstance(value, bytes):
-            return choose(
-                (b"", value[:-1], value + b"\0", value[::-1], bytes(len(value)), b"\xff" * len(value))
-            )
-        if isinstance(value, bool):
-            return not value
-        if isinstance(value, int):
-            return choose((*EXTREME_INTEGERS, value ^ 1, self._random.randrange(self._roster.member_count)))
-        return choose((None, 0, b"", [], {}))
+
+def corrupt_value(value: Any, generator: random.Random, member_count: int) -> Any:
+    """Return a copy of the decoded MessagePack `value` with one wrong field."""
+    choose = generator.choice
+    if isinstance(value, list) and value:
+        # The last field of a frame is the message, which has most of the structure.
+        index = choose((len(value) - 1, generator.randrange(len(value))))
+        replacement = [corrupt_value(value[index], generator, member_count)]
+        items = choose((replacement,) * 8 + ([], [value[index]] * 2))
+        return [*value[:index], *items, *value[index + 1 :]]
+    if isinstance(value, bytes):
+        return choose((b"", value[:-1], value + b"\0", value[::-1], bytes(len(value)), b"\xff" * len(value)))
+    if isinstance(value, bool):
+        return not value
+    if isinstance(value, int):
+        return choose((*EXTREME_INTEGERS, value ^ 1, generator.randrange(member_count)))
+    return choose((None, 0, b"", [], {}))

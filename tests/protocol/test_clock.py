@@ -1,0 +1,83 @@
+"""The logical clock and the failure detector of one member, in virtual time with scripted neighbors."""
+
+from functools import partial
+
+import pytest
+
+from peermean.protocol.clock import MAX_LOAD_LEVEL, STALLED_ROUND_SECONDS, LogicalClock
+from peermean.protocol.frames import Probe, ProbeReply, decode_frame
+from peermean.testing.simulator import Simulation
+
+NEIGHBORS = tuple(range(1, 9))
+
+
+class ScriptedHost:
+    """Each neighbor in `load_levels` answers probes with its level. The others are silent."""
+
+    def __init__(self):
+        self.simulation = Simulation(9, seed=0)
+        for member in range(9):
+            self.simulation.crash(member)
+        self.call_later, self.run_for = self.simulation.call_later, self.simulation.run_for
+        self.generate_random_bytes = bytes
+        self.load_levels = dict.fromkeys(NEIGHBORS, 0)
+        self.clock = LogicalClock(self, NEIGHBORS, set(), lambda: 0.0, lambda: None, lambda peer: None)
+        self.clock.set_active(True)
+        self.run_for(1)
+
+    def get_monotonic_seconds(self):
+        return self.simulation.now_seconds
+
+    def send_frame(self, peer, frame):
+        if isinstance(decode_frame(frame), Probe) and peer in self.load_levels:
+            self.call_later(0.002, partial(self.deliver_reply, peer, self.load_levels[peer]))
+
+    def deliver_reply(self, peer, load_level):
+        self.clock.record_frame(peer)
+        self.clock.handle_probe(peer, ProbeReply(b"first", load_level))
+
+    def measure_ticks(self, duration_seconds):
+        start_ticks = self.clock.now_ticks
+        self.run_for(duration_seconds)
+        return self.clock.now_ticks - start_ticks
+
+
+@pytest.fixture
+def host():
+    return ScriptedHost()
+
+
+def test_two_silent_neighbors_are_marked_down_and_do_not_slow_the_clock(host):
+    expected_ticks = host.measure_ticks(2)
+    del host.load_levels[1], host.load_levels[2]
+    assert host.measure_ticks(2) == pytest.approx(expected_ticks, abs=2)
+    assert [peer for peer in NEIGHBORS if host.clock.is_unreachable(peer)] == [1, 2]
+    host.load_levels[1] = 0
+    host.run_for(2)
+    assert [peer for peer in NEIGHBORS if host.clock.is_unreachable(peer)] == [2]
+
+
+def test_two_neighbors_cannot_advance_the_clock(host):
+    host.load_levels = {1: 0, 2: 0}
+    host.run_for(0.5)
+    for index in range(100):
+        host.call_later(index / 100, partial(host.deliver_reply, 1, 0))
+    assert host.measure_ticks(2 * STALLED_ROUND_SECONDS) == 0
+    assert not any(state.is_down for state in host.clock.peers.values())
+
+
+def test_false_load_report_delays_an_idle_timeout_only_until_the_credit_is_spent(host):
+    host.load_levels[1] = MAX_LOAD_LEVEL
+    host.run_for(0.5)
+    expired = []
+    host.clock.call_after_ticks(10, partial(expired.append, "ticks"))
+    host.clock.call_after_idle_ticks(10, partial(expired.append, "idle ticks"))
+    host.run_for(6)
+    assert expired == ["ticks"]
+    host.run_for(10)
+    assert expired == ["ticks", "idle ticks"]
+
+
+def test_changed_incarnation_reveals_a_restart(host):
+    assert not host.clock.handle_probe(1, Probe(b"first", 0))
+    assert host.clock.handle_probe(1, Probe(b"second", 0))

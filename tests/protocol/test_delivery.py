@@ -1,0 +1,153 @@
+"""The outbox, the relay and gossip, one member at a time, with the frames that it sends recorded."""
+
+from types import SimpleNamespace
+
+import pytest
+from blake3 import blake3
+from msgspec import Raw
+from msgspec.structs import replace
+
+from peermean.protocol import gossip
+from peermean.protocol.clock import PeerState
+from peermean.protocol.frames import Direct, Gossip, GossipOffer, GossipRequest, decode_frame, encode
+from peermean.protocol.outbox import Outbox
+from peermean.protocol.relay import MAX_HOPS, MAX_RELAYED_BYTES, Relay
+from peermean.protocol.step import ProtocolViolationError
+from peermean.testing.simulator import create_members
+
+IDENTITIES, ROSTER = create_members(24, 8, 0)
+SESSION_ID = bytes(32)
+NEIGHBORS = ROSTER.neighbors[0]
+DISTANT_MEMBER = min(set(range(1, 24)) - set(NEIGHBORS))
+LARGE_BODY = encode(bytes(2 * gossip.MAX_FLOODED_BYTES))
+LARGE_DIGEST = blake3(LARGE_BODY).digest()
+
+
+class RecordingMember:
+    """The host, the clock and the session context of one member."""
+
+    def __init__(self, index):
+        self.roster, self.session_id, self.own_index = ROSTER, SESSION_ID, index
+        self.neighbors = ROSTER.neighbors[index]
+        self.peers = {neighbor: PeerState(is_connected=True) for neighbor in self.neighbors}
+        self.sent, self.timers = [], []
+        clock = SimpleNamespace(peers=self.peers)
+        self.outbox = Outbox(self, clock)
+        self.relay = Relay(ROSTER, IDENTITIES[index], self, clock)
+        self.broadcaster = gossip.Broadcaster(self, self.outbox)
+
+    def send_frame(self, peer, frame):
+        self.sent.append((peer, frame))
+
+    def is_suspected(self, peer):
+        return self.peers[peer].is_suspected
+
+    def call_after_ticks(self, tick_count, callback):
+        self.timers.append(callback)
+
+    def pop_frames(self):
+        sent, self.sent = self.sent, []
+        return [(peer, decode_frame(frame)) for peer, frame in sent]
+
+
+@pytest.fixture
+def member():
+    return RecordingMember(0)
+
+
+def test_outbox_holds_frames_while_the_peer_is_down(member):
+    peer = NEIGHBORS[0]
+    member.peers[peer].is_down = True
+    member.outbox.send(peer, Direct, b"first")
+    assert (member.sent, member.outbox.list_waiting_peers()) == ([], [peer])
+    member.peers[peer].is_down = False
+    member.outbox.send(peer, Direct, b"second")
+    assert member.sent == [(peer, b"first"), (peer, b"second")]
+    assert member.outbox.list_waiting_peers() == []
+
+
+def test_outbox_resends_retained_but_not_withdrawn_frames(member):
+    peer = NEIGHBORS[0]
+    member.outbox.send(peer, Gossip, b"withdrawn")
+    member.outbox.retain(peer, Direct, b"retained")
+    member.outbox.withdraw(Gossip, None)
+    member.outbox.send(peer, Direct, b"sent")
+    assert member.outbox.rewind(peer)
+    member.outbox.flush(peer)
+    assert [frame for _, frame in member.sent] == [b"withdrawn", b"sent", b"retained", b"sent"]
+
+
+def test_relay_routes_around_a_down_neighbor(member):
+    member.relay.send(SESSION_ID, DISTANT_MEMBER, encode("vote"))
+    [(first_hop, _)] = member.pop_frames()
+    member.peers[first_hop].is_down = True
+    member.relay.send(SESSION_ID, DISTANT_MEMBER, encode("vote"))
+    [(hop, frame)] = member.pop_frames()
+    assert hop != first_hop
+    while not (receiver := RecordingMember(hop)).relay.handle_frame(0, frame):
+        [(hop, frame)] = receiver.pop_frames()
+    assert (hop, frame.source, bytes(frame.body)) == (DISTANT_MEMBER, 0, encode("vote"))
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        ({"body": Raw(encode("other"))}, "authenticator"),
+        ({"source": NEIGHBORS[0]}, "authenticator"),
+        ({"session_id": b"\1" * 32}, "authenticator"),
+        ({"source": -1}, "outside the roster"),
+        ({"remaining_hops": MAX_HOPS + 1}, "limit"),
+        ({"body": Raw(encode(bytes(MAX_RELAYED_BYTES)))}, "limit"),
+    ],
+)
+def test_relay_rejects_a_changed_frame(member, changes, message):
+    member.relay.send(SESSION_ID, DISTANT_MEMBER, encode("vote"))
+    [(hop, frame)] = member.pop_frames()
+    with pytest.raises(ProtocolViolationError, match=message):
+        RecordingMember(DISTANT_MEMBER).relay.handle_frame(hop, replace(frame, **changes))
+
+
+def test_relay_drops_a_frame_without_remaining_hops(member):
+    member.relay.send(SESSION_ID, DISTANT_MEMBER, encode("vote"))
+    [(hop, frame)] = member.pop_frames()
+    receiver = RecordingMember(hop)
+    assert not receiver.relay.handle_frame(0, replace(frame, remaining_hops=0))
+    assert receiver.sent == []
+
+
+def test_each_member_is_sent_one_copy_of_a_large_message():
+    receivers = []
+    for member in map(RecordingMember, range(24)):
+        member.broadcaster.broadcast(LARGE_BODY, origin=0)
+        receivers += [peer for peer, frame in member.pop_frames() if isinstance(frame, Gossip) and peer != 0]
+    assert sorted(receivers) == list(range(1, 24))
+
+
+def test_withheld_message_is_requested_from_each_offerer_until_it_arrives(member):
+    origin, *offerers = NEIGHBORS[:4]
+    for peer in offerers:
+        member.broadcaster.handle_offer(peer, GossipOffer(SESSION_ID, origin, LARGE_DIGEST))
+    for peer in offerers[:2]:
+        member.timers.pop()()
+        assert member.pop_frames() == [(peer, GossipRequest(SESSION_ID, LARGE_DIGEST))]
+    frame = Gossip(SESSION_ID, origin, Raw(LARGE_BODY))
+    assert [member.broadcaster.accept_gossip(peer, frame) for peer in offerers[:2]] == [True, False]
+    member.timers.pop()()
+    assert (member.sent, member.timers) == ([], [])
+
+
+def test_repeated_request_is_served_once(member):
+    member.broadcaster.broadcast(LARGE_BODY, origin=0)
+    member.pop_frames()
+    for _ in range(3):
+        member.broadcaster.handle_request(NEIGHBORS[0], GossipRequest(SESSION_ID, LARGE_DIGEST))
+    assert len(member.sent) == 1
+
+
+def test_gossip_quota_applies_per_neighbor(member):
+    frames = [Gossip(SESSION_ID, 0, Raw(encode(number))) for number in range(gossip.MAX_DIGESTS_PER_PEER + 1)]
+    assert all(member.broadcaster.accept_gossip(NEIGHBORS[0], frame) for frame in frames[:-1])
+    for peer in (NEIGHBORS[0], DISTANT_MEMBER):
+        with pytest.raises(ProtocolViolationError, match="non-neighbor or past the quota"):
+            member.broadcaster.accept_gossip(peer, frames[-1])
+    assert member.broadcaster.accept_gossip(NEIGHBORS[1], frames[-1])
