@@ -79,3 +79,13 @@ def test_result_stays_exact_with_four_cheaters_in_one_neighborhood(strategy):
     members = trials.place_excess(trials.get_roster(32), 4, True, leader=1)
     (report,) = trials.Trial(32, dict.fromkeys(members, strategy), seed=0).run_sessions()
     assert report.status == "exact"
+
+
+def test_dealer_with_three_accomplices_delays_the_session_instead_of_changing_it():
+    members = trials.place_excess(ROSTER, 3, True, leader=1)
+    trial = trials.Trial(MEMBER_COUNT, dict.fromkeys(members, "bad-shares"), seed=0)
+    (report,) = trial.run_sessions(timeout_seconds=20)
+    assert report.status == "delayed"
+    dealer_name = ROSTER.members[members[-1]].name
+    reasons = [node.engine.get_status(trial.sessions[0].id).reason or "" for node in trial.simulation.nodes]
+    assert any(f"too few neighbors of {dealer_name}" in reason for reason in reasons)

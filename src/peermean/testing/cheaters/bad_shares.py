@@ -1,10 +1,14 @@
 """Deals shares that are off the polynomial to as many holders as it can while still getting a certificate.
 
-In the opening, it corrupts every share that it sends, its own and those that it holds for others.
+In the opening, it corrupts every share that it sends, its own and those that it holds for others. It gives
+an auditor no value.
 
 Defense: holders check their shares against the fingerprints, so F + 1 honest ones hold correct shares.
 The opening accepts only shares that match their hash and fingerprint.
 """
+
+from collections.abc import Sequence
+from typing import cast
 
 from msgspec.structs import replace
 
@@ -16,15 +20,18 @@ from peermean.protocol.contribution.items import INPUT_ITEM
 from peermean.protocol.engine import Engine
 from peermean.protocol.opening import Opening
 from peermean.protocol.opening.messages import DealingShares, VertexShares
-from peermean.testing.cheaters._collusion import ColludingContribution, ColludingSession
+from peermean.statistics.submission import Submission
+from peermean.testing.cheaters._collusion import ColludingContribution, ColludingSession, get_accomplices
 from peermean.testing.cheaters._vectors import add_offset
 
 
 class _Builder(DealingBuilder):
+    corrupted_points: Sequence[int] = ()
+
     def compute_sharing(self, item: int) -> Sharing:
         sharing = super().compute_sharing(item)
         if item == INPUT_ITEM:
-            for point in range(RECEIPT_THRESHOLD + 1, self.scheme.degree + 1):
+            for point in self.corrupted_points:
                 sharing.payloads[point] = encode_vector(add_offset(sharing.vectors[point]))
         return sharing
 
@@ -32,12 +39,25 @@ class _Builder(DealingBuilder):
 class _Dealer(Dealer):
     builder_class = _Builder
 
+    def _commit_input(self, builder: DealingBuilder, submission: Submission | None) -> None:
+        accomplices = get_accomplices(self.context)
+        honest_points = [
+            point for point, peer in enumerate(self.context.neighbors, 1) if peer not in accomplices
+        ]
+        cast(_Builder, builder).corrupted_points = honest_points[
+            max(RECEIPT_THRESHOLD - len(accomplices), 0) :
+        ]
+        super()._commit_input(builder, submission)
+
 
 class _Contribution(ColludingContribution):
     dealer_class = _Dealer
 
 
 class _Opening(Opening):
+    def get_evidence(self, vertex: int) -> bytes | None:
+        return None
+
     def send_shares(self, peer: int, message: VertexShares) -> None:
         super().send_shares(peer, replace(message, dealings=tuple(map(_corrupt_shares, message.dealings))))
 

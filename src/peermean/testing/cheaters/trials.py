@@ -129,7 +129,9 @@ class Trial:
     def list_honest_members(self) -> list[int]:
         return [member for member in self.simulation.list_live_members() if member not in self.strategies]
 
-    def run_sessions(self, session_count: int = 1, paused: Collection[int] = ()) -> list[SessionReport]:
+    def run_sessions(
+        self, session_count: int = 1, paused: Collection[int] = (), timeout_seconds: float = TIMEOUT_SECONDS
+    ) -> list[SessionReport]:
         """Run `session_count` concurrent sessions. Pause the members `paused` just before they close."""
         simulation = self.simulation
         submitters = self._wait_for_submitters()
@@ -146,7 +148,7 @@ class Trial:
         durations = []
         for session in sessions:
             with suppress(SimulationTimeoutError):
-                remaining_seconds = start_seconds + TIMEOUT_SECONDS - simulation.now_seconds
+                remaining_seconds = start_seconds + timeout_seconds - simulation.now_seconds
                 simulation.wait_until_final(session.id, self.list_honest_members(), remaining_seconds)
             durations.append(simulation.now_seconds - start_seconds)
         simulation.run_for(BLAME_SECONDS)
