@@ -267,3 +267,10 @@ def test_fast_path_agrees_with_general_reader_on_mutated_files(spec):
         assert submission is None or submission == expected
         accepted_count += submission is not None
     assert accepted_count > 500
+
+
+def test_plain_csv_may_use_all_three_decimals_of_the_session():
+    spec = replace(SPEC, decimals=3)
+    assert read_costs("lane,cost\nCHI-ATL,500.123\n", spec) == {"CHI-ATL": 500.123}
+    with pytest.raises(InvalidInputError, match="ambiguous"):
+        read_costs("lane;cost\nCHI-ATL;500.123\n", spec)

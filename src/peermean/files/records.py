@@ -7,7 +7,7 @@ from functools import cached_property
 from peermean.errors import InvalidInputError
 from peermean.files.export import TEXT_PREFIX
 from peermean.files.numbers import NumberFormatError, NumberParser
-from peermean.files.options import ReadOptions
+from peermean.files.options import DecimalSeparator, ReadOptions
 from peermean.files.tables import Row, normalize_name, read_columns
 from peermean.files.workbooks import Cell
 from peermean.statistics.spec import SessionSpec
@@ -68,7 +68,7 @@ class RecordReader:
         value_count = len(self._value_columns)
         lane_slice = slice(value_count, value_count + len(self._options.lane_columns))
         value_cells = (cell for _, cells in rows for cell in cells[:value_count])
-        parser = NumberParser(value_cells, self._options.decimal_separator)
+        parser = NumberParser(value_cells, self._select_decimal_separator(data))
         records: dict[int, list[Record]] = {}
         for row_number, cells in rows:
             if cells[0] == "":
@@ -124,6 +124,11 @@ class RecordReader:
         for index, name in enumerate(map(normalize_name, self._spec.lane_names)):
             indexes[name] = None if name in indexes else index
         return indexes
+
+    def _select_decimal_separator(self, data: bytes) -> DecimalSeparator | None:
+        """In an unquoted `lane,cost` file, `1.234` is a fraction if the session admits three decimals."""
+        is_plain_csv = data.startswith(b"lane,cost") and b'"' not in data
+        return self._options.decimal_separator or ("." if is_plain_csv and self._spec.decimals >= 3 else None)
 
     def _parse_values(
         self, row_number: int, lane_index: int, parser: NumberParser, cells: list[Cell]
