@@ -38,6 +38,7 @@ def generate_mutations(values):
 def test_every_constraint_is_the_only_one_to_reject_some_forged_witness(name):
     layout = create_layout(name)
     circuit = layout.circuit
+    constraint_count = len(layout._blocks[0].block.definition.constraints)
     sole_rejectors = set()
     for submission in create_submissions([[0], [500_000], [123_457], [393_215]], [[1], [10_000], [777], [9]]):
         witness = layout.build_witness(submission, bytes(32))
@@ -46,7 +47,7 @@ def test_every_constraint_is_the_only_one_to_reject_some_forged_witness(name):
             residuals = circuit.constraint_system.evaluate_residuals(circuit.build_rows(witness))
             if len(violated := np.flatnonzero(residuals.any(axis=1))) == 1:
                 sole_rejectors.add(violated[0])
-    assert sole_rejectors == set(range(len(layout._blocks[0].block.definition.constraints)))
+    assert sole_rejectors == set(range(constraint_count))
 
 
 def is_verified(circuit, witness):

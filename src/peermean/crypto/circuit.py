@@ -88,7 +88,7 @@ class Block:
 
 
 class CircuitBuilder:
-    """Collects blocks and outputs. It must not be modified after `build`."""
+    """Collects blocks and outputs. It builds one circuit, and must not be modified afterwards."""
 
     def __init__(self) -> None:
         self._blocks: list[Block] = []
@@ -152,7 +152,12 @@ class Circuit:
 
     @cached_property
     def constraint_system(self) -> ConstraintSystem:
-        return ConstraintSystem(self._all_blocks, self.parameters.row_length, self.output_length)
+        """The compiled form. It replaces the blocks' constraints, which hold large per-lane constants."""
+        system = ConstraintSystem(self._all_blocks, self.parameters.row_length, self.output_length)
+        for block in self._blocks:
+            # Deleted rather than cleared, so that a second compilation fails instead of omitting them.
+            del block.constraints
+        return system
 
     @cached_property
     def empty_circuit(self) -> "Circuit":

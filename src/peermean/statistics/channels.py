@@ -123,6 +123,7 @@ class Placement:
     def _add_channel(self, channel: Channel, offset: int) -> int:
         channel.offset = offset
         self._builder.add_output(channel.expression, offset)
+        del channel.expression  # Its per-lane constants would outlive the circuit's compilation.
         return offset + channel.length
 
     def _add_counts(self, blocks: list[LaneBlock]) -> None:
