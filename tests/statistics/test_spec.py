@@ -15,7 +15,6 @@ from peermean.statistics.spec import (
     decode_encoded_spec,
     decode_spec,
     encode_spec,
-    load_lazy_spec,
     remove_catalog,
     validate_spec,
 )
@@ -35,15 +34,6 @@ def test_defaults_and_fixed_point_ranges():
     validate_spec(spec, 1000)
     assert (spec.decimals, spec.statistics, spec.needs_volumes) == (2, ("mean",), False)
     assert (spec.minimums.tolist(), spec.maximums.tolist()) == ([40_000, -7], [600_000, 110])
-
-
-def test_lazy_spec_has_the_ranges_and_lanes_of_the_decoded_one():
-    spec = parse_spec(max_volume=9)
-    lazy_spec = load_lazy_spec(encode_spec(spec))
-    assert (lazy_spec.minimums.tolist(), lazy_spec.maximums.tolist()) == ([40_000, -7], [600_000, 110])
-    assert (lazy_spec.lane_count, lazy_spec.max_volume) == (2, 9)
-    assert tuple(lazy_spec.lanes) == spec.lanes
-    assert encode_spec(lazy_spec) == encode_spec(spec)
 
 
 @pytest.mark.parametrize("closes_at", [1_800_000_000, "2027-01-15T08:00:00Z", "2027-01-15T02:00:00-06:00"])

@@ -14,7 +14,6 @@ from peermean.protocol.session_context import Services
 from peermean.protocol.step import ProtocolViolationError
 from peermean.protocol.submissions import SubmissionStore
 from peermean.statistics.layout import build_layout
-from peermean.statistics.spec import load_lazy_spec
 from peermean.statistics.spec import remove_catalog
 
 MAX_RUNNING_SESSIONS = 64
@@ -190,12 +189,11 @@ class SessionPool:
 
     def _start_session(self, record: SessionRecord) -> None:
         services, roster = self._services, self._services.roster
-        announcement = self._registry.read_announcement(record)
-        spec = load_lazy_spec(announcement.encoded_spec)
+        spec = self._registry.get_spec(record)
         session = self.sessions[record.session_id] = self._session_class(
             services,
             record,
-            announcement,
+            self._registry.read_announcement(record),
             build_layout(remove_catalog(spec), roster.member_count, roster.policy.contributor_threshold),
             next(self._priorities),
             partial(self.finish_session, record),

@@ -6,10 +6,9 @@ Users write the JSON form (`decode_spec`). Peers exchange and hash a compact can
 """
 
 import re
-from collections.abc import Sequence
 from datetime import datetime
 from functools import cached_property
-from typing import Any, Literal
+from typing import Literal
 
 import msgspec
 import numpy as np
@@ -142,34 +141,6 @@ class _EncodedSpec(Struct, array_like=True, forbid_unknown_fields=True):
     maximums: bytes
 
 
-class _SpecWithoutNames(Struct, array_like=True):
-    """An `_EncodedSpec` whose lane names stay encoded."""
-
-    version: int
-    parameters: SessionSpec
-    names: msgspec.Raw
-    minimums: bytes
-    maximums: bytes
-
-
-class _LazyLanes(Sequence[LaneSpec]):
-    """The lanes of an encoded specification, decoded when the first one is read."""
-
-    def __init__(self, data: bytes, lane_count: int) -> None:
-        self._data = data
-        self._lane_count = lane_count
-
-    def __len__(self) -> int:
-        return self._lane_count
-
-    def __getitem__(self, index: Any) -> Any:
-        return self._lanes[index]
-
-    @cached_property
-    def _lanes(self) -> tuple[LaneSpec, ...]:
-        return decode_encoded_spec(self._data).lanes
-
-
 _encoder = msgspec.msgpack.Encoder(order="deterministic")
 _decoder = msgspec.msgpack.Decoder(_EncodedSpec)
 
@@ -238,21 +209,6 @@ def remove_catalog(spec: SessionSpec) -> SessionSpec:
     reduced_spec = msgspec.structs.replace(spec, lanes=(LaneSpec("", 0, 0),) * spec.lane_count)
     vars(reduced_spec).update(minimums=spec.minimums, maximums=spec.maximums)
     return reduced_spec
-
-
-def load_lazy_spec(data: bytes) -> SessionSpec:
-    """Decode `data`, which `decode_encoded_spec` has accepted, for `build_layout`.
-
-    Most layouts read only the arrays of ranges, so the four objects per lane are created on demand. The result
-    cannot be compared or written as JSON.
-    """
-    encoded = msgspec.msgpack.decode(data, type=_SpecWithoutNames)
-    minimums, maximums = (
-        np.frombuffer(bounds, "<i8").astype(np.int64) for bounds in (encoded.minimums, encoded.maximums)
-    )
-    spec = msgspec.structs.replace(encoded.parameters, lanes=_LazyLanes(data, len(minimums)))
-    vars(spec).update(minimums=minimums, maximums=maximums)  # Fills the cached properties.
-    return spec
 
 
 def _parse_time(text: str) -> float:
