@@ -14,6 +14,7 @@ import logging
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 from peermean.errors import ConflictError
@@ -75,13 +76,15 @@ class Store:
         self._writer_thread = ThreadPoolExecutor(1, "store")
         self._queued = _Batch()
         self._committing = _Batch()
-        self._wakeup = asyncio.Event()
+        self._idle_event = asyncio.Event()
+        """Clear from a commit request until no write, retry or further request remains."""
+        self._idle_event.set()
+        self._is_commit_due = False
         self._commit_timer: asyncio.TimerHandle | None = None
         self._truncation_timer: asyncio.TimerHandle | None = None
         self._is_truncation_due = False
         self._is_closing = False
         self._is_corrupt = False
-        self._task = self._loop.create_task(self._run_commits())
 
     def write(self, key: str, value: bytes) -> None:
         self._queued.values[key] = value
@@ -116,13 +119,13 @@ class Store:
 
     def call_when_durable(self, callback: Callable[[], None]) -> None:
         self._queued.callbacks.append(callback)
-        self._wakeup.set()
+        self._request_commit()
 
     async def close(self) -> None:
         """Commit what is queued, if the disk allows it, and close the database."""
         self._is_closing = True
-        self._wakeup.set()
-        await self._task
+        self._request_commit()
+        await self._idle_event.wait()
         for timer in (self._commit_timer, self._truncation_timer):
             if timer is not None:
                 timer.cancel()
@@ -131,61 +134,94 @@ class Store:
 
     def _start_commit_timer(self) -> None:
         if self._commit_timer is None:
-            self._commit_timer = self._loop.call_later(UNAWAITED_COMMIT_DELAY_SECONDS, self._wakeup.set)
+            self._commit_timer = self._loop.call_later(UNAWAITED_COMMIT_DELAY_SECONDS, self._request_commit)
 
     def _request_truncation(self) -> None:
         self._truncation_timer = None
         self._is_truncation_due = True
-        self._wakeup.set()
+        self._request_commit()
 
-    async def _run_commits(self) -> None:
-        is_last_commit = False
-        while not is_last_commit:
-            await self._wakeup.wait()
-            self._wakeup.clear()
-            if self._is_corrupt:
-                return
-            is_last_commit = self._is_closing
-            try:
-                await self._commit_queued()
-            except CorruptionError as error:
-                self._report_corruption(error)
-            except StorageError as error:
-                if self.error is None:
-                    logger.error("store cannot write", extra={"error": str(error)})
-                self.error = str(error)
-                if not self._is_closing:
-                    await asyncio.sleep(RETRY_DELAY_SECONDS)
-                self._wakeup.set()
+    def _request_commit(self) -> None:
+        self._is_commit_due = True
+        if self._idle_event.is_set():
+            self._idle_event.clear()
+            self._loop.call_soon(self._start_commit)
 
-    async def _commit_queued(self) -> None:
-        """Commit the queued batch, together with the batch of a failed commit."""
+    def _start_commit(self) -> None:
+        """Commit the queued batch, together with the batch of a failed commit, or become idle."""
+        if self._is_corrupt or not self._is_commit_due:
+            self._idle_event.set()
+            return
+        self._is_commit_due = False
         if self._commit_timer is not None:
             self._commit_timer.cancel()
             self._commit_timer = None
-        self._committing.extend(self._queued)
+        batch = self._committing
+        batch.extend(self._queued)
         self._queued = _Batch()
-        if self._committing.has_changes:
-            await self._commit_batch(self._committing)
-        for callback in self._committing.callbacks:
-            self._loop.call_soon(callback)
-        self._committing = _Batch()
-        if self._is_truncation_due:
-            await self._loop.run_in_executor(self._writer_thread, self._database.truncate_log)
-            self._is_truncation_due = False
-        if self.error is not None:
-            logger.info("store writes again")
-            self.error = None
+        if not batch.has_changes:
+            self._finish_commit(erased_count=0)
+            return
+        try:
+            # On the writer thread, each statement would wait for the interpreter lock.
+            erased_count = self._database.stage(batch.deleted_prefixes, batch.values)
+        except StorageError as error:
+            self._handle_write_failure(error)
+            return
+        self._writer_thread.submit(
+            self._run_disk_operation, self._database.commit, partial(self._finish_commit, erased_count)
+        )
 
-    async def _commit_batch(self, batch: _Batch) -> None:
-        # The statements run on this thread: on the writer thread, each would wait for the interpreter lock.
-        erased_count = self._database.stage(batch.deleted_prefixes, batch.values)
-        await self._loop.run_in_executor(self._writer_thread, self._database.commit)
-        self.commit_count += 1
+    def _run_disk_operation(self, operation: Callable[[], None], on_success: Callable[[], None]) -> None:
+        """Run on the writer thread. An awaited future would take three more loop iterations to report."""
+        try:
+            operation()
+        except StorageError as error:
+            self._loop.call_soon_threadsafe(self._handle_write_failure, error)
+        else:
+            self._loop.call_soon_threadsafe(on_success)
+
+    def _finish_commit(self, erased_count: int) -> None:
+        batch, self._committing = self._committing, _Batch()
+        self.commit_count += batch.has_changes
         self.bytes_written += sum(map(len, batch.values.values()))
         if erased_count and self._truncation_timer is None:
             delay_seconds = LOG_TRUNCATION_DELAY_SECONDS
             self._truncation_timer = self._loop.call_later(delay_seconds, self._request_truncation)
+        if self._is_truncation_due:
+            self._writer_thread.submit(
+                self._run_disk_operation, self._database.truncate_log, self._finish_truncation
+            )
+        else:
+            self._finish_writing()
+        for callback in batch.callbacks:
+            try:
+                callback()
+            except Exception:
+                logger.exception("durability callback failed")
+
+    def _finish_truncation(self) -> None:
+        self._is_truncation_due = False
+        self._finish_writing()
+
+    def _finish_writing(self) -> None:
+        if self.error is not None and not self._is_corrupt:
+            logger.info("store writes again")
+            self.error = None
+        self._loop.call_soon(self._start_commit)
+
+    def _handle_write_failure(self, error: StorageError) -> None:
+        if isinstance(error, CorruptionError):
+            self._report_corruption(error)
+        elif not self._is_corrupt:
+            if self.error is None:
+                logger.error("store cannot write", extra={"error": str(error)})
+            self.error = str(error)
+        if self._is_closing or self._is_corrupt:
+            self._loop.call_soon(self._start_commit)
+        else:
+            self._is_commit_due = True
+            self._loop.call_later(RETRY_DELAY_SECONDS, self._start_commit)
 
     def _report_read_failure(self, error: StorageError) -> None:
         if isinstance(error, CorruptionError):
