@@ -192,11 +192,11 @@ class _Compiler:
                 coefficient = 1
                 rows.append(self._add_public_row(constants))
         if coefficient and not rows:
-            rows.append(self._add_public_row(np.ones(chunk.lanes.stop - chunk.lanes.start, np.int64)))
+            rows.append(self._add_public_row(np.ones(chunk.lanes.stop - chunk.lanes.start, np.uint32)))
         left_row, right_row, *_ = *rows, self._ones_row, self._ones_row
         return coefficient, left_row, right_row
 
-    def _add_public_row(self, values: NDArray[np.int64] | NDArray[np.bool_]) -> int:
+    def _add_public_row(self, values: NDArray[np.uint32] | NDArray[np.bool_]) -> int:
         """Return the index of the row that holds `values` followed by zeros."""
         row = np.zeros(self._row_length, np.uint32)
         row[: len(values)] = values

@@ -15,7 +15,7 @@ from peermean.crypto.field import MODULUS
 # The indexes of the block's variables that a term multiplies, in ascending order.
 Monomial: TypeAlias = tuple[int, ...]
 # A canonical field element, or one for each lane.
-Coefficient: TypeAlias = int | NDArray[np.int64]
+Coefficient: TypeAlias = int | NDArray[np.uint32]
 Operand: TypeAlias = "Expression | int | np.integer[Any] | NDArray[np.integer[Any]] | NDArray[np.bool_]"
 
 MAX_DEGREE = 2
@@ -43,7 +43,7 @@ class Expression:
         for right_monomial, right_coefficient in self._get_operand_terms(other).items():
             for left_monomial, left_coefficient in self.terms.items():
                 monomial = tuple(sorted(left_monomial + right_monomial))
-                coefficient = left_coefficient * right_coefficient % MODULUS
+                coefficient = _multiply_coefficients(left_coefficient, right_coefficient)
                 degree = len(monomial) + isinstance(coefficient, np.ndarray)
                 if degree > MAX_DEGREE:
                     raise ValueError(
@@ -77,7 +77,7 @@ class Expression:
         constants = operand.astype(np.int64, copy=False)
         if (constants == constants[0]).all():
             return {(): int(constants[0]) % MODULUS}
-        return {(): constants % MODULUS}
+        return {(): (constants % MODULUS).astype(np.uint32)}
 
 
 class Variable(Expression):
@@ -86,6 +86,13 @@ class Variable(Expression):
     def __init__(self, block_index: int, lane_count: int, index: int) -> None:
         super().__init__(block_index, lane_count, {(index,): 1})
         self.index = index
+
+
+def _multiply_coefficients(left: Coefficient, right: Coefficient) -> Coefficient:
+    if isinstance(left, int) and isinstance(right, int):
+        return left * right % MODULUS
+    product: NDArray[np.int64] = np.multiply(left, right, dtype=np.int64) % MODULUS
+    return product.astype(np.uint32)
 
 
 def _add_term(terms: dict[Monomial, Coefficient], monomial: Monomial, coefficient: Coefficient) -> None:

@@ -167,6 +167,11 @@ encode = msgspec.msgpack.Encoder().encode
 _frame_decoder: msgspec.msgpack.Decoder[Frame] = msgspec.msgpack.Decoder(Frame)
 
 
+def encode_direct_prefix(session_id: bytes) -> bytes:
+    """Return the bytes that precede the body in an encoded `Direct` frame."""
+    return encode(Direct(session_id, msgspec.Raw(b"\0")))[:-1]
+
+
 def decode_frame(data: bytes) -> Frame:
     try:
         return _frame_decoder.decode(data)

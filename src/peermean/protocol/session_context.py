@@ -5,11 +5,9 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
-import msgspec
-
 from peermean.identity import Identity
 from peermean.protocol.clock import LogicalClock, PeerState
-from peermean.protocol.frames import Direct, Poll, encode
+from peermean.protocol.frames import Poll, encode, encode_direct_prefix
 from peermean.protocol.gossip import Broadcaster
 from peermean.protocol.host import Host
 from peermean.protocol.outbox import Outbox
@@ -68,6 +66,7 @@ class SessionContext:
         self._services = services
         self._record = record
         self._dispatch = dispatch
+        self._direct_prefix = encode_direct_prefix(record.session_id)
         self._scratch_prefix = get_scratch_prefix(record.session_id)
         self._stored_keys = set(services.host.list_keys(self._scratch_prefix))
         """Most loads only look for a record from before a restart, and need not reach the store."""
@@ -90,7 +89,7 @@ class SessionContext:
             self.call_soon(partial(self._dispatch, peer, message))
             return
         if self._last_sent is None or self._last_sent[0] is not message:
-            frame = encode(Direct(self.session_id, msgspec.Raw(encode(message))))
+            frame = self._direct_prefix + encode(message)  # Unlike `encode`, it does not overallocate.
             self._last_sent = (message, frame, f"bytes_{type(message).__name__}")
         _, frame, counter_name = self._last_sent
         self._services.counters[counter_name] += len(frame)
