@@ -1,0 +1,19 @@
+"""A session command loads only what it needs."""
+
+import subprocess
+import sys
+
+SCRIPT = """
+import sys
+from peermean.cli.main import create_application
+create_application("session")
+print(*sys.modules)
+"""
+
+
+def test_session_commands_load_neither_kernels_nor_cluster_tools():
+    output = subprocess.run(
+        [sys.executable, "-c", SCRIPT], stdout=subprocess.PIPE, text=True, check=True
+    ).stdout
+    assert "peermean.cli.sessions" in output.split()
+    assert not {"numba", "peermean.testing.cluster"}.intersection(output.split())
