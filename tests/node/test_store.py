@@ -117,6 +117,19 @@ def test_callback_without_writes_waits_for_the_commit_in_progress(tmp_path):
     asyncio.run(run())
 
 
+def test_failing_callback_stops_neither_other_callbacks_nor_later_commits(tmp_path, caplog):
+    async def run():
+        async with open_store(tmp_path) as store:
+            for value in (b"first", b"second"):
+                store.write("key", value)
+                store.call_when_durable(lambda: 1 / 0)
+                await create_durable_future(store)
+            assert store.commit_count == 2
+
+    asyncio.run(run())
+    assert caplog.messages == ["durability callback failed"] * 2
+
+
 def test_unawaited_write_is_committed(tmp_path, monkeypatch):
     monkeypatch.setattr(store_module, "UNAWAITED_COMMIT_DELAY_SECONDS", 0.01)
 
