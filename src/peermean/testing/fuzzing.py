@@ -24,7 +24,7 @@ from peermean.testing.simulator import Simulation
 
 MEMBER_COUNT = 12
 FRAME_TYPES = typing.get_args(Frame)
-_LINK = Constraint({"CHI-ATL": 1, "ATL-CHI": -1}, 10, 10)
+_LINK = Constraint({"CHI-ATL": 1, "ATL-CHI": 1}, 0, 1_000_000)  # Feasible in every generated market.
 SESSION_FIELDS: tuple[dict[str, Any], ...] = (
     {},
     {"statistics": ("mean", "median"), "bucket_count": 25},
