@@ -10,7 +10,7 @@ All times are from a shared 32-core host with a load average of 50 to 215. They 
 
 | Scenario | Outcome |
 |---|---|
-| 9, 12 and 24 nodes, each with two `silent`, `out-of-range`, `max-input`, `drift`, `equivocate` or `withhold` cheaters, and five mixes | Exact; every honest member counted |
+| 9, 12 and 24 nodes, each with two `silent`, `out-of-range`, `max-input`, `drift`, `equivocate` or `withhold` cheaters, and four mixes | Exact; every honest member counted |
 | SIGKILL and SIGSTOP right after the close | Exact without them; both fetch the same result later |
 | 1, 3 or 5 state directories deleted at once, the organizer's included; 8 of 9 | The old result is served again; the next session counts everyone |
 | State directory deleted while a session is open | The member submits again and is counted |
@@ -72,6 +72,7 @@ In two runs all 24 sessions were exact and omitted no live member. The second ru
 `benchmarks/fuzz_frames.py` injected 5.2 million frames into 583 sessions of 12 members in 270 s, in every phase. No
 handler raised anything but `ProtocolViolationError`, and every session was exact and counted every honest member. Seven
 further runs never started, because the fuzzer's own price constraint was infeasible in their markets; it has been replaced.
+A second run after that, 1.6 million frames in 178 sessions, had no failure.
 
 To test the fuzzer, three bounds checks were removed in turn: the gossip origin, the relay source and the vertex of a
 value request. The first seed found each. The fuzzer does not sign mutated content, so checks behind a signature are
