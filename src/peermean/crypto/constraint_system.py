@@ -155,7 +155,7 @@ class _Compiler:
         self.output_offsets: list[int] = []
         self.derived_rows: dict[int, int] = {}
         self.public_rows: dict[bytes, int] = {}
-        self._ones_row = self._add_public_row(np.ones(row_length, np.int64))
+        self._ones_row = self._add_public_row(np.ones(row_length, np.uint32))
 
     def add_chunk(self, block: BlockDefinition, chunk: _Chunk) -> None:
         for variable_index, constraint_index in block.derived_variables.items():
