@@ -7,7 +7,7 @@ import numpy as np
 
 from peermean.crypto.field import MODULUS
 from peermean.graph import generate_graph
-from peermean.protocol.mixing import schedule as planning
+from peermean.protocol import mixing_schedule as planning
 from peermean.protocol.mixing.codec import encode_codes
 from peermean.protocol.mixing.recurrence import Recurrence
 

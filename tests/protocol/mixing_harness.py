@@ -19,7 +19,7 @@ from peermean.protocol.mixing.blame import TRACING_VIEW_COUNT, Blame
 from peermean.protocol.mixing.codec import decode_codes, encode_codes
 from peermean.protocol.mixing.consensus import Mixing
 from peermean.protocol.mixing.messages import MESSAGE_TYPES, MixingState
-from peermean.protocol.mixing.schedule import MAX_CODE, plan_schedule
+from peermean.protocol.mixing_schedule import MAX_CODE, plan_schedule
 from peermean.protocol.step import PeerMemory, ProtocolViolationError
 from peermean.roster import create_local_roster
 

@@ -24,7 +24,7 @@ from peermean.protocol.manifest import (
     encode_manifest,
     get_lane_mask_candidates,
 )
-from peermean.protocol.mixing.schedule import plan_schedule
+from peermean.protocol.mixing_schedule import plan_schedule
 from peermean.protocol.quorum import QuorumCertificate, encode_bitmap
 from peermean.protocol.views import SkipNotice, ViewNotice
 from tests.protocol.agreement_harness import SESSION_ID, MemoryContext, Network, create_entry

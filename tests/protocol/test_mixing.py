@@ -5,9 +5,9 @@ import pytest
 from peermean.graph import place_cheaters
 from peermean.protocol.mixing.distrust import SILENT_SESSION_COUNT, STALLER_SESSION_COUNT
 from peermean.protocol.mixing.messages import MixingState, StallQuery, StreamRequest
-from peermean.protocol.mixing.schedule import MAX_ROUND_COUNT
 from peermean.protocol.mixing.streams import list_sources
 from peermean.protocol.mixing.subscriptions import MAX_REQUESTS_PER_STREAM, is_within_two_hops
+from peermean.protocol.mixing_schedule import MAX_ROUND_COUNT
 from peermean.protocol.step import ProtocolViolationError
 from tests.protocol.mixing_harness import (
     MixingNetwork,

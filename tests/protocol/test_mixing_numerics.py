@@ -10,7 +10,7 @@ from peermean.crypto.field import MODULUS
 from peermean.graph import generate_graph
 from peermean.protocol.mixing.codec import decode_codes, encode_codes
 from peermean.protocol.mixing.recurrence import Recurrence, center_value, replay_columns
-from peermean.protocol.mixing.schedule import (
+from peermean.protocol.mixing_schedule import (
     DAMPING_BITS,
     FRACTION_BITS,
     MAX_CODE,
@@ -22,7 +22,7 @@ from peermean.protocol.mixing.schedule import (
     plan_schedule,
     verify_schedule,
 )
-from peermean.protocol.mixing.spectrum import compute_spectrum
+from peermean.protocol.spectrum import compute_spectrum
 from peermean.protocol.step import ProtocolViolationError
 
 

@@ -12,7 +12,6 @@ from pathlib import Path
 
 from peermean.alliance.approvals import Approval, approve_draft
 from peermean.alliance.drafts import validate_public_address
-from peermean.alliance.roster_directory import install_roster, load_roster_directory
 from peermean.documents import load_document, save_document
 from peermean.errors import ConflictError, ForbiddenError, InvalidInputError
 from peermean.identity import Identity
@@ -20,6 +19,7 @@ from peermean.member import Member, parse_address
 from peermean.node.config import CONFIG_FILE_NAME, NodeConfig, generate_token, load_config, save_config
 from peermean.node.store import initialize_state_directory
 from peermean.roster import Roster, RosterDraft
+from peermean.roster_directory import install_roster, load_roster_directory
 
 KEY_FILE_NAME = "member.key"
 

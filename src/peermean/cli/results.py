@@ -9,7 +9,6 @@ from typing import Annotated, Any
 import msgspec
 import typer
 
-from peermean.alliance.roster_directory import load_roster_directory
 from peermean.cli.common import (
     DEFAULT_CONFIG_FILE,
     ConfigOption,
@@ -25,6 +24,7 @@ from peermean.client import Client, SessionRefusedError, check_not_refused, read
 from peermean.errors import InvalidInputError, PeermeanError
 from peermean.files.results import export_result, tabulate_lanes
 from peermean.roster import Roster, load_roster
+from peermean.roster_directory import load_roster_directory
 
 _BOUND_SUFFIXES = ("_influence", "_lower", "_upper", "_tolerance")
 

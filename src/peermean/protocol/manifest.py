@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.protocol.certificates import Entry, Receipt
-from peermean.protocol.mixing.schedule import Schedule, check_schedule_limits
+from peermean.protocol.mixing_schedule import Schedule, check_schedule_limits
 from peermean.protocol.quorum import MemberMask, decode_bitmap, encode_bitmap, get_leader
 from peermean.protocol.step import ProtocolViolationError
 from peermean.roster import FAULT_BOUND, Roster

@@ -17,7 +17,7 @@ from peermean.protocol.manifest import (
     build_manifest,
     get_lane_mask_centers,
 )
-from peermean.protocol.mixing.schedule import ScheduleError, plan_schedule
+from peermean.protocol.mixing_schedule import ScheduleError, plan_schedule
 from peermean.protocol.quorum import MemberMask
 from peermean.roster import Roster
 

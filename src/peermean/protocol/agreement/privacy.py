@@ -12,8 +12,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermean.protocol.manifest import Manifest
-from peermean.protocol.mixing.spectrum import SPECTRUM_TOLERANCE, compute_spectrum, list_edges
 from peermean.protocol.quorum import MemberMask
+from peermean.protocol.spectrum import SPECTRUM_TOLERANCE, compute_spectrum, list_edges
 from peermean.roster import FAULT_BOUND
 
 REQUIRED_CONNECTIVITY = FAULT_BOUND + SPECTRUM_TOLERANCE

@@ -16,7 +16,7 @@ from peermean.protocol.agreement.messages import Evidence
 from peermean.protocol.agreement.privacy import satisfies_privacy_rule
 from peermean.protocol.certificates import compute_complaint_statement, verify_receipts
 from peermean.protocol.manifest import Manifest, get_lane_mask_candidates
-from peermean.protocol.mixing.schedule import verify_schedule
+from peermean.protocol.mixing_schedule import verify_schedule
 from peermean.protocol.quorum import (
     MemberMask,
     QuorumCertificate,

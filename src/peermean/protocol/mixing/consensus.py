@@ -25,9 +25,9 @@ from peermean.protocol.mixing.codec import get_payload_limit
 from peermean.protocol.mixing.fetching import StreamFetcher
 from peermean.protocol.mixing.messages import MixingState, StallQuery, StallReply, StreamRequest
 from peermean.protocol.mixing.recurrence import Recurrence
-from peermean.protocol.mixing.schedule import MAX_ROUND_COUNT
 from peermean.protocol.mixing.streams import Stream, list_sources
 from peermean.protocol.mixing.subscriptions import Subscriptions
+from peermean.protocol.mixing_schedule import MAX_ROUND_COUNT
 from peermean.protocol.step import Context, Handlers, ProtocolViolationError, Step
 
 if TYPE_CHECKING:

@@ -19,7 +19,7 @@ from numba import njit, types
 from numpy.typing import NDArray
 
 from peermean.crypto.field import MODULUS, FieldVector
-from peermean.protocol.mixing.schedule import DAMPING_BITS, FRACTION_BITS, Schedule, compute_divisor
+from peermean.protocol.mixing_schedule import DAMPING_BITS, FRACTION_BITS, Schedule, compute_divisor
 
 Codes = NDArray[np.signedinteger[Any]]
 

@@ -6,7 +6,7 @@ from numpy.typing import NDArray
 from peermean.crypto.field import FieldVector, decode_vector, encode_vector
 from peermean.protocol.mixing.codec import decode_codes, encode_codes
 from peermean.protocol.mixing.recurrence import Codes, center_value
-from peermean.protocol.mixing.schedule import Schedule
+from peermean.protocol.mixing_schedule import Schedule
 from peermean.protocol.step import Context, ProtocolViolationError
 
 _DECODED_ROUND_COUNT = 2

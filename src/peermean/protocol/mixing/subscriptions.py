@@ -8,7 +8,7 @@ from collections import defaultdict
 
 from peermean.protocol.mixing.fetching import NONCE_SIZE
 from peermean.protocol.mixing.messages import StallQuery, StreamRequest
-from peermean.protocol.mixing.schedule import MAX_ROUND_COUNT
+from peermean.protocol.mixing_schedule import MAX_ROUND_COUNT
 from peermean.protocol.step import Context, ProtocolViolationError
 from peermean.roster import Roster
 

@@ -10,7 +10,7 @@ from peermean.protocol.agreement.planning import select_lane_mask_issuers
 from peermean.protocol.agreement.proposer import Proposer
 from peermean.protocol.audit.auditor import Auditor
 from peermean.protocol.manifest import Accusation, Manifest, build_manifest
-from peermean.protocol.mixing.schedule import plan_schedule
+from peermean.protocol.mixing_schedule import plan_schedule
 from peermean.protocol.step import Context
 
 

@@ -20,7 +20,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermean.crypto.field import MODULUS
-from peermean.protocol.mixing.spectrum import SPECTRUM_TOLERANCE, compute_spectrum
+from peermean.protocol.spectrum import SPECTRUM_TOLERANCE, compute_spectrum
 from peermean.protocol.step import ProtocolViolationError
 from peermean.roster import Roster
 
