@@ -117,16 +117,20 @@ async def test_queue_of_an_unreachable_peer_expires_with_a_loss(network):
 @run_with_network
 async def test_overflow_keeps_a_prefix_and_reports_one_loss_after_draining(network):
     alice, bob = await network.start_pair(max_queued_bytes=2**20)
-    bob.transport.pause_reading("alice")
+    alice.transport.send_frame("bob", b"first")
+    await wait_until(lambda: bob.frames["alice"])
+    bob.frames.clear()
+    receiving_socket = bob.transport._peers["alice"].links[0]._socket
+    receiving_socket.pause_reading()
     frames = []
     while not alice.transport.counters.frames_dropped:
         frames.append(len(frames).to_bytes(4) * 25_000)
         alice.transport.send_frame("bob", frames[-1])
-        await asyncio.sleep(0.001 if alice.transport.is_connected("bob") else 0.5)
+        await asyncio.sleep(0.001)
     alice.transport.send_frame("bob", b"small, but after the gap")
     assert alice.losses == []
-    assert len(bob.frames["alice"]) <= 3
-    bob.transport.resume_reading("alice")
+    assert bob.frames["alice"] == []
+    receiving_socket.resume_reading()
     await wait_until(lambda: alice.losses)
     alice.transport.send_frame("bob", b"retransmission")
     await wait_until(lambda: bob.frames["alice"][-1:] == [b"retransmission"])

@@ -15,7 +15,6 @@ from numpy.typing import NDArray
 from py_arkworks_bls12381 import G1Point, G2Point
 from pyblst import BlstP1Element, BlstP2Element, final_verify, miller_loop
 
-VOTE_KEY_SIZE = 192
 VOTE_SIGNATURE_SIZE = 96
 
 _GROUP_ORDER = 0x73EDA753299D7D483339D80809A1D80553BDA402FFFE5BFEFFFFFFFF00000001

@@ -137,13 +137,6 @@ class Link(asyncio.Protocol):
         if self.is_writable:
             self._write_plaintext(encode_frame(PING_FRAME))
 
-    def set_reading_paused(self, is_paused: bool) -> None:
-        if self._socket is not None and not self._socket.is_closing():
-            if is_paused:
-                self._socket.pause_reading()
-            else:
-                self._socket.resume_reading()
-
     def start_close(self) -> None:
         """Stop sending, and keep receiving until the peer's close frame."""
         if not self.is_closing:

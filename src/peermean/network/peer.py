@@ -54,7 +54,6 @@ class Peer:
         self._queued_bytes = 0
         self._is_overflowing = False
         self._waiting_since_seconds: float | None = None
-        self._is_reading_paused = False
         self._inbound_link: Link | None = None
         self._dial_task: asyncio.Task[None] | None = None
         self._dial_result: asyncio.Future[None] | None = None
@@ -63,13 +62,11 @@ class Peer:
 
     @property
     def is_unused(self) -> bool:
-        return not (
-            self.links or self._queue or self._dial_task or self.is_persistent or self._is_reading_paused
-        )
+        return not (self.links or self._queue or self._dial_task or self.is_persistent)
 
     @property
     def is_evictable(self) -> bool:
-        return not (self.is_persistent or self._queue or self._is_reading_paused)
+        return not (self.is_persistent or self._queue)
 
     def enqueue_frame(self, frame: bytes) -> None:
         size = HEADER.size + len(frame)
@@ -112,12 +109,6 @@ class Peer:
             self._queued_bytes = 0
             self._waiting_since_seconds = None
             self._report_loss()
-
-    def set_reading_paused(self, is_paused: bool) -> None:
-        if is_paused != self._is_reading_paused:
-            self._is_reading_paused = is_paused
-            for link in self.links:
-                link.set_reading_paused(is_paused)
 
     def start_dial(self, delay_seconds: float = 0.0) -> None:
         if self._dial_task is None and self._needs_dial():
@@ -180,8 +171,6 @@ class Peer:
     def _add_link(self, link: Link) -> None:
         self._environment.counters.handshakes += 1
         self.links.append(link)
-        if self._is_reading_paused:
-            link.set_reading_paused(True)
         self.flush()
 
     def _report_loss(self) -> None:

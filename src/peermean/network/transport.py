@@ -139,15 +139,6 @@ class Transport:
             for peer in peers.values():
                 peer.flush()
 
-    def pause_reading(self, name: str) -> None:
-        """Stop reading from `name`, also on later links. Frames of the current read are still delivered."""
-        if peer := self._peers.get(name) or self._create_peer(name):
-            peer.set_reading_paused(True)
-
-    def resume_reading(self, name: str) -> None:
-        if peer := self._peers.get(name):
-            peer.set_reading_paused(False)
-
     def _create_peer(self, name: str) -> Peer | None:
         if name not in self._members or name == self._name:
             return None
