@@ -36,10 +36,10 @@ from peermean.node.documents import (
     ParticipationReport,
     SessionInfo,
     SessionList,
-    SessionResult,
     StoredInput,
     SubmissionReceipt,
 )
+from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 

@@ -15,9 +15,8 @@ import typer
 from peermean.cli.common import print_table
 from peermean.cli.progress import show_activity
 from peermean.errors import PeermeanError
-from peermean.node.documents import SessionResult
 from peermean.roster import Policy
-from peermean.statistics.results import LaneResult
+from peermean.statistics.results import LaneResult, SessionResult
 from peermean.testing.cluster import Cluster, create_cluster
 from peermean.testing.cluster_plan import create_plan
 from peermean.testing.freight import CENTS_PER_DOLLAR, MAX_VOLUME, ExpectedTotals, Market, generate_market

@@ -8,10 +8,8 @@ from msgspec import Meta
 
 from peermean import errors
 from peermean.files.submissions import SubmittedLane
-from peermean.protocol.registry import Observation
-from peermean.statistics.results import LaneResult
+from peermean.protocol.status import SessionStatus
 
-FINAL_STATUSES = ("done", "refused")
 MAX_WAIT_SECONDS = 300.0
 SUBMISSION_MEDIA_TYPE = "application/vnd.peermean.submission"
 """The encoding of `Submission.to_bytes`, for inputs that a program has computed."""
@@ -38,23 +36,10 @@ class CreatedSession(msgspec.Struct, frozen=True):
     id: str
 
 
-class SessionInfo(msgspec.Struct, frozen=True, kw_only=True):
+class SessionInfo(SessionStatus, frozen=True, kw_only=True):
     """One node's view of a session. Only the statuses `done` and `refused` are final."""
 
-    id: str
-    topic: str
-    period: str
-    status: Literal["open", "running", "delayed", "refused", "done"]
-    reason: str | None
-    phase: str
-    has_input: bool
-    finished_at: float | None
-    observations: list[Observation]
     roster_version: int
-
-    @property
-    def is_final(self) -> bool:
-        return self.status in FINAL_STATUSES
 
 
 class SessionList(msgspec.Struct, frozen=True):
@@ -74,17 +59,6 @@ class StoredInput(msgspec.Struct, frozen=True):
     """The lanes that this member has submitted."""
 
     lanes: list[SubmittedLane]
-
-
-class SessionResult(msgspec.Struct, frozen=True):
-    """The result of a session, identical on every honest node. `excluded` maps members to reasons."""
-
-    id: str
-    topic: str
-    period: str
-    counted: list[str]
-    excluded: dict[str, str]
-    lanes: list[LaneResult]
 
 
 class Health(msgspec.Struct, frozen=True):

@@ -14,7 +14,6 @@ from dataclasses import dataclass
 
 from peermean.identity import Identity
 from peermean.network.transport import Transport
-from peermean.node.documents import FINAL_STATUSES
 from peermean.node.host import ROSTER_TAG_SIZE, NodeHost, get_roster_tag
 from peermean.node.scheduler import Scheduler
 from peermean.node.store import NEW_MEMBER_KEY, Store
@@ -97,7 +96,7 @@ class EngineGroup:
         for version in self.versions:
             if version is self.current or version.is_drained or not version.engine.is_ready:
                 continue
-            if all(status.status in FINAL_STATUSES for status in version.engine.list_sessions()):
+            if all(status.is_final for status in version.engine.list_sessions()):
                 version.is_drained = True
                 self._create_host(version.roster).write(DRAINED_KEY, b"")
                 self._update_members()

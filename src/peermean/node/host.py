@@ -11,10 +11,10 @@ from collections.abc import Callable
 
 from peermean.node.scheduler import Scheduler
 from peermean.node.store import Store
+from peermean.protocol.host import LOCK_PREFIX
 from peermean.roster import Roster
 
 ROSTER_TAG_SIZE = 4
-SHARED_KEY_PREFIX = "lock/"
 _TIMER_RESOLUTION_SECONDS = 0.0015  # libuv truncates the clock, and rounds the delay, to milliseconds.
 
 
@@ -72,4 +72,4 @@ class NodeHost:
         return os.urandom(size)
 
     def _get_namespace(self, key: str) -> str:
-        return "" if key.startswith(SHARED_KEY_PREFIX) else self._key_prefix
+        return "" if key.startswith(LOCK_PREFIX) else self._key_prefix

@@ -10,6 +10,7 @@ from peermean.files.export import MEDIA_TYPES
 from peermean.files.options import ReadOptions
 from peermean.files.submissions import SubmissionPreview
 from peermean.node import documents
+from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import SessionSpec
 
 _BINARY = "application/octet-stream"
@@ -108,7 +109,7 @@ ENDPOINTS = (
         f"{_SESSION}/result",
         "get_result",
         "The result, once the session is done.",
-        (documents.SessionResult, *_SPREADSHEETS),
+        (SessionResult, *_SPREADSHEETS),
         queries=(documents.ResultQuery,),
     ),
     Endpoint(

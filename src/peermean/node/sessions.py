@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 from typing import TypeVar
 
+import msgspec
+
 from peermean.errors import ForbiddenError, NotFoundError, UnavailableError
 from peermean.files.options import ReadOptions
 from peermean.files.submissions import read_submission
@@ -140,7 +142,4 @@ class SessionService:
 
 
 def _describe_session(version: RosterEngine, status: SessionStatus) -> SessionInfo:
-    fields = {
-        name: getattr(status, name) for name in SessionInfo.__struct_fields__ if name != "roster_version"
-    }
-    return SessionInfo(**fields, roster_version=version.roster.version)
+    return SessionInfo(*msgspec.structs.astuple(status), roster_version=version.roster.version)

@@ -15,13 +15,14 @@ from peermean.protocol.catch_up import CatchUp
 from peermean.protocol.clock import LogicalClock
 from peermean.protocol.host import Host
 from peermean.protocol.outcome import verify_outcome
+from peermean.protocol.progress import describe_session
 from peermean.protocol.registry import MAX_UNFINISHED_SESSIONS, Registry, SessionRecord
 from peermean.protocol.relay import Relay
 from peermean.protocol.scheduler import Scheduler
 from peermean.protocol.session import Session
 from peermean.protocol.session_context import Services
 from peermean.protocol.session_pool import SessionPool
-from peermean.protocol.status import SessionStatus, describe_session
+from peermean.protocol.status import SessionStatus
 from peermean.protocol.step import PeerMemory, ProtocolViolationError
 from peermean.protocol.submissions import SubmissionStore
 from peermean.protocol.witness import Witness

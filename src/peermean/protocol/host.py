@@ -3,6 +3,9 @@
 from collections.abc import Callable
 from typing import Protocol
 
+LOCK_PREFIX = "lock/"
+"""Keys with this prefix are shared by all roster versions of a member. Other keys belong to one version."""
+
 
 class Host(Protocol):
     """Network, disk, time and randomness of one member under one roster. No method blocks on a peer."""

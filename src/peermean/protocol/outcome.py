@@ -16,7 +16,7 @@ from peermean.protocol.prices import PRICES_ROLE
 from peermean.protocol.step import ProtocolViolationError
 from peermean.roster import Roster
 from peermean.statistics.layout import build_layout
-from peermean.statistics.results import LaneResult
+from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import decode_encoded_spec
 
 OUTCOME_FORMAT_VERSION = 1
@@ -39,15 +39,6 @@ class VerifiedOutcome:
     session_id: bytes
     outcome: Outcome
     manifest: Manifest
-
-
-class Result(msgspec.Struct):
-    id: str
-    topic: str
-    period: str
-    counted: list[str]
-    excluded: dict[str, str]
-    lanes: list[LaneResult]
 
 
 def decode_outcome(data: bytes) -> Outcome:
@@ -86,7 +77,7 @@ def verify_outcome(roster: Roster, data: bytes) -> VerifiedOutcome:
     return VerifiedOutcome(session_id, outcome, manifest)
 
 
-def compute_result(roster: Roster, data: bytes) -> Result:
+def compute_result(roster: Roster, data: bytes) -> SessionResult:
     """Derive the result from an outcome that has been verified."""
     outcome = decode_outcome(data)
     manifest = decode_manifest(roster, outcome.decision.value)
@@ -97,7 +88,7 @@ def compute_result(roster: Roster, data: bytes) -> Result:
     masked_sum = decode_vector(outcome.certified_sum.masked_sum, layout.length)
     total, opened_groups = apply_lane_evidence(layout, masked_sum, outcome.lane_evidence)
     prices = outcome.prices.value if outcome.prices else b""
-    return Result(
+    return SessionResult(
         id=outcome.announcement.compute_session_id(roster).hex(),
         topic=spec.topic,
         period=spec.period,

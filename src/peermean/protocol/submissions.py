@@ -9,13 +9,12 @@ import msgspec
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import ConflictError
 from peermean.protocol.frames import encode
-from peermean.protocol.host import Host
+from peermean.protocol.host import LOCK_PREFIX, Host
 from peermean.protocol.registry import SessionRecord
 from peermean.statistics.differencing import is_repeat, summarize_submission
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 
-LOCK_PREFIX = "lock/"
 _OVERRIDE_HINT = (
     "Two results over the same data can reveal a member's costs; pass allow_repeat to submit anyway"
 )

@@ -64,6 +64,17 @@ class LaneResult(msgspec.Struct, frozen=True, gc=False):
     price_upper: Figure = UNSET
 
 
+class SessionResult(msgspec.Struct, frozen=True):
+    """The result of a session, identical on every honest node. `excluded` maps members to reasons."""
+
+    id: str
+    topic: str
+    period: str
+    counted: list[str]
+    excluded: dict[str, str]
+    lanes: list[LaneResult]
+
+
 def describe_statistic(
     name: str,
     values: FloatArray,

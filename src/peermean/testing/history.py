@@ -27,12 +27,12 @@ from typing import Any, Literal, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from peermean.protocol.status import FINAL_STATUSES
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission, create_extreme_submission
 
 Response = Literal["accepted", "rejected", "unknown"]
 """`unknown`: the request timed out or its connection broke, so it may have taken effect."""
-FINAL_STATUSES = ("done", "refused")
 NO_INPUT_REASON = "no input"
 BOUND_RELATIVE_TOLERANCE = 1e-12
 

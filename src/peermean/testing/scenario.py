@@ -4,7 +4,8 @@ import json
 from collections.abc import Collection, Iterable
 from typing import Any
 
-from peermean.protocol.outcome import Result, verify_outcome
+from peermean.protocol.outcome import verify_outcome
+from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import decode_spec
 from peermean.testing.freight import generate_market
 from peermean.testing.simulator import Simulation
@@ -44,7 +45,7 @@ class FreightSession:
         members: Collection[int],
         timeout_seconds: float = 120.0,
         max_input_members: Collection[int] = (),
-    ) -> Result:
+    ) -> SessionResult:
         """Return the result. Raise AssertionError unless it is exact, certified and the same on `members`."""
         simulation = self.simulation
         simulation.wait_until_final(self.id, members, timeout_seconds)
@@ -62,5 +63,5 @@ class FreightSession:
             assert (lane.count, lane.mean) == (expected.counts[index], expected_mean), f"{lane} is wrong"
         return result
 
-    def list_counted(self, result: Result) -> list[int]:
+    def list_counted(self, result: SessionResult) -> list[int]:
         return [self.simulation.roster.get_index(name) for name in result.counted]

@@ -15,9 +15,10 @@ from functools import lru_cache, partial
 
 from peermean.identity import Identity
 from peermean.protocol.engine import Engine
-from peermean.protocol.outcome import Result, compute_result
+from peermean.protocol.outcome import compute_result
 from peermean.protocol.witness import GENESIS_RECORDS
 from peermean.roster import Policy, Roster, create_local_roster
+from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 
@@ -266,7 +267,7 @@ class Simulation:
 
         self.run_until(update_pending, timeout_seconds, step_seconds=0.05)
 
-    def get_result(self, member: int, session_id: str) -> Result:
+    def get_result(self, member: int, session_id: str) -> SessionResult:
         return compute_result(self.roster, self.nodes[member].engine.get_outcome(session_id))
 
     # Faults

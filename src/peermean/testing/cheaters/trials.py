@@ -6,7 +6,6 @@ from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
-from typing import Protocol
 
 from peermean.graph import place_cheaters
 from peermean.protocol.announcement import Announcement
@@ -18,7 +17,7 @@ from peermean.protocol.quorum import get_leader
 from peermean.protocol.session import decode_message
 from peermean.protocol.step import ProtocolViolationError
 from peermean.roster import Roster
-from peermean.statistics.results import LaneResult
+from peermean.statistics.results import SessionResult
 from peermean.testing.cheaters import get_engine_class
 from peermean.testing.freight import Market
 from peermean.testing.scenario import FreightSession
@@ -31,12 +30,6 @@ READY_TIMEOUT_SECONDS = 30.0
 BLAME_SECONDS = 3.0
 """The pause after a session, in which the verdict of its blame spreads."""
 MAX_PLACEMENT_ATTEMPTS = 10_000
-
-
-class ResultLike(Protocol):
-    counted: list[str]
-    excluded: dict[str, str]
-    lanes: list[LaneResult]
 
 
 @dataclass
@@ -58,7 +51,7 @@ def check_results(
     roster: Roster,
     market: Market,
     strategies: Mapping[int, str],
-    results: Mapping[int, ResultLike],
+    results: Mapping[int, SessionResult],
 ) -> SessionReport:
     """Compare `results`, one per live honest member, with each other and with the direct computation."""
     result = next(iter(results.values()))
