@@ -24,7 +24,8 @@ of 1,000 when a burst starts, so a timeout estimated from past round trips is wr
    "with 0 members absent". Timeouts that exclude, distrust or replace a member now count *idle ticks*, which almost
    stop under load. Retries keep the faster ticks. With that change alone: 0 refusals, 99.97% of live members counted.
    A neighbor could freeze the idle clock by reporting load forever, so reports are believed only for 20 times the
-   member's own backlog time, at least 10 s and at most 300 s.
+   member's own backlog time, at least 10 s and at most 300 s. At first one unloaded round restored the 10 s, so a
+   cheater could toggle its report; now only a period without sessions does.
 3. **One failure threshold was not enough either.** Declaring a member down costs it its masks, so the threshold allows for
    queues, and reached about 4 s under load. Mixing is in lockstep and waited that long for each of 2.9 new pauses a
    second. Recomputing a live member's states costs only traffic, so mixing, opening and gossip now act on *suspicion*:

@@ -78,6 +78,19 @@ def test_false_load_report_delays_an_idle_timeout_only_until_the_credit_is_spent
     assert expired == ["ticks", "idle ticks"]
 
 
+def test_toggling_a_false_load_report_does_not_restore_the_credit(host):
+    host.load_levels[1] = MAX_LOAD_LEVEL
+    host.run_for(12)
+    host.load_levels[1] = 0
+    host.run_for(1)
+    host.load_levels[1] = MAX_LOAD_LEVEL
+    host.run_for(1)
+    expired = []
+    host.clock.call_after_idle_ticks(10, partial(expired.append, "idle ticks"))
+    host.run_for(6)
+    assert expired == ["idle ticks"]
+
+
 def test_changed_incarnation_reveals_a_restart(host):
     assert not host.clock.handle_probe(1, Probe(b"first", 0))
     assert host.clock.handle_probe(1, Probe(b"second", 0))

@@ -35,6 +35,7 @@ IDLE_TICKS_PER_LOADED_ROUND = 0.04
 LOAD_CREDIT_FACTOR = 20
 """For each second of its own backlog, a member believes the load reports of others for this long."""
 INITIAL_LOAD_CREDIT_SECONDS = 10.0
+"""Restored only while no session runs, so that a neighbor gains nothing by toggling its reports."""
 MAX_LOAD_CREDIT_SECONDS = 300.0
 DOWN_AFTER_ROUNDS = 3.0
 """The round in which the probe is sent counts as the first."""
@@ -284,7 +285,7 @@ class LogicalClock:
             credit_seconds += LOAD_CREDIT_FACTOR * LOADED_INTERVAL_SECONDS
         elif is_loaded and self._is_active:
             credit_seconds -= LOADED_INTERVAL_SECONDS
-        else:
+        elif not self._is_active:
             credit_seconds = max(credit_seconds, INITIAL_LOAD_CREDIT_SECONDS)
         self._load_credit_seconds = min(max(credit_seconds, 0.0), MAX_LOAD_CREDIT_SECONDS)
         round_ticks = TICKS_PER_LOADED_ROUND if is_loaded else TICKS_PER_ROUND

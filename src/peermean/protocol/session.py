@@ -7,6 +7,7 @@ from functools import partial, reduce
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from peermean.crypto.field import FieldVector
 from peermean.protocol import agreement, contribution, opening
@@ -215,6 +216,9 @@ class Session:
     def _handle_certified_sum(self, certified: CertifiedSum, masked_sum: FieldVector) -> None:
         self._enter_phase("lanes")
         self._outcome.certified_sum, self._masked_sum = certified, masked_sum
+        mixing_result = self.mixing.result
+        if mixing_result is not None and not np.array_equal(mixing_result, masked_sum):
+            self._services.counters["wrong_mixing_results"] += 1
         self.auditor.stop()
         self.blame.handle_certified_sum(masked_sum)
         self.lane_opening.start(self._manifest, masked_sum)
