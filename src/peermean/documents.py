@@ -1,4 +1,4 @@
-"""Typed JSON documents on disk: keys, join requests, roster drafts, approvals and rosters."""
+"""Durable files and directories, and the typed JSON of keys, join requests, drafts, approvals and rosters."""
 
 import os
 import tempfile
@@ -24,12 +24,12 @@ def load_document(path: Path, document_type: type[Document], description: str) -
 
 def save_document(document: msgspec.Struct, path: Path, mode: int = 0o644) -> None:
     try:
-        _write_file_atomically(path, msgspec.json.format(msgspec.json.encode(document)) + b"\n", mode)
+        write_file_atomically(path, msgspec.json.format(msgspec.json.encode(document)) + b"\n", mode)
     except OSError as error:
         raise InvalidInputError(f"cannot write {path}: {error.strerror}") from error
 
 
-def _write_file_atomically(path: Path, data: bytes, mode: int = 0o644) -> None:
+def write_file_atomically(path: Path, data: bytes, mode: int = 0o644) -> None:
     """Replace `path` with `data`. Readers see the old or the new content, also after a power loss."""
     descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=".", suffix=".partial")
     try:
@@ -42,8 +42,24 @@ def _write_file_atomically(path: Path, data: bytes, mode: int = 0o644) -> None:
     except BaseException:
         os.unlink(temporary_path)
         raise
-    directory_descriptor = os.open(path.parent, os.O_RDONLY)
+    _sync_directory(path.parent)
+
+
+def create_directory(path: Path, mode: int = 0o777) -> None:
+    """Create `path` and its parents if they are missing, so that they survive a power loss.
+
+    Synchronizing a file and its directory, as SQLite does, does not persist that directory's own entry.
+    """
+    if not path.is_dir():
+        if not path.parent.exists():
+            create_directory(path.parent)
+        path.mkdir(mode, exist_ok=True)
+        _sync_directory(path.parent)
+
+
+def _sync_directory(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
     try:
-        os.fsync(directory_descriptor)
+        os.fsync(descriptor)
     finally:
-        os.close(directory_descriptor)
+        os.close(descriptor)

@@ -6,6 +6,7 @@ The lowest version is the trust anchor. Other files in the directory are ignored
 from itertools import pairwise
 from pathlib import Path
 
+from peermean.documents import create_directory
 from peermean.errors import ConflictError, InvalidInputError
 from peermean.roster import Roster, load_roster, save_roster, verify_succession
 
@@ -42,6 +43,6 @@ def install_roster(directory: Path, roster: Roster) -> bool:
                 f"is {installed[-1].version + 1}"
             )
         verify_succession(installed[-1], roster)
-    directory.mkdir(parents=True, exist_ok=True)
+    create_directory(directory)
     save_roster(roster, get_roster_path(directory, roster.version))
     return True

@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import os
 import random
 import resource
 import signal
@@ -8,6 +9,7 @@ import sqlite3
 import pytest
 
 from peermean.errors import ConflictError
+from peermean.node import database as database_module
 from peermean.node import store as store_module
 from peermean.node.database import DATABASE_FILE_NAME, CorruptionError, Database, quarantine_database
 from peermean.node.store import NEW_MEMBER_KEY, Store, initialize_state_directory
@@ -185,6 +187,41 @@ def test_deletion_erases_the_cipher_keys_from_every_file(tmp_path, monkeypatch):
 
     content = asyncio.run(run())
     assert not any(key in content for key in cipher_keys)
+
+
+def test_log_truncation_is_retried_after_a_reader_blocked_it(tmp_path, monkeypatch):
+    monkeypatch.setattr(store_module, "LOG_TRUNCATION_DELAY_SECONDS", 0.01)
+    monkeypatch.setattr(database_module, "BUSY_TIMEOUT_SECONDS", 0.01)
+    truncate_log, results = Database.truncate_log, []
+
+    def record_truncation(database):
+        results.append(truncate_log(database))
+        return results[-1]
+
+    monkeypatch.setattr(Database, "truncate_log", record_truncation)
+    write_values(tmp_path, {"scratch": b"share"})
+
+    async def run():
+        async with open_store(tmp_path) as store:
+            with contextlib.closing(sqlite3.connect(tmp_path / DATABASE_FILE_NAME)) as backup_connection:
+                backup_connection.executescript("BEGIN; SELECT * FROM records")
+                store.delete_prefix("scratch")
+                await create_durable_future(store)
+                await wait_until(lambda: results)
+            await wait_until(lambda: results[-1])
+            assert (tmp_path / f"{DATABASE_FILE_NAME}-wal").stat().st_size == 0
+
+    asyncio.run(run())
+    assert results[0] is False
+
+
+def test_new_state_directory_is_synchronized_into_its_parents(tmp_path, monkeypatch):
+    synchronized_inodes = []
+    monkeypatch.setattr(
+        os, "fsync", lambda descriptor: synchronized_inodes.append(os.fstat(descriptor).st_ino)
+    )
+    Database(tmp_path / "member" / "state").close()
+    assert synchronized_inodes == [tmp_path.stat().st_ino, (tmp_path / "member").stat().st_ino]
 
 
 def test_damaged_value_is_reported_and_stops_commits(tmp_path):

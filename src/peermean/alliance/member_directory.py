@@ -12,7 +12,7 @@ from pathlib import Path
 
 from peermean.alliance.approvals import Approval, approve_draft
 from peermean.alliance.drafts import validate_public_address
-from peermean.documents import load_document, save_document
+from peermean.documents import create_directory, load_document, save_document
 from peermean.errors import ConflictError, ForbiddenError, InvalidInputError
 from peermean.identity import Identity
 from peermean.member import Member, parse_address
@@ -56,8 +56,8 @@ def create_member(
         if path.exists():
             raise ConflictError(f"{path} exists already; a member is initialized once")
     try:
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        (directory / config.roster_directory).mkdir(exist_ok=True)
+        create_directory(directory, 0o700)
+        create_directory(directory / config.roster_directory)
         initialize_state_directory(directory / config.state_directory)
         identity.save(directory / config.key_file)
         save_config(config, directory / CONFIG_FILE_NAME)
@@ -111,7 +111,7 @@ class MemberDirectory:
                     f"{self.identity.name} has approved another draft of version {draft.version} "
                     f"({earlier_digest.hex()[:16]}); pass --replace only if the alliance abandoned that draft"
                 )
-        self._approval_directory.mkdir(exist_ok=True)
+        create_directory(self._approval_directory)
         save_document(approval, path)
         return approval
 

@@ -3,13 +3,13 @@
 Relative paths are relative to the file's directory. The file holds the API token, so it has mode 0600.
 """
 
-import os
 import secrets
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
 import msgspec
 
+from peermean.documents import write_file_atomically
 from peermean.errors import InvalidInputError
 from peermean.member import parse_address
 
@@ -94,5 +94,4 @@ def save_config(config: NodeConfig, path: Path) -> None:
     """Write `config` to `path`, readable only by its owner."""
     fields = msgspec.to_builtins(config, enc_hook=str)
     document = {name: value for name, value in fields.items() if value not in (None, (), [])}
-    with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
-        file.write(msgspec.toml.encode(document))
+    write_file_atomically(path, msgspec.toml.encode(document), 0o600)

@@ -17,10 +17,12 @@ from pathlib import Path
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from peermean.documents import create_directory
 from peermean.errors import ConflictError
 
 DATABASE_FILE_NAME = "store.sqlite"
 SCHEMA_VERSION = 1
+BUSY_TIMEOUT_SECONDS = 5.0
 
 _SCHEMA = f"""
 BEGIN;
@@ -75,11 +77,13 @@ class Database:
     def __init__(self, directory: Path) -> None:
         self.path = directory / DATABASE_FILE_NAME
         with _translate_errors(), ExitStack() as resources:
-            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            create_directory(directory, 0o700)
             _lock_directory(directory, resources)
             if not self.path.exists():
                 self.path.touch(mode=0o600)
-            self._writer = sqlite3.connect(self.path, isolation_level=None, check_same_thread=False)
+            self._writer = sqlite3.connect(
+                self.path, timeout=BUSY_TIMEOUT_SECONDS, isolation_level=None, check_same_thread=False
+            )
             resources.callback(self._writer.close)
             self._writer.executescript(_WRITER_PRAGMAS)
             self._check_schema()
@@ -161,10 +165,14 @@ class Database:
             if not self.path.exists():
                 raise CorruptionError(f"{self.path} has been removed")
 
-    def truncate_log(self) -> None:
-        """Move the write-ahead log into the database and empty it, which completes earlier erasures."""
+    def truncate_log(self) -> bool:
+        """Move the write-ahead log into the database and empty it, which completes earlier erasures.
+
+        Return False if a reader, such as a backup, prevented that for BUSY_TIMEOUT_SECONDS.
+        """
         with _translate_errors():
-            self._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
+            [(is_busy, _, _)] = self._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
+        return not is_busy
 
     def close(self) -> None:
         """Discard a staged transaction and release the directory."""

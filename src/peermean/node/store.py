@@ -14,8 +14,8 @@ import logging
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
-from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 from peermean.errors import ConflictError
 from peermean.node.database import DATABASE_FILE_NAME, CorruptionError, Database, StorageError
@@ -26,6 +26,8 @@ NEW_MEMBER_KEY = "node/new-member"
 UNAWAITED_COMMIT_DELAY_SECONDS = 1.0
 RETRY_DELAY_SECONDS = 1.0
 LOG_TRUNCATION_DELAY_SECONDS = 30.0
+
+T = TypeVar("T")
 
 logger = logging.getLogger(__name__)
 
@@ -136,6 +138,11 @@ class Store:
         if self._commit_timer is None:
             self._commit_timer = self._loop.call_later(UNAWAITED_COMMIT_DELAY_SECONDS, self._request_commit)
 
+    def _start_truncation_timer(self) -> None:
+        if self._truncation_timer is None:
+            delay_seconds = LOG_TRUNCATION_DELAY_SECONDS
+            self._truncation_timer = self._loop.call_later(delay_seconds, self._request_truncation)
+
     def _request_truncation(self) -> None:
         self._truncation_timer = None
         self._is_truncation_due = True
@@ -169,25 +176,24 @@ class Store:
             self._handle_write_failure(error)
             return
         self._writer_thread.submit(
-            self._run_disk_operation, self._database.commit, partial(self._finish_commit, erased_count)
+            self._run_disk_operation, self._database.commit, lambda _: self._finish_commit(erased_count)
         )
 
-    def _run_disk_operation(self, operation: Callable[[], None], on_success: Callable[[], None]) -> None:
+    def _run_disk_operation(self, operation: Callable[[], T], on_success: Callable[[T], None]) -> None:
         """Run on the writer thread. An awaited future would take three more loop iterations to report."""
         try:
-            operation()
+            result = operation()
         except StorageError as error:
             self._loop.call_soon_threadsafe(self._handle_write_failure, error)
         else:
-            self._loop.call_soon_threadsafe(on_success)
+            self._loop.call_soon_threadsafe(on_success, result)
 
     def _finish_commit(self, erased_count: int) -> None:
         batch, self._committing = self._committing, _Batch()
         self.commit_count += batch.has_changes
         self.bytes_written += sum(map(len, batch.values.values()))
-        if erased_count and self._truncation_timer is None:
-            delay_seconds = LOG_TRUNCATION_DELAY_SECONDS
-            self._truncation_timer = self._loop.call_later(delay_seconds, self._request_truncation)
+        if erased_count:
+            self._start_truncation_timer()
         if self._is_truncation_due:
             self._writer_thread.submit(
                 self._run_disk_operation, self._database.truncate_log, self._finish_truncation
@@ -200,8 +206,10 @@ class Store:
             except Exception:
                 logger.exception("durability callback failed")
 
-    def _finish_truncation(self) -> None:
+    def _finish_truncation(self, is_truncated: bool) -> None:
         self._is_truncation_due = False
+        if not is_truncated:
+            self._start_truncation_timer()
         self._finish_writing()
 
     def _finish_writing(self) -> None:
