@@ -61,6 +61,20 @@ failures with `RLIMIT_FSIZE`; a failing `fsync` itself has not been provoked.
 A database that was deleted under a running node would accept commits into an unlinked file. Each commit
 therefore checks that the file still exists.
 
+## The repeat check over a long history
+
+Each submission is compared with the stored summary of every earlier one. CPU time of one submission after 1,000 earlier sessions
+of 2,000 lanes, as the median of five on a shared host:
+
+| Lanes served | Binary search in numpy | Merge of the sorted keys in numba |
+|---|---|---|
+| 20% | 58 ms | 19 ms |
+| 90% | 105 ms | 57 ms |
+| All | 101 ms | 59 ms |
+
+The rest is mostly reading and decrypting the summaries, and is linear in the history. Keeping them in memory would take up to 32 MB,
+and expiring them would weaken the check, so neither was tried.
+
 ## Launching 1,000 nodes
 
 One process imports the code and the compiled kernels, verifies the roster, freezes the collector and forks.

@@ -109,3 +109,13 @@ def summarize_costs(costs, present=None, decimals=2, is_reversed=False):
 )
 def test_a_repeat_has_mostly_the_same_costs_on_the_shared_lanes(summary, expected):
     assert is_repeat(summary, summarize_costs([100_000, 200_000, 0])) == expected
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_repeat_check_matches_a_direct_count(seed):
+    generator = np.random.default_rng(seed)
+    present, costs = generator.random((2, 60)) < generator.random(), generator.integers(100, 102, (2, 60))
+    shared = present.all(axis=0)
+    expected = 2 * np.count_nonzero(shared & (costs[0] == costs[1])) > np.count_nonzero(shared)
+    summaries = [summarize_costs(costs[row].tolist(), present=present[row].tolist()) for row in range(2)]
+    assert is_repeat(*summaries) == expected

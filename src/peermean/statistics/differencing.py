@@ -10,14 +10,18 @@ and removing lanes does not hide a repeat.
 
 import hashlib
 
+import numba
 import numpy as np
+from numpy.typing import NDArray
 
+from peermean.crypto.modular import compile_kernel
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 
 RELATIVE_TOLERANCE = 0.001
 
 _RECORD_TYPE = np.dtype([("lane_key", "<u8"), ("cost", "<f8")])
+_INPUT_RECORDS = numba.types.Array(numba.from_dtype(_RECORD_TYPE), 1, "C", readonly=True)
 
 
 def summarize_submission(spec: SessionSpec, submission: Submission) -> bytes:
@@ -34,12 +38,23 @@ def summarize_submission(spec: SessionSpec, submission: Submission) -> bytes:
 def is_repeat(summary: bytes, earlier_summary: bytes) -> bool:
     """Return whether more than half of the lanes in both submissions have the same cost within 0.1%."""
     records, earlier = np.frombuffer(summary, _RECORD_TYPE), np.frombuffer(earlier_summary, _RECORD_TYPE)
-    if len(records) == 0 or len(earlier) == 0:
-        return False
-    matches = earlier[np.searchsorted(earlier["lane_key"], records["lane_key"]) % len(earlier)]
-    is_shared = matches["lane_key"] == records["lane_key"]
-    is_close = np.abs(records["cost"] - matches["cost"]) <= RELATIVE_TOLERANCE * np.abs(matches["cost"])
-    return bool(2 * np.count_nonzero(is_shared & is_close) > np.count_nonzero(is_shared))
+    shared_count, close_count = _count_matches(records, earlier)
+    return 2 * close_count > shared_count
+
+
+@compile_kernel(_INPUT_RECORDS, _INPUT_RECORDS)
+def _count_matches(records: NDArray[np.void], earlier: NDArray[np.void]) -> tuple[int, int]:
+    """Merge two sorted summaries. Return the number of shared lanes, and of those with close costs."""
+    shared_count = close_count = index = earlier_index = 0
+    while index < len(records) and earlier_index < len(earlier):
+        key, earlier_key = records[index]["lane_key"], earlier[earlier_index]["lane_key"]
+        if key == earlier_key:
+            cost, earlier_cost = records[index]["cost"], earlier[earlier_index]["cost"]
+            shared_count += 1
+            close_count += abs(cost - earlier_cost) <= RELATIVE_TOLERANCE * abs(earlier_cost)
+        index += key <= earlier_key
+        earlier_index += earlier_key <= key
+    return shared_count, close_count
 
 
 def _hash_lane_name(name: str) -> bytes:
