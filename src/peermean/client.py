@@ -109,7 +109,7 @@ class Client:
 
     def create_session(self, spec: SessionSpec | Mapping[str, Any]) -> str:
         """Announce a session and return its identifier. Only an organizer's node can."""
-        body = self._request("POST", "/v1/sessions", msgspec.json.encode(spec), "application/json")
+        body = self._request_bytes("POST", "/v1/sessions", msgspec.json.encode(spec), "application/json")
         return msgspec.json.decode(body, type=CreatedSession).id
 
     def submit_file(
@@ -121,7 +121,7 @@ class Client:
     ) -> SubmissionReceipt:
         """Submit or correct this member's CSV, TSV or xlsx file."""
         query = msgspec.to_builtins(options) | {"allow_repeat": allow_repeat}
-        body = self._request("PUT", f"/v1/sessions/{session_id}/input", _read_source(file), query=query)
+        body = self._request_bytes("PUT", f"/v1/sessions/{session_id}/input", _read_source(file), query=query)
         return msgspec.json.decode(body, type=SubmissionReceipt)
 
     def submit_input(
@@ -129,7 +129,7 @@ class Client:
     ) -> SubmissionReceipt:
         """Submit or correct this member's input as arrays in catalog order."""
         path, query = f"/v1/sessions/{session_id}/input", {"allow_repeat": allow_repeat}
-        body = self._request("PUT", path, submission.to_bytes(), SUBMISSION_MEDIA_TYPE, query)
+        body = self._request_bytes("PUT", path, submission.to_bytes(), SUBMISSION_MEDIA_TYPE, query)
         return msgspec.json.decode(body, type=SubmissionReceipt)
 
     def submit_curves(
@@ -145,39 +145,43 @@ class Client:
     ) -> SubmissionPreview:
         """Return what `submit_file` would submit, without submitting it."""
         query = msgspec.to_builtins(options)
-        body = self._request("POST", f"/v1/sessions/{session_id}/preview", _read_source(file), query=query)
+        body = self._request_bytes(
+            "POST", f"/v1/sessions/{session_id}/preview", _read_source(file), query=query
+        )
         return msgspec.json.decode(body, type=SubmissionPreview)
 
     def close_session(self, session_id: str) -> SessionInfo:
         """End the submission window. Only the node that announced the session can."""
         return msgspec.json.decode(
-            self._request("POST", f"/v1/sessions/{session_id}/close"), type=SessionInfo
+            self._request_bytes("POST", f"/v1/sessions/{session_id}/close"), type=SessionInfo
         )
 
     def get_session(self, session_id: str, wait_seconds: float = 0.0) -> SessionInfo:
         """Return the session's state, as soon as it is final or after `wait_seconds`."""
-        return self._get(f"/v1/sessions/{session_id}", SessionInfo, wait=wait_seconds)
+        return self._get_document(f"/v1/sessions/{session_id}", SessionInfo, wait=wait_seconds)
 
     def list_sessions(self) -> list[SessionInfo]:
-        return self._get("/v1/sessions", SessionList).sessions
+        return self._get_document("/v1/sessions", SessionList).sessions
 
     def get_spec(self, session_id: str) -> SessionSpec:
-        return self._get(f"/v1/sessions/{session_id}/spec", SessionSpec)
+        return self._get_document(f"/v1/sessions/{session_id}/spec", SessionSpec)
 
     def get_input(self, session_id: str) -> list[SubmittedLane]:
         """Return this member's stored submission."""
-        return self._get(f"/v1/sessions/{session_id}/input", StoredInput).lanes
+        return self._get_document(f"/v1/sessions/{session_id}/input", StoredInput).lanes
 
     def get_template(self, session_id: str, file_format: Literal["csv", "xlsx"] = "csv") -> bytes:
         """Return a file with the catalog's lanes and empty costs."""
-        return self._request("GET", f"/v1/sessions/{session_id}/template", query={"format": file_format})
+        return self._request_bytes(
+            "GET", f"/v1/sessions/{session_id}/template", query={"format": file_format}
+        )
 
     def get_result(self, session_id: str) -> SessionResult:
         """Return the result. Raise ConflictError unless the session is done."""
-        return self._get(f"/v1/sessions/{session_id}/result", SessionResult)
+        return self._get_document(f"/v1/sessions/{session_id}/result", SessionResult)
 
     def export_result(self, session_id: str, file_format: Literal["json", "csv", "xlsx"] = "json") -> bytes:
-        return self._request("GET", f"/v1/sessions/{session_id}/result", query={"format": file_format})
+        return self._request_bytes("GET", f"/v1/sessions/{session_id}/result", query={"format": file_format})
 
     def get_dataframe(self, session_id: str) -> "pandas.DataFrame":
         """Return the result with one row per lane. It needs the extra `peermean[pandas]`."""
@@ -185,15 +189,15 @@ class Client:
 
     def get_outcome(self, session_id: str) -> bytes:
         """Return the certified outcome, for `peermean verify`."""
-        return self._request("GET", f"/v1/sessions/{session_id}/outcome")
+        return self._request_bytes("GET", f"/v1/sessions/{session_id}/outcome")
 
     def wait_for_announcement(self, session_id: str, timeout_seconds: float = math.inf) -> SessionInfo:
         """Return once the node knows the session."""
-        return self._wait(session_id, timeout_seconds, until_final=False)
+        return self._wait_for_status(session_id, timeout_seconds, until_final=False)
 
     def wait_until_final(self, session_id: str, timeout_seconds: float = math.inf) -> SessionInfo:
         """Return once the session is done or refused. The node may restart in the meantime."""
-        return self._wait(session_id, timeout_seconds, until_final=True)
+        return self._wait_for_status(session_id, timeout_seconds, until_final=True)
 
     def wait_for_result(self, session_id: str, timeout_seconds: float = math.inf) -> SessionResult:
         """Like `wait_until_final`, but return the result or raise SessionRefusedError."""
@@ -201,11 +205,11 @@ class Client:
         return self.get_result(session_id)
 
     def get_node(self) -> NodeInfo:
-        return self._get("/v1/node", NodeInfo)
+        return self._get_document("/v1/node", NodeInfo)
 
     def get_health(self) -> Health:
         """Return the node's health. Raise UnavailableError only if the node does not answer."""
-        response = self._send(self._http.build_request("GET", "/health"))
+        response = self._send_request(self._http.build_request("GET", "/health"))
         try:
             return msgspec.json.decode(response.content, type=Health)
         except msgspec.DecodeError:
@@ -213,15 +217,15 @@ class Client:
 
     def get_report(self, session_count: int = 20) -> ParticipationReport:
         """Return the members that were absent or accused in the last `session_count` finished sessions."""
-        return self._get("/v1/report", ParticipationReport, sessions=session_count)
+        return self._get_document("/v1/report", ParticipationReport, sessions=session_count)
 
     def get_metrics(self) -> dict[str, float]:
         """Return each Prometheus sample, by its name and labels."""
-        lines = self._request("GET", "/metrics").decode().splitlines()
+        lines = self._request_bytes("GET", "/metrics").decode().splitlines()
         samples = (line.rpartition(" ") for line in lines if not line.startswith("#"))
         return {name: float(value) for name, _, value in samples}
 
-    def _wait(self, session_id: str, timeout_seconds: float, until_final: bool) -> SessionInfo:
+    def _wait_for_status(self, session_id: str, timeout_seconds: float, until_final: bool) -> SessionInfo:
         deadline = time.monotonic() + timeout_seconds
         while True:
             wait_seconds = max(0.0, min(_LONG_POLL_SECONDS, deadline - time.monotonic()))
@@ -237,10 +241,10 @@ class Client:
             if time.monotonic() >= deadline:
                 raise WaitTimeoutError(f"session {session_id} after {timeout_seconds:g} s: {state}", session)
 
-    def _get(self, path: str, document_type: type[T], **query: float) -> T:
-        return msgspec.json.decode(self._request("GET", path, query=query), type=document_type)
+    def _get_document(self, path: str, document_type: type[T], **query: float) -> T:
+        return msgspec.json.decode(self._request_bytes("GET", path, query=query), type=document_type)
 
-    def _request(
+    def _request_bytes(
         self,
         method: str,
         path: str,
@@ -249,7 +253,7 @@ class Client:
         query: Mapping[str, Any] | None = None,
     ) -> bytes:
         headers = {} if body is None else {"Content-Type": content_type}
-        response = self._send(
+        response = self._send_request(
             self._http.build_request(method, path, content=body, params=query, headers=headers)
         )
         if response.is_success:
@@ -260,7 +264,7 @@ class Client:
             message = f"{method} {response.url} returned status {response.status_code}"
         raise _ERROR_CLASSES.get(response.status_code, PeermeanError)(message)
 
-    def _send(self, request: httpx.Request) -> httpx.Response:
+    def _send_request(self, request: httpx.Request) -> httpx.Response:
         try:
             return self._http.send(request)
         except httpx.TransportError as error:

@@ -62,11 +62,13 @@ class Automation:
         self._previous_errors, self.errors = self.errors, {}
         sessions = self._sessions.list_sessions()
         for rule in self._config.recurring_sessions:
-            await self._run_action(f"recurring session {rule.spec_file}", self._announce(rule, sessions))
+            await self._run_action(
+                f"recurring session {rule.spec_file}", self._announce_period(rule, sessions)
+            )
         sources = {source.topic: source for source in self._config.standing_submissions}
         for session in sessions:
             if session.status == "open" and not session.has_input and session.topic in sources:
-                action = self._submit(sources[session.topic], session)
+                action = self._submit_file(sources[session.topic], session)
                 await self._run_action(f"standing submission to session {session.id}", action)
 
     async def _run_action(self, name: str, action: Awaitable[None]) -> None:
@@ -78,7 +80,7 @@ class Automation:
                 # The message can quote a cost, so it goes to the API and not to the log.
                 logger.warning("automatic action failed; see `peermean node status`", extra={"action": name})
 
-    async def _announce(self, rule: RecurringSession, sessions: list[SessionInfo]) -> None:
+    async def _announce_period(self, rule: RecurringSession, sessions: list[SessionInfo]) -> None:
         now = datetime.now(UTC)
         period, start = get_period(rule.every, now)
         closes_at = start + timedelta(hours=rule.open_hours)
@@ -89,7 +91,7 @@ class Automation:
             spec = msgspec.structs.replace(spec, period=period, closes_at=closes_at.timestamp())
             await self._sessions.announce_session(spec)
 
-    async def _submit(self, source: StandingSubmission, session: SessionInfo) -> None:
+    async def _submit_file(self, source: StandingSubmission, session: SessionInfo) -> None:
         file = get_source_file(source, session.period)
         data = file.read_bytes()
         if abs(time.time() - file.stat().st_mtime) < MIN_FILE_AGE_SECONDS:

@@ -131,11 +131,11 @@ class Database:
             self._writer.rollback()
             self._writer.execute("BEGIN IMMEDIATE")
             key_ranges = [(prefix, prefix + _LAST_CHARACTER) for prefix in deleted_prefixes]
-            erased_count = self._erase(key_ranges + [(key, key) for key in values])
-            self._insert(values)
+            erased_count = self._erase_ranges(key_ranges + [(key, key) for key in values])
+            self._insert_values(values)
         return erased_count
 
-    def _erase(self, key_ranges: list[tuple[str, str]]) -> int:
+    def _erase_ranges(self, key_ranges: list[tuple[str, str]]) -> int:
         # DELETE ... RETURNING would create a temporary table for each range, although most are empty.
         query = "SELECT key, ciphertext_id FROM records WHERE key BETWEEN ? AND ?"
         ids = dict(row for key_range in key_ranges for row in self._writer.execute(query, key_range))
@@ -148,7 +148,7 @@ class Database:
                 self._writer.execute("PRAGMA secure_delete = ON")
         return len(ids)
 
-    def _insert(self, values: Mapping[str, bytes]) -> None:
+    def _insert_values(self, values: Mapping[str, bytes]) -> None:
         cipher_keys = os.urandom(_CIPHER_KEY_SIZE * len(values))
         cursor, records = self._writer.cursor(), []
         for index, (key, value) in enumerate(values.items()):

@@ -66,7 +66,7 @@ class _Supervisor:
             self._interruption.clear()
             self._corruption = None
             try:
-                await self._serve()
+                await self._serve_node()
             except CorruptionError as error:
                 self._corruption = error
             if self._corruption is not None:
@@ -83,7 +83,7 @@ class _Supervisor:
         self._corruption = error
         self._interruption.set()
 
-    async def _serve(self) -> None:
+    async def _serve_node(self) -> None:
         config = self._config
         database = Database(config.state_directory)
         node = Node(

@@ -195,7 +195,7 @@ class Engine:
             organizer_name = self._roster.members[record.organizer].name
             raise ForbiddenError(f"only the organizer {organizer_name} can close session {session_id}")
         if record.close_signature is None and record.finished_at is None:
-            self._close(record, self._identity.sign(compute_close_statement(record.session_id)))
+            self._apply_close(record, self._identity.sign(compute_close_statement(record.session_id)))
 
     def get_spec(self, session_id: str) -> SessionSpec:
         return self._registry.get_spec(self._find_record(session_id))
@@ -204,17 +204,17 @@ class Engine:
         return self._submissions.read_submission(self._find_record(session_id))
 
     def get_status(self, session_id: str) -> SessionStatus:
-        return self._describe(self._find_record(session_id))
+        return self._describe_record(self._find_record(session_id))
 
     def list_sessions(self) -> list[SessionStatus]:
-        return [self._describe(record) for record in self._registry.list_records()]
+        return [self._describe_record(record) for record in self._registry.list_records()]
 
     def get_outcome(self, session_id: str) -> bytes:
         record = self._find_record(session_id)
         outcome = self._registry.read_outcome(record.session_id)
         if outcome is None or record.session_id in self._unreported_ids:
             raise ConflictError(
-                f"session {session_id} is {self._describe(record).status}, and has no result yet"
+                f"session {session_id} is {self._describe_record(record).status}, and has no result yet"
             )
         return outcome
 
@@ -240,7 +240,7 @@ class Engine:
             raise NotFoundError(f"session {session_id[:80]!r} is not known to this node")
         return record
 
-    def _describe(self, record: SessionRecord) -> SessionStatus:
+    def _describe_record(self, record: SessionRecord) -> SessionStatus:
         session = self._pool.sessions.get(record.session_id)
         is_outcome_durable = record.session_id not in self._unreported_ids
         return describe_session(self._services, record, session, is_outcome_durable)
@@ -289,7 +289,7 @@ class Engine:
         if self._witness.may_have_forgotten(record.organizer, record.sequence):
             self._submissions.restore_lock(record)
 
-    def _close(self, record: SessionRecord, signature: bytes) -> None:
+    def _apply_close(self, record: SessionRecord, signature: bytes) -> None:
         record.close_signature = signature
         self._registry.save_record(record)
         self._pool.add_closed_session(record)
@@ -303,7 +303,7 @@ class Engine:
             signing_key = self._roster.members[record.organizer].signing_key
             if not verify_signature(signing_key, compute_close_statement(record.session_id), frame.signature):
                 raise ProtocolViolationError("the close is not signed by the organizer")
-            self._close(record, frame.signature)
+            self._apply_close(record, frame.signature)
 
     def _handle_finished(self, peer: int, frame: frames.Finished) -> None:
         self._catch_up.handle_finished(peer, frame, is_running=frame.session_id in self._pool.sessions)
@@ -347,7 +347,7 @@ class Engine:
         is_check_overdue = not self._witness.is_ready and self._clock.round_count > STORAGE_CHECK_ROUNDS
         if is_check_overdue and self._has_all_announcements():
             counts = self._registry.announcement_counts
-            self._witness.give_up_check({organizer: count - 1 for organizer, count in counts.items()})
+            self._witness.abandon_check({organizer: count - 1 for organizer, count in counts.items()})
         if self._own_index in self._roster.organizers:
             self._close_due_sessions()
         self._catch_up.handle_round()

@@ -192,7 +192,7 @@ class VoteCollector(Step):
         tally.idle_ticks = 0
         if len(tally.signatures) >= self.context.roster.quorum and not tally.is_evaluation_queued:
             tally.is_evaluation_queued = True
-            self.context.call_soon(lambda: self._evaluate(tally))
+            self.context.call_soon(lambda: self._evaluate_tally(tally))
 
     def _check_progress(self, tally: _Tally) -> None:
         if tally is not self._tally:
@@ -200,12 +200,12 @@ class VoteCollector(Step):
         tally.idle_ticks += CHECK_INTERVAL_TICKS
         if len(tally.signatures) >= self.context.roster.quorum:
             tally.grace_ticks += CHECK_INTERVAL_TICKS
-            self._evaluate(tally)
+            self._evaluate_tally(tally)
         elif tally.idle_ticks >= STALL_TICKS:
             self._poll_members(tally, np.flatnonzero(~tally.signers).tolist())
         self.context.call_after_ticks(CHECK_INTERVAL_TICKS, lambda: self._check_progress(tally))
 
-    def _evaluate(self, tally: _Tally) -> None:
+    def _evaluate_tally(self, tally: _Tally) -> None:
         tally.is_evaluation_queued = False
         if tally is not self._tally or not self._is_complete(tally):
             return

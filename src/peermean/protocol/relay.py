@@ -32,7 +32,7 @@ class Relay:
     def send(self, session_id: bytes, destination: int, body: bytes) -> None:
         authenticator = self._compute_authenticator(session_id, self._own_index, destination, body)
         frame = Relayed(session_id, self._own_index, destination, MAX_HOPS, authenticator, msgspec.Raw(body))
-        self._forward(frame, previous_hop=None)
+        self._forward_frame(frame, previous_hop=None)
 
     def handle_frame(self, peer: int, frame: Relayed) -> bool:
         """Forward `frame`, or return True if it is an authentic message for this member."""
@@ -43,7 +43,9 @@ class Relay:
             raise ProtocolViolationError("relayed frame exceeds the hop or size limit")
         if frame.destination != self._own_index:
             if frame.remaining_hops > 0:
-                self._forward(msgspec.structs.replace(frame, remaining_hops=frame.remaining_hops - 1), peer)
+                self._forward_frame(
+                    msgspec.structs.replace(frame, remaining_hops=frame.remaining_hops - 1), peer
+                )
             return False
         expected = self._compute_authenticator(
             frame.session_id, frame.source, frame.destination, bytes(frame.body)
@@ -57,7 +59,7 @@ class Relay:
         key = self._identity.get_shared_key(self._roster.members[other].exchange_key)
         return compute_digest("relay", key, session_id, source, destination, body)[:AUTHENTICATOR_SIZE]
 
-    def _forward(self, frame: Relayed, previous_hop: int | None) -> None:
+    def _forward_frame(self, frame: Relayed, previous_hop: int | None) -> None:
         neighbors = self._roster.neighbors[self._own_index]
         if frame.destination in neighbors:
             if not self._clock.peers[frame.destination].is_down:

@@ -193,7 +193,7 @@ class Session:
         self._outcome = Outcome(self.context.roster.roster_id, self._announcement, decision)
         self.contribution.stop()
         if manifest.refusal is not None:
-            self._finish()
+            self._finish_session()
             return
         self._enter_phase("mixing")
         self.context.watched_peers.clear()
@@ -226,7 +226,7 @@ class Session:
     def _handle_lane_evidence(self, evidence: opening.LaneEvidence) -> None:
         self._outcome.lane_evidence = evidence
         if self.price_agreement is None:
-            self._finish()
+            self._finish_session()
         else:
             self._enter_phase("prices")
             totals = opening.apply_lane_evidence(self.context.layout, self._masked_sum, evidence)
@@ -234,8 +234,8 @@ class Session:
 
     def _handle_prices(self, decision: agreement.Decision) -> None:
         self._outcome.prices = decision
-        self._finish()
+        self._finish_session()
 
-    def _finish(self) -> None:
+    def _finish_session(self) -> None:
         self._enter_phase("finished")
         self._on_outcome(self._outcome, self._manifest)

@@ -132,10 +132,10 @@ class SessionContext:
         return peer != self.own_index and self._watch_peer(peer).is_suspected
 
     def call_after_ticks(self, tick_count: float, callback: Callback) -> None:
-        self._services.clock.call_after_ticks(tick_count, self._defer(callback))
+        self._services.clock.call_after_ticks(tick_count, self._defer_callback(callback))
 
     def call_after_idle_ticks(self, tick_count: float, callback: Callback) -> None:
-        self._services.clock.call_after_idle_ticks(tick_count, self._defer(callback))
+        self._services.clock.call_after_idle_ticks(tick_count, self._defer_callback(callback))
 
     def call_soon(self, callback: Callback) -> None:
         self._services.scheduler.add_job(self.priority, partial(self._run_job, callback))
@@ -150,11 +150,13 @@ class SessionContext:
         return self._services.host.read(key) if key in self._stored_keys else None
 
     def call_when_durable(self, callback: Callback) -> None:
-        self._services.scheduler.call_when_durable(self._defer(callback))
+        self._services.scheduler.call_when_durable(self._defer_callback(callback))
 
     def call_when_witnessed(self, callback: Callback) -> None:
         record = self._record
-        self._services.witness.call_when_witnessed(record.organizer, record.sequence, self._defer(callback))
+        self._services.witness.call_when_witnessed(
+            record.organizer, record.sequence, self._defer_callback(callback)
+        )
 
     def generate_random_bytes(self, size: int) -> bytes:
         return self._services.host.generate_random_bytes(size)
@@ -173,7 +175,7 @@ class SessionContext:
             self.watched_peers.add(peer)
         return self._services.clock.watch_peer(peer)
 
-    def _defer(self, callback: Callback) -> Callback:
+    def _defer_callback(self, callback: Callback) -> Callback:
         """Return a trigger that queues `callback` as a job, and does not keep it alive after `end`."""
         key = object()
         self._deferred_callbacks[key] = callback

@@ -80,7 +80,7 @@ class SessionPool:
         if record is not None and record.finished_at is not None:
             self._notify_finished(peer, session_id)
         else:
-            _remember(self._dropped[peer], session_id)
+            _record_session_id(self._dropped[peer], session_id)
 
     def handle_announcement(self, session_id: bytes) -> None:
         """Ask for the frames, such as the close, that arrived before the announcement."""
@@ -144,7 +144,7 @@ class SessionPool:
         self._on_finished(record)
 
     def _notify_finished(self, peer: int, session_id: bytes) -> None:
-        _remember(self._notified[peer], session_id)
+        _record_session_id(self._notified[peer], session_id)
         self._services.host.send_frame(peer, encode(Finished(session_id)))
 
     def _end_session(self, session: Session) -> None:
@@ -225,7 +225,7 @@ class SessionPool:
         session.contribute(None if conflict else self._submissions.read_submission(record))
 
 
-def _remember(session_ids: dict[bytes, None], session_id: bytes) -> None:
+def _record_session_id(session_ids: dict[bytes, None], session_id: bytes) -> None:
     session_ids[session_id] = None
     if len(session_ids) > MAX_REMEMBERED_SESSIONS_PER_PEER:
         del session_ids[next(iter(session_ids))]

@@ -133,7 +133,7 @@ class Witness:
         if sum(answer is not None for answer in self._answers.values()) >= self._get_required_answer_count():
             self._finish_check(unverified_sequences=None)
 
-    def give_up_check(self, announced_sequences: dict[int, int]) -> None:
+    def abandon_check(self, announced_sequences: dict[int, int]) -> None:
         """Become ready if enough neighbors have answered but too many of them have lost their records."""
         if self.is_ready or len(self._answers) < self._get_required_answer_count():
             return

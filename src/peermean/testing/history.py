@@ -116,7 +116,7 @@ class History:
             return
         session, generation = self.sessions[session_id], self._disk_generations[member]
         if status in ("delayed", "refused") and not reason:
-            self._report("delay", session_id, f"member {member} reports {status} without a reason")
+            self._report_violation("delay", session_id, f"member {member} reports {status} without a reason")
         if status == "refused":
             session.answers[status, (reason or "").encode()].add(member)
         if status is None:
@@ -128,7 +128,9 @@ class History:
         elif (
             session.final_generations.pop(member, None) == generation and member not in self._volatile_members
         ):
-            self._report("finality", session_id, f"member {member} went from a final status to {status}")
+            self._report_violation(
+                "finality", session_id, f"member {member} went from a final status to {status}"
+            )
 
     def record_result(self, member: int, session_id: str, body: bytes) -> None:
         if member not in self._strategies:
@@ -139,7 +141,9 @@ class History:
         """Note that `member` sent `value` in `slot`, in which an honest member sends at most one value."""
         first_value = self._statements.setdefault((member, session_id, slot), value)
         if value != first_value and member not in self._strategies:
-            self._report("equivocation", session_id, f"member {member} sent two values as its {slot}")
+            self._report_violation(
+                "equivocation", session_id, f"member {member} sent two values as its {slot}"
+            )
 
     # Checking
 
@@ -168,7 +172,7 @@ class History:
             violations += [Violation(check, session_id, description) for check, description in failures]
         return violations + list(self._check_differencing())
 
-    def _report(self, check: str, session_id: str, description: str) -> None:
+    def _report_violation(self, check: str, session_id: str, description: str) -> None:
         violation = Violation(check, session_id, description)
         if violation not in self._violations:
             self._violations.append(violation)

@@ -89,7 +89,7 @@ class ReportCollector(Step):
         attempt = self._attempt
         if attempt is not None and not attempt.is_evaluation_queued and self._has_quorum():
             attempt.is_evaluation_queued = True
-            self.context.call_soon(partial(self._evaluate, attempt))
+            self.context.call_soon(partial(self._evaluate_attempt, attempt))
 
     def handle_peer_change(self) -> None:
         self.queue_evaluation()
@@ -211,7 +211,7 @@ class ReportCollector(Step):
                 attempt.sent_requests.add((peer, request))
                 self.context.send(peer, request)
 
-    def _evaluate(self, attempt: _Attempt) -> None:
+    def _evaluate_attempt(self, attempt: _Attempt) -> None:
         attempt.is_evaluation_queued = False
         if attempt is not self._attempt:
             return

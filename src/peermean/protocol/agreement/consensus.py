@@ -252,14 +252,16 @@ class Consensus(Step, Generic[Value]):
         if not self._is_started:
             return
         if certificate.phase is Phase.COMMIT:
-            self._finish(Decision(lock.value, certificate.view, certificate.quorum), certificate.value_digest)
+            self._finish_consensus(
+                Decision(lock.value, certificate.view, certificate.quorum), certificate.value_digest
+            )
             return
         self.voter.vote_to_commit()
         self.clock.join_view(certificate.view)
         if certificate.view == self.clock.view:
             self.clock.restart_timer()
 
-    def _finish(self, decision: Decision, value_digest: bytes) -> None:
+    def _finish_consensus(self, decision: Decision, value_digest: bytes) -> None:
         value = self._decode_value(value_digest, decision.value)
         self.clock.stop()
         self.proposer.collector.cancel()

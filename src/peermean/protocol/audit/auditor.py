@@ -127,7 +127,7 @@ class Auditor(Step):
         else:
             self.context.call_after_idle_ticks(TAKEOVER_TICKS, partial(self._advance_rotation, rank + 1))
 
-    def _sign(self, kind: str, *parts: object) -> bytes:
+    def _sign_statement(self, kind: str, *parts: object) -> bytes:
         return self.context.identity.sign(compute_auditor_statement(self.context.session_id, kind, *parts))
 
     def _begin_audit(self) -> None:
@@ -142,7 +142,7 @@ class Auditor(Step):
     def publish_candidate(self, vector: FieldVector, is_direct: bool) -> CandidateCheck:
         assert self._view is not None
         context, masked_sum = self.context, encode_vector(vector)
-        signature = self._sign("candidate", self._view, is_direct, masked_sum)
+        signature = self._sign_statement("candidate", self._view, is_direct, masked_sum)
         self.publish(Candidate(self._view, is_direct, masked_sum, signature))
         self._rows = np.zeros((context.roster.member_count, ROW_LENGTH), dtype=np.uint32)
         return CandidateCheck(context.session_id, context.layout, self._manifest, masked_sum)
@@ -199,7 +199,7 @@ class Auditor(Step):
         assert self._view is not None
         assert self._fetcher is not None
         values: dict[int, FieldVector] = {}
-        self.publish(DirectSumRequest(self._view, self._sign("direct sum", self._view)))
+        self.publish(DirectSumRequest(self._view, self._sign_statement("direct sum", self._view)))
         self._fetcher.fetch(
             np.flatnonzero(self._manifest.dealer_mask).tolist(),
             lambda vertex, value, _: values.__setitem__(vertex, value),
@@ -218,7 +218,7 @@ class Auditor(Step):
     def publish_table(self, candidate: CandidateCheck, rows: Rows, is_direct: bool) -> None:
         assert self._view is not None
         encoded_rows = encode_vector(rows.ravel())
-        signature = self._sign("table", self._view, is_direct, encoded_rows)
+        signature = self._sign_statement("table", self._view, is_direct, encoded_rows)
         self.publish(Table(self._view, is_direct, encoded_rows, signature))
         digests = (candidate.digest, compute_table_digest(encoded_rows))
         self.collector.collect(

@@ -94,7 +94,9 @@ class AuditParticipant(Step):
             return None
         return np.stack([candidate.compute_row(value) for value in known_values])
 
-    def _accept(self, message: Candidate | Table | DirectSumRequest, kind: str, *parts: object) -> None:
+    def _accept_message(
+        self, message: Candidate | Table | DirectSumRequest, kind: str, *parts: object
+    ) -> None:
         """Verify the auditor's signature, then forward `message` and act on it when its view is due."""
         context = self.context
         if not 0 <= message.view < context.roster.member_count:
@@ -104,13 +106,13 @@ class AuditParticipant(Step):
         if not verify_signature(signing_key, statement, message.signature):
             raise ProtocolViolationError(f"the {kind} of audit view {message.view} has a wrong signature")
         if message.view < PROMPT_VIEW_COUNT:
-            context.call_soon(partial(self._process, message))
+            context.call_soon(partial(self._process_message, message))
         else:
             context.call_after_ticks(
-                min(message.view, 4 * PROMPT_VIEW_COUNT), partial(self._process, message)
+                min(message.view, 4 * PROMPT_VIEW_COUNT), partial(self._process_message, message)
             )
 
-    def _process(self, message: Candidate | Table | DirectSumRequest) -> None:
+    def _process_message(self, message: Candidate | Table | DirectSumRequest) -> None:
         if self._certified is not None:
             return
         auditor = get_auditor(self.context, message.view)
@@ -125,19 +127,19 @@ class AuditParticipant(Step):
         if key not in self._attempts or self._attempts[key].candidate is None:
             context = self.context
             candidate = CandidateCheck(context.session_id, context.layout, self._manifest, message.masked_sum)
-            self._accept(message, "candidate", message.is_direct, message.masked_sum)
+            self._accept_message(message, "candidate", message.is_direct, message.masked_sum)
             self._attempts.setdefault(key, _Attempt()).candidate = candidate
 
     def _handle_table(self, _: int, message: Table) -> None:
         key = (message.view, message.is_direct)
         if key not in self._attempts or self._attempts[key].encoded_rows is None:
             decode_rows(message.rows, self.context.roster.member_count)
-            self._accept(message, "table", message.is_direct, message.rows)
+            self._accept_message(message, "table", message.is_direct, message.rows)
             self._attempts.setdefault(key, _Attempt()).encoded_rows = message.rows
 
     def _handle_direct_sum_request(self, _: int, message: DirectSumRequest) -> None:
         if message.view not in self._direct_sum_views:
-            self._accept(message, "direct sum")
+            self._accept_message(message, "direct sum")
             self._direct_sum_views.add(message.view)
 
     def _advance_attempt(self, key: tuple[int, bool]) -> None:

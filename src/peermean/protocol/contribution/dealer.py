@@ -132,7 +132,7 @@ class Dealer(Step):
         store_record(context, context.own_index, OwnStart())
         context.call_when_witnessed(self._handle_witnessed)
         context.call_after_ticks(ISOLATION_CHECK_TICKS, self._check_isolation)
-        context.call_after_idle_ticks(ENTRY_TIMEOUT_TICKS, self._give_up)
+        context.call_after_idle_ticks(ENTRY_TIMEOUT_TICKS, self._report_abstention)
         context.call_when_durable(lambda: self._begin_rounds(submission))
 
     def resume(self) -> None:
@@ -140,7 +140,7 @@ class Dealer(Step):
         own_entry = load_record(self.context, self.context.own_index, OwnEntry)
         own_dealing = load_record(self.context, self.context.own_index, OwnDealing)
         if own_entry is None or own_dealing is None:
-            self._schedule_job(self._give_up)
+            self._schedule_job(self._report_abstention)
             return
         for certificate in own_entry.dealing_certificates:
             self._directory.add_dealing_certificate(certificate.dealer, certificate)
@@ -218,9 +218,11 @@ class Dealer(Step):
         for neighbor, offer in zip(context.neighbors, offers, strict=True):
             context.send(neighbor, MaskChallenge(None if offer is None else challenge_seed))
         self._proof = prover.prove(challenge_seed)
-        self._run_when_witnessed(lambda: self._challenge_round.begin(lambda: self._deal(builder, commitment)))
+        self._run_when_witnessed(
+            lambda: self._challenge_round.begin(lambda: self._distribute_dealing(builder, commitment))
+        )
 
-    def _deal(self, builder: DealingBuilder, commitment: Commitment) -> None:
+    def _distribute_dealing(self, builder: DealingBuilder, commitment: Commitment) -> None:
         context = self.context
         user_seeds = [self._user_seeds.get(neighbor) for neighbor in context.neighbors]
         complete = builder.complete_dealing(commitment, user_seeds)
@@ -285,11 +287,11 @@ class Dealer(Step):
         if self._has_reported or self._is_stopped:
             return
         if sum(is_responsive(self.context, peer) for peer in self.context.neighbors) < RECEIPT_THRESHOLD:
-            self._give_up()
+            self._report_abstention()
         else:
             self.context.call_after_ticks(ISOLATION_CHECK_TICKS, self._check_isolation)
 
-    def _give_up(self) -> None:
+    def _report_abstention(self) -> None:
         """Stop others from waiting for this member. Rounds in progress continue and may still succeed."""
         if not self._has_reported and not self._is_stopped:
             self._has_reported = True

@@ -46,7 +46,7 @@ class Round:
             return
         awaited = self._get_awaited()
         if not awaited:
-            self._context.call_soon(self._end)
+            self._context.call_soon(self._end_round)
         elif not self._has_timer and 2 * len(awaited) < degree:
             self._has_timer = True
             self._context.call_after_idle_ticks(self._timeout_ticks, self._handle_timeout)
@@ -57,9 +57,9 @@ class Round:
     def _handle_timeout(self) -> None:
         if self._on_end is not None:
             self._context.memory.late_members.update(self._get_awaited())
-            self._end()
+            self._end_round()
 
-    def _end(self) -> None:
+    def _end_round(self) -> None:
         on_end, self._on_end = self._on_end, None
         if on_end is not None:
             on_end()

@@ -32,7 +32,9 @@ class _Auditor(EagerAuditor):
         distances = context.roster.get_distances(context.own_index)
         distant_vertex = int((distances * self._manifest.dealer_mask).argmax())
         rows = encode_vector(self._forge_rows(candidate, distant_vertex).ravel())
-        neighbor_table = Table(self._view, False, rows, self._sign("table", self._view, False, rows))
+        neighbor_table = Table(
+            self._view, False, rows, self._sign_statement("table", self._view, False, rows)
+        )
         for neighbor in context.neighbors:
             context.send(neighbor, neighbor_table)
         self.publish_table(candidate, self._forge_rows(candidate, context.own_index), is_direct=False)

@@ -17,7 +17,7 @@ class _Auditor(EagerAuditor):
     def publish_candidate(self, vector: FieldVector, is_direct: bool) -> CandidateCheck:
         assert self._view is not None
         context, false_sum = self.context, encode_vector(add_offset(vector))
-        signature = self._sign("candidate", self._view, is_direct, false_sum)
+        signature = self._sign_statement("candidate", self._view, is_direct, false_sum)
         false_candidate = Candidate(self._view, is_direct, false_sum, signature)
         for member in range(0, context.roster.member_count, 2):
             if member != context.own_index:
