@@ -2,6 +2,8 @@
 
 The quadratic program has one variable from 0 to 1 per segment of a lane's slope. Slopes rise, so an
 optimum fills each lane's segments in order.
+
+Clarabel's status is ignored. Under any status the last iterate counts only if it passes `is_optimal`.
 """
 
 from collections.abc import Iterator
