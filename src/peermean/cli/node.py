@@ -61,7 +61,7 @@ def show_report(
     if as_json:
         print_json(report)
         return
-    print(f"{len(report.members)} members were absent or accused in the last {report.session_count} sessions")
+    print(f"Sessions covered: {report.session_count}. Members absent or accused: {len(report.members)}")
     rows = [
         (
             member.name,
