@@ -12,6 +12,9 @@ DIGEST = bytes(range(32))
 VOTES = [key.sign(DIGEST) for key in SECRET_KEYS]
 # (0, 2) is on the curve y^2 = x^3 + 4 and has order 3, so it is outside the signature subgroup.
 SMALL_ORDER_POINT = (2).to_bytes(96)
+BASE_MODULUS = int(
+    "1a0111ea397fe69a4b1ba7b6434bacd764774b84f38512bf6730d2a0f6b0f6241eabfffeb153ffffb9feffffffffaaab", 16
+)
 
 
 def create_mask(indexes):
@@ -31,6 +34,15 @@ def test_aggregate_verifies_for_exactly_its_signers_and_digest(signer_count):
 def test_empty_signer_set_and_points_outside_the_subgroup_are_rejected():
     assert not VOTE_KEYS.verify(DIGEST, create_mask([]), aggregate_signatures([]))
     assert not VOTE_KEYS.verify(DIGEST, create_mask([0]), aggregate_signatures([VOTES[0], SMALL_ORDER_POINT]))
+
+
+def test_unchecked_decoding_still_rejects_a_point_on_an_isomorphic_curve():
+    """(4x, 8y) has the subgroup's order on y^2 = x^3 + 256, so only the curve equation can reject it."""
+    x, y = int.from_bytes(VOTES[0][:48]), int.from_bytes(VOTES[0][48:])
+    signature = (4 * x % BASE_MODULUS).to_bytes(48) + (8 * y % BASE_MODULUS).to_bytes(48)
+    with pytest.raises(ValueError, match=r"."):
+        aggregate_signatures([signature])
+    assert not VOTE_KEYS.select_valid(DIGEST, {0: signature})[0].any()
 
 
 @pytest.mark.parametrize("signature", [b"", VOTES[0][:48], VOTES[0] + b"\0", b"\1" * 96, b"\xff" * 96])
