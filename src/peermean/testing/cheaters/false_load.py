@@ -3,8 +3,8 @@
 The victim waits far longer than usual, and so do the members that wait for the victim. A distant coordinator
 sees no load, and could omit them all.
 
-Defense: a member believes load reports only for a bounded time, and the coordinator keeps waiting while more
-than F responsive members of one neighborhood have not reported.
+Defense: a member believes load reports only for a bounded time, and the coordinator keeps waiting for members
+that say that they are still dealing.
 """
 
 from msgspec.structs import replace
