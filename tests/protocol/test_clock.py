@@ -91,6 +91,23 @@ def test_toggling_a_false_load_report_does_not_restore_the_credit(host):
     assert expired == ["idle ticks"]
 
 
+def test_false_suspicions_raise_the_threshold_of_suspicion_but_not_of_being_down(host):
+    def observe_silence():
+        host.load_levels.pop(1)
+        host.simulation.run_until(lambda: state.is_suspected, step_seconds=0.01)
+        is_down = state.is_down
+        host.load_levels[1] = 0
+        host.deliver_reply(1, 0)
+        return is_down
+
+    state = host.clock.peers[1]
+    observations = [observe_silence() for _ in range(12)]
+    assert not observations[0]
+    assert any(observations)
+    host.run_for(30)
+    assert not observe_silence()
+
+
 def test_changed_incarnation_reveals_a_restart(host):
     assert not host.clock.handle_probe(1, Probe(b"first", 0))
     assert host.clock.handle_probe(1, Probe(b"second", 0))

@@ -40,6 +40,10 @@ MAX_LOAD_CREDIT_SECONDS = 300.0
 DOWN_AFTER_ROUNDS = 3.0
 """The round in which the probe is sent counts as the first."""
 SUSPECTED_AFTER_ROUNDS = 2
+ROUNDS_PER_FALSE_SUSPICION = 0.25
+"""A suspicion causes recomputation, which adds load. Without this backoff, overload would sustain itself."""
+SUSPICION_DECAY_PER_ROUND = 0.02
+MAX_SUSPICION_BACKOFF_ROUNDS = 10.0
 LOADED_SILENCE_WEIGHT = 0.4
 CONNECT_ALLOWANCE_ROUNDS = 2
 WATCH_ROUNDS = 10
@@ -116,6 +120,7 @@ class LogicalClock:
         self._interval_seconds = IDLE_INTERVAL_SECONDS
         self._load_level = 0
         self._was_starved = False
+        self._suspicion_backoff_rounds = 0.0
         self._probed_at_seconds: float | None = None
         """When the interval of the current round ended."""
         self._last_wait_seconds = 0.0
@@ -170,6 +175,9 @@ class LogicalClock:
             return
         state.was_heard = True
         state.silent_rounds = state.missed_round_count = 0
+        if state.is_suspected and not state.is_down:
+            backoff_rounds = self._suspicion_backoff_rounds + ROUNDS_PER_FALSE_SUSPICION
+            self._suspicion_backoff_rounds = min(backoff_rounds, MAX_SUSPICION_BACKOFF_ROUNDS)
         state.is_suspected = False
         if state.is_down or not state.is_connected:
             state.is_down = False
@@ -268,6 +276,7 @@ class LogicalClock:
         is_backlogged = self._is_backlogged()
         self._load_level = MAX_LOAD_LEVEL if is_backlogged else max(max(levels, default=0) - 1, 0)
         self.round_count += 1
+        self._suspicion_backoff_rounds = max(self._suspicion_backoff_rounds - SUSPICION_DECAY_PER_ROUND, 0.0)
         changed_peers = self._detect_failures(is_backlogged or levels.count(MAX_LOAD_LEVEL) > FAULT_BOUND)
         is_loaded = is_backlogged or any(levels)
         self._advance_timelines(is_backlogged, is_loaded)
@@ -316,9 +325,8 @@ class LogicalClock:
             min(state.min_round_trip_seconds, state.round_trip_seconds) / self._interval_seconds
         )
         state.is_down = state.silent_rounds >= DOWN_AFTER_ROUNDS + queue_rounds
-        state.is_suspected = (
-            state.is_down or state.missed_round_count >= SUSPECTED_AFTER_ROUNDS + distance_rounds
-        )
+        allowed_rounds = SUSPECTED_AFTER_ROUNDS + distance_rounds + int(self._suspicion_backoff_rounds)
+        state.is_suspected |= state.is_down or state.missed_round_count >= allowed_rounds
 
     def _begin_round(self, is_loaded: bool) -> None:
         self._round_started_at_seconds = self._host.get_monotonic_seconds()
