@@ -30,5 +30,8 @@ of 1,000 when a burst starts, so a timeout estimated from past round trips is wr
    queues, and reached about 4 s under load. Mixing is in lockstep and waited that long for each of 2.9 new pauses a
    second. Recomputing a live member's states costs only traffic, so mixing, opening and gossip now act on *suspicion*:
    two missed rounds plus the minimum round trip. Mean time in mixing during the burst fell from 47 s to 22 s.
-4. A timer set in a callback waited one extra round, so a self-rearming 1-tick timer fired every 3 ticks. Deadlines
+4. **Suspicion fed itself.** With 200 nodes on a host at a load of 200, each node suspected a peer 106 times per session. Recomputation multiplied the
+   mixing traffic by about 12, and latency reached 350 s, although all 100 sessions were exact and counted every live member. Each false suspicion now adds a
+   quarter round to the member's threshold, which decays. That overload was not reproduced afterwards, so the gain is unmeasured.
+5. A timer set in a callback waited one extra round, so a self-rearming 1-tick timer fired every 3 ticks. Deadlines
    now count from the elapsed share of the round.

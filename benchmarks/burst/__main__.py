@@ -85,7 +85,8 @@ async def measure_runs(options: argparse.Namespace, plan: ClusterPlan, cluster: 
             figures = await Run(options, plan, NodeRequests(nodes, http), rendezvous, sessions).measure()
             host_figures = await rendezvous.gather(figures, share=False)
             if options.host_index == 0:
-                print(json.dumps(build_report(host_figures, plan.node_count)), flush=True)
+                report = {"lanes": options.lanes} | build_report(host_figures, plan.node_count)
+                print(json.dumps(report), flush=True)
 
 
 def main() -> None:

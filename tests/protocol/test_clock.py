@@ -91,21 +91,20 @@ def test_toggling_a_false_load_report_does_not_restore_the_credit(host):
     assert expired == ["idle ticks"]
 
 
-def test_false_suspicions_raise_the_threshold_of_suspicion_but_not_of_being_down(host):
-    def observe_silence():
+def test_false_suspicions_raise_the_threshold_of_suspicion_for_a_while(host):
+    def count_rounds_until_suspected():
         host.load_levels.pop(1)
         host.simulation.run_until(lambda: state.is_suspected, step_seconds=0.01)
-        is_down = state.is_down
+        round_count = state.missed_round_count
         host.load_levels[1] = 0
-        host.deliver_reply(1, 0)
-        return is_down
+        host.clock.record_frame(1)
+        return round_count
 
     state = host.clock.peers[1]
-    observations = [observe_silence() for _ in range(12)]
-    assert not observations[0]
-    assert any(observations)
+    round_counts = [count_rounds_until_suspected() for _ in range(12)]
+    assert (round_counts[0], max(round_counts)) == (2, 3)
     host.run_for(30)
-    assert not observe_silence()
+    assert count_rounds_until_suspected() == 2
 
 
 def test_changed_incarnation_reveals_a_restart(host):
