@@ -23,7 +23,7 @@ Start-up took 44 s. Most of that CPU was failure detection; see [clock.md](clock
 ## `baseline` against `8de2f6b`
 
 `python -m benchmarks.burst --nodes 200 --cheater-share 0 --runs 1,20`, alternately three times each on an otherwise idle 32-core machine.
-Only fixes to the clock and reorganizations separate `8de2f6b` from `all-promises`, which was not timed separately.
+`all-promises` is 13 commits later, with small fixes and reorganizations, and was not timed separately.
 
 | | `baseline` | `8de2f6b` |
 |---|---|---|
