@@ -22,7 +22,7 @@ each, whose traffic passes through user-space tunnels. Unless a row says otherwi
 | Tunnels and kernel | 1.75 MB | 20 ns a byte | 35 |
 | **Total** | | | **86, or 13.4 s** |
 
-So the target was within 12% of the roofline before any dispatch overhead, imbalance or stall. A session is also a chain of about 100 hops: 8 to deal, 30 to agree,
+The store and dealing rows are measured on our own code, so this is a bound for the present design and not for the hardware alone. I worked it out after the first cluster runs, not before. So the target was within 12% of the roofline before any dispatch overhead, imbalance or stall. A session is also a chain of about 100 hops: 8 to deal, 30 to agree,
 36 to mix and 25 to audit and open lanes.
 
 My wrong guess was that unit costs measured in a loop would hold. With 8 processes taking turns on 2 shared virtual cores, everything runs on cold caches, and the
@@ -41,6 +41,7 @@ dealings 6%, BLS 4%. On the whole machine the kernel takes 40% of the busy time.
 | Recomputing on suspicion, and cycles that follow contention | 76, 83 s | 174, 178 ms | 22 s in mixing |
 | Watches that last for a phase; silent sources queried under load | 77 s | 183 ms | Within the noise; both were stalls waiting to happen |
 | Collectors that do not wait for a pause in arrivals | 67 s | 174 ms | Members that resume, 2.9 a second, had kept auditors waiting for up to 20 s |
+| The CPU and memory changes below | 58, 70, 73 s | 156, 168, 175 ms | Consecutive bursts on one cluster; earlier rows are first bursts. Why later ones are slower is unexplained |
 
 [speed-contribution.md](speed-contribution.md) and [speed-runtime.md](speed-runtime.md) have the smaller CPU and memory changes.
 
