@@ -126,10 +126,6 @@ class Engine:
             self._unsynchronized_neighbors.add(peer)
 
     @property
-    def has_jobs(self) -> bool:
-        return self._scheduler.has_jobs
-
-    @property
     def running_session_count(self) -> int:
         return len(self._pool.sessions)
 

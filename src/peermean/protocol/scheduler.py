@@ -16,10 +16,6 @@ class Scheduler:
         self._busy_since_seconds = 0.0
         self._commit_start_times: deque[float] = deque()
 
-    @property
-    def has_jobs(self) -> bool:
-        return bool(self._priorities)
-
     def add_job(self, priority: int, job: Callback) -> None:
         """Queue `job`. A lower `priority` runs first."""
         queue = self._queues.get(priority)
