@@ -105,6 +105,10 @@ class MemoryContext:
         self.network.message_counts[type(message).__name__] += 1
         self.network.transmit(self.own_index, *packet)
 
+    def multicast(self, peers, message):
+        for peer in peers:
+            self.send(peer, message)
+
     def withdraw(self, message_type, peer=None):
         self.sent = [
             item for item in self.sent if item[0] is not message_type or peer not in (None, item[1][0])

@@ -89,6 +89,10 @@ class Member:
     def send(self, peer, message):
         self.network.send_message(self.own_index, peer, message)
 
+    def multicast(self, peers, message):
+        for peer in peers:
+            self.send(peer, message)
+
     def withdraw(self, message_type, peer=None):
         pass
 

@@ -63,6 +63,10 @@ class MemberContext:
     def send(self, peer, message):
         self.network.send_message(self.own_index, peer, message)
 
+    def multicast(self, peers, message):
+        for peer in peers:
+            self.send(peer, message)
+
     def send_to_collector(self, collector, message):
         if self.own_index in self.network.unrelayed_members:
             self.network.unrelayed_messages[self.own_index] = message

@@ -1,7 +1,7 @@
 """The `Context` that a session gives to its steps, on top of the services of its engine."""
 
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import partial
 
@@ -94,6 +94,10 @@ class SessionContext:
         _, frame, counter_name = self._last_sent
         self._services.counters[counter_name] += len(frame)
         self.outbox.send(peer, type(message), frame)
+
+    def multicast(self, peers: Iterable[int], message: Message) -> None:
+        for peer in peers:
+            self.send(peer, message)
 
     def withdraw(self, message_type: type[Message], peer: int | None = None) -> None:
         self.outbox.withdraw(message_type, peer)

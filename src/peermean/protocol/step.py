@@ -1,6 +1,6 @@
 """The contract between a session and the state machines of its steps."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from typing import TYPE_CHECKING, Any, Protocol
 
 import msgspec
@@ -43,6 +43,9 @@ class Context(Protocol):
 
     def send(self, peer: int, message: Message) -> None:
         """Deliver `message` to any member, this one included, and resend it after a link loss."""
+
+    def multicast(self, peers: Iterable[int], message: Message) -> None:
+        """Like `send` for each of `peers`, but `message` is encoded and retained only once."""
 
     def withdraw(self, message_type: type[Message], peer: int | None = None) -> None:
         """Stop resending messages of `message_type` to `peer`, or to anyone, and free them."""

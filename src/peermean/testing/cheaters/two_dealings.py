@@ -7,6 +7,7 @@ Defense: the manifest lists every used dealing and at most one entry, so the inp
 cancel, and no user is excluded.
 """
 
+from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
 from typing import Any, cast
@@ -36,6 +37,10 @@ class _PartialContext:
     def send(self, peer: int, message: Message) -> None:
         if peer in self.audience:
             self._context.send(peer, message)
+
+    def multicast(self, peers: Iterable[int], message: Message) -> None:
+        for peer in peers:
+            self.send(peer, message)
 
     def store(self, key: str, value: bytes) -> None:
         self._context.store(self._key_prefix + key, value)
