@@ -11,7 +11,7 @@ from peermean.protocol import mixing_schedule as planning
 from peermean.protocol.mixing.codec import encode_codes
 from peermean.protocol.mixing.recurrence import Recurrence
 
-CODE_DEVIATIONS = (1.5, 2, 3, 4, 6, 12, 30, 7000)
+CODE_DEVIATIONS = (2, 3, 4, 5, 6, 8, 12)
 
 
 def measure_run(neighbor_array, dealer_mask, length):

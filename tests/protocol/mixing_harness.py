@@ -232,7 +232,7 @@ def add_bias(mixing, state, bias, position=slice(None)):
     """Return `state` with `bias` added to the codes at `position`."""
     codes = decode_codes(state.payload, mixing.context.layout.length, MAX_CODE).astype(np.int16)
     codes[position] += bias
-    return MixingState(state.vertex, state.round_index, encode_codes(codes))
+    return MixingState(state.vertex, state.round_index, encode_codes(codes.clip(-128, 127).astype(np.int8)))
 
 
 def create_cheater(change_state):

@@ -21,7 +21,7 @@ from tests.protocol.mixing_harness import (
 MEMBER_COUNT = 30
 
 OutOfBandSender = create_cheater(
-    lambda mixing, peer, state: add_bias(mixing, state, 9000) if state.round_index else state
+    lambda mixing, peer, state: add_bias(mixing, state, -9000) if state.round_index else state
 )
 GarbageSender = create_cheater(
     lambda mixing, peer, state: MixingState(state.vertex, state.round_index, b"garbage")

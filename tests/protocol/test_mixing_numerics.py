@@ -1,3 +1,4 @@
+import itertools
 import random
 from types import SimpleNamespace
 
@@ -9,10 +10,12 @@ import zstandard
 from peermean.crypto.field import MODULUS
 from peermean.graph import generate_graph
 from peermean.protocol.mixing.codec import decode_codes, encode_codes
-from peermean.protocol.mixing.recurrence import Recurrence, center_value, replay_columns
+from peermean.protocol.mixing.recurrence import Recurrence, replay_columns, select_positions
 from peermean.protocol.mixing_schedule import (
     DAMPING_BITS,
     FRACTION_BITS,
+    LIMB_BASE,
+    LIMB_COUNT,
     MAX_CODE,
     MAX_ROUND_COUNT,
     ScheduleError,
@@ -57,8 +60,8 @@ def quantize_reference(residual, divisor, band):
 
 
 def run_reference(neighbors, schedule, values):
-    """Yield the codes of each round for one position, with explicit potentials and unbounded integers."""
-    codes = [value - MODULUS // 2 for value in values]
+    """Yield the codes of each round for one limb, with explicit potentials and unbounded integers."""
+    codes = [value - LIMB_BASE // 2 for value in values]
     estimates, potentials = [code << FRACTION_BITS for code in codes], [0] * len(values)
     initial_sum = sum(estimates)
     for round_index, (scale, band) in enumerate(zip(schedule.scales, schedule.bands, strict=True)):
@@ -105,9 +108,13 @@ def test_kernels_and_replay_match_the_reference(band_limit):
     _, history = run_recurrences(graph, mask, schedule, values)
     replayed = replay_columns(schedule, graph.neighbor_array, mask, values[:, [0, 36]])
 
-    for column, position in enumerate([0, 36]):
-        expected = list(run_reference(graph.neighbor_array.tolist(), schedule, values[:, position].tolist()))
-        assert [[int(codes[vertex][position]) for vertex in range(14)] for codes in history] == expected
+    for column, (position, limb) in enumerate(itertools.product([0, 36], range(LIMB_COUNT))):
+        limbs = values[:, position] // LIMB_BASE**limb % LIMB_BASE
+        expected = list(run_reference(graph.neighbor_array.tolist(), schedule, limbs.tolist()))
+        sent = [
+            [select_positions(codes[vertex], [0, 36])[column] for vertex in range(14)] for codes in history
+        ]
+        assert sent == expected
         assert [codes[:, column].tolist() for codes in replayed] == expected
 
 
@@ -194,10 +201,10 @@ def test_schedule_limits_reject(changes):
         check_schedule_limits(msgspec.structs.replace(derive_schedule(170, 850, 100), **changes))
 
 
-@pytest.mark.parametrize("peak", [0, 127, 128, MAX_CODE])
+@pytest.mark.parametrize("peak", [0, 40, MAX_CODE])
 @pytest.mark.parametrize("sign", [1, -1])
 def test_codes_round_trip_up_to_the_band(peak, sign):
-    codes = np.random.default_rng(0).integers(-peak, peak + 1, 500).astype(np.int16) // 2
+    codes = np.random.default_rng(0).integers(-peak, peak + 1, 500 * LIMB_COUNT).astype(np.int8) // 2
     codes[499] = sign * peak
     payload = encode_codes(codes)
 
@@ -206,21 +213,19 @@ def test_codes_round_trip_up_to_the_band(peak, sign):
         decode_codes(payload, 500, peak - 1)
 
 
-@pytest.mark.parametrize(("code_type", "band"), [(np.int8, 127), (np.int16, 32767)])
-def test_most_negative_code_is_outside_every_band(code_type, band):
-    payload = zstandard.compress(np.array([1, np.iinfo(code_type).min], code_type).tobytes())
+def test_most_negative_code_is_outside_every_band():
     with pytest.raises(ProtocolViolationError, match="trim band"):
-        decode_codes(payload, 2, band)
+        decode_codes(encode_codes(np.full(LIMB_COUNT, -128, np.int8)), 1, MAX_CODE)
 
 
 def test_typical_codes_take_under_five_bits():
-    codes = np.rint(np.random.default_rng(0).normal(0, 6, 4000)).astype(np.int16)
+    codes = np.rint(np.random.default_rng(0).normal(0, 6, 4000)).astype(np.int8)
     assert len(encode_codes(codes)) < 4000 * 5 / 8
 
 
 def test_decoder_raises_only_protocol_violations():
     generator = random.Random(0)
-    valid_payload = encode_codes((center_value(draw_values(300)) >> 26).astype(np.int16))
+    valid_payload = encode_codes((draw_values(300 * LIMB_COUNT) >> 26).astype(np.int8))
     for payload in (
         b"",
         valid_payload[:-1],
@@ -236,5 +241,5 @@ def test_decoder_raises_only_protocol_violations():
             codes = decode_codes(bytes(payload), 300, 100)
         except ProtocolViolationError:
             continue
-        assert len(codes) == 300
+        assert len(codes) == 300 * LIMB_COUNT
         assert np.abs(codes.astype(int)).max() <= 100

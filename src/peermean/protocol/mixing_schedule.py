@@ -5,9 +5,10 @@ spectral interval. It is linear, so the variance of each eigenmode follows from 
 rounding noise alone, whatever the data. The planner propagates those variances on a grid of eigenvalues:
 
 - The scale of a round follows the average over the modes, so that a typical code has `CODE_DEVIATION`.
-- The trim band and the round count follow the worst mode. A vertex's variance is a convex combination of the
-  modes' variances, so both hold with `SAFETY_DEVIATIONS` standard deviations at every vertex of any graph
-  with that spectral interval.
+- The trim band follows the worst mode, up to `MAX_CODE`. A vertex's variance is a convex combination of the
+  modes' variances, so honest codes are hardly ever clipped, and later rounds correct it if they are.
+- The round count follows the average, with a margin for vertices that converge more slowly. A miss costs
+  only time: the audit then adds the values directly.
 
 The planner uses only correctly rounded operations, so that all machines derive the same integers.
 """
@@ -24,15 +25,22 @@ from peermean.protocol.spectrum import SPECTRUM_TOLERANCE, compute_spectrum
 from peermean.protocol.step import ProtocolViolationError
 from peermean.roster import Roster
 
+LIMB_COUNT = 2
+"""Limbs per field element. A higher value saves rounds and adds bytes: see journal/mixing.md."""
+LIMB_BASE = math.ceil(math.pow(MODULUS, 1 / LIMB_COUNT))
 FRACTION_BITS = 26
-DAMPING_BITS = 3
+DAMPING_BITS = 8
 INVERSE_STEP_BITS = 10
 EIGENVALUE_UNIT = 1 / 64
 MAX_ROUND_COUNT = 200
-MAX_CODE = 2**15 - 1
+MAX_CODE = 127
 CODE_DEVIATION = 6.0
 """Resolution of the codes. A lower value saves bytes and adds rounds: see journal/mixing.md."""
 SAFETY_DEVIATIONS = 7.0
+SLOW_VERTEX_FACTOR = 1.7
+"""The allowance for the error of a vertex with few neighbors, relative to the average error."""
+SPECTRUM_PADDING = 1.03
+"""The coefficients cover a wider interval, because modes at its very ends amplify the rounding noise."""
 
 _MAX_MAGNITUDE = 2**62
 _MAX_COEFFICIENT = 2**24
@@ -113,14 +121,14 @@ def derive_schedule(lower_bound: int, upper_bound: int, vertex_count: int) -> Sc
     if not 0 < lower_bound <= upper_bound:
         raise ScheduleError(f"the subgraph of {vertex_count} dealers is disconnected or nearly so")
     lower, upper = lower_bound * EIGENVALUE_UNIT, upper_bound * EIGENVALUE_UNIT
-    damping, inverse_step = _choose_coefficients(lower, upper)
+    damping, inverse_step = _choose_coefficients(lower / SPECTRUM_PADDING, upper * SPECTRUM_PADDING)
     scales, bands = [round(2**FRACTION_BITS * 2 / (lower + upper))], [0]
     model = _VarianceModel(lower, upper, damping, inverse_step, scales[0])
-    while SAFETY_DEVIATIONS * model.get_worst_error() > 2**FRACTION_BITS / (2 * vertex_count):
+    while SAFETY_DEVIATIONS * model.get_slow_vertex_error() > 2**FRACTION_BITS / (2 * vertex_count):
         if len(scales) == MAX_ROUND_COUNT:
             raise ScheduleError(f"spectrum [{lower}, {upper}] needs more than {MAX_ROUND_COUNT} rounds")
         typical_change, worst_change = model.get_change_deviations()
-        scale = math.ceil(max(typical_change / CODE_DEVIATION, SAFETY_DEVIATIONS * worst_change / MAX_CODE))
+        scale = math.ceil(typical_change / CODE_DEVIATION)
         scales.append(scale)
         bands.append(min(MAX_CODE, math.ceil(SAFETY_DEVIATIONS * worst_change / scale)))
         model.advance_round(scale)
@@ -136,13 +144,10 @@ def _compute_bounds(roster: Roster, dealer_mask: NDArray[np.bool_]) -> tuple[int
 
 
 def _choose_coefficients(lower: float, upper: float) -> tuple[int, int]:
-    """Return the optimal coefficients for the narrowest cover of [lower, upper] with an integer damping."""
-    damping = round(math.sqrt(lower * upper) * 2**DAMPING_BITS)
-    geometric_mean = damping / 2**DAMPING_BITS
-    covered_upper = max(upper, geometric_mean * geometric_mean / lower)
-    covered_lower = geometric_mean * geometric_mean / covered_upper
-    inverse_step = (covered_lower + covered_upper + 2 * geometric_mean) / 4
-    return damping, math.ceil(inverse_step * 2**INVERSE_STEP_BITS)
+    """Return the optimal damping and inverse step for the spectral interval [lower, upper]."""
+    geometric_mean = math.sqrt(lower * upper)
+    inverse_step = (lower + upper + 2 * geometric_mean) / 4
+    return round(geometric_mean * 2**DAMPING_BITS), math.ceil(inverse_step * 2**INVERSE_STEP_BITS)
 
 
 class _VarianceModel:
@@ -155,19 +160,19 @@ class _VarianceModel:
         self._eigenvalues = (lower + upper) / 2 + grid * ((upper - lower) / 2)
         self._step = 2**INVERSE_STEP_BITS / inverse_step
         self._decay = self._step * damping / 2**DAMPING_BITS
-        value_variance = MODULUS * MODULUS / 12
+        value_variance = LIMB_BASE * LIMB_BASE / 12
         estimate_gain = 2**FRACTION_BITS - self._eigenvalues * first_scale
         self._estimate = estimate_gain * estimate_gain * value_variance
         self._cross = estimate_gain * (first_scale * value_variance)
         self._potential = np.full(_GRID_SIZE, first_scale * first_scale * value_variance)
 
-    def get_worst_error(self) -> float:
-        return math.sqrt(self._estimate.max())
+    def get_slow_vertex_error(self) -> float:
+        typical_error, worst_error = self._summarize_deviations(self._estimate)
+        return min(SLOW_VERTEX_FACTOR * typical_error, worst_error)
 
     def get_change_deviations(self) -> tuple[float, float]:
         """Return the typical and the worst standard deviation of the next change of potential."""
-        variance = self._combine_variances(self._step, -self._decay)
-        return math.sqrt(math.fsum(variance * self._weights)), math.sqrt(variance.max())
+        return self._summarize_deviations(self._combine_variances(self._step, -self._decay))
 
     def advance_round(self, scale: int) -> None:
         momentum = 1 - self._decay
@@ -176,6 +181,9 @@ class _VarianceModel:
         self._estimate = self._estimate + self._eigenvalues * (self._eigenvalues * potential - 2 * cross)
         self._cross = cross - self._eigenvalues * potential
         self._potential = potential
+
+    def _summarize_deviations(self, variances: NDArray[np.float64]) -> tuple[float, float]:
+        return math.sqrt(math.fsum(variances * self._weights)), math.sqrt(variances.max())
 
     def _combine_variances(self, estimate_weight: float, potential_weight: float) -> NDArray[np.float64]:
         variance: NDArray[np.float64] = (

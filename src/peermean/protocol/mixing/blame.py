@@ -36,7 +36,7 @@ from peermean.protocol.mixing.distrust import (
     get_distrust_limit,
 )
 from peermean.protocol.mixing.messages import Accusation, StateOrigin, Trace, Verdict
-from peermean.protocol.mixing.recurrence import replay_columns
+from peermean.protocol.mixing.recurrence import replay_columns, select_positions
 from peermean.protocol.step import Context, Handlers, ProtocolViolationError, Step
 from peermean.roster import FAULT_BOUND
 
@@ -125,7 +125,9 @@ class Blame(Step):
                 StateOrigin(round_index, vertex, stream.sources[round_index])
                 for vertex, stream in self._mixing.streams.items()
                 if stream.sources.get(round_index, context.own_index) != context.own_index
-                and not np.array_equal(stream.get_codes(round_index)[positions], correct_codes[vertex])
+                and not np.array_equal(
+                    select_positions(stream.get_codes(round_index), positions), correct_codes[vertex]
+                )
             ]
             if wrong_states:
                 return sorted(wrong_states, key=partial(get_state_order, context, manifest.dealer_mask))

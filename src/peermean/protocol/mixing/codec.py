@@ -1,4 +1,4 @@
-"""The wire form of codes: a Zstandard frame of 8-bit integers, or of 16-bit ones if any code needs them.
+"""The wire form of codes: a Zstandard frame of 8-bit integers.
 
 Codes are close to Gaussian, so Zstandard's Huffman stage comes within 0.15 bit of their entropy, and it
 adapts to vertices whose codes are larger than the schedule's typical value.
@@ -6,13 +6,14 @@ adapts to vertices whose codes are larger than the schedule's typical value.
 
 import numpy as np
 import zstandard
+from numba import types
 
-from peermean.protocol.mixing.recurrence import Codes, find_peak
+from peermean.crypto.modular import compile_kernel
+from peermean.protocol.mixing.recurrence import Codes
+from peermean.protocol.mixing_schedule import LIMB_COUNT
 from peermean.protocol.step import ProtocolViolationError
 
-_NARROW_TYPE = np.dtype("i1")
-_WIDE_TYPE = np.dtype("<i2")
-_NARROW_LIMIT = 127
+_CODE_TYPE = np.dtype(np.int8)
 
 # Codes have no repeats worth matching, so the match finder is as small as possible.
 _compressor = zstandard.ZstdCompressor(
@@ -24,25 +25,32 @@ _decompressor = zstandard.ZstdDecompressor()
 
 
 def get_payload_limit(length: int) -> int:
-    """Return an upper bound on the size of `length` encoded codes."""
-    return _WIDE_TYPE.itemsize * length + length // 64 + 128
+    """Return an upper bound on the size of the encoded codes of `length` positions."""
+    return LIMB_COUNT * length + length // 64 + 128
 
 
 def encode_codes(codes: Codes) -> bytes:
-    code_type = _NARROW_TYPE if find_peak(codes) <= _NARROW_LIMIT else _WIDE_TYPE
-    return _compressor.compress(codes.astype(code_type).data)
+    return _compressor.compress(codes.data)
 
 
 def decode_codes(payload: bytes, length: int, band: int) -> Codes:
-    """Return the `length` codes in `payload`. ProtocolViolationError if it is malformed or out of `band`."""
+    """Return the codes of `length` positions. ProtocolViolationError if malformed or out of `band`."""
     try:
         size = zstandard.frame_content_size(payload)
-        if size not in (length, _WIDE_TYPE.itemsize * length) or len(payload) > get_payload_limit(length):
-            raise ProtocolViolationError(f"mixing state of {size} bytes does not hold {length} codes")
-        data = _decompressor.decompress(payload)
+        if size != LIMB_COUNT * length or len(payload) > get_payload_limit(length):
+            raise ProtocolViolationError(f"mixing state of {size} bytes does not hold {length} positions")
+        codes: Codes = np.frombuffer(_decompressor.decompress(payload), _CODE_TYPE)
     except zstandard.ZstdError as error:
         raise ProtocolViolationError(f"malformed mixing state: {error}") from error
-    codes: Codes = np.frombuffer(data, _NARROW_TYPE if size == length else _WIDE_TYPE)
-    if (size != length or band <= _NARROW_LIMIT) and find_peak(codes) > band:
+    if not _is_within_band(codes, band):
         raise ProtocolViolationError(f"mixing state has a code outside the trim band of {band}")
     return codes
+
+
+@compile_kernel(types.Array(types.int8, 1, "C", readonly=True), types.int64)
+def _is_within_band(codes: Codes, band: int) -> bool:
+    smallest = largest = codes[0]
+    for index in range(len(codes)):
+        smallest = min(smallest, codes[index])
+        largest = max(largest, codes[index])
+    return bool(-band <= smallest and largest <= band)

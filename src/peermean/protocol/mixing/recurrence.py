@@ -6,6 +6,9 @@ potential minus theirs. What one end of an edge subtracts the other adds, so the
 sum under any rounding. The code is `step * (estimate - damping * potential) / scale`, rounded and clipped to
 the trim band; later rounds correct the rounding error. In round 0 the code is the value itself.
 
+The number of rounds grows with the width of the values, so each field element is split into `LIMB_COUNT`
+limbs, which are mixed side by side. A state has one code per limb, and those of one position are adjacent.
+
 Only the differences of potentials matter, so a vertex accumulates them in one `flow` vector and keeps no
 state per neighbor. Positions are independent of each other, which lets `replay_columns` repeat a few of them
 for the whole graph.
@@ -19,18 +22,30 @@ from numba import njit, types
 from numpy.typing import NDArray
 
 from peermean.crypto.field import MODULUS, FieldVector
-from peermean.protocol.mixing_schedule import DAMPING_BITS, FRACTION_BITS, Schedule, compute_divisor
+from peermean.crypto.modular import INPUT_VECTOR, VECTOR, compile_kernel
+from peermean.protocol.mixing_schedule import (
+    DAMPING_BITS,
+    FRACTION_BITS,
+    LIMB_BASE,
+    LIMB_COUNT,
+    Schedule,
+    compute_divisor,
+)
 
 Codes = NDArray[np.signedinteger[Any]]
+"""16-bit integers in round 0, and 8-bit integers afterwards."""
 
-_VALUE_OFFSET = MODULUS // 2
+_LIMB_OFFSET = LIMB_BASE // 2
 _DIVISOR_BITS = 22
 _RECIPROCAL_BITS = 44
+_STATE = types.int64[:, ::1]
 
 
-def center_value(value: FieldVector) -> Codes:
-    """Return the codes of round 0 for `value`."""
-    return value.astype(np.int64) - _VALUE_OFFSET
+def split_value(value: FieldVector) -> Codes:
+    """Return the codes of round 0: the limbs of `value`, centered on zero."""
+    codes = np.empty(LIMB_COUNT * len(value), np.int16)
+    _split_limbs(value, codes)
+    return codes
 
 
 class Recurrence:
@@ -39,34 +54,23 @@ class Recurrence:
     def __init__(self, schedule: Schedule, value: FieldVector) -> None:
         self._schedule = schedule
         self.round_index = 0
-        self.codes = center_value(value)
-        self._estimate = self.codes << FRACTION_BITS
-        self._potential = self.codes * schedule.scales[0]
-        self._flow = np.zeros_like(self._estimate)
-
-    @property
-    def is_finished(self) -> bool:
-        return self.round_index == self._schedule.round_count
+        self.is_finished = False
+        self.codes = split_value(value)
+        self._state = np.outer((1 << FRACTION_BITS, schedule.scales[0], 0), self.codes)
+        """The rows are the estimate, the potential and the flow."""
 
     def advance_round(self, neighbor_codes: Sequence[Codes]) -> None:
         """Finish the current round with the codes of every neighbor that is a dealer."""
-        imbalance: Codes = self.codes.astype(np.int64 if self.round_index == 0 else np.int32)
-        _subtract_neighbors(imbalance, np.concatenate(neighbor_codes or [self.codes]))
-        self.apply_imbalance(imbalance)
-
-    def apply_imbalance(self, imbalance: Codes) -> None:
-        """Finish the current round, given the sum over the neighbors of the own code minus theirs."""
-        schedule = self._schedule
+        schedule, codes = self._schedule, self.codes
         scale = schedule.scales[self.round_index]
         self.round_index += 1
-        next_round = min(self.round_index, schedule.round_count - 1)
+        self.is_finished = self.round_index == len(schedule.scales)
+        next_round = -1 if self.is_finished else self.round_index
         next_scale = schedule.scales[next_round]
-        self.codes = np.empty(len(imbalance), np.int16)
+        self.codes = np.empty(len(codes), np.int8)
         _advance_state(
-            self._estimate,
-            self._potential,
-            self._flow,
-            imbalance,
+            self._state,
+            np.concatenate((codes, *neighbor_codes)),
             self.codes,
             scale,
             schedule.damping,
@@ -77,10 +81,9 @@ class Recurrence:
 
     def compute_sum(self, vertex_count: int) -> FieldVector:
         """Round `vertex_count` times the estimate to the sum of the values in the field."""
-        whole, fraction = np.divmod(self._estimate, 1 << FRACTION_BITS)
-        rounded_fraction = (vertex_count * fraction + (1 << (FRACTION_BITS - 1))) >> FRACTION_BITS
-        total = (vertex_count * (whole + _VALUE_OFFSET) + rounded_fraction) % MODULUS
-        return np.asarray(total, np.uint32)
+        total = np.empty(len(self.codes) // LIMB_COUNT, np.uint32)
+        _join_limbs(self._state, vertex_count, total)
+        return total
 
 
 def replay_columns(
@@ -99,70 +102,77 @@ def replay_columns(
     recurrence = Recurrence(schedule, columns.ravel())
     history = []
     while not recurrence.is_finished:
-        codes = recurrence.codes.reshape(columns.shape).astype(np.int64)
+        codes = recurrence.codes.reshape(len(columns), -1)
         history.append(codes)
-        recurrence.apply_imbalance((len(targets) * codes - codes.take(targets, axis=0).sum(axis=0)).ravel())
+        recurrence.advance_round([codes.take(indexes, axis=0).ravel() for indexes in targets])
     return history
 
 
-@njit(  # type: ignore[untyped-decorator]
-    [types.int64(types.Array(code_type, 1, "C", readonly=True)) for code_type in (types.int8, types.int16)],
-    cache=True,
-)
-def find_peak(codes: Codes) -> int:
-    """Return the largest magnitude in `codes`."""
-    smallest = largest = codes[0]
-    for position in range(len(codes)):
-        smallest = min(smallest, codes[position])
-        largest = max(largest, codes[position])
-    # In numba, `int` keeps the width, in which the most negative value has no magnitude.
-    return max(np.int64(largest), -np.int64(smallest))  # type: ignore[return-value]
+def select_positions(codes: Codes, positions: list[int]) -> Codes:
+    """Return the codes of every limb at `positions`, in the order of `replay_columns`."""
+    return codes.reshape(-1, LIMB_COUNT)[positions].ravel()
 
 
-@njit(  # type: ignore[untyped-decorator]
-    ["void(int32[::1], int8[::1])", "void(int32[::1], int16[::1])", "void(int64[::1], int64[::1])"],
-    cache=True,
-)
-def _subtract_neighbors(codes: Codes, concatenated_codes: Codes) -> None:
-    """Replace `codes` by the sum of its differences from each vector in `concatenated_codes`."""
-    length = len(codes)
-    codes *= len(concatenated_codes) // length
-    for start in range(0, len(concatenated_codes), length):
-        neighbor_codes = concatenated_codes[start : start + length]
-        for position in range(length):
-            codes[position] -= neighbor_codes[position]
+@compile_kernel(INPUT_VECTOR, types.int16[::1])
+def _split_limbs(value: FieldVector, codes: Codes) -> None:
+    for position in range(len(value)):
+        remainder = value[position]
+        for limb in range(LIMB_COUNT):
+            quotient = np.uint32(remainder // np.uint32(LIMB_BASE))
+            codes[LIMB_COUNT * position + limb] = remainder - quotient * LIMB_BASE - _LIMB_OFFSET
+            remainder = quotient
+
+
+@compile_kernel(_STATE, types.int64, VECTOR)
+def _join_limbs(state: NDArray[np.int64], vertex_count: int, total: FieldVector) -> None:
+    for position in range(len(total)):
+        element = 0
+        for limb in range(LIMB_COUNT - 1, -1, -1):
+            scaled_sum = vertex_count * state[0, LIMB_COUNT * position + limb]
+            limb_sum = (scaled_sum + (1 << (FRACTION_BITS - 1))) >> FRACTION_BITS
+            element = element * LIMB_BASE + limb_sum + vertex_count * _LIMB_OFFSET
+        total[position] = element % MODULUS
 
 
 @njit(  # type: ignore[untyped-decorator]
     [
-        f"void(int64[::1], int64[::1], int64[::1], {imbalance_type}[::1], int16[::1], {'int64, ' * 5})"
-        for imbalance_type in ("int32", "int64")
+        (_STATE, code_type[::1], types.int8[::1], *[types.int64] * 5)
+        for code_type in (types.int8, types.int16)
     ],
     cache=True,
 )
 def _advance_state(
-    estimate: NDArray[np.int64],
-    potential: NDArray[np.int64],
-    flow: NDArray[np.int64],
-    imbalance: Codes,
-    next_codes: NDArray[np.int16],
+    state: NDArray[np.int64],
+    codes: Codes,
+    next_codes: Codes,
     scale: int,
     damping: int,
     next_scale: int,
     divisor: int,
     band: int,
 ) -> None:
+    """Run one round. `codes` is the concatenation of the vertex's own codes and those of each neighbor."""
+    estimate, potential, flow = state[0], state[1], state[2]
+    length = len(next_codes)
+    neighbor_count = len(codes) // length - 1
+    imbalance = np.empty(length, np.int32)
+    for index in range(length):
+        imbalance[index] = neighbor_count * codes[index]
+    for start in range(length, len(codes), length):
+        neighbor_codes = codes[start : start + length]
+        for index in range(length):
+            imbalance[index] -= neighbor_codes[index]
     # Division by `divisor` is a multiplication by the reciprocal of its leading bits, which vectorizes.
     shift = 0
     while divisor >> (shift + _DIVISOR_BITS):
         shift += 1
     reciprocal = (1 << _RECIPROCAL_BITS) // (divisor >> shift)
     limit = band * divisor
-    for position in range(len(estimate)):
-        flow[position] += scale * imbalance[position]
-        estimate[position] -= flow[position]
-        residual = estimate[position] - ((damping * potential[position]) >> DAMPING_BITS)
+    for index in range(length):
+        flow[index] += scale * imbalance[index]
+        estimate[index] -= flow[index]
+        residual = estimate[index] - ((damping * potential[index]) >> DAMPING_BITS)
         quotient = (min(limit, max(-limit, residual)) >> shift) * reciprocal
         code = (quotient + (1 << (_RECIPROCAL_BITS - 1))) >> _RECIPROCAL_BITS
-        potential[position] += next_scale * code
-        next_codes[position] = code
+        potential[index] += next_scale * code
+        next_codes[index] = code

@@ -5,7 +5,7 @@ from numpy.typing import NDArray
 
 from peermean.crypto.field import FieldVector, decode_vector, encode_vector
 from peermean.protocol.mixing.codec import decode_codes, encode_codes
-from peermean.protocol.mixing.recurrence import Codes, center_value
+from peermean.protocol.mixing.recurrence import Codes, split_value
 from peermean.protocol.mixing_schedule import Schedule
 from peermean.protocol.step import Context, ProtocolViolationError
 
@@ -75,7 +75,7 @@ class Stream:
 
     def get_codes(self, round_index: int) -> Codes:
         if round_index == 0 and self.value is not None:
-            return center_value(self.value)
+            return split_value(self.value)
         codes = self._decoded.get(round_index)
         return self._decode_payload(round_index, self._payloads[round_index]) if codes is None else codes
 

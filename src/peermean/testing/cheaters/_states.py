@@ -28,5 +28,5 @@ class BiasedMixing(Mixing):
         band = self.manifest.schedule.bands[state.round_index]
         codes = decode_codes(state.payload, self.context.layout.length, band).astype(np.int32)
         codes[self.biased_positions] += bias
-        biased_codes = np.clip(codes, -band, band).astype(np.int16)
+        biased_codes = np.clip(codes, -band, band).astype(np.int8)
         return MixingState(state.vertex, state.round_index, encode_codes(biased_codes))

@@ -11,6 +11,7 @@ import numpy as np
 from peermean.protocol.engine import Engine
 from peermean.protocol.mixing.codec import encode_codes
 from peermean.protocol.mixing.messages import MixingState
+from peermean.protocol.mixing_schedule import LIMB_COUNT
 from peermean.protocol.session import Session
 from peermean.testing.cheaters._states import BiasedMixing
 from peermean.testing.cheaters.drift import BIAS
@@ -24,7 +25,7 @@ class _Mixing(BiasedMixing):
         context = self.context
         if state.vertex != context.own_index or peer not in context.neighbors:
             return super().get_outgoing_state(peer, state)
-        codes = np.full(context.layout.length, np.iinfo(np.int16).min, np.int16)
+        codes = np.full(LIMB_COUNT * context.layout.length, np.iinfo(np.int8).min, np.int8)
         return MixingState(state.vertex, state.round_index, encode_codes(codes))
 
 
