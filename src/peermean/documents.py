@@ -42,22 +42,22 @@ def write_file_atomically(path: Path, data: bytes, mode: int = 0o644) -> None:
     except BaseException:
         os.unlink(temporary_path)
         raise
-    _sync_directory(path.parent)
+    sync_directory(path.parent)
 
 
 def create_directory(path: Path, mode: int = 0o777) -> None:
     """Create `path` and its parents if they are missing, so that they survive a power loss.
 
-    Synchronizing a file and its directory, as SQLite does, does not persist that directory's own entry.
+    Synchronizing a file and its directory does not persist that directory's own entry.
     """
     if not path.is_dir():
         if not path.parent.exists():
             create_directory(path.parent)
         path.mkdir(mode, exist_ok=True)
-        _sync_directory(path.parent)
+        sync_directory(path.parent)
 
 
-def _sync_directory(path: Path) -> None:
+def sync_directory(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)

@@ -8,6 +8,8 @@ import pytest
 
 from peermean.cli.common import ExitCode
 from peermean.cli.main import main
+from peermean.node.database import DATABASE_FILE_NAME, Database
+from peermean.node.engines import STARTED_KEY
 from peermean.testing.cluster import Cluster
 from tests.node.support import TIMEOUT_SECONDS
 
@@ -54,6 +56,13 @@ def test_cluster_file_has_the_documented_fields(cluster):
     assert {"name", "pid", "api_url", "token", "state_directory", "neighbors", "cheater"} <= nodes[0].keys()
     assert (nodes[0]["name"], nodes[0]["cheater"], len(nodes[0]["neighbors"])) == ("member-0000", None, 8)
     assert [node["cheater"] for node in nodes if node["cheater"]] == ["silent"]
+
+
+def test_backup_of_a_running_node_is_a_store(tmp_path):
+    run_command("node", "backup", DATABASE_FILE_NAME)
+    with contextlib.closing(Database(tmp_path)) as database:
+        assert any(key.endswith(STARTED_KEY) for key in database.list_keys())
+    assert "exists" in run_command("node", "backup", DATABASE_FILE_NAME, expected_code=ExitCode.CONFLICT)
 
 
 def test_session_from_announcement_to_verified_export(cluster, tmp_path):

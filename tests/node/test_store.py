@@ -1,18 +1,19 @@
 import asyncio
 import contextlib
+import errno
 import os
 import random
 import resource
 import signal
-import sqlite3
 
 import pytest
 
 from peermean.errors import ConflictError
 from peermean.node import database as database_module
 from peermean.node import store as store_module
-from peermean.node.database import DATABASE_FILE_NAME, CorruptionError, Database, quarantine_database
+from peermean.node.database import DATABASE_FILE_NAME, Database
 from peermean.node.store import NEW_MEMBER_KEY, Store, initialize_state_directory
+from peermean.node.store_format import CorruptionError, read_header, read_index
 
 
 @contextlib.asynccontextmanager
@@ -51,7 +52,7 @@ def limit_file_size(size):
 
 def write_values(directory, values):
     with contextlib.closing(Database(directory)) as database:
-        database.stage((), values)
+        database.stage(values)
         database.commit()
 
 
@@ -90,7 +91,7 @@ def test_store_matches_a_dictionary_during_commits_and_after_reopening(tmp_path,
     asyncio.run(run_operations())
     asyncio.run(run_operations())
     with contextlib.closing(Database(tmp_path)) as database:
-        assert {key: database.read(key) for key in database.list_keys("")} == model
+        assert {key: database.read(key) for key in database.list_keys()} == model
 
 
 def test_writes_share_one_commit_and_callbacks_run_in_order_after_it(tmp_path):
@@ -133,7 +134,7 @@ def test_failing_callback_stops_neither_other_callbacks_nor_later_commits(tmp_pa
 
 
 def test_unawaited_write_is_committed(tmp_path, monkeypatch):
-    monkeypatch.setattr(store_module, "UNAWAITED_COMMIT_DELAY_SECONDS", 0.01)
+    monkeypatch.setattr(store_module, "CHECKPOINT_DELAY_SECONDS", 0.01)
 
     async def run():
         async with open_store(tmp_path) as store:
@@ -166,53 +167,75 @@ def test_full_disk_stops_acknowledgements_until_a_retry_succeeds(tmp_path, monke
         assert (database.read("large"), database.read("small")) == (bytes(2_000_000), b"value")
 
 
-def test_deletion_erases_the_cipher_keys_from_every_file(tmp_path, monkeypatch):
-    monkeypatch.setattr(store_module, "LOG_TRUNCATION_DELAY_SECONDS", 0.01)
-    share = b"secret share " * 500
-    write_values(tmp_path, {f"scratch/{index}": share for index in range(600)} | {"result": b"kept"})
-    with contextlib.closing(sqlite3.connect(tmp_path / DATABASE_FILE_NAME)) as connection:
-        cipher_keys = [key for (key,) in connection.execute("SELECT cipher_key FROM records WHERE key > 's'")]
-    content = read_all_files(tmp_path)
-    assert len(cipher_keys) == sum(key in content for key in cipher_keys) == 600
-    assert b"secret share" not in content
+def test_failed_fsync_is_not_acknowledged_and_its_discarded_writes_are_repeated(tmp_path, monkeypatch):
+    monkeypatch.setattr(store_module, "RETRY_DELAY_SECONDS", 0.01)
+    path, failure_count = tmp_path / DATABASE_FILE_NAME, 0
+
+    async def run():
+        async with open_store(tmp_path) as store:
+            store.write("key", b"old")
+            await create_durable_future(store)
+            durable_content = path.read_bytes()
+
+            def discard_writes(descriptor):
+                nonlocal failure_count
+                failure_count += 1
+                path.write_bytes(durable_content)
+                raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+            with monkeypatch.context() as patch:
+                patch.setattr(database_module, "_sync_data", discard_writes)
+                store.write("key", bytes(10_000))
+                future = create_durable_future(store)
+                await wait_until(lambda: failure_count >= 3)
+                assert "Input/output error" in store.error
+                assert not future.done()
+            await future
+            assert store.error is None
+            return path.read_bytes()
+
+    path.write_bytes(asyncio.run(run()))
+    with contextlib.closing(Database(tmp_path)) as database:
+        assert database.read("key") == bytes(10_000)
+
+
+def test_close_returns_on_a_full_disk_without_acknowledging(tmp_path):
+    write_values(tmp_path, {"key": b"old"})
+
+    async def run():
+        with limit_file_size(1_000_000):
+            async with open_store(tmp_path) as store:
+                store.write("key", bytes(2_000_000))
+                future = create_durable_future(store)
+        assert not future.done()
+
+    asyncio.run(run())
+    with contextlib.closing(Database(tmp_path)) as database:
+        assert database.read("key") == b"old"
+
+
+def test_deletion_erases_the_cipher_keys_and_inline_values_from_every_file(tmp_path, monkeypatch):
+    monkeypatch.setattr(store_module, "CHECKPOINT_DELAY_SECONDS", 0.01)
+    shares = {f"scratch/{index}": b"secret share " * 500 for index in range(600)}
+    write_values(tmp_path, shares | {"scratch/seed": b"secret seed", "result": b"kept"})
+    with (tmp_path / DATABASE_FILE_NAME).open("rb") as file:
+        index = read_index(file.fileno(), read_header(file.fileno()))
+    secrets = [b"secret seed", *(index[key].cipher_key for key in shares)]
+    assert b"secret share" not in read_all_files(tmp_path)
+
+    def count_secrets():
+        return sum(map(read_all_files(tmp_path).__contains__, secrets))
 
     async def run():
         async with open_store(tmp_path) as store:
             for prefix in ("scratch/1", "scratch/"):
                 store.delete_prefix(prefix)
                 await create_durable_future(store)
-            await wait_until(lambda: (tmp_path / f"{DATABASE_FILE_NAME}-wal").stat().st_size == 0)
+            await wait_until(lambda: count_secrets() == 0)
             assert store.read("result") == b"kept"
-            return read_all_files(tmp_path)
 
-    content = asyncio.run(run())
-    assert not any(key in content for key in cipher_keys)
-
-
-def test_log_truncation_is_retried_after_a_reader_blocked_it(tmp_path, monkeypatch):
-    monkeypatch.setattr(store_module, "LOG_TRUNCATION_DELAY_SECONDS", 0.01)
-    monkeypatch.setattr(database_module, "BUSY_TIMEOUT_SECONDS", 0.01)
-    truncate_log, results = Database.truncate_log, []
-
-    def record_truncation(database):
-        results.append(truncate_log(database))
-        return results[-1]
-
-    monkeypatch.setattr(Database, "truncate_log", record_truncation)
-    write_values(tmp_path, {"scratch": b"share"})
-
-    async def run():
-        async with open_store(tmp_path) as store:
-            with contextlib.closing(sqlite3.connect(tmp_path / DATABASE_FILE_NAME)) as backup_connection:
-                backup_connection.executescript("BEGIN; SELECT * FROM records")
-                store.delete_prefix("scratch")
-                await create_durable_future(store)
-                await wait_until(lambda: results)
-            await wait_until(lambda: results[-1])
-            assert (tmp_path / f"{DATABASE_FILE_NAME}-wal").stat().st_size == 0
-
+    assert count_secrets() == 601
     asyncio.run(run())
-    assert results[0] is False
 
 
 def test_new_state_directory_is_synchronized_into_its_parents(tmp_path, monkeypatch):
@@ -221,13 +244,14 @@ def test_new_state_directory_is_synchronized_into_its_parents(tmp_path, monkeypa
         os, "fsync", lambda descriptor: synchronized_inodes.append(os.fstat(descriptor).st_ino)
     )
     Database(tmp_path / "member" / "state").close()
-    assert synchronized_inodes == [tmp_path.stat().st_ino, (tmp_path / "member").stat().st_ino]
+    paths = ("", "member", f"member/state/{DATABASE_FILE_NAME}", "member/state")
+    assert synchronized_inodes[:4] == [(tmp_path / path).stat().st_ino for path in paths]
 
 
 def test_damaged_value_is_reported_and_stops_commits(tmp_path):
     write_values(tmp_path, {"key": bytes(100_000)})
     content = bytearray((tmp_path / DATABASE_FILE_NAME).read_bytes())
-    content[-20_000] ^= 1
+    content[20_000] ^= 1
     (tmp_path / DATABASE_FILE_NAME).write_bytes(content)
     reported = []
 
@@ -257,34 +281,13 @@ def test_removed_database_is_not_acknowledged(tmp_path):
     asyncio.run(run())
 
 
-@pytest.mark.parametrize("offset", [0, 8192, 16_384])
-def test_damaged_page_is_found_on_opening_and_can_be_quarantined(tmp_path, offset):
-    write_values(tmp_path, {"key": b"value"})
-    with (tmp_path / DATABASE_FILE_NAME).open("r+b") as file:
-        file.seek(offset)
-        file.write(b"\xff" * 512)
-    with pytest.raises(CorruptionError):
-        Database(tmp_path)
-    assert (quarantine_database(tmp_path) / DATABASE_FILE_NAME).exists()
-    with contextlib.closing(Database(tmp_path)) as database:
-        assert database.list_keys("") == []
-
-
-def test_newer_schema_version_is_refused(tmp_path):
-    write_values(tmp_path, {"key": b"value"})
-    with contextlib.closing(sqlite3.connect(tmp_path / DATABASE_FILE_NAME)) as connection:
-        connection.execute("PRAGMA user_version = 2")
-    with pytest.raises(ConflictError, match="schema version 2"):
-        Database(tmp_path)
-
-
 def test_state_directory_is_exclusive_private_and_initialized_once(tmp_path):
     directory = tmp_path / "state"
     initialize_state_directory(directory)
     with pytest.raises(ConflictError, match="already holds a store"):
         initialize_state_directory(directory)
     with contextlib.closing(Database(directory)) as database:
-        assert database.list_keys("") == [NEW_MEMBER_KEY]
+        assert database.list_keys() == [NEW_MEMBER_KEY]
         assert {path.stat().st_mode & 0o077 for path in (directory, *directory.iterdir())} == {0}
         with pytest.raises(ConflictError, match="another process"):
             Database(directory)

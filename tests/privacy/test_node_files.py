@@ -1,18 +1,17 @@
 """Searches the logs, metrics and files of real node processes for the members' costs."""
 
-import sqlite3
 import struct
+import tempfile
 from contextlib import closing
 from pathlib import Path
 
 import httpx
 import numpy as np
 import pytest
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from peermean.crypto.field import encode_vector
 from peermean.errors import InvalidInputError
-from peermean.node.database import _NONCE, DATABASE_FILE_NAME
+from peermean.node.database import DATABASE_FILE_NAME, Database, back_up_database
 from peermean.statistics.layout import build_layout
 from peermean.statistics.submission import Submission
 from tests.node.support import NODE_COUNT, TIMEOUT_SECONDS, run_cluster, wait_until
@@ -44,10 +43,10 @@ def list_encodings(spec, costs):
 def read_records(node):
     """Return (path, value) for each record in the store of `node`, decrypted with the key beside it."""
     path = Path(node.state_directory) / DATABASE_FILE_NAME
-    query = "SELECT key, cipher_key, data FROM records JOIN ciphertexts ON id = ciphertext_id"
-    with closing(sqlite3.connect(f"file:{path}?mode=ro", uri=True)) as connection:
-        rows = connection.execute(query).fetchall()
-    return {(path, AESGCM(cipher_key).decrypt(_NONCE, data, key.encode())) for key, cipher_key, data in rows}
+    with tempfile.TemporaryDirectory() as directory:
+        back_up_database(path.parent, Path(directory, DATABASE_FILE_NAME))
+        with closing(Database(Path(directory))) as copy:
+            return {(path, copy.read(key)) for key in copy.list_keys()}
 
 
 def test_costs_occur_only_in_the_state_directory_of_their_owner(tmp_path):

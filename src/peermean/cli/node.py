@@ -1,6 +1,7 @@
 """`peermean node`: run a node and inspect it."""
 
 from importlib.metadata import version
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -14,6 +15,7 @@ from peermean.cli.common import (
     print_table,
 )
 from peermean.client import Client
+from peermean.errors import ConflictError, UnavailableError
 from peermean.node.config import load_config
 from peermean.node.openapi import build_openapi_document
 
@@ -74,6 +76,24 @@ def show_report(
     ]
     if rows:
         print_table(("member", "absent", "persistently", "certified accusations", "seen by this node"), rows)
+
+
+@app.command("backup")
+def back_up_store(
+    output_file: Annotated[Path, typer.Argument(help="The file to create.")],
+    config_file: ConfigOption = DEFAULT_CONFIG_FILE,
+) -> None:
+    """Copy the store, also while the node runs. The copy is as confidential as your costs."""
+    from peermean.node.database import back_up_database
+    from peermean.node.store_format import StorageError
+
+    state_directory = load_config(config_file).state_directory
+    if output_file.exists():
+        raise ConflictError(f"{output_file} already exists")
+    try:
+        back_up_database(state_directory, output_file)
+    except StorageError as error:
+        raise UnavailableError(f"cannot copy {state_directory} to {output_file}: {error}") from error
 
 
 @app.command("dashboard")

@@ -1,77 +1,91 @@
-"""The SQLite file behind a node's store: a key-value table with erasure and corruption detection.
+"""The file behind a node's store: atomic transactions on keys and values, with the index in memory.
 
-Each value is encrypted with AES-GCM under its own random key, which is stored in the same file. That hides
-nothing from a reader of the file. It makes erasure cheap: deleting a value overwrites its 16-byte key, not
-its pages (journal/node-runtime.md). The authentication tag also detects damage that SQLite does not notice.
-
-Old copies of a key remain in the write-ahead log until `truncate_log`.
+A transaction writes its large values to free pages, appends one record to the log, and synchronizes once.
+A checkpoint instead starts a new log with a snapshot of the index, and overwrites the old log, which erases
+what has been deleted. `store_format` describes the file.
 """
 
 import fcntl
 import os
-import sqlite3
-from collections.abc import Iterable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager
+import tempfile
+from collections.abc import Iterator, Mapping
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
-from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-
-from peermean.documents import create_directory
+from peermean.documents import create_directory, sync_directory, write_file_atomically
 from peermean.errors import ConflictError
+from peermean.node.store_format import (
+    CIPHER_KEY_SIZE,
+    MARKER_SIZE,
+    MAX_INLINE_SIZE,
+    PAGE_SIZE,
+    TAG_SIZE,
+    Changes,
+    CorruptionError,
+    Entry,
+    Extent,
+    Header,
+    StorageError,
+    ValueLocation,
+    encode_empty_file,
+    encode_header,
+    encode_record,
+    encrypt_value,
+    read_header,
+    read_index,
+    read_value,
+    round_to_pages,
+)
 
-DATABASE_FILE_NAME = "store.sqlite"
-SCHEMA_VERSION = 1
-BUSY_TIMEOUT_SECONDS = 5.0
+DATABASE_FILE_NAME = "store.db"
+MIN_FREE_LOG_BYTES = 200_000
+MAX_BACKUP_ATTEMPTS = 20
 
-_SCHEMA = f"""
-BEGIN;
-CREATE TABLE records (key TEXT PRIMARY KEY, cipher_key BLOB NOT NULL, ciphertext_id INTEGER NOT NULL)
-    WITHOUT ROWID;
-CREATE TABLE ciphertexts (id INTEGER PRIMARY KEY, data BLOB NOT NULL);
-PRAGMA user_version = {SCHEMA_VERSION};
-COMMIT;
-"""
-_WRITER_PRAGMAS = """
-PRAGMA page_size = 8192;
-PRAGMA journal_mode = WAL;
-PRAGMA synchronous = FULL;
-PRAGMA secure_delete = ON;
-PRAGMA cache_size = -256;
-PRAGMA cache_spill = OFF;
-"""
-_CIPHER_KEY_SIZE = 16
-_NONCE = bytes(12)  # Each key encrypts one value.
-_LAST_CHARACTER = "\U0010ffff"
-_CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+_Write = tuple[int, bytes | memoryview]
+"""An offset in the file, and the data for it."""
 
-
-class StorageError(Exception):
-    """The disk is full or failed an operation. A retry may succeed."""
-
-
-class CorruptionError(StorageError):
-    """The database is damaged or has been removed, and must be replaced."""
+_sync_data = getattr(os, "fdatasync", os.fsync)  # macOS has no fdatasync.
 
 
 @contextmanager
 def _translate_errors() -> Iterator[None]:
     try:
         yield
-    except sqlite3.Error as error:
-        is_corrupt = getattr(error, "sqlite_errorcode", 0) & 0xFF in _CORRUPTION_CODES
-        raise (CorruptionError if is_corrupt else StorageError)(str(error)) from error
-    except UnicodeDecodeError as error:
-        raise CorruptionError("the schema is not valid text") from error
     except OSError as error:
         raise StorageError(str(error)) from error
+
+
+class _PageAllocator:
+    """First-fit allocation. Reused pages are already cached, and need no update of file system metadata."""
+
+    def __init__(self, extents: list[Extent | ValueLocation]) -> None:
+        end = max(extent.offset + extent.size for extent in extents)
+        self._is_used = bytearray(round_to_pages(end) // PAGE_SIZE)
+        for extent in extents:
+            self._mark_pages(extent, b"\1")
+
+    def allocate_extent(self, size: int) -> Extent:
+        size = round_to_pages(size)
+        first_page = self._is_used.find(bytes(size // PAGE_SIZE))
+        if first_page < 0:
+            first_page = self._is_used.rfind(1) + 1
+        extent = Extent(first_page * PAGE_SIZE, size)
+        self._mark_pages(extent, b"\1")
+        return extent
+
+    def free_extent(self, extent: Extent | ValueLocation) -> None:
+        self._mark_pages(extent, b"\0")
+
+    def _mark_pages(self, extent: Extent | ValueLocation, flag: bytes) -> None:
+        first_page, page_count = extent.offset // PAGE_SIZE, round_to_pages(extent.size) // PAGE_SIZE
+        self._is_used[first_page : first_page + page_count] = flag * page_count
 
 
 class Database:
     """One process's exclusive handle on the database in `directory`, which is created if it is missing.
 
-    `commit` and `truncate_log` block on the disk and may run on another thread, concurrently with `read` and
-    `list_keys` but not with `stage`.
+    After `stage`, `commit` must succeed before the next `stage`, and before a staged key is read. `commit`
+    blocks on the disk, and may run on another thread concurrently with `read`.
     """
 
     def __init__(self, directory: Path) -> None:
@@ -80,103 +94,110 @@ class Database:
             create_directory(directory, 0o700)
             _lock_directory(directory, resources)
             if not self.path.exists():
-                self.path.touch(mode=0o600)
-            self._writer = sqlite3.connect(
-                self.path, timeout=BUSY_TIMEOUT_SECONDS, isolation_level=None, check_same_thread=False
-            )
-            resources.callback(self._writer.close)
-            self._writer.executescript(_WRITER_PRAGMAS)
-            self._check_schema()
-            self._reader = sqlite3.connect(self.path, isolation_level=None)
-            resources.callback(self._reader.close)
-            self._reader.execute("PRAGMA cache_size = -128")
+                write_file_atomically(self.path, encode_empty_file(), 0o600)
+            self._descriptor = os.open(self.path, os.O_RDWR)
+            resources.callback(os.close, self._descriptor)
+            # What a killed process or a restore has left in the page cache must not be lost once it is read.
+            _sync_data(self._descriptor)
+            sync_directory(directory)
+            self._header = read_header(self._descriptor)
+            self._index = read_index(self._descriptor, self._header)
             self._resources = resources.pop_all()
-
-    def _check_schema(self) -> None:
-        (verdict,) = self._writer.execute("PRAGMA quick_check(1)").fetchone()
-        if verdict != "ok":
-            raise CorruptionError(verdict)
-        (version,) = self._writer.execute("PRAGMA user_version").fetchone()
-        if version == 0:
-            self._writer.executescript(_SCHEMA)
-        elif version != SCHEMA_VERSION:
-            raise ConflictError(
-                f"{self.path} has schema version {version}; this release reads version {SCHEMA_VERSION}"
-            )
+        locations = [entry for entry in self._index.values() if isinstance(entry, ValueLocation)]
+        logs = self._header.log, self._header.spare_log
+        self._allocator = _PageAllocator([Extent(0, PAGE_SIZE), *logs, *locations])
+        self._used_log_size = self._header.log.size
+        """The log counts as full, so the first transaction replaces it, with any torn record."""
+        self._write_groups: list[list[_Write]] = []
+        """Each group must be durable before the next is written."""
 
     def read(self, key: str) -> bytes | None:
-        """Return the committed value of `key`."""
-        query = (
-            "SELECT cipher_key, data FROM records LEFT JOIN ciphertexts ON id = ciphertext_id WHERE key = ?"
-        )
+        entry = self._index.get(key)
+        if not isinstance(entry, ValueLocation):
+            return entry
         with _translate_errors():
-            rows = self._reader.execute(query, (key,)).fetchall()
-        if not rows:
-            return None
-        cipher_key, ciphertext = rows[0]
-        try:
-            return AESGCM(cipher_key).decrypt(_NONCE, ciphertext, key.encode())
-        except (InvalidTag, TypeError, ValueError) as error:
-            raise CorruptionError(f"the value of key {key!r} fails its integrity check") from error
+            return read_value(self._descriptor, key, entry)
 
-    def list_keys(self, prefix: str) -> list[str]:
-        """Return the committed keys that start with `prefix`."""
-        query = "SELECT key FROM records WHERE key >= ? AND key < ?"
-        with _translate_errors():
-            return [key for (key,) in self._reader.execute(query, (prefix, prefix + _LAST_CHARACTER))]
+    def list_keys(self) -> list[str]:
+        return sorted(self._index)
 
-    def stage(self, deleted_prefixes: Iterable[str], values: Mapping[str, bytes]) -> int:
-        """Begin a transaction in memory that deletes, then writes. Return the number of erased values."""
-        with _translate_errors():
-            self._writer.rollback()
-            self._writer.execute("BEGIN IMMEDIATE")
-            key_ranges = [(prefix, prefix + _LAST_CHARACTER) for prefix in deleted_prefixes]
-            erased_count = self._erase_ranges(key_ranges + [(key, key) for key in values])
-            self._insert_values(values)
-        return erased_count
-
-    def _erase_ranges(self, key_ranges: list[tuple[str, str]]) -> int:
-        # DELETE ... RETURNING would create a temporary table for each range, although most are empty.
-        query = "SELECT key, ciphertext_id FROM records WHERE key BETWEEN ? AND ?"
-        ids = dict(row for key_range in key_ranges for row in self._writer.execute(query, key_range))
-        if ids:
-            self._writer.executemany("DELETE FROM records WHERE key = ?", zip(ids.keys()))
-            self._writer.execute("PRAGMA secure_delete = OFF")
-            try:
-                self._writer.executemany("DELETE FROM ciphertexts WHERE id = ?", zip(ids.values()))
-            finally:
-                self._writer.execute("PRAGMA secure_delete = ON")
-        return len(ids)
-
-    def _insert_values(self, values: Mapping[str, bytes]) -> None:
-        cipher_keys = os.urandom(_CIPHER_KEY_SIZE * len(values))
-        cursor, records = self._writer.cursor(), []
-        for index, (key, value) in enumerate(values.items()):
-            cipher_key = cipher_keys[_CIPHER_KEY_SIZE * index : _CIPHER_KEY_SIZE * (index + 1)]
-            ciphertext = AESGCM(cipher_key).encrypt(_NONCE, value, key.encode())
-            cursor.execute("INSERT INTO ciphertexts (data) VALUES (?)", (ciphertext,))
-            records.append((key, cipher_key, cursor.lastrowid))
-        cursor.executemany("INSERT INTO records VALUES (?, ?, ?)", records)
+    def stage(self, values: Mapping[str, bytes | None], is_checkpoint: bool = False) -> None:
+        """Prepare a transaction in memory. A value of None deletes its key."""
+        changes, writes = self._encode_values(values)
+        replaced_entries = [self._index.pop(key, None) for key in changes]
+        self._index.update({key: entry for key, entry in changes.items() if entry is not None})
+        record, log = encode_record(self._header.marker, changes), self._header.log
+        if is_checkpoint or self._used_log_size + len(record) > log.size:
+            self._stage_checkpoint(writes)
+        else:
+            self._write_groups = [[*writes, (log.offset + self._used_log_size, record)]]
+            self._used_log_size += len(record)
+        # Freed last, because the previous state must survive a crash during this transaction.
+        for entry in replaced_entries:
+            if isinstance(entry, ValueLocation):
+                self._allocator.free_extent(entry)
 
     def commit(self) -> None:
-        """Put the staged transaction on stable storage."""
-        with _translate_errors():
-            self._writer.commit()
-            if not self.path.exists():
-                raise CorruptionError(f"{self.path} has been removed")
+        """Put the staged transaction on stable storage.
 
-    def truncate_log(self) -> bool:
-        """Move the write-ahead log into the database and empty it, which completes earlier erasures.
-
-        Return False if a reader, such as a backup, prevented that for BUSY_TIMEOUT_SECONDS.
+        A call after a failure repeats the writes, because a failed `fdatasync` may have discarded them.
         """
         with _translate_errors():
-            [(is_busy, _, _)] = self._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
-        return not is_busy
+            while self._write_groups:
+                for offset, data in self._write_groups[0]:
+                    while data:
+                        written_size = os.pwrite(self._descriptor, data, offset)
+                        offset, data = offset + written_size, data[written_size:]
+                _sync_data(self._descriptor)
+                del self._write_groups[0]
+            if not self.path.exists():
+                raise CorruptionError(f"{self.path} has been removed")
 
     def close(self) -> None:
         """Discard a staged transaction and release the directory."""
         self._resources.close()
+
+    def _encode_values(self, values: Mapping[str, bytes | None]) -> tuple[Changes, list[_Write]]:
+        """Return the entries of `values`, and one write for each run of adjacent large values."""
+        changes: Changes = dict(values)
+        large_values = {key: value for key, value in values.items() if value and len(value) > MAX_INLINE_SIZE}
+        if not large_values:
+            return changes, []
+        extents = [self._allocator.allocate_extent(len(value) + TAG_SIZE) for value in large_values.values()]
+        cipher_keys = os.urandom(CIPHER_KEY_SIZE * len(extents))
+        buffer, start = memoryview(bytearray(sum(extent.size for extent in extents))), 0
+        writes: list[_Write] = []
+        run_offset = run_start = 0
+        for index, (key, value) in enumerate(large_values.items()):
+            offset, size = extents[index]
+            cipher_key = cipher_keys[CIPHER_KEY_SIZE * index : CIPHER_KEY_SIZE * (index + 1)]
+            location = changes[key] = ValueLocation(offset, len(value) + TAG_SIZE, cipher_key)
+            encrypt_value(key, value, cipher_key, buffer[start : start + location.size])
+            if offset - run_offset == start - run_start:
+                writes.pop()
+            else:
+                run_offset, run_start = offset, start
+            start += size
+            writes.append((run_offset, buffer[run_start:start]))
+        return changes, writes
+
+    def _stage_checkpoint(self, writes: list[_Write]) -> None:
+        marker = os.urandom(MARKER_SIZE)
+        snapshot = encode_record(marker, self._index)
+        required_size = len(snapshot) + max(len(snapshot) // 4, MIN_FREE_LOG_BYTES)
+        old_log, new_log = self._header.log, self._header.spare_log
+        if new_log.size < required_size:
+            # A crash may have interrupted the previous checkpoint before it overwrote this extent.
+            writes.append((new_log.offset, bytes(new_log.size)))
+            new_log = self._allocator.allocate_extent(required_size + len(snapshot) // 2)
+            self._allocator.free_extent(self._header.spare_log)
+        self._header = Header(marker, new_log, old_log)
+        self._write_groups = [
+            [*writes, (new_log.offset, snapshot.ljust(new_log.size, b"\0"))],
+            [(0, encode_header(self._header))],
+            [(old_log.offset, bytes(self._used_log_size))],
+        ]
+        self._used_log_size = len(snapshot)
 
 
 def _lock_directory(directory: Path, resources: ExitStack) -> None:
@@ -193,10 +214,41 @@ def quarantine_database(directory: Path) -> Path:
     destination = directory / "corrupt"
     with _translate_errors():
         destination.mkdir(mode=0o700, parents=True, exist_ok=True)
-        # The database goes first: SQLite discards a log without a database, but accepts the reverse.
-        for suffix in ("", "-wal", "-shm"):
-            name = DATABASE_FILE_NAME + suffix
-            (destination / name).unlink(missing_ok=True)
-            if (directory / name).exists():
-                (directory / name).rename(destination / name)
+        if (directory / DATABASE_FILE_NAME).exists():
+            (directory / DATABASE_FILE_NAME).replace(destination / DATABASE_FILE_NAME)
     return destination
+
+
+def back_up_database(directory: Path, output_file: Path) -> None:
+    """Copy one committed state of the database in `directory`, which a running node may be changing."""
+    with (
+        _translate_errors(),
+        (directory / DATABASE_FILE_NAME).open("rb") as source,
+        tempfile.TemporaryDirectory(dir=output_file.parent) as temporary_directory,
+        closing(Database(Path(temporary_directory))) as copy,
+    ):
+        copied_entries: dict[str, Entry] = {}
+        for attempt_count in range(1, MAX_BACKUP_ATTEMPTS + 1):
+            try:
+                _copy_changes(source.fileno(), copy, copied_entries)
+                break
+            except CorruptionError:
+                # The node may have reused pages since the attempt read the index.
+                if attempt_count == MAX_BACKUP_ATTEMPTS:
+                    raise
+        copy.path.replace(output_file)
+        sync_directory(output_file.parent)
+
+
+def _copy_changes(descriptor: int, copy: Database, copied_entries: dict[str, Entry]) -> None:
+    """Make `copy` equal to the database in `descriptor`. It already has the values of `copied_entries`."""
+    index = read_index(descriptor, read_header(descriptor))
+    # The newest values come first, because they are the most likely to be deleted soon.
+    for key, entry in reversed(index.items()):
+        if isinstance(entry, ValueLocation) and copied_entries.get(key) != entry:
+            copy.stage({key: read_value(descriptor, key, entry)})
+            copy.commit()
+            copied_entries[key] = entry
+    inline_values = {key: entry for key, entry in index.items() if isinstance(entry, bytes)}
+    copy.stage(dict.fromkeys(copied_entries.keys() - index.keys()) | inline_values, is_checkpoint=True)
+    copy.commit()

@@ -8,8 +8,8 @@ from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
 from peermean.errors import PeermeanError
-from peermean.node.database import StorageError
 from peermean.node.documents import ERROR_STATUSES
+from peermean.node.store_format import StorageError
 
 _PUBLIC_PATHS = ("/", "/health")
 _PUBLIC_PREFIX = "/dashboard/"

@@ -9,13 +9,14 @@ from importlib.metadata import version
 from peermean.identity import Identity
 from peermean.node.automation import Automation
 from peermean.node.config import NodeConfig
-from peermean.node.database import CorruptionError, Database
+from peermean.node.database import Database
 from peermean.node.documents import Health, NodeInfo, RosterInfo
 from peermean.node.engines import EngineGroup
 from peermean.node.memory import SessionReclaimer
 from peermean.node.roster_watcher import RosterWatcher
 from peermean.node.sessions import SessionService
 from peermean.node.store import Store
+from peermean.node.store_format import CorruptionError
 from peermean.protocol.engine import Engine
 
 MAINTENANCE_INTERVAL_SECONDS = 2.0

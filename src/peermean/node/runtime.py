@@ -18,11 +18,12 @@ from peermean.identity import Identity
 from peermean.member import parse_address
 from peermean.node.api import create_application
 from peermean.node.config import NodeConfig
-from peermean.node.database import CorruptionError, Database, StorageError, quarantine_database
+from peermean.node.database import Database, quarantine_database
 from peermean.node.logs import configure_logging
 from peermean.node.memory import configure_garbage_collector
 from peermean.node.node import MAINTENANCE_INTERVAL_SECONDS, Node
 from peermean.node.roster_watcher import RosterWatcher
+from peermean.node.store_format import CorruptionError, StorageError
 from peermean.protocol.engine import Engine
 
 API_SHUTDOWN_TIMEOUT_SECONDS = 1.0
