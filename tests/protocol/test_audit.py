@@ -11,12 +11,15 @@ from peermean.cli.results import VerificationError, verify_result
 from peermean.crypto.field import MODULUS, encode_vector
 from peermean.crypto.multisignatures import aggregate_signatures
 from peermean.protocol.audit.checks import compute_table_digest, compute_vote_digest, decode_rows
-from peermean.protocol.frames import encode
+from peermean.protocol.audit.messages import ValueRequest
+from peermean.protocol.frames import Direct, decode_frame, encode
 from peermean.protocol.outcome import decode_outcome, render_result, verify_outcome
 from peermean.protocol.quorum import QuorumCertificate
+from peermean.protocol.session import decode_message
 from peermean.protocol.step import ProtocolViolationError
 from peermean.roster import save_roster
 from peermean.testing.cheaters.corrupt_frames import corrupt_value
+from peermean.testing.cheaters.trials import get_first_leader
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
@@ -84,6 +87,31 @@ def test_uncovered_vertex_needs_evidence(session, outcome):
     forged = sign_table(session, outcome.certified_sum, signers)
     with pytest.raises(ProtocolViolationError, match="lacks evidence"):
         verify_sum(session, outcome, forged)
+
+
+def test_vertex_with_too_few_live_neighbors_volunteers_its_evidence():
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    roster, session = simulation.roster, FreightSession(simulation, dense=True)
+    auditor = get_first_leader(roster, "audit")
+    vertex = max(set(range(MEMBER_COUNT)) - {auditor, *roster.neighbors[auditor]})
+    paused_members = roster.neighbors[vertex][-4:]
+    requested_vertices = set()
+
+    def record_request(source, destination, data):
+        frame = decode_frame(data)
+        if isinstance(frame, Direct) and isinstance(message := decode_message(frame.body), ValueRequest):
+            requested_vertices.add(message.vertex)
+
+    simulation.frame_listeners.append(record_request)
+    for member in paused_members[1:]:
+        simulation.pause(member)
+    session.close()
+    engine = simulation.nodes[vertex].engine
+    simulation.run_until(lambda: engine.get_status(session.id).phase == "mixing", step_seconds=0.001)
+    simulation.pause(paused_members[0])
+    session.wait_for_result([vertex])
+    assert decode_outcome(engine.get_outcome(session.id)).certified_sum.certificate.evidence
+    assert vertex not in requested_vertices
 
 
 def test_tampered_outcome_is_rejected_or_has_the_same_result(session, outcome):

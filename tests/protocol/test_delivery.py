@@ -11,8 +11,8 @@ from peermean.protocol import gossip
 from peermean.protocol.clock import PeerState
 from peermean.protocol.frames import Direct, Gossip, GossipOffer, GossipRequest, decode_frame, encode
 from peermean.protocol.outbox import Outbox
-from peermean.protocol.relay import MAX_HOPS, MAX_RELAYED_BYTES, Relay
-from peermean.protocol.step import ProtocolViolationError
+from peermean.protocol.relay import MAX_HOPS, MAX_RELAYED_BYTES, RETENTION_ROUNDS, Relay
+from peermean.protocol.step import PeerMemory, ProtocolViolationError
 from peermean.testing.simulator import create_members
 
 IDENTITIES, ROSTER = create_members(24, 8, 0)
@@ -31,9 +31,10 @@ class RecordingMember:
         self.neighbors = ROSTER.neighbors[index]
         self.peers = {neighbor: PeerState(is_connected=True) for neighbor in self.neighbors}
         self.sent, self.timers = [], []
-        clock = SimpleNamespace(peers=self.peers)
+        self.memory = PeerMemory()
+        clock = self.clock = SimpleNamespace(peers=self.peers, round_count=0)
         self.outbox = Outbox(self, clock)
-        self.relay = Relay(ROSTER, IDENTITIES[index], self, clock)
+        self.relay = Relay(ROSTER, IDENTITIES[index], self, clock, self.memory)
         self.broadcaster = gossip.Broadcaster(self, self.outbox)
 
     def send_frame(self, peer, frame):
@@ -87,6 +88,26 @@ def test_relay_routes_around_a_down_neighbor(member):
     while not (receiver := RecordingMember(hop)).relay.handle_frame(0, frame):
         [(hop, frame)] = receiver.pop_frames()
     assert (hop, frame.source, bytes(frame.body)) == (DISTANT_MEMBER, 0, encode("vote"))
+
+
+def test_relay_avoids_a_distrusted_neighbor(member):
+    member.relay.send(SESSION_ID, DISTANT_MEMBER, encode("vote"))
+    member.memory.distrusted_members[member.sent[0][0]] = 1
+    member.relay.send(SESSION_ID, DISTANT_MEMBER, encode("vote"))
+    assert member.sent[0][0] != member.sent[1][0]
+
+
+@pytest.mark.parametrize(
+    ("live_round_count", "resend_count"), [(RETENTION_ROUNDS, 1), (RETENTION_ROUNDS + 1, 0)]
+)
+def test_relay_routes_recent_frames_of_a_suspected_neighbor_again(member, live_round_count, resend_count):
+    member.relay.send(SESSION_ID, DISTANT_MEMBER, encode("vote"))
+    first_hop, frame = member.sent.pop()
+    for round_count in range(1, live_round_count + 3):
+        member.clock.round_count = round_count
+        member.peers[first_hop].is_suspected = round_count > live_round_count
+        member.relay.handle_round()
+    assert [(hop != first_hop, data) for hop, data in member.sent] == [(True, frame)] * resend_count
 
 
 @pytest.mark.parametrize(

@@ -59,7 +59,7 @@ class Engine:
             self._handle_round,
             self._handle_peer_change,
         )
-        self._relay = Relay(roster, identity, host, clock)
+        self._relay = Relay(roster, identity, host, clock, memory)
         self._witness = Witness(
             roster, identity, host, scheduler.call_when_durable, self._handle_storage_checked
         )
@@ -346,6 +346,9 @@ class Engine:
             self._witness.abandon_check({organizer: count - 1 for organizer, count in counts.items()})
         if self._own_index in self._roster.organizers:
             self._close_due_sessions()
+        self._relay.handle_round()
+        if not self._pool.sessions and self._clock.round_count > STORAGE_CHECK_ROUNDS:
+            self._relay.derive_keys()
         self._catch_up.handle_round()
         self._pool.handle_round()
         self._clock.set_active(bool(self._pool.sessions) or self._catch_up.is_fetching)

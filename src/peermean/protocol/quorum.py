@@ -8,6 +8,7 @@ Where a vote also asserts a fact that only the neighbors of a vertex can check, 
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import lru_cache
 
 import msgspec
 import numpy as np
@@ -23,15 +24,14 @@ MemberMask = NDArray[np.bool_]
 CoverageRule = Callable[[MemberMask], list[int]]
 """Maps a mask of signers to the uncovered vertices that are worth waiting for."""
 
-CHECK_INTERVAL_TICKS = 2
 STALL_TICKS = 8
 """Time without a new vote, below the quorum, after which the missing members are polled."""
+COVERAGE_STALL_TICKS = 2
+"""The same above the quorum, for the neighbors of uncovered vertices."""
 GRACE_TICKS = 8
-"""The longest wait for coverage after the quorum."""
-TOLERATED_UNCOVERED_COUNT = 2
-"""Up to this many vertices, verifying evidence is cheaper than polling for more votes."""
-UNAWAITED_UNCOVERED_SHARE = 0.004
-"""In a large roster a few vertices always stay uncovered, so the collector does not wait for them."""
+"""The longest wait for coverage since the quorum, or since the number of uncovered vertices last halved."""
+TOLERATED_SHARE_PER_TICK = 0.002
+"""Every member receives and verifies the evidence, so each tick of grace is worth only a few vertices."""
 RETAINED_VOTES_PER_MEMBER = 4
 LISTED_NAME_COUNT = 5
 
@@ -87,12 +87,17 @@ def find_uncovered_vertices(
 
 def get_leader(roster: Roster, rotation_seed: bytes, role: str, view: int) -> int:
     """Return the leader of `view`. Any n consecutive views of one role have n different leaders."""
-    member_count = roster.member_count
-    digest = compute_digest("leader rotation", roster.roster_id, rotation_seed, role)
+    offset, stride = _derive_rotation(roster.roster_id, roster.member_count, rotation_seed, role)
+    return (offset + view * stride) % roster.member_count
+
+
+@lru_cache(maxsize=512)
+def _derive_rotation(roster_id: bytes, member_count: int, rotation_seed: bytes, role: str) -> tuple[int, int]:
+    digest = compute_digest("leader rotation", roster_id, rotation_seed, role)
     offset, stride = int.from_bytes(digest[:16]), int.from_bytes(digest[16:])
     while math.gcd(stride, member_count) != 1:
         stride += 1
-    return (offset + view * stride) % member_count
+    return offset % member_count, stride % member_count
 
 
 def send_vote(context: Context, collector: int, role: str, digest: bytes) -> None:
@@ -122,6 +127,8 @@ class _Tally:
     on_certificate: Callable[[QuorumCertificate], None]
     find_uncovered: CoverageRule | None
     signers: MemberMask
+    uncovered_count: int
+    """When `grace_ticks` was last reset."""
     signatures: dict[int, bytes] = field(default_factory=dict)
     invalid_voters: set[int] = field(default_factory=set)
     polled_members: set[int] = field(default_factory=set)
@@ -153,14 +160,14 @@ class VoteCollector(Step):
     ) -> None:
         """Replace the current collection. `on_certificate` is called once, and never synchronously.
 
-        With `find_uncovered`, the collector waits up to GRACE_TICKS after the quorum for an empty list.
+        With `find_uncovered`, the collector waits a bounded time after the quorum for an empty list.
         """
         signers = np.zeros(self.context.roster.member_count, dtype=np.bool_)
-        tally = self._tally = _Tally(digest, on_certificate, find_uncovered, signers)
+        tally = self._tally = _Tally(digest, on_certificate, find_uncovered, signers, len(signers))
         for voter, votes in self._early_votes.items():
             if digest in votes:
                 self._add_vote(tally, voter, votes.pop(digest))
-        self.context.call_after_ticks(CHECK_INTERVAL_TICKS, lambda: self._check_progress(tally))
+        self.context.call_after_ticks(1, lambda: self._check_progress(tally))
 
     def cancel(self) -> None:
         self._tally = None
@@ -197,13 +204,13 @@ class VoteCollector(Step):
     def _check_progress(self, tally: _Tally) -> None:
         if tally is not self._tally:
             return
-        tally.idle_ticks += CHECK_INTERVAL_TICKS
+        tally.idle_ticks += 1
         if len(tally.signatures) >= self.context.roster.quorum:
-            tally.grace_ticks += CHECK_INTERVAL_TICKS
+            tally.grace_ticks += 1
             self._evaluate_tally(tally)
         elif tally.idle_ticks >= STALL_TICKS:
             self._poll_members(tally, np.flatnonzero(~tally.signers).tolist())
-        self.context.call_after_ticks(CHECK_INTERVAL_TICKS, lambda: self._check_progress(tally))
+        self.context.call_after_ticks(1, lambda: self._check_progress(tally))
 
     def _evaluate_tally(self, tally: _Tally) -> None:
         tally.is_evaluation_queued = False
@@ -224,17 +231,18 @@ class VoteCollector(Step):
         roster = self.context.roster
         if len(tally.signatures) < roster.quorum:
             return False
-        if tally.find_uncovered is None or tally.grace_ticks > GRACE_TICKS:
+        if tally.find_uncovered is None:
             return True
         uncovered_vertices = tally.find_uncovered(tally.signers)
-        is_covered = len(uncovered_vertices) <= UNAWAITED_UNCOVERED_SHARE * roster.member_count
-        if is_covered or tally.idle_ticks <= CHECK_INTERVAL_TICKS:
-            return is_covered
-        if len(uncovered_vertices) <= TOLERATED_UNCOVERED_COUNT:
+        if 2 * len(uncovered_vertices) <= tally.uncovered_count:
+            tally.uncovered_count, tally.grace_ticks = len(uncovered_vertices), 0
+        tolerated_count = tally.grace_ticks * math.ceil(TOLERATED_SHARE_PER_TICK * roster.member_count)
+        if len(uncovered_vertices) <= tolerated_count:
             return True
-        neighbors = np.unique(roster.neighbor_array[uncovered_vertices])
-        self._poll_members(tally, neighbors[~tally.signers[neighbors]].tolist())
-        return False
+        if tally.idle_ticks > COVERAGE_STALL_TICKS:
+            neighbors = np.unique(roster.neighbor_array[uncovered_vertices])
+            self._poll_members(tally, neighbors[~tally.signers[neighbors]].tolist())
+        return tally.grace_ticks > GRACE_TICKS
 
     def _poll_members(self, tally: _Tally, members: list[int]) -> None:
         for member in members:

@@ -211,6 +211,7 @@ class Session:
     def _handle_mixing_result(self, result: FieldVector) -> None:
         if self.phase == "mixing":
             self._enter_phase("audit")
+            self.participant.handle_mixing_result(result)
             self.auditor.handle_mixing_result(result)
 
     def _handle_certified_sum(self, certified: CertifiedSum, masked_sum: FieldVector) -> None:

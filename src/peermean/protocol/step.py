@@ -122,6 +122,9 @@ class PeerMemory:
         self.distrusted_members: dict[int, int] = {}
         """Members whose mixing states are recomputed, with the number of sessions for which that holds."""
 
+    def is_unreliable(self, member: int) -> bool:
+        return member in self.late_members or member in self.distrusted_members
+
 
 class Step:
     """Base class of the state machines that make up a session."""

@@ -31,6 +31,8 @@ from peermean.roster import FAULT_BOUND, Roster
 FIRST_REFUSAL_VIEW = 4
 """A refusal needs this many earlier coordinators to have failed, so that a few cheaters cannot force one."""
 COMMITTEE_COUNT = 3
+UNAWAITED_VERTEX_SHARE = 0.003
+"""The evidence of a vertex is only a few signatures, so the leader does not wait for the last votes."""
 
 _evidence_decoder = msgspec.msgpack.Decoder(Evidence)
 
@@ -97,6 +99,8 @@ class ManifestValidator:
             manifest.dealer_mask & ~coverage & compute_coverage(roster, signers | manifest.entry_mask)
         )
         vertices: list[int] = np.flatnonzero(is_awaited).tolist()
+        if len(vertices) <= UNAWAITED_VERTEX_SHARE * roster.member_count:
+            vertices = []
         if manifest.refusal is None and not coverage[self._committee_centers].any():
             vertices += self._committee_centers
         return vertices

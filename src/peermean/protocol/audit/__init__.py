@@ -5,6 +5,9 @@ has one fingerprint per vertex, as F + 1 neighbors report it. A member signs if 
 right and all rows add up to the fingerprint of the candidate. If they do not add up, the auditor fetches
 every value, adds them directly, and audits that sum instead.
 
+Members report to the first auditor on their own mixing result, and again only if its candidate differs. A
+member that is likely to stay uncovered sends the evidence of its value unasked.
+
 Only the true sum can be certified, so auditors need no agreement: the next one starts when the earlier ones
 are down or slow, and members answer all of them.
 """

@@ -1,23 +1,24 @@
 """The auditor's side of the audit: when to start, the table, the direct sum and the certificate."""
 
 import itertools
-from collections import Counter
 from collections.abc import Callable, Mapping
 from functools import partial
 
 import numpy as np
 
 from peermean.crypto.field import FieldVector, encode_vector, sum_vectors
+from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.protocol.audit.checks import (
     AUDIT_ROLE,
     ROW_LENGTH,
+    ROW_SIZE,
     CandidateCheck,
     Rows,
     compute_auditor_statement,
     compute_table_digest,
     compute_vote_digest,
     decode_rows,
-    get_auditor,
+    iterate_auditors,
 )
 from peermean.protocol.audit.messages import (
     AuditCertificate,
@@ -28,6 +29,7 @@ from peermean.protocol.audit.messages import (
     ValueReply,
 )
 from peermean.protocol.audit.value_fetcher import ValueFetcher
+from peermean.protocol.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.manifest import Manifest
 from peermean.protocol.quorum import (
     MemberMask,
@@ -36,7 +38,7 @@ from peermean.protocol.quorum import (
     compute_coverage,
     find_uncovered_vertices,
 )
-from peermean.protocol.step import Context, Handlers, Message, Step
+from peermean.protocol.step import Context, Handlers, Message, ProtocolViolationError, Step
 from peermean.roster import FAULT_BOUND
 
 TAKEOVER_TICKS = 16
@@ -66,16 +68,19 @@ class Auditor(Step):
         self._candidate: CandidateCheck | None = None
         """Set while rows are being collected."""
         self._rows: Rows
-        self._missing_rows: set[int] = set()
-        self._row_votes: Counter[tuple[int, bytes]] = Counter()
-        self._reporters: set[int] = set()
+        self._reports: dict[int, RowReport] = {}
+        """The latest report per member. It can precede this member's own mixing result."""
+        self._missing_rows: dict[int, list[bytes]] = {}
+        """Per vertex without a confirmed row: the rows that its neighbors have reported."""
+        self._confirmed_rows: dict[int, bytes] = {}
+        self._counted_reporters: set[int] = set()
 
     def get_handlers(self) -> Handlers:
         return {RowReport: self._handle_row_report, ValueReply: self._handle_value_reply}
 
     def start(self, manifest: Manifest) -> None:
         self._manifest = manifest
-        self._fetcher = ValueFetcher(self.context, manifest)
+        self._fetcher = ValueFetcher(self.context, manifest, self._reports)
         self.context.call_after_idle_ticks(MIXING_TIMEOUT_TICKS, partial(self._advance_rotation, 0))
         self._find_own_view(WATCHING_RANK_COUNT)
         self.handle_peer_change()
@@ -86,6 +91,7 @@ class Auditor(Step):
         self.collector.cancel()
         if self._fetcher is not None:
             self._fetcher.cancel()
+            self._fetcher = None
 
     def handle_mixing_result(self, result: FieldVector) -> None:
         self._mixing_result = result
@@ -107,12 +113,8 @@ class Auditor(Step):
 
     def _find_own_view(self, rank_count: int) -> None:
         """Set the view and the predecessors if this member is among the first `rank_count` auditors."""
-        auditors = (
-            (view, get_auditor(self.context, view)) for view in range(self.context.roster.member_count)
-        )
-        dealers = ((view, member) for view, member in auditors if self._manifest.dealer_mask[member])
         predecessors: list[int] = []
-        for view, member in itertools.islice(dealers, rank_count):
+        for view, member in itertools.islice(iterate_auditors(self.context, self._manifest), rank_count):
             if member == self.context.own_index:
                 self._view, self._predecessors = view, predecessors
                 return
@@ -136,8 +138,12 @@ class Auditor(Step):
             self._begin_direct_sum()
             return
         self._candidate = self.publish_candidate(self._mixing_result, is_direct=False)
-        self._missing_rows = set(np.flatnonzero(self._manifest.dealer_mask).tolist())
-        self.context.call_after_ticks(ROW_CHECK_TICKS, partial(self._check_row_progress, 1))
+        self._missing_rows = {vertex: [] for vertex in np.flatnonzero(self._manifest.dealer_mask).tolist()}
+        self.context.call_after_ticks(
+            ROW_CHECK_TICKS, partial(self._check_row_progress, 1, len(self._missing_rows))
+        )
+        for sender, report in self._reports.items():
+            self._count_report(sender, report)
 
     def publish_candidate(self, vector: FieldVector, is_direct: bool) -> CandidateCheck:
         assert self._view is not None
@@ -148,48 +154,64 @@ class Auditor(Step):
         return CandidateCheck(context.session_id, context.layout, self._manifest, masked_sum)
 
     def _handle_row_report(self, sender: int, report: RowReport) -> None:
+        expected_sizes = (DIGEST_SIZE, ROW_SIZE * len(self.context.neighbors))
+        if (len(report.candidate_digest), len(report.rows)) != expected_sizes:
+            raise ProtocolViolationError("a row report has a field of the wrong size")
+        self._reports[sender] = report
+        self._count_report(sender, report)
+
+    def _count_report(self, sender: int, report: RowReport) -> None:
         candidate = self._candidate
-        if candidate is None or report.candidate_digest != candidate.digest or sender in self._reporters:
+        if (
+            candidate is None
+            or report.candidate_digest != candidate.digest
+            or sender in self._counted_reporters
+        ):
             return
-        vertices = self.context.roster.neighbors[sender]
-        rows = decode_rows(report.rows, len(vertices))
-        self._reporters.add(sender)
-        for vertex, row in zip(vertices, rows, strict=True):
-            if vertex in self._missing_rows:
-                key = (vertex, row.tobytes())
-                self._row_votes[key] += 1
-                if self._row_votes[key] > FAULT_BOUND:
-                    self._set_row(vertex, row)
+        self._counted_reporters.add(sender)
+        for index, vertex in enumerate(self.context.roster.neighbors[sender]):
+            reported_rows = self._missing_rows.get(vertex)
+            if reported_rows is not None:
+                row = report.rows[index * ROW_SIZE : (index + 1) * ROW_SIZE]
+                reported_rows.append(row)
+                if reported_rows.count(row) > FAULT_BOUND:
+                    self._confirm_row(vertex, row)
 
     def _handle_value_reply(self, sender: int, reply: ValueReply) -> None:
-        if self._fetcher is not None:
+        if self._fetcher is not None and self._has_started:
             self._fetcher.handle_reply(sender, reply)
 
-    def _check_row_progress(self, check_count: int) -> None:
-        """Fetch the values of the remaining rows, once they are few or their reports are overdue."""
-        candidate = self._candidate
+    def _check_row_progress(self, check_count: int, previous_missing_count: int) -> None:
+        """Fetch the values of the remaining rows, once reports stall on a few of them or are overdue."""
+        candidate, missing_count = self._candidate, len(self._missing_rows)
         if candidate is None or self._fetcher is None:
             return
-        few_row_count = MAX_FETCHED_ROW_SHARE * self.context.roster.member_count + FAULT_BOUND
-        if len(self._missing_rows) <= few_row_count or check_count >= MAX_ROW_CHECKS:
+        are_few = missing_count <= MAX_FETCHED_ROW_SHARE * self.context.roster.member_count + FAULT_BOUND
+        is_converging = FAULT_BOUND < missing_count <= previous_missing_count // 2
+        if (are_few or check_count >= MAX_ROW_CHECKS) and not is_converging:
             self._fetcher.fetch(
                 sorted(self._missing_rows),
-                lambda vertex, value, _: self._set_row(vertex, candidate.compute_row(value)),
+                lambda vertex, value, _: self._confirm_row(
+                    vertex, encode_vector(candidate.compute_row(value))
+                ),
                 on_complete=lambda: None,
             )
         else:
-            self.context.call_after_ticks(ROW_CHECK_TICKS, partial(self._check_row_progress, check_count + 1))
+            next_check = partial(self._check_row_progress, check_count + 1, missing_count)
+            self.context.call_after_ticks(ROW_CHECK_TICKS, next_check)
 
-    def _set_row(self, vertex: int, row: FieldVector) -> None:
+    def _confirm_row(self, vertex: int, row: bytes) -> None:
         candidate = self._candidate
         if candidate is None or self._fetcher is None:
             return
-        self._rows[vertex] = row
-        self._missing_rows.discard(vertex)
+        self._confirmed_rows[vertex] = row
+        self._missing_rows.pop(vertex, None)
         if self._missing_rows:
             return
         self._candidate = None
         self._fetcher.cancel()
+        rows = self._confirmed_rows
+        self._rows[list(rows)] = decode_rows(b"".join(rows.values()), len(rows))
         if candidate.is_sum_of(self._rows):
             self.publish_table(candidate, self._rows, is_direct=False)
         else:
@@ -226,7 +248,15 @@ class Auditor(Step):
         )
 
     def _find_uncovered(self, signers: MemberMask) -> list[int]:
-        uncovered = self._manifest.dealer_mask & ~compute_coverage(self.context.roster, signers)
+        """Return the uncovered vertices, except those with known evidence and too few live neighbors."""
+        assert self._fetcher is not None
+        roster = self.context.roster
+        uncovered = self._manifest.dealer_mask & ~compute_coverage(roster, signers)
+        for vertex in self._fetcher.volunteered_values:
+            live_count = sum(
+                member in self._reports or signers[member] for member in roster.neighbors[vertex]
+            )
+            uncovered[vertex] &= live_count >= RECEIPT_THRESHOLD
         vertices: list[int] = np.flatnonzero(uncovered).tolist()
         return vertices
 

@@ -1,5 +1,7 @@
 """The arithmetic and the signed statements of the audit, for members and for offline verification."""
 
+from collections.abc import Iterator
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -15,11 +17,20 @@ from peermean.statistics.layout import Layout
 
 AUDIT_ROLE = "audit"
 ROW_LENGTH = 4
+ROW_SIZE = 4 * ROW_LENGTH
 Rows = NDArray[np.uint32]
 
 
 def get_auditor(context: Context, view: int) -> int:
     return get_leader(context.roster, context.rotation_seed, AUDIT_ROLE, view)
+
+
+def iterate_auditors(context: Context, manifest: Manifest) -> Iterator[tuple[int, int]]:
+    """Yield the view and the index of each auditor that is a dealer, in the order in which they start."""
+    for view in range(context.roster.member_count):
+        auditor = get_auditor(context, view)
+        if manifest.dealer_mask[auditor]:
+            yield view, auditor
 
 
 def compute_auditor_statement(session_id: bytes, kind: str, *parts: object) -> bytes:

@@ -17,6 +17,7 @@ from peermean.protocol.audit.checks import (
     compute_vote_digest,
     decode_rows,
     get_auditor,
+    iterate_auditors,
     verify_audit_quorum,
     verify_certified_sum,
 )
@@ -32,6 +33,7 @@ from peermean.protocol.audit.messages import (
     ValueRequest,
 )
 from peermean.protocol.audit.value_fetcher import MAX_FETCHES
+from peermean.protocol.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.manifest import Manifest
 from peermean.protocol.opening import Opening
 from peermean.protocol.quorum import send_vote
@@ -45,7 +47,6 @@ PROMPT_VIEW_COUNT = 8
 class _Attempt:
     candidate: CandidateCheck | None = None
     encoded_rows: bytes | None = None
-    own_rows: Rows | None = None
     has_checked_table: bool = False
 
 
@@ -60,6 +61,11 @@ class AuditParticipant(Step):
         self._on_sum = on_sum
         self._manifest: Manifest
         self._attempts: dict[tuple[int, bool], _Attempt] = {}
+        self._own_candidate: CandidateCheck | None = None
+        self._own_rows: dict[bytes, Rows] = {}
+        """Per candidate digest."""
+        self._sent_reports: set[tuple[int, bytes]] = set()
+        self._supplied_auditors: set[int] = set()
         self._direct_sum_views: set[int] = set()
         self._served_requests: set[tuple[int, Message]] = set()
         self._asked_neighbors: set[int] = set()
@@ -86,13 +92,55 @@ class AuditParticipant(Step):
         for key in self._attempts:
             self._advance_attempt(key)
 
-    def compute_own_rows(self, candidate: CandidateCheck) -> Rows | None:
+    def handle_mixing_result(self, result: FieldVector) -> None:
+        """Report to the first auditor without waiting for its candidate, which normally equals `result`."""
+        if self._attempts or self._certified is not None:
+            return
+        candidate = self._own_candidate = self._get_candidate(encode_vector(result))
+        own_rows = self._get_own_rows(candidate)
+        if own_rows is not None:
+            _, auditor = next(iterate_auditors(self.context, self._manifest))
+            self._report_rows(auditor, candidate, own_rows)
+
+    def handle_peer_change(self) -> None:
+        for view, _ in self._attempts:
+            self._volunteer_value(get_auditor(self.context, view))
+
+    def _get_candidate(self, masked_sum: bytes) -> CandidateCheck:
+        if self._own_candidate is not None and self._own_candidate.masked_sum == masked_sum:
+            return self._own_candidate
+        return CandidateCheck(self.context.session_id, self.context.layout, self._manifest, masked_sum)
+
+    def _get_own_rows(self, candidate: CandidateCheck) -> Rows | None:
         """Return the rows of this member's neighbors, or None until all their values are opened."""
-        values = [self._opening.get_value(neighbor) for neighbor in self.context.neighbors]
-        known_values = [value for value in values if value is not None]
-        if len(known_values) < len(values):
-            return None
-        return np.stack([candidate.compute_row(value) for value in known_values])
+        if candidate.digest not in self._own_rows:
+            values = [self._opening.get_value(neighbor) for neighbor in self.context.neighbors]
+            known_values = [value for value in values if value is not None]
+            if len(known_values) < len(values):
+                return None
+            self._own_rows[candidate.digest] = np.stack(list(map(candidate.compute_row, known_values)))
+        return self._own_rows[candidate.digest]
+
+    def _report_rows(self, auditor: int, candidate: CandidateCheck, rows: Rows) -> None:
+        if (auditor, candidate.digest) not in self._sent_reports:
+            self._sent_reports.add((auditor, candidate.digest))
+            self.context.send_to_collector(auditor, RowReport(candidate.digest, encode_vector(rows.ravel())))
+
+    def _volunteer_value(self, auditor: int) -> None:
+        """Spare `auditor` a fetch if this member has so few live neighbors that it may stay uncovered."""
+        context = self.context
+        live_count = sum(
+            not context.is_down(neighbor) and not context.memory.is_unreliable(neighbor)
+            for neighbor in context.neighbors
+        )
+        if live_count <= RECEIPT_THRESHOLD:
+            self._supply_own_value(auditor)
+
+    def _supply_own_value(self, auditor: int) -> None:
+        own_index = self.context.own_index
+        if self._manifest.dealer_mask[own_index] and auditor not in self._supplied_auditors:
+            self._supplied_auditors.add(auditor)
+            self._serve_value(own_index, partial(self.context.send_to_collector, auditor))
 
     def _accept_message(
         self, message: Candidate | Table | DirectSumRequest, kind: str, *parts: object
@@ -117,16 +165,16 @@ class AuditParticipant(Step):
             return
         auditor = get_auditor(self.context, message.view)
         self.context.broadcast(message, auditor)
-        if not isinstance(message, DirectSumRequest):
+        if isinstance(message, DirectSumRequest):
+            self._supply_own_value(auditor)
+        else:
             self._advance_attempt((message.view, message.is_direct))
-        elif self._manifest.dealer_mask[self.context.own_index]:
-            self._serve_value(self.context.own_index, partial(self.context.send_to_collector, auditor))
+            self._volunteer_value(auditor)
 
     def _handle_candidate(self, _: int, message: Candidate) -> None:
         key = (message.view, message.is_direct)
         if key not in self._attempts or self._attempts[key].candidate is None:
-            context = self.context
-            candidate = CandidateCheck(context.session_id, context.layout, self._manifest, message.masked_sum)
+            candidate = self._get_candidate(message.masked_sum)
             self._accept_message(message, "candidate", message.is_direct, message.masked_sum)
             self._attempts.setdefault(key, _Attempt()).candidate = candidate
 
@@ -145,20 +193,18 @@ class AuditParticipant(Step):
     def _advance_attempt(self, key: tuple[int, bool]) -> None:
         context, attempt, (view, is_direct) = self.context, self._attempts[key], key
         candidate = attempt.candidate
-        if candidate is None or self._certified is not None:
+        if candidate is None or attempt.has_checked_table:
             return
-        if attempt.own_rows is None:
-            attempt.own_rows = self.compute_own_rows(candidate)
-            if attempt.own_rows is None:
-                return
-            if not is_direct and attempt.encoded_rows is None:
-                report = RowReport(candidate.digest, encode_vector(attempt.own_rows.ravel()))
-                context.send_to_collector(get_auditor(context, view), report)
-        if attempt.encoded_rows is None or attempt.has_checked_table:
+        own_rows = self._get_own_rows(candidate)
+        if own_rows is None:
+            return
+        if attempt.encoded_rows is None:
+            if not is_direct:
+                self._report_rows(get_auditor(context, view), candidate, own_rows)
             return
         attempt.has_checked_table = True
         rows = decode_rows(attempt.encoded_rows, context.roster.member_count)
-        if candidate.is_sum_of(rows) and np.array_equal(rows[list(context.neighbors)], attempt.own_rows):
+        if candidate.is_sum_of(rows) and np.array_equal(rows[list(context.neighbors)], own_rows):
             digest = compute_vote_digest(candidate.digest, compute_table_digest(attempt.encoded_rows))
             send_vote(context, get_auditor(context, view), AUDIT_ROLE, digest)
 
@@ -216,7 +262,7 @@ class AuditParticipant(Step):
             context.roster, context.session_id, context.layout, self._manifest, certified
         )
         self._certified = certified
-        self._attempts = {}
+        self._attempts, self._own_candidate = {}, None
         context.broadcast(certified.certificate, get_auditor(context, certified.certificate.view))
         for neighbor in context.neighbors:
             if (neighbor, CertifiedSumRequest()) in self._served_requests:

@@ -1,6 +1,6 @@
 """An auditor's retrieval of opened values, with their evidence, from each vertex or its neighbors."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -29,9 +29,15 @@ class _Fetch:
 
 
 class ValueFetcher:
-    def __init__(self, context: Context, manifest: Manifest) -> None:
+    """Asks the sources among `responsive_members` first. The caller keeps that container current."""
+
+    def __init__(self, context: Context, manifest: Manifest, responsive_members: Container[int]) -> None:
+        self.volunteered_values: dict[int, tuple[FieldVector, bytes]] = {}
+        """The verified value and evidence of each vertex that sent them before they were needed."""
         self._context = context
         self._manifest = manifest
+        self._responsive_members = responsive_members
+        self._volunteers: set[int] = set()
         self._fetch: _Fetch | None = None
         self._fetch_count = 0
 
@@ -43,10 +49,12 @@ class ValueFetcher:
         is_already_requested: bool = False,
     ) -> None:
         """Replace the current fetch. With `is_already_requested`, first wait for unsolicited replies."""
-        neighbors = self._context.roster.neighbors
-        sources = {vertex: [*neighbors[vertex], vertex] for vertex in vertices}
+        sources = {vertex: self._list_sources(vertex) for vertex in vertices}
         fetch = self._fetch = _Fetch(self._fetch_count, sources, on_value, on_complete, is_already_requested)
         self._fetch_count += 1
+        for vertex in sorted(sources.keys() & self.volunteered_values.keys()):
+            del sources[vertex]
+            on_value(vertex, *self.volunteered_values[vertex])
         self._request_missing(fetch)
         self._complete_if_done(fetch)
 
@@ -61,23 +69,34 @@ class ValueFetcher:
         return f"the audit lacks the opened values of {names}" if vertices else None
 
     def handle_reply(self, sender: int, reply: ValueReply) -> None:
-        fetch, context = self._fetch, self._context
-        if (
-            fetch is None
-            or reply.vertex not in fetch.unasked_sources
-            or (sender, reply.vertex) in fetch.answered
-        ):
-            return
-        if sender != reply.vertex and sender not in context.roster.neighbors[reply.vertex]:
-            raise ProtocolViolationError(
-                f"value of vertex {reply.vertex} from a member that does not hold it"
-            )
-        fetch.answered.add((sender, reply.vertex))
+        fetch, vertex = self._fetch, reply.vertex
+        if fetch is not None and vertex in fetch.unasked_sources:
+            if (sender, vertex) not in fetch.answered:
+                self._handle_awaited_reply(fetch, sender, reply)
+        elif sender == vertex and sender not in self._volunteers:
+            self._volunteers.add(sender)
+            self.volunteered_values[vertex] = (self._verify_reply(reply), reply.evidence)
+
+    def _list_sources(self, vertex: int) -> list[int]:
+        holders = (*self._context.roster.neighbors[vertex], vertex)
+        return sorted(holders, key=lambda holder: holder not in self._responsive_members)
+
+    def _verify_reply(self, reply: ValueReply) -> FieldVector:
+        context = self._context
         value = verify_opening_evidence(
             context.roster, context.session_id, context.layout, self._manifest, reply.vertex, reply.evidence
         )
         if value is None:
             raise ProtocolViolationError(f"invalid evidence for the value of vertex {reply.vertex}")
+        return value
+
+    def _handle_awaited_reply(self, fetch: _Fetch, sender: int, reply: ValueReply) -> None:
+        if sender != reply.vertex and sender not in self._context.roster.neighbors[reply.vertex]:
+            raise ProtocolViolationError(
+                f"value of vertex {reply.vertex} from a member that does not hold it"
+            )
+        fetch.answered.add((sender, reply.vertex))
+        value = self._verify_reply(reply)
         del fetch.unasked_sources[reply.vertex]
         fetch.has_progressed = True
         fetch.on_value(reply.vertex, value, reply.evidence)
