@@ -15,7 +15,7 @@ from peermean.network.tls import Authenticator, create_client_context
 
 
 class _MinimalTransport:
-    """Connects to the pinned members, and coalesces the frames of one loop iteration."""
+    """Connects to the pinned members."""
 
     def __init__(self, identity, listen_address, on_frame, on_link_loss):
         self.listen_address = listen_address
@@ -24,7 +24,6 @@ class _MinimalTransport:
         self.client_context = create_client_context(identity)
         self.subject_name = compute_subject_name(identity.signing_key)
         self.writers = {}
-        self._queues = {}
         self._tasks = []
 
     def set_members(self, members, pinned_names):
@@ -36,15 +35,8 @@ class _MinimalTransport:
     def is_connected(self, name):
         return name in self.writers
 
-    def send_frame(self, name, frame):
-        if not self._queues:
-            asyncio.get_running_loop().call_soon(self.flush)
-        self._queues.setdefault(name, []).append(encode_frame(DATA_FRAME, frame))
-
-    def flush(self):
-        queues, self._queues = self._queues, {}
-        for name, frames in queues.items():
-            self.writers[name](b"".join(frames))
+    def send_frames(self, name, frames):
+        self.writers[name](b"".join(encode_frame(DATA_FRAME, frame) for frame in frames))
 
     def register_link(self, tls, write):
         name = self.authenticator.find_member(tls.getpeercert(binary_form=True)).name

@@ -77,8 +77,7 @@ class TextbookNode:
 
     async def _exchange_frames(self, frame: bytes) -> list[bytes]:
         for name in self._inboxes:
-            self._transport.send_frame(name, frame)
-        self._transport.flush()
+            self._transport.send_frames(name, [frame])
         while not all(self._inboxes.values()):
             if self._lost_peer is not None:
                 raise ConnectionError(f"the link to {self._lost_peer} was lost")
@@ -89,7 +88,7 @@ class TextbookNode:
     async def _wait_for_neighbors(self) -> None:
         """Keep each link open until its peer has finished, which it signals by a frame or by closing."""
         for name in self._inboxes:
-            self._transport.send_frame(name, b"")
+            self._transport.send_frames(name, [b""])
         while not all(
             inbox or not self._transport.is_connected(name) for name, inbox in self._inboxes.items()
         ):

@@ -70,8 +70,7 @@ class Star:
         self.remaining_count = len(names) * frames_per_write
         self.completion = asyncio.get_running_loop().create_future()
         for name in names:
-            for _ in range(frames_per_write):
-                self.transports[0].send_frame(name, self.expected_frame)
+            self.transports[0].send_frames(name, [self.expected_frame] * frames_per_write)
         await self.completion
 
 

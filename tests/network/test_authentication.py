@@ -77,7 +77,7 @@ async def test_removed_member_is_disconnected_although_its_certificate_was_trust
 async def test_dialer_sends_nothing_to_the_wrong_key(network):
     alice, impostor = await network.start_pair()
     alice.transport.set_members([Identity.generate("bob").describe_member(impostor.member.address)], [])
-    alice.transport.send_frame("bob", b"secret")
+    alice.transport.send_frames("bob", [b"secret"])
     await wait_until(lambda: alice.transport.counters.failed_handshakes >= 2)
     assert (impostor.frames, alice.transport.counters.frames_sent) == ({}, 0)
 
@@ -115,7 +115,7 @@ async def test_new_connection_replaces_the_previous_one(network):
 async def test_silent_connections_cannot_lock_out_a_member(network):
     alice, bob = await network.start_pair(max_inbound_handshakes=3, handshake_grace_seconds=0.2)
     connections = [await asyncio.open_connection("127.0.0.1", bob.transport.listen_port) for _ in range(10)]
-    alice.transport.send_frame("bob", b"frame")
+    alice.transport.send_frames("bob", [b"frame"])
     await wait_until(lambda: bob.frames["alice"] == [b"frame"])
     assert bob.transport.connection_count <= 3
     for _, writer in connections:
@@ -145,7 +145,7 @@ async def test_probe_tells_failures_apart_and_leaves_links_alone(network):
     introduce_endpoints(endpoints)
     stranger = await network.start_endpoint("stranger")
     await stopped.transport.close()
-    alice.transport.send_frame("bob", b"frame")
+    alice.transport.send_frames("bob", [b"frame"])
     await wait_until(lambda: bob.frames["alice"])
     http_address = await network.start_server(
         lambda _, writer: writer.write(b"HTTP/1.1 400 Bad Request\r\n\r\n")

@@ -24,7 +24,7 @@ async def test_frames_of_every_size_arrive_in_order(network):
     ]
     frames = [generator.randbytes(size) for size in sizes]
     for frame in frames:
-        alice.transport.send_frame("bob", frame)
+        alice.transport.send_frames("bob", [frame])
     await wait_until(lambda: len(bob.frames["alice"]) == len(frames))
     assert bob.frames["alice"] == frames
     assert alice.losses == bob.losses == []
@@ -32,13 +32,12 @@ async def test_frames_of_every_size_arrive_in_order(network):
 
 
 @run_with_network
-async def test_frames_of_one_iteration_share_a_tls_record(network):
+async def test_frames_of_one_call_share_a_tls_record(network):
     alice, bob = await network.start_pair()
-    alice.transport.send_frame("bob", b"first")
+    alice.transport.send_frames("bob", [b"first"])
     await wait_until(lambda: bob.frames["alice"])
     previous_bytes = alice.transport.bytes_sent
-    for _ in range(10):
-        alice.transport.send_frame("bob", bytes(100))
+    alice.transport.send_frames("bob", [bytes(100)] * 10)
     await wait_until(lambda: len(bob.frames["alice"]) == 11)
     assert alice.transport.bytes_sent - previous_bytes == 10 * 104 + 22
 
@@ -47,8 +46,8 @@ async def test_frames_of_one_iteration_share_a_tls_record(network):
 async def test_oversized_frame_is_refused_and_unknown_name_is_dropped(network):
     alice, _ = await network.start_pair()
     with pytest.raises(ValueError, match="MAX_FRAME_SIZE"):
-        alice.transport.send_frame("bob", bytes(MAX_FRAME_SIZE + 1))
-    alice.transport.send_frame("nobody", b"frame")
+        alice.transport.send_frames("bob", [bytes(MAX_FRAME_SIZE + 1)])
+    alice.transport.send_frames("nobody", [b"frame"])
     assert alice.transport.counters.frames_dropped == 1
 
 
@@ -60,7 +59,7 @@ async def test_simultaneous_dials_lose_nothing(network):
     frames = [bytes([index]) for index in range(30)]
     for frame in frames:
         for sender, receiver in pairs:
-            sender.transport.send_frame(receiver.name, frame)
+            sender.transport.send_frames(receiver.name, [frame])
         await asyncio.sleep(0)
     await wait_until(lambda: all(len(receiver.frames[sender.name]) == 30 for sender, receiver in pairs))
     assert all(receiver.frames[sender.name] == frames for sender, receiver in pairs)
@@ -73,7 +72,7 @@ async def test_restart_reports_a_loss_and_queued_frames_reach_the_new_process(ne
     await wait_until(lambda: alice.transport.is_connected("bob") and bob.transport.is_connected("alice"))
     await bob.transport.close()
     await wait_until(lambda: alice.losses and not alice.transport.is_connected("bob"))
-    alice.transport.send_frame("bob", b"queued")
+    alice.transport.send_frames("bob", [b"queued"])
     bob = await network.start_endpoint("bob", port=bob.transport.listen_port, identity=bob.identity)
     bob.transport.set_members([alice.member, bob.member], [])
     await wait_until(lambda: bob.frames["alice"])
@@ -85,7 +84,7 @@ async def test_restart_reports_a_loss_and_queued_frames_reach_the_new_process(ne
 async def test_idle_link_closes_without_a_loss_and_is_dialed_again(network):
     alice, bob = await network.start_pair(idle_timeout_seconds=0.3)
     for count in (1, 2):
-        alice.transport.send_frame("bob", b"frame")
+        alice.transport.send_frames("bob", [b"frame"])
         await wait_until(lambda count=count: len(bob.frames["alice"]) == count)
         await wait_until(lambda: alice.transport.connection_count == bob.transport.connection_count == 0)
     assert alice.losses == bob.losses == []
@@ -98,7 +97,7 @@ async def test_outbound_only_member_is_reachable_and_never_evicted(network):
     bob = await network.start_endpoint("bob", port=None, idle_timeout_seconds=0)
     introduce_endpoints([alice, bob])
     for count in (1, 2):
-        alice.transport.send_frame("bob", b"frame")
+        alice.transport.send_frames("bob", [b"frame"])
         await wait_until(lambda count=count: len(bob.frames["alice"]) == count)
         await asyncio.sleep(0.1)
     assert bob.transport.counters.handshakes == 1
@@ -109,7 +108,7 @@ async def test_queue_of_an_unreachable_peer_expires_with_a_loss(network):
     alice = await network.start_endpoint("alice", queue_timeout_seconds=0.05)
     bob = await network.start_endpoint("bob", port=None)
     alice.transport.set_members([alice.member, bob.member], [])
-    alice.transport.send_frame("bob", b"frame")
+    alice.transport.send_frames("bob", [b"frame"])
     await wait_until(lambda: alice.losses)
     assert (alice.losses, alice.transport.counters.frames_dropped) == (["bob"], 1)
 
@@ -117,7 +116,7 @@ async def test_queue_of_an_unreachable_peer_expires_with_a_loss(network):
 @run_with_network
 async def test_overflow_keeps_a_prefix_and_reports_one_loss_after_draining(network):
     alice, bob = await network.start_pair(max_queued_bytes=2**20)
-    alice.transport.send_frame("bob", b"first")
+    alice.transport.send_frames("bob", [b"first"])
     await wait_until(lambda: bob.frames["alice"])
     bob.frames.clear()
     receiving_socket = bob.transport._peers["alice"].links[0]._socket
@@ -125,14 +124,14 @@ async def test_overflow_keeps_a_prefix_and_reports_one_loss_after_draining(netwo
     frames = []
     while not alice.transport.counters.frames_dropped:
         frames.append(len(frames).to_bytes(4) * 25_000)
-        alice.transport.send_frame("bob", frames[-1])
+        alice.transport.send_frames("bob", [frames[-1]])
         await asyncio.sleep(0.001)
-    alice.transport.send_frame("bob", b"small, but after the gap")
+    alice.transport.send_frames("bob", [b"small, but after the gap"])
     assert alice.losses == []
     assert bob.frames["alice"] == []
     receiving_socket.resume_reading()
     await wait_until(lambda: alice.losses)
-    alice.transport.send_frame("bob", b"retransmission")
+    alice.transport.send_frames("bob", [b"retransmission"])
     await wait_until(lambda: bob.frames["alice"][-1:] == [b"retransmission"])
     assert bob.frames["alice"][:-1] == frames[:-1]
     assert alice.losses == ["bob"]
@@ -144,7 +143,7 @@ async def test_connection_limit_evicts_links_and_every_peer_is_served(network):
     spokes = [await network.start_endpoint(f"spoke-{index}") for index in range(12)]
     introduce_endpoints([hub, *spokes])
     for spoke in spokes:
-        hub.transport.send_frame(spoke.name, b"frame")
+        hub.transport.send_frames(spoke.name, [b"frame"])
 
     def is_complete():
         assert hub.transport.connection_count <= 4
@@ -162,7 +161,7 @@ async def test_changed_address_takes_effect(network):
     moved_bob = await network.start_endpoint("bob", identity=bob.identity)
     introduce_endpoints([alice, moved_bob], is_pinned=True)
     await wait_until(lambda: alice.losses)
-    alice.transport.send_frame("bob", b"frame")
+    alice.transport.send_frames("bob", [b"frame"])
     await wait_until(lambda: moved_bob.frames["alice"] == [b"frame"])
 
 
@@ -176,7 +175,7 @@ async def test_every_gap_is_reported_when_links_are_evicted_and_members_flap(net
     frames = [index.to_bytes(2) * generator.choice([1, 100, 30_000]) for index in range(150)]
     for frame in frames:
         for sender, receiver in directions:
-            sender.transport.send_frame(receiver.name, frame)
+            sender.transport.send_frames(receiver.name, [frame])
         if generator.random() < 0.1:
             endpoint, other = generator.choice(directions)
             endpoint.transport.set_members([other.identity.describe_member(None)], [])
@@ -191,7 +190,7 @@ async def test_every_gap_is_reported_when_links_are_evicted_and_members_flap(net
             if sender.losses:
                 sender.losses.clear()
                 for frame in missing:
-                    sender.transport.send_frame(receiver.name, frame)
+                    sender.transport.send_frames(receiver.name, [frame])
         return missing_count == 0
 
     await wait_until(retransmit_until_complete)

@@ -73,7 +73,7 @@ def test_outbox_resends_retained_but_not_withdrawn_frames(member):
     member.outbox.retain(peer, Direct, b"retained")
     member.outbox.withdraw(Gossip, None)
     member.outbox.send(peer, Direct, b"sent")
-    assert member.outbox.rewind(peer)
+    member.outbox.rewind(peer)
     member.outbox.flush(peer)
     assert [frame for _, frame in member.sent] == [b"withdrawn", b"sent", b"retained", b"sent"]
 

@@ -48,7 +48,7 @@ def test_flood_queues_no_more_than_the_peer_quota(simulation, monkeypatch):
     session.close()
     engine = simulation.nodes[0].engine
     for _ in range(5000):
-        engine.receive_frame(1, encode(Poll(bytes.fromhex(session.id))))
+        engine.receive_frames(1, [encode(Poll(bytes.fromhex(session.id)))])
     job_count = sum(iter(engine.run_job, False))
     assert 0 < job_count <= quota_bytes / session_pool.QUEUED_FRAME_OVERHEAD_BYTES
     assert len(session.wait_for_result(MEMBERS).counted) == len(MEMBERS)
@@ -62,6 +62,6 @@ def test_resend_requests_past_the_quota_are_ignored(simulation):
     request = encode(Resend(bytes.fromhex(session.id)))
     for _ in range(3 * MAX_RESENDS_PER_PEER):
         sent_frames.clear()
-        node.execute(node.host, lambda: node.engine.receive_frame(1, request))
+        node.execute(node.host, lambda: node.engine.receive_frames(1, [request]))
         answered_count += bool(sent_frames)
     assert answered_count == MAX_RESENDS_PER_PEER

@@ -40,14 +40,14 @@ class FrameDecoder:
     def buffered_size(self) -> int:
         return len(self._buffer)
 
-    def decode_frames(self, data: bytes) -> list[tuple[int, bytes]]:
-        """Return the type and payload of each frame that `data` completes."""
-        if self._buffer:
-            self._buffer += data
-            if len(self._buffer) < self._required_size:
-                return []
-            data = bytes(self._buffer)
-            self._buffer.clear()
+    def decode_frames(self, *chunks: bytes) -> list[tuple[int, bytes]]:
+        """Return the type and payload of each frame that `chunks` complete."""
+        if len(self._buffer) + sum(map(len, chunks)) < self._required_size:
+            for chunk in chunks:
+                self._buffer += chunk
+            return []
+        data = b"".join((self._buffer, *chunks))
+        self._buffer.clear()
         frames = []
         offset, size = 0, len(data)
         self._required_size = 0

@@ -26,8 +26,9 @@ from peermean.network.framing import (
 )
 
 MAX_RECORD_SIZE = 16_384
-# A memory buffer never shrinks, so the largest chunk that passes through it bounds a link's memory.
-CHUNK_SIZE = 4 * MAX_RECORD_SIZE
+"""Data passes through the memory buffers record by record, because they never shrink."""
+MAX_ENCRYPTED_RECORD_SIZE = MAX_RECORD_SIZE + 22
+"""With its header, content type and authentication tag, and without padding."""
 
 
 @dataclass
@@ -102,14 +103,19 @@ class Link(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         self._counters.bytes_received += len(data)
         try:
-            for offset in range(0, len(data) or 1, CHUNK_SIZE):
-                self._incoming.write(memoryview(data)[offset : offset + CHUNK_SIZE])
+            records: list[bytes] = []
+            view = memoryview(data)
+            for offset in range(0, len(data) or 1, MAX_ENCRYPTED_RECORD_SIZE):
+                end = offset + MAX_ENCRYPTED_RECORD_SIZE
+                self._incoming.write(view[offset:end])
                 if not self.is_established:
                     self._continue_handshake()
                 if self.is_established and not self._is_aborted:
-                    self._deliver_frames(self._decrypt_records())
+                    # An incomplete record costs an exception, so it is read only at the end of `data`.
+                    self._decrypt_records(records, MAX_ENCRYPTED_RECORD_SIZE if end < len(data) else 1)
+            self._deliver_frames(records)
         except (ssl.SSLError, FramingError) as error:
-            self._write_ciphertext()  # The TLS alert tells the peer why.
+            self._write_ciphertext([self._outgoing.read()])  # The TLS alert tells the peer why.
             self.abort(str(error))
 
     def pause_writing(self) -> None:
@@ -159,22 +165,20 @@ class Link(asyncio.Protocol):
             self.is_established = self.is_writable = not self._is_aborted
             if self.is_established:
                 self.owner.handle_handshake(self)
-        self._write_ciphertext()
+        self._write_ciphertext([self._outgoing.read()])
 
-    def _decrypt_records(self) -> bytes:
-        records = []
+    def _decrypt_records(self, records: list[bytes], min_pending_size: int) -> None:
         try:
-            while self._incoming.pending and (record := self.tls.read(MAX_RECORD_SIZE)):
+            while self._incoming.pending >= min_pending_size and (record := self.tls.read(MAX_RECORD_SIZE)):
                 records.append(record)
         except ssl.SSLWantReadError:
-            return b"".join(records)
-        if self._incoming.pending:
+            return
+        if self._incoming.pending >= min_pending_size:
             raise FramingError("data after the TLS close_notify alert")
-        return b"".join(records)
 
-    def _deliver_frames(self, plaintext: bytes) -> None:
+    def _deliver_frames(self, records: list[bytes]) -> None:
         now_seconds = time.monotonic()
-        for frame_type, payload in self.decoder.decode_frames(plaintext):
+        for frame_type, payload in self.decoder.decode_frames(*records):
             if self._is_aborted or self._acknowledged_count is not None:
                 return
             self.is_confirmed = True
@@ -190,18 +194,20 @@ class Link(asyncio.Protocol):
                 self._socket.close()
 
     def _write_plaintext(self, plaintext: bytes) -> None:
+        records, view = [], memoryview(plaintext)
         try:
-            for offset in range(0, len(plaintext), CHUNK_SIZE):
-                self.tls.write(memoryview(plaintext)[offset : offset + CHUNK_SIZE])
-                self._write_ciphertext()
+            for offset in range(0, len(plaintext), MAX_RECORD_SIZE):
+                self.tls.write(view[offset : offset + MAX_RECORD_SIZE])
+                records.append(self._outgoing.read())
         except ssl.SSLError as error:
             self.abort(str(error))
+        self._write_ciphertext(records)
 
-    def _write_ciphertext(self) -> None:
-        ciphertext = self._outgoing.read()
-        if ciphertext and self._socket is not None and not self._socket.is_closing():
-            self._counters.bytes_sent += len(ciphertext)
-            self._socket.write(ciphertext)
+    def _write_ciphertext(self, records: list[bytes]) -> None:
+        size = sum(map(len, records))
+        if size and self._socket is not None and not self._socket.is_closing():
+            self._counters.bytes_sent += size
+            self._socket.writelines(records)
 
 
 def _enable_keepalive(connection: socket.socket, timeout_seconds: int) -> None:

@@ -14,9 +14,12 @@ from dataclasses import dataclass, field
 
 from peermean.member import Member, parse_address
 from peermean.network.framing import HEADER
-from peermean.network.limits import TransportLimits
-from peermean.network.link import CHUNK_SIZE, Link, TransportCounters
+from peermean.network.limits import MAX_FRAME_SIZE, TransportLimits
+from peermean.network.link import Link, TransportCounters
 from peermean.network.tls import LINK_PROTOCOL, get_certificate
+
+WRITE_SIZE = 2**18
+"""Frames share a system call up to about this many bytes."""
 
 logger = logging.getLogger(__name__)
 _jitter_source = random.SystemRandom()
@@ -69,6 +72,8 @@ class Peer:
         return not (self.is_persistent or self._queue)
 
     def enqueue_frame(self, frame: bytes) -> None:
+        if len(frame) > MAX_FRAME_SIZE:
+            raise ValueError(f"the frame has {len(frame)} bytes, more than MAX_FRAME_SIZE ({MAX_FRAME_SIZE})")
         size = HEADER.size + len(frame)
         if self._is_overflowing or (
             self._queue and self._queued_bytes + size > self._limits.max_queued_bytes
@@ -88,7 +93,7 @@ class Peer:
         link, queue = self.links[0], self._queue
         while queue and link.is_writable:
             frames, size = [], 0
-            while queue and size < CHUNK_SIZE:
+            while queue and size < WRITE_SIZE:
                 frames.append(queue.popleft())
                 size += HEADER.size + len(frames[-1])
             self._queued_bytes -= size

@@ -16,7 +16,7 @@ import msgspec
 from peermean.crypto.tls_certificates import compute_subject_name
 from peermean.identity import Identity
 from peermean.member import Member
-from peermean.network.limits import MAX_FRAME_SIZE, TransportLimits, reserve_descriptors
+from peermean.network.limits import TransportLimits, reserve_descriptors
 from peermean.network.link import Link
 from peermean.network.listener import Listener
 from peermean.network.peer import Peer, PeerEnvironment
@@ -54,9 +54,7 @@ class Transport:
         self._members: dict[str, Member] = {}
         self._pinned_names: frozenset[str] = frozenset()
         self._peers: dict[str, Peer] = {}
-        self._unflushed_peers: dict[str, Peer] = {}
-        self._loop: asyncio.AbstractEventLoop | None = None
-        """Set while the transport runs."""
+        self._is_running = False
         self._maintenance_timer: asyncio.TimerHandle | None = None
 
     @property
@@ -91,7 +89,7 @@ class Transport:
             elif member != peer.member:
                 peer.member = member
                 peer.abort_links("the member's key or address changed")
-        if self._loop is not None:
+        if self._is_running:
             self._update_persistent_peers()
 
     async def start(self) -> None:
@@ -99,15 +97,13 @@ class Transport:
         self._environment.max_connections = reserve_descriptors(self._limits.max_connections)
         if self._listen_address is not None:
             self.listen_port = await self._listener.start(self._listen_address)
-        self._loop = asyncio.get_running_loop()
+        self._is_running = True
         self._update_persistent_peers()
-        self.flush()
         self._run_maintenance()
 
     async def close(self) -> None:
         """Send what the links accept at once, then close them. Peers see a link loss, as after a crash."""
-        self.flush()
-        self._loop = None
+        self._is_running = False
         if self._maintenance_timer is not None:
             self._maintenance_timer.cancel()
         await asyncio.sleep(0)
@@ -119,25 +115,16 @@ class Transport:
         while self._environment.links and time.monotonic() < deadline_seconds:
             await asyncio.sleep(0.001)
 
-    def send_frame(self, name: str, frame: bytes) -> None:
-        """Queue `frame` until the end of the loop iteration or `flush`. Drop it if `name` is not admitted."""
-        if len(frame) > MAX_FRAME_SIZE:
-            raise ValueError(f"the frame has {len(frame)} bytes, more than MAX_FRAME_SIZE ({MAX_FRAME_SIZE})")
+    def send_frames(self, name: str, frames: Iterable[bytes]) -> None:
+        """Write `frames` together as soon as a link accepts them. Drop them if `name` is not admitted."""
         peer = self._peers.get(name) or self._create_peer(name)
         if peer is None:
-            self.counters.frames_dropped += 1
+            self.counters.frames_dropped += len(list(frames))
             return
-        peer.enqueue_frame(frame)
-        if not self._unflushed_peers and self._loop is not None:
-            self._loop.call_soon(self.flush)
-        self._unflushed_peers[name] = peer
-
-    def flush(self) -> None:
-        """Write the frames queued for each peer, together."""
-        if self._unflushed_peers and self._loop is not None:
-            peers, self._unflushed_peers = self._unflushed_peers, {}
-            for peer in peers.values():
-                peer.flush()
+        for frame in frames:
+            peer.enqueue_frame(frame)
+        if self._is_running:
+            peer.flush()
 
     def _create_peer(self, name: str) -> Peer | None:
         if name not in self._members or name == self._name:

@@ -4,7 +4,7 @@ The newest version takes announcements. An older one keeps its members connected
 ended, and afterwards serves its results to the owner and to the members that remain.
 
 A frame for a version that has not started is dropped. Once a version starts, each sender of a dropped frame
-receives the bare roster tag, which it treats as a link loss, so it resends.
+receives an empty batch, which it treats as a link loss, so it resends.
 """
 
 import asyncio
@@ -14,10 +14,12 @@ from dataclasses import dataclass
 
 from peermean.identity import Identity
 from peermean.network.transport import Transport
-from peermean.node.host import ROSTER_TAG_SIZE, NodeHost, get_roster_tag
+from peermean.node.batches import Batch, Batcher, decode_batch, get_roster_tag
+from peermean.node.host import NodeHost
 from peermean.node.scheduler import Scheduler
 from peermean.node.store import NEW_MEMBER_KEY, Store
 from peermean.protocol.engine import Engine
+from peermean.protocol.frames import encode
 from peermean.protocol.witness import GENESIS_RECORDS
 from peermean.roster import Roster
 
@@ -53,12 +55,13 @@ class EngineGroup:
     ) -> None:
         self.versions: list[RosterEngine] = []
         self.status_listeners: list[Callable[[str], None]] = []
-        self.transport = Transport(identity, listen_address, self._receive_frame, self._handle_link_loss)
-        self.scheduler = Scheduler(self.transport.flush)
+        self.transport = Transport(identity, listen_address, self._receive_batch, self._handle_link_loss)
+        self.scheduler = Scheduler(self._flush_batches)
         self._identity = identity
         self._store = store
         self._engine_class = engine_class
         self._versions_by_tag: dict[bytes, RosterEngine] = {}
+        self._batchers: dict[bytes, Batcher] = {}
         self.latest_roster: Roster | None = None
         self.is_loaded = False
         """Whether the versions that existed at the start are running. Until then, sessions are missing."""
@@ -101,13 +104,24 @@ class EngineGroup:
                 self._create_host(version.roster).write(DRAINED_KEY, b"")
                 self._update_members()
 
+    async def close(self) -> None:
+        """Stop the engines, send their last frames, and disconnect."""
+        self.scheduler.stop()
+        self._flush_batches()
+        await self.transport.close()
+
     def _find_identity(self, roster: Roster) -> Identity | None:
         """Return the current or retired keys with which `roster` lists this member."""
         index = roster.find_index(self._identity.name)
         return None if index is None else self._identity.find_identity(roster.members[index].signing_key)
 
     def _create_host(self, roster: Roster) -> NodeHost:
-        return NodeHost(roster, self._store, self.scheduler, self.transport.send_frame)
+        batcher = self._batchers.setdefault(roster.roster_id, Batcher(roster, self.transport.send_frames))
+        return NodeHost(roster, self._store, self.scheduler, batcher.send_frame)
+
+    def _flush_batches(self) -> None:
+        for batcher in self._batchers.values():
+            batcher.flush()
 
     def _has_started(self, roster: Roster) -> bool:
         return self._create_host(roster).read(STARTED_KEY) is not None
@@ -141,7 +155,7 @@ class EngineGroup:
         engine.start()
         self.scheduler.wake()
         for name in self._dropped_frame_senders:
-            self.transport.send_frame(name, get_roster_tag(roster))
+            self.transport.send_frames(name, [encode(Batch(get_roster_tag(roster), []))])
         logger.info("roster version started", extra={"version": roster.version})
 
     def _supersede_versions(self, roster: Roster) -> None:
@@ -159,18 +173,23 @@ class EngineGroup:
         }
         self.transport.set_members(members, neighbor_names, self.latest_roster)
 
-    def _receive_frame(self, name: str, frame: bytes) -> None:
-        version = self._versions_by_tag.get(frame[:ROSTER_TAG_SIZE])
+    def _receive_batch(self, name: str, data: bytes) -> None:
+        try:
+            batch = decode_batch(data)
+        except (ValueError, RecursionError):
+            logger.debug("dropped a malformed batch from %s", name)
+            return
+        version = self._versions_by_tag.get(batch.roster_tag)
         if version is None:
             self._dropped_frame_senders.add(name)
             return
         peer = version.roster.find_index(name)
         if peer is None:
             return
-        if len(frame) == ROSTER_TAG_SIZE:
-            self.scheduler.run_callback(version.engine.handle_link_loss, peer)
+        if batch.frames:
+            self.scheduler.run_callback(version.engine.receive_frames, peer, batch.frames)
         else:
-            self.scheduler.run_callback(version.engine.receive_frame, peer, frame[ROSTER_TAG_SIZE:])
+            self.scheduler.run_callback(version.engine.handle_link_loss, peer)
 
     def _handle_link_loss(self, name: str) -> None:
         for version in self.versions:

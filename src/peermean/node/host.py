@@ -1,7 +1,7 @@
 """The real network, disk, clock and randomness of the engine of one roster version.
 
-The versions share one transport and one store. A frame starts with the tag of its roster, and a key with the
-roster's prefix, except for the differencing locks, which hold across versions.
+The versions share one transport and one store. A key starts with the roster's prefix, except for the
+differencing locks, which hold across versions.
 """
 
 import asyncio
@@ -14,31 +14,20 @@ from peermean.node.store import Store
 from peermean.protocol.host import LOCK_PREFIX
 from peermean.roster import Roster
 
-ROSTER_TAG_SIZE = 4
 _TIMER_RESOLUTION_SECONDS = 0.0015  # libuv truncates the clock, and rounds the delay, to milliseconds.
-
-
-def get_roster_tag(roster: Roster) -> bytes:
-    """Return the bytes that start every frame sent under `roster`."""
-    return roster.roster_id[:ROSTER_TAG_SIZE]
 
 
 class NodeHost:
     """Implements `protocol.host.Host`."""
 
     def __init__(
-        self, roster: Roster, store: Store, scheduler: Scheduler, send_frame: Callable[[str, bytes], None]
+        self, roster: Roster, store: Store, scheduler: Scheduler, send_frame: Callable[[int, bytes], None]
     ) -> None:
-        self._members = roster.members
-        self._tag = get_roster_tag(roster)
+        self.send_frame = send_frame
         self._key_prefix = f"roster/{roster.roster_id[:8].hex()}/"
         self._store = store
         self._scheduler = scheduler
-        self._send_frame = send_frame
         self._loop = asyncio.get_running_loop()
-
-    def send_frame(self, peer: int, frame: bytes) -> None:
-        self._send_frame(self._members[peer].name, self._tag + frame)
 
     def write(self, key: str, value: bytes) -> None:
         self._store.write(self._get_namespace(key) + key, value)

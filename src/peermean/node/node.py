@@ -63,8 +63,7 @@ class Node:
 
     async def close(self) -> None:
         """Stop the engines, disconnect, and commit what is queued."""
-        self.engines.scheduler.stop()
-        await self.engines.transport.close()
+        await self.engines.close()
         await self.store.close()
 
     def get_health(self) -> Health:

@@ -1,7 +1,7 @@
 """One member under one roster: the entry point for frames from peers and requests from the owner."""
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any
 
@@ -105,19 +105,26 @@ class Engine:
             if record.close_signature is not None:
                 self._pool.add_closed_session(record)
 
-    def receive_frame(self, peer: int, data: bytes) -> None:
+    def receive_frames(self, peer: int, encoded_frames: Iterable[bytes]) -> None:
+        """Handle every frame, even if an earlier one raises an exception: none would be resent."""
         self._clock.record_frame(peer)
-        try:
-            frame: Any = frames.decode_frame(data)
-            handler = self._control_handlers.get(type(frame))
-            if handler is not None:
-                handler(peer, frame)
-            elif not isinstance(frame, frames.Relayed):
-                self._pool.handle_frame(peer, frame, len(data))
-            elif self._relay.handle_frame(peer, frame):
-                self._pool.handle_frame(frame.source, frame, len(data))
-        except ProtocolViolationError:
-            self.counters["protocol_violations"] += 1
+        failure = None
+        for data in encoded_frames:
+            try:
+                frame: Any = frames.decode_frame(data)
+                handler = self._control_handlers.get(type(frame))
+                if handler is not None:
+                    handler(peer, frame)
+                elif type(frame) is not frames.Relayed:
+                    self._pool.handle_frame(peer, frame, len(data))
+                elif self._relay.handle_frame(peer, frame):
+                    self._pool.handle_frame(frame.source, frame, len(data))
+            except ProtocolViolationError:
+                self.counters["protocol_violations"] += 1
+            except Exception as error:
+                failure = error
+        if failure is not None:
+            raise failure
 
     def handle_link_loss(self, peer: int) -> None:
         self._clock.record_link_loss(peer)

@@ -10,7 +10,7 @@ LOCK_PREFIX = "lock/"
 class Host(Protocol):
     """Network, disk, time and randomness of one member under one roster. No method blocks on a peer."""
 
-    def send_frame(self, peer: int, frame: bytes) -> None:
+    def send_frame(self, peer: int, frame: bytes, /) -> None:
         """Queue `frame` for the member with index `peer`, and connect to it if necessary.
 
         Frames arrive in order. If any may have been lost, the host later calls `Engine.handle_link_loss`.

@@ -1,16 +1,10 @@
 """At-least-once delivery: a session's frames are kept until it ends, and resent after a link loss."""
 
 from collections import defaultdict
-from dataclasses import dataclass, field
+from collections.abc import Iterable
 
 from peermean.protocol.clock import LogicalClock
 from peermean.protocol.host import Host
-
-
-@dataclass(slots=True)
-class _PeerQueue:
-    frames: list[tuple[type, bytes]] = field(default_factory=list)
-    sent_count: int = 0
 
 
 class Outbox:
@@ -19,40 +13,54 @@ class Outbox:
     def __init__(self, host: Host, clock: LogicalClock) -> None:
         self._host = host
         self._clock = clock
-        self._queues: defaultdict[int, _PeerQueue] = defaultdict(_PeerQueue)
+        self._retained: defaultdict[type, list[tuple[bytes, tuple[int, ...]]]] = defaultdict(list)
+        """Per kind, each frame with its recipients."""
+        self._unsent: dict[int, list[tuple[type, bytes]]] = {}
 
     def send(self, peer: int, kind: type, frame: bytes) -> None:
-        self._queues[peer].frames.append((kind, frame))
-        self.flush(peer)
+        self.multicast((peer,), kind, frame)
+
+    def multicast(self, peers: tuple[int, ...], kind: type, frame: bytes) -> None:
+        self._retained[kind].append((frame, peers))
+        for peer in peers:
+            if peer in self._unsent or not self._is_reachable(peer):
+                self._unsent.setdefault(peer, []).append((kind, frame))
+                self.flush(peer)
+            else:
+                self._host.send_frame(peer, frame)
 
     def retain(self, peer: int, kind: type, frame: bytes) -> None:
         """Keep `frame` for a resend without sending it now."""
-        queue = self._queues[peer]
-        queue.frames.insert(queue.sent_count, (kind, frame))
-        queue.sent_count += 1
+        self._retained[kind].append((frame, (peer,)))
 
     def flush(self, peer: int) -> None:
-        queue = self._queues.get(peer)
-        state = self._clock.peers.get(peer)
-        if queue is None or (state is not None and (state.is_down or not state.is_connected)):
-            return
-        for _, frame in queue.frames[queue.sent_count :]:
-            self._host.send_frame(peer, frame)
-        queue.sent_count = len(queue.frames)
+        if peer in self._unsent and self._is_reachable(peer):
+            for _, frame in self._unsent.pop(peer):
+                self._host.send_frame(peer, frame)
 
-    def rewind(self, peer: int) -> bool:
-        """Mark every frame for `peer` as unsent, and return whether there is any."""
-        queue = self._queues.get(peer)
-        if queue is None:
-            return False
-        queue.sent_count = 0
-        return bool(queue.frames)
+    def rewind(self, peer: int) -> None:
+        """Mark every frame for `peer` as unsent."""
+        retained = self._retained.items()
+        self._set_unsent(
+            peer, ((kind, frame) for kind, entries in retained for frame, peers in entries if peer in peers)
+        )
 
     def withdraw(self, kind: type, peer: int | None) -> None:
-        for queue_peer, queue in self._queues.items():
-            if peer is None or queue_peer == peer:
-                queue.sent_count -= sum(item[0] is kind for item in queue.frames[: queue.sent_count])
-                queue.frames = [item for item in queue.frames if item[0] is not kind]
+        for frame, peers in self._retained.pop(kind, ()):
+            if peer is not None and (others := tuple(other for other in peers if other != peer)):
+                self._retained[kind].append((frame, others))
+        for waiting_peer, items in list(self._unsent.items()):
+            if peer in (None, waiting_peer):
+                self._set_unsent(waiting_peer, (item for item in items if item[0] is not kind))
 
     def list_waiting_peers(self) -> list[int]:
-        return [peer for peer, queue in self._queues.items() if queue.sent_count < len(queue.frames)]
+        return list(self._unsent)
+
+    def _is_reachable(self, peer: int) -> bool:
+        state = self._clock.peers.get(peer)
+        return state is None or (state.is_connected and not state.is_down)
+
+    def _set_unsent(self, peer: int, items: Iterable[tuple[type, bytes]]) -> None:
+        self._unsent[peer] = list(items)
+        if not self._unsent[peer]:
+            del self._unsent[peer]

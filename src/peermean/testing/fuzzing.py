@@ -94,7 +94,7 @@ class FrameFuzzer:
             data = data[:index] + self._random.randbytes(self._random.randrange(3)) + data[index + 1 :]
         self.phase_counts[node.engine.get_status(self._session_id.hex()).phase] += 1
         self._is_injecting = True  # Replies trigger no injections, so the run is finite.
-        node.execute(node.host, lambda: node.engine.receive_frame(sender, data))
+        node.execute(node.host, lambda: node.engine.receive_frames(sender, [data]))
         self._is_injecting = False
 
     def _mutate_frame(self) -> Any:

@@ -340,7 +340,7 @@ class Simulation:
         if node.host is None:
             self.reset_link(source, destination)
         else:
-            node.execute(node.host, partial(node.engine.receive_frame, source, frame))
+            node.execute(node.host, partial(node.engine.receive_frames, source, [frame]))
 
     @staticmethod
     def _report_loss(node: SimulatedNode, peer: int) -> None:
