@@ -78,6 +78,18 @@ def test_outbox_resends_retained_but_not_withdrawn_frames(member):
     assert [frame for _, frame in member.sent] == [b"withdrawn", b"sent", b"retained", b"sent"]
 
 
+def test_outbox_withdraws_a_multicast_from_one_peer_only(member):
+    first, second, third = NEIGHBORS[:3]
+    member.peers[first].is_down = True
+    member.outbox.multicast((first, second, third), Direct, b"frame")
+    member.outbox.withdraw(Direct, first)
+    member.outbox.withdraw(Direct, second)
+    assert member.outbox.list_waiting_peers() == []
+    for peer in NEIGHBORS:
+        member.outbox.rewind(peer)
+    assert member.outbox.list_waiting_peers() == [third]
+
+
 def test_relay_routes_around_a_down_neighbor(member):
     member.relay.send(SESSION_ID, DISTANT_MEMBER, encode("vote"))
     [(first_hop, _)] = member.pop_frames()

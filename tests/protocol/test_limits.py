@@ -1,12 +1,15 @@
 """Per-peer quotas and session limits: past a limit, work is refused or queued, and sessions stay exact."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
 from peermean.errors import LimitExceededError
 from peermean.protocol import registry, session_pool
-from peermean.protocol.frames import Poll, Resend, encode
+from peermean.protocol.frames import Close, Poll, Resend, encode
 from peermean.protocol.session import MAX_RESENDS_PER_PEER
+from peermean.protocol.session_context import SessionContext
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
@@ -49,8 +52,12 @@ def test_flood_queues_no_more_than_the_peer_quota(simulation, monkeypatch):
     engine = simulation.nodes[0].engine
     for _ in range(5000):
         engine.receive_frames(1, [encode(Poll(bytes.fromhex(session.id)))])
-    job_count = sum(iter(engine.run_job, False))
-    assert 0 < job_count <= quota_bytes / session_pool.QUEUED_FRAME_OVERHEAD_BYTES
+    polls = []
+    with monkeypatch.context() as patch:
+        patch.setattr(SessionContext, "handle_poll", polls.append)
+        while engine.run_job():
+            pass
+    assert 0 < len(polls) <= quota_bytes / session_pool.QUEUED_FRAME_OVERHEAD_BYTES
     assert len(session.wait_for_result(MEMBERS).counted) == len(MEMBERS)
 
 
@@ -65,3 +72,18 @@ def test_resend_requests_past_the_quota_are_ignored(simulation):
         node.execute(node.host, lambda: node.engine.receive_frames(1, [request]))
         answered_count += bool(sent_frames)
     assert answered_count == MAX_RESENDS_PER_PEER
+
+
+def test_exception_in_a_handler_drops_no_other_frame(simulation, monkeypatch):
+    session = FreightSession(simulation)
+    session.close()
+    engine, handle_poll = simulation.nodes[0].engine, Mock(side_effect=[RuntimeError, None])
+    monkeypatch.setattr(session_pool.SessionPool, "handle_unexpected_frame", Mock(side_effect=RuntimeError))
+    monkeypatch.setattr(SessionContext, "handle_poll", handle_poll)
+    poll = encode(Poll(bytes.fromhex(session.id)))
+    with pytest.raises(RuntimeError):
+        engine.receive_frames(1, [encode(Close(bytes(32), b"")), poll, poll])
+    with pytest.raises(RuntimeError):
+        engine.run_job()
+    assert engine.run_job()
+    assert handle_poll.call_count == 2

@@ -85,19 +85,21 @@ class SessionContext:
         self._services.host.delete_prefix(self._scratch_prefix)
 
     def send(self, peer: int, message: Message) -> None:
-        if peer == self.own_index:
-            self.call_soon(partial(self._dispatch, peer, message))
+        self.multicast((peer,), message)
+
+    def multicast(self, peers: Iterable[int], message: Message) -> None:
+        peers = tuple(peers)
+        if self.own_index in peers:
+            self.call_soon(partial(self._dispatch, self.own_index, message))
+            peers = tuple(peer for peer in peers if peer != self.own_index)
+        if not peers:
             return
         if self._last_sent is None or self._last_sent[0] is not message:
             frame = self._direct_prefix + encode(message)  # Unlike `encode`, it does not overallocate.
             self._last_sent = (message, frame, f"bytes_{type(message).__name__}")
         _, frame, counter_name = self._last_sent
-        self._services.counters[counter_name] += len(frame)
-        self.outbox.send(peer, type(message), frame)
-
-    def multicast(self, peers: Iterable[int], message: Message) -> None:
-        for peer in peers:
-            self.send(peer, message)
+        self._services.counters[counter_name] += len(frame) * len(peers)
+        self.outbox.multicast(peers, type(message), frame)
 
     def withdraw(self, message_type: type[Message], peer: int | None = None) -> None:
         self.outbox.withdraw(message_type, peer)

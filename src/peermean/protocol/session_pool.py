@@ -1,7 +1,7 @@
 """The sessions that one member is running: admission, the routing of their frames, and their end."""
 
 import itertools
-from collections import Counter, defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable
 from functools import partial
 
@@ -25,6 +25,10 @@ LINGER_TICKS = 3
 MAX_QUEUED_BYTES_PER_PEER = 64 * 2**20
 QUEUED_FRAME_OVERHEAD_BYTES = 512
 MAX_REMEMBERED_SESSIONS_PER_PEER = 1024
+MAX_FRAMES_PER_JOB = 16
+
+_Inbox = deque[tuple[int, SessionFrame | Relayed, int]]
+"""Sender, frame, and the size that is charged to the sender's quota."""
 
 
 class SessionPool:
@@ -47,7 +51,9 @@ class SessionPool:
         self._priorities = itertools.count()
         self._waiting: dict[bytes, SessionRecord] = {}
         self._awaiting_storage_check: list[Session] = []
-        self._queued_bytes: Counter[int] = Counter()
+        self._queued_bytes: defaultdict[int, int] = defaultdict(int)
+        self._inboxes: dict[int, _Inbox] = {}
+        """Per priority, the frames of the newest queued job."""
         self._dropped: defaultdict[int, dict[bytes, None]] = defaultdict(dict)
         """Per peer, the sessions of which a frame was dropped, oldest first."""
         self._notified: defaultdict[int, dict[bytes, None]] = defaultdict(dict)
@@ -63,10 +69,13 @@ class SessionPool:
         if session is not None and self._queued_bytes[sender] < MAX_QUEUED_BYTES_PER_PEER:
             size += QUEUED_FRAME_OVERHEAD_BYTES
             self._queued_bytes[sender] += size
-            job = partial(self._deliver_frame, sender, frame, size)
             # Every member waits for a collector, so its reports and votes precede older sessions' work.
-            priority = COLLECTOR_PRIORITY if isinstance(frame, Relayed) else session.context.priority
-            self._services.scheduler.add_job(priority, job)
+            priority = COLLECTOR_PRIORITY if type(frame) is Relayed else session.context.priority
+            inbox = self._inboxes.get(priority)
+            if not inbox or len(inbox) == MAX_FRAMES_PER_JOB:
+                inbox = self._inboxes[priority] = deque()
+                self._queue_inbox(priority, inbox)
+            inbox.append((sender, frame, size))
         elif not isinstance(frame, Relayed):
             self.handle_unexpected_frame(sender, session_id)
 
@@ -150,18 +159,28 @@ class SessionPool:
     def _end_session(self, session: Session) -> None:
         del self.sessions[session.record.session_id]
         self._registry.save_record(session.record)  # It may have gained observations.
+        self._inboxes.pop(session.context.priority, None)
         session.context.end()
         self._services.counters["ended_sessions"] += 1
 
-    def _deliver_frame(self, sender: int, frame: SessionFrame | Relayed, size: int) -> None:
-        self._queued_bytes[sender] -= size
-        session = self.sessions.get(frame.session_id)
-        if session is not None:
+    def _queue_inbox(self, priority: int, inbox: _Inbox) -> None:
+        self._services.scheduler.add_job(priority, partial(self._deliver_frames, priority, inbox))
+
+    def _deliver_frames(self, priority: int, inbox: _Inbox) -> None:
+        while inbox:
+            sender, frame, size = inbox.popleft()
+            self._queued_bytes[sender] -= size
+            session = self.sessions.get(frame.session_id)
+            if session is None:
+                continue
             try:
                 session.handle_frame(sender, frame)
             except ProtocolViolationError as error:
                 self._services.counters["protocol_violations"] += 1
                 session.context.record_observation(sender, str(error))
+            except Exception:
+                self._queue_inbox(priority, inbox)  # A defect in one handler must not drop the other frames.
+                raise
 
     def _request_resends(self) -> None:
         for peer, session_ids in list(self._dropped.items()):

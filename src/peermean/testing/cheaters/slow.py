@@ -4,6 +4,7 @@ Defense: every timeout is bounded, and later rounds wait longer than earlier one
 waited for the cheater is still in time.
 """
 
+from collections.abc import Iterable
 from functools import cached_property, partial
 
 from peermean.protocol.agreement.collection import REPORT_TIMEOUT_TICKS
@@ -52,11 +53,12 @@ class SlowContext(SessionContext):
             return deadline - DEALER_TIMEOUT_TICKS - self._services.clock.now_ticks - MARGIN_TICKS
         return TIMEOUT_TICKS.get(type(message), 0) - MARGIN_TICKS
 
-    def send(self, peer: int, message: Message) -> None:
-        if peer != self.own_index and (delay_ticks := self.get_delay_ticks(message)) > 0:
-            self.call_after_ticks(delay_ticks, partial(super().send, peer, message))
-        else:
-            super().send(peer, message)
+    def multicast(self, peers: Iterable[int], message: Message) -> None:
+        for peer in peers:
+            if peer != self.own_index and (delay_ticks := self.get_delay_ticks(message)) > 0:
+                self.call_after_ticks(delay_ticks, partial(super().multicast, [peer], message))
+            else:
+                super().multicast([peer], message)
 
     def send_to_collector(self, collector: int, message: Message) -> None:
         self.send(collector, message)

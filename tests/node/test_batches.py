@@ -1,0 +1,46 @@
+import asyncio
+
+import pytest
+
+from peermean.network.limits import MAX_FRAME_SIZE
+from peermean.node import batches
+from peermean.protocol.frames import encode
+from peermean.testing.simulator import create_members
+
+_, ROSTER = create_members(9, 8, 0)
+
+
+async def collect_batches(frames):
+    encoded_batches = []
+    batcher = batches.Batcher(ROSTER, lambda _, encoded: encoded_batches.extend(encoded))
+    for frame in frames:
+        batcher.send_frame(1, frame)
+    await asyncio.sleep(0)
+    assert max(map(len, encoded_batches)) <= MAX_FRAME_SIZE
+    return [batches.decode_batch(data).frames for data in encoded_batches]
+
+
+@pytest.mark.parametrize(
+    ("sizes", "expected_counts"),
+    [
+        ([1] * (batches.MAX_BATCH_FRAME_COUNT + 1), [batches.MAX_BATCH_FRAME_COUNT, 1]),
+        ([batches.MAX_BATCH_BYTES - 1, 1, 1], [2, 1]),
+        ([1, batches.MAX_ENGINE_FRAME_SIZE, 2], [1, 1, 1]),
+        ([batches.MAX_BATCH_BYTES + 1], [1]),
+    ],
+)
+def test_frames_keep_their_order_and_split_at_the_limits(sizes, expected_counts):
+    frames = [bytes([index % 256]) * size for index, size in enumerate(sizes)]
+    groups = asyncio.run(collect_batches(frames))
+    assert list(map(len, groups)) == expected_counts
+    assert [frame for group in groups for frame in group] == frames
+
+
+def test_oversized_frame_is_refused():
+    with pytest.raises(ValueError, match="MAX_ENGINE_FRAME_SIZE"):
+        asyncio.run(collect_batches([bytes(batches.MAX_ENGINE_FRAME_SIZE + 1)]))
+
+
+def test_batch_with_too_many_frames_is_rejected():
+    with pytest.raises(ValueError, match="length"):
+        batches.decode_batch(encode([b"", [b""] * (batches.MAX_BATCH_FRAME_COUNT + 1)]))
