@@ -8,7 +8,8 @@ from peermean.errors import InvalidInputError
 from peermean.files.results import export_dataframe, export_result
 from peermean.files.submissions import read_submission
 from peermean.files.templates import export_template
-from peermean.statistics.spec import LaneSpec, SessionSpec
+from peermean.statistics.catalog import LaneSpec
+from peermean.statistics.spec import SessionSpec
 
 LANE_NAMES = ["00123", "=1+1", "1-2", "São Paulo"]
 SPEC = SessionSpec("dry-van", "2027-01", tuple(LaneSpec(name, 400, 6000.5) for name in LANE_NAMES))

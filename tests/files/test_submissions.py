@@ -11,7 +11,8 @@ from peermean.errors import InvalidInputError, LimitExceededError
 from peermean.files.options import ReadOptions, get_option_descriptions, parse_read_options
 from peermean.files.plain import read_plain_submission
 from peermean.files.submissions import describe_submission, preview_submission, read_submission
-from peermean.statistics.spec import LaneSpec, Objective, SessionSpec
+from peermean.statistics.catalog import LaneSpec
+from peermean.statistics.spec import Objective, SessionSpec
 
 LANE_NAMES = ("CHI-ATL", "DAL-LAX", "São Paulo-Rio", "1001-2002")
 SPEC = SessionSpec("dry-van", "2027-01", tuple(LaneSpec(name, 400, 6000) for name in LANE_NAMES))

@@ -5,8 +5,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from peermean.crypto.field import add_vectors, expand_seed, sum_vectors
+from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.layout import PUBLIC_GROUP, Layout, build_layout
-from peermean.statistics.spec import LaneSpec, SessionSpec, validate_spec
+from peermean.statistics.spec import SessionSpec, validate_spec
 from peermean.statistics.submission import Submission, validate_submission
 
 

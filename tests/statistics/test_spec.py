@@ -9,14 +9,12 @@ from peermean.errors import InvalidInputError, LimitExceededError
 from peermean.statistics.layout import build_layout
 from peermean.statistics.spec import (
     Constraint,
-    LaneSpec,
     Objective,
-    SessionSpec,
     decode_encoded_spec,
     decode_spec,
     encode_spec,
-    remove_catalog,
     validate_spec,
+    verify_encoded_spec,
 )
 from tests.statistics.support import create_spec
 
@@ -131,16 +129,27 @@ def test_a_corrupted_encoding_is_rejected_or_canonical(position, replacement, re
     position %= len(data)
     data = data[:position] + replacement + data[position + removed_count :]
     try:
-        spec = decode_encoded_spec(data)
-        validate_spec(spec, 100)
+        spec = verify_encoded_spec(data, 100)
     except (ValueError, InvalidInputError, LimitExceededError):
         return
     assert encode_spec(spec) == data
 
 
-def test_a_spec_without_its_catalog_has_the_same_circuit():
-    lanes = tuple(LaneSpec(f"lane-{index}", index, 100 + 7.25 * index) for index in range(30))
-    spec = decode_encoded_spec(encode_spec(SessionSpec("topic", "period", lanes)))
-    expected, actual = (build_layout(variant, 100, 5) for variant in (spec, remove_catalog(spec)))
+@pytest.mark.parametrize("maximum", [7.25, 21_474_836.47, 21_474_836.48, 1e11])
+def test_a_decoded_catalog_has_the_lanes_and_the_circuit_of_the_original(maximum):
+    spec = create_spec([(-maximum, 0), (1, 2), (0, maximum)])
+    decoded = verify_encoded_spec(encode_spec(spec), 100)
+    assert (list(decoded.lanes), decoded.lanes[-1]) == (list(spec.lanes), spec.lanes[-1])
+    expected, actual = (build_layout(variant, 100, 5) for variant in (spec, decoded))
     assert actual.circuit.constraint_system.digest == expected.circuit.constraint_system.digest
-    assert actual.position_groups.tolist() == expected.position_groups.tolist()
+
+
+@pytest.mark.parametrize(
+    "encoded_names",
+    [b"\x91\xa5L0xL1", b"\x93\xa1a\xa1b\xa1c", b"\x92\xd9\x01a\xa2L1", b"\x92\xa2\xff0\xa2L1"],
+    ids=["too few", "too many", "not canonical", "not UTF-8"],
+)
+def test_malformed_names_are_rejected(encoded_names):
+    data = encode_spec(create_spec([(0, 1)] * 2)).replace(b"\x92\xa2L0\xa2L1", encoded_names)
+    with pytest.raises(ValueError, match=r"names for 2 ranges|not canonical|(?i:utf-8)"):
+        verify_encoded_spec(data, 100)

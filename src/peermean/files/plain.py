@@ -9,6 +9,7 @@ import re
 import numpy as np
 
 from peermean.errors import InvalidInputError
+from peermean.files.options import DEFAULT_OPTIONS, ReadOptions
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission, validate_submission
 
@@ -20,15 +21,19 @@ _PLAIN_FILE = re.compile(
 )
 
 
-def read_plain_submission(data: bytes, spec: SessionSpec) -> Submission | None:
+def read_plain_submission(
+    data: bytes, spec: SessionSpec, options: ReadOptions = DEFAULT_OPTIONS
+) -> Submission | None:
+    if options != DEFAULT_OPTIONS or spec.needs_curves or spec.decimals > _MAX_DECIMALS:
+        return None
     data = data.replace(b"\r\n", b"\n")
-    if spec.decimals > _MAX_DECIMALS or not _PLAIN_FILE.fullmatch(data):
+    if not _PLAIN_FILE.fullmatch(data):
         return None
     header, _, body = data.decode("ascii").partition("\n")
     width = header.count(",") + 1
     cells = body[:-1].replace("\n", ",").split(",")
     try:
-        indexes = np.array([spec.lane_indexes[name] for name in cells[0::width]])
+        indexes = np.fromiter(map(spec.lane_indexes.__getitem__, cells[0::width]), np.intp)
     except KeyError:
         return None
     # The pattern admits 11 significant digits, which float64 carries exactly through this rounding.

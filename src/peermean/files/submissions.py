@@ -50,8 +50,7 @@ def read_submission(data: bytes, spec: SessionSpec, options: ReadOptions = DEFAU
         from peermean.files.curves import read_curve_submission  # Loads the compiled kernels.
 
         return read_curve_submission(data, spec, options)
-    submission = read_plain_submission(data, spec) if options == DEFAULT_OPTIONS else None
-    return submission or _SubmissionReader(spec, options).read_file(data)
+    return read_plain_submission(data, spec, options) or _SubmissionReader(spec, options).read_file(data)
 
 
 def preview_submission(

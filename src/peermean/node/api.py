@@ -92,7 +92,11 @@ class _Handlers:
     async def get_spec(self, request: web.Request) -> web.Response:
         spec = self._sessions.get_spec(request.match_info["id"])
         return _encode_response(
-            {"decimals": spec.decimals, "statistics": spec.statistics, **msgspec.to_builtins(spec)}
+            {
+                "decimals": spec.decimals,
+                "statistics": spec.statistics,
+                **msgspec.to_builtins(spec, enc_hook=list),
+            }
         )
 
     async def get_template(self, request: web.Request) -> web.Response:

@@ -8,6 +8,7 @@ import msgspec
 
 from peermean.errors import ForbiddenError, NotFoundError, UnavailableError
 from peermean.files.options import ReadOptions
+from peermean.files.plain import read_plain_submission
 from peermean.files.submissions import read_submission
 from peermean.node.documents import SessionInfo, SubmissionReceipt
 from peermean.node.engines import EngineGroup, RosterEngine
@@ -18,6 +19,7 @@ from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 
 ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 120
+MAX_INLINE_FILE_BYTES = 100_000
 _STORAGE_POLL_SECONDS = 1
 
 T = TypeVar("T")
@@ -46,8 +48,10 @@ class SessionService:
     async def submit_file(
         self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool
     ) -> SubmissionReceipt:
-        """Parse `data`, off the event loop, and submit it."""
-        submission = await asyncio.to_thread(read_submission, data, self.get_spec(session_id), options)
+        """Parse `data` and submit it. Only a small, plain file is parsed on the event loop."""
+        spec = self.get_spec(session_id)
+        submission = read_plain_submission(data, spec, options) if len(data) < MAX_INLINE_FILE_BYTES else None
+        submission = submission or await asyncio.to_thread(read_submission, data, spec, options)
         return await self.submit_input(session_id, submission, allow_repeat)
 
     async def submit_input(

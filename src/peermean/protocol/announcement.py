@@ -8,7 +8,7 @@ from peermean.errors import PeermeanError
 from peermean.identity import Identity
 from peermean.protocol.step import ProtocolViolationError
 from peermean.roster import Roster
-from peermean.statistics.spec import SessionSpec, decode_encoded_spec, validate_spec
+from peermean.statistics.spec import SessionSpec, verify_encoded_spec
 
 PROTOCOL_VERSION = 1
 
@@ -52,11 +52,9 @@ def verify_announcement(roster: Roster, announcement: Announcement) -> SessionSp
     ):
         raise ProtocolViolationError("the announcement is not signed by an organizer of this roster")
     try:
-        spec = decode_encoded_spec(announcement.encoded_spec)
-        validate_spec(spec, roster.member_count)
+        return verify_encoded_spec(announcement.encoded_spec, roster.member_count)
     except (ValueError, PeermeanError) as error:
         raise ProtocolViolationError(f"the announced specification is invalid: {error}") from error
-    return spec
 
 
 def compute_close_statement(session_id: bytes) -> bytes:

@@ -11,6 +11,7 @@ that is not ahead lists an unknown session. From then on its inventory lists bot
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
+from itertools import filterfalse
 
 from peermean.protocol.announcement import Announcement, decode_announcement, verify_announcement
 from peermean.protocol.clock import LogicalClock
@@ -99,12 +100,13 @@ class CatchUp:
         ):
             raise ProtocolViolationError("inventory from a non-neighbor or past the limits")
         self._peer_counts[peer] = frame.announcement_counts
-        for session_id in frame.unfinished_ids:
-            if session_id not in self._registry.unfinished and self._registry.get_record(session_id):
+        other_ids = list(filterfalse(self._registry.unfinished.__contains__, frame.unfinished_ids))
+        for session_id in other_ids:
+            if self._registry.get_record(session_id):
                 self._host.send_frame(peer, encode(Finished(session_id)))
         for organizer in frame.announcement_counts:
             self._fetch_announcements(organizer)
-        self._fetch_forks(peer, frame)
+        self._fetch_forks(peer, [*other_ids, *frame.forked_ids])
 
     def handle_announcement_request(self, peer: int, frame: AnnouncementRequest) -> None:
         self._count_request(peer)
@@ -208,11 +210,11 @@ class CatchUp:
 
         self._clock.call_after_ticks(FETCH_TIMEOUT_TICKS, retry)
 
-    def _fetch_forks(self, peer: int, inventory: Inventory) -> None:
+    def _fetch_forks(self, peer: int, session_ids: list[bytes]) -> None:
         """Request each unknown session of a peer that is not ahead. The next inventory is the retry."""
         own_counts = self._registry.announcement_counts
-        if all(count <= own_counts.get(key, 0) for key, count in inventory.announcement_counts.items()):
-            for session_id in (*inventory.unfinished_ids, *inventory.forked_ids):
+        if all(count <= own_counts.get(key, 0) for key, count in self._peer_counts[peer].items()):
+            for session_id in session_ids:
                 if self._registry.get_record(session_id) is None:
                     self._host.send_frame(peer, encode(ForkRequest(session_id)))
 

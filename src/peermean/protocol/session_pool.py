@@ -14,7 +14,7 @@ from peermean.protocol.session_context import Services
 from peermean.protocol.step import ProtocolViolationError
 from peermean.protocol.submissions import SubmissionStore
 from peermean.statistics.layout import build_layout
-from peermean.statistics.spec import remove_catalog
+from peermean.statistics.spec import decode_encoded_spec
 
 MAX_RUNNING_SESSIONS = 64
 SLOT_SECONDS = 120.0
@@ -208,12 +208,13 @@ class SessionPool:
 
     def _start_session(self, record: SessionRecord) -> None:
         services, roster = self._services, self._services.roster
-        spec = self._registry.get_spec(record)
+        announcement = self._registry.read_announcement(record)
+        spec = decode_encoded_spec(announcement.encoded_spec)
         session = self.sessions[record.session_id] = self._session_class(
             services,
             record,
-            self._registry.read_announcement(record),
-            build_layout(remove_catalog(spec), roster.member_count, roster.policy.contributor_threshold),
+            announcement,
+            build_layout(spec, roster.member_count, roster.policy.contributor_threshold),
             next(self._priorities),
             partial(self.finish_session, record),
         )

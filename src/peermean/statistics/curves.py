@@ -10,9 +10,10 @@ from collections.abc import Callable, Mapping, Sequence
 import numpy as np
 
 from peermean.errors import InvalidInputError
+from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.grids import compute_grid
 from peermean.statistics.prices import DIFFERENCE_STEP
-from peermean.statistics.spec import FloatArray, LaneSpec, SessionSpec
+from peermean.statistics.spec import FloatArray, SessionSpec
 from peermean.statistics.submission import Submission, validate_submission
 
 # A function from price to cost, or (price, cost) points joined by lines and extended linearly.

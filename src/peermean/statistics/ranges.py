@@ -12,7 +12,8 @@ from typing import Any
 import msgspec
 
 from peermean.errors import InvalidInputError
-from peermean.statistics.spec import LaneSpec, SessionSpec
+from peermean.statistics.catalog import LaneSpec
+from peermean.statistics.spec import SessionSpec
 
 DEFAULT_RATIO = 2.0
 # In order of preference: those that a liar moves least come first.

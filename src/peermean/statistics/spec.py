@@ -6,6 +6,7 @@ Users write the JSON form (`decode_spec`). Peers exchange and hash a compact can
 """
 
 import re
+from collections.abc import Sequence
 from datetime import datetime
 from functools import cached_property
 from typing import Literal
@@ -16,6 +17,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from peermean.errors import InvalidInputError
+from peermean.statistics.catalog import Catalog, LaneSpec
 
 ENCODING_VERSION = 1
 STATISTIC_NAMES = ("mean", "weighted_mean", "trimmed_mean", "median", "quartiles")
@@ -24,14 +26,6 @@ RANK_STATISTIC_NAMES = frozenset({"trimmed_mean", "median", "quartiles"})
 IntegerArray = NDArray[np.int64]
 FloatArray = NDArray[np.float64]
 BooleanArray = NDArray[np.bool_]
-
-
-class LaneSpec(Struct, frozen=True, forbid_unknown_fields=True, gc=False):
-    """One lane and the public, inclusive range of its costs."""
-
-    lane: str
-    min: float
-    max: float
 
 
 class Constraint(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -73,7 +67,7 @@ class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
 
     topic: str
     period: str
-    lanes: tuple[LaneSpec, ...]
+    lanes: Sequence[LaneSpec]
     decimals: int = 2
     statistics: tuple[str, ...] = ("mean",)
     closes_at: float | None = None
@@ -82,6 +76,15 @@ class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     noise: float = 0.0
     trim_count: int = 3
     bucket_count: int = 13
+
+    def __post_init__(self) -> None:
+        if isinstance(self.lanes, list):
+            msgspec.structs.force_setattr(self, "lanes", tuple(self.lanes))
+
+    @cached_property
+    def catalog(self) -> Catalog:
+        """`lanes` by column. A specification from `decode_encoded_spec` has them only in this form."""
+        return self.lanes if isinstance(self.lanes, Catalog) else Catalog.from_lanes(self.lanes)
 
     @property
     def lane_count(self) -> int:
@@ -106,39 +109,41 @@ class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
         is_weighted = has_quadratic_objective or "weighted_mean" in self.statistics
         return is_weighted and (self.max_volume or 1) > 1
 
-    @cached_property
+    @property
     def lane_names(self) -> list[str]:
-        return [lane.lane for lane in self.lanes]
+        return self.catalog.names
 
     @cached_property
     def lane_indexes(self) -> dict[str, int]:
-        return {name: index for index, name in enumerate(self.lane_names)}
+        return dict(zip(self.lane_names, range(self.lane_count), strict=True))
+
+    @cached_property
+    def bounds(self) -> IntegerArray:
+        """`minimums` and `maximums` as two rows."""
+        return np.rint(self.catalog.bounds * self.scale).astype(np.int64)
 
     @cached_property
     def minimums(self) -> IntegerArray:
         """Each lane's minimum in fixed-point units."""
-        return self._convert_to_units([lane.min for lane in self.lanes])
+        return self.bounds[0, :]
 
     @cached_property
     def maximums(self) -> IntegerArray:
         """Each lane's maximum in fixed-point units."""
-        return self._convert_to_units([lane.max for lane in self.lanes])
+        return self.bounds[1, :]
 
     @cached_property
     def noise_amplitudes(self) -> IntegerArray:
         """The largest noise that a member adds to its cost on each lane, in fixed-point units."""
         return np.ceil((self.maximums - self.minimums) * self.noise).astype(np.int64)
 
-    def _convert_to_units(self, values: list[float] | FloatArray) -> IntegerArray:
-        return np.rint(np.array(values, dtype=np.float64) * self.scale).astype(np.int64)
-
 
 class _EncodedSpec(Struct, array_like=True, forbid_unknown_fields=True):
     version: int
     parameters: SessionSpec
-    names: list[str]
-    minimums: bytes
-    maximums: bytes
+    encoded_names: bytes
+    bound_type: Literal["<i4", "<i8"]
+    bounds: bytes
 
 
 _encoder = msgspec.msgpack.Encoder(order="deterministic")
@@ -172,43 +177,31 @@ def encode_spec(spec: SessionSpec) -> bytes:
     parameters = msgspec.msgpack.decode(
         _encoder.encode(msgspec.structs.replace(spec, lanes=())), type=SessionSpec
     )
-    minimums, maximums = spec.minimums.astype("<i8").tobytes(), spec.maximums.astype("<i8").tobytes()
-    return _encoder.encode(_EncodedSpec(ENCODING_VERSION, parameters, spec.lane_names, minimums, maximums))
+    bound_type: Literal["<i4", "<i8"] = "<i4" if (np.abs(spec.bounds) < 2**31).all() else "<i8"
+    encoded_names, bounds = _encoder.encode(spec.lane_names), spec.bounds.astype(bound_type).tobytes()
+    return _encoder.encode(_EncodedSpec(ENCODING_VERSION, parameters, encoded_names, bound_type, bounds))
 
 
 def decode_encoded_spec(data: bytes) -> SessionSpec:
-    """Invert `encode_spec`. Raise ValueError if `data` is malformed or not canonical."""
-    try:
-        encoded = _decoder.decode(data)
-    except (msgspec.DecodeError, RecursionError) as error:
-        raise ValueError(f"malformed session encoding: {error}") from error
+    """Invert `encode_spec`, without any work per lane. `data` from a peer needs `verify_encoded_spec`."""
+    encoded = _decoder.decode(data)
     if not 0 <= encoded.parameters.decimals <= 18:
         raise ValueError(f"decimals {encoded.parameters.decimals} is out of range")
-    bounds = np.stack([np.frombuffer(encoded.minimums, "<i8"), np.frombuffer(encoded.maximums, "<i8")])
-    if bounds.shape[1] != len(encoded.names) or np.any(np.abs(bounds.astype(np.float64)) > 2**53):
-        raise ValueError("the lane ranges do not match the lane names or exceed 53 bits")
-    costs = bounds / encoded.parameters.scale
-    lanes = tuple(map(LaneSpec, encoded.names, *costs.tolist()))
-    spec = msgspec.structs.replace(encoded.parameters, lanes=lanes)
-    # Fill the cached properties from the columns instead of iterating over the lanes.
-    minimums, maximums = spec._convert_to_units(costs)
-    vars(spec).update(lane_names=encoded.names, minimums=minimums, maximums=maximums)
+    bounds = np.frombuffer(encoded.bounds, encoded.bound_type).reshape(2, -1)
+    catalog = Catalog(encoded.encoded_names, bounds, encoded.parameters.scale)
+    return msgspec.structs.replace(encoded.parameters, lanes=catalog)
+
+
+def verify_encoded_spec(data: bytes, member_count: int) -> SessionSpec:
+    """Decode `data` and apply `validate_spec`. Raise ValueError if it is malformed or not canonical."""
+    try:
+        spec = decode_encoded_spec(data)
+        validate_spec(spec, member_count)
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise ValueError(f"malformed session encoding: {error}") from error
     if encode_spec(spec) != data:
         raise ValueError(f"the session encoding is not canonical for version {ENCODING_VERSION}")
     return spec
-
-
-def remove_catalog(spec: SessionSpec) -> SessionSpec:
-    """Return `spec` without its per-lane objects, which take about 150 bytes per lane.
-
-    The result has `lane_count`, `minimums` and `maximums`, which suffice for a layout that decodes no
-    results. A specification with an objective is returned unchanged, because its terms name lanes.
-    """
-    if spec.objective is not None:
-        return spec
-    reduced_spec = msgspec.structs.replace(spec, lanes=(LaneSpec("", 0, 0),) * spec.lane_count)
-    vars(reduced_spec).update(minimums=spec.minimums, maximums=spec.maximums)
-    return reduced_spec
 
 
 def _parse_time(text: str) -> float:

@@ -74,7 +74,7 @@ def _check_lane_names(spec: SessionSpec) -> None:
 
 
 def _check_ranges(spec: SessionSpec) -> None:
-    bounds = np.array([[lane.min for lane in spec.lanes], [lane.max for lane in spec.lanes]], np.float64)
+    bounds = spec.catalog.bounds
 
     def describe_first(is_invalid: ArrayLike) -> str:
         lane = spec.lanes[int(np.argmax(is_invalid))]
