@@ -72,7 +72,7 @@ def print_measurement(lane_count: int, circuit: Circuit, witness: Witness, repea
 
 def sweep_parameters(lane_count: int, repeat_count: int) -> None:
     block_shapes = ((lane_count, DIGIT_COUNT + 2), (BLINDING_LENGTH, 1))
-    for arguments in itertools.product((512, 1024, 2048), (5, 6, 7), (0, 13, 16)):
+    for arguments in itertools.product((512, 1024, 2048), (5, 6, 7), (96, 112, 128, 144)):
         if parameters := find_parameters(block_shapes, *arguments):
             circuit, witness = build_statement(lane_count)
             circuit.parameters = parameters
@@ -82,7 +82,7 @@ def sweep_parameters(lane_count: int, repeat_count: int) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("lane_counts", nargs="*", type=int, default=[5, 200, 2000, 20000])
-    parser.add_argument("--sweep", action="store_true", help="vary row length, tree depth and grinding")
+    parser.add_argument("--sweep", action="store_true", help="vary row length, tree depth and query count")
     parser.add_argument("--repeat-count", type=int, default=51)
     arguments = parser.parse_args()
     print("| Lanes | Row length | Rows | Columns | Queries | Grinding | Bits ", end="")

@@ -1,13 +1,11 @@
 """The numba kernels against plain references on Python integers."""
 
-import hashlib
-
 import numpy as np
 import pytest
 from blake3 import blake3
 
 from peermean.crypto import extension, field, merkle, polynomials
-from peermean.crypto.batch_hashing import hash_rows
+from peermean.crypto.batch_hashing import decode_key, find_stream_block, hash_columns, hash_rows
 from peermean.crypto.field import MODULUS
 from peermean.crypto.fingerprint import Challenge, derive_point
 
@@ -34,10 +32,10 @@ def multiply_reference(left, right):
 
 
 def evaluate_reference(coefficients, indexes):
-    points = polynomials.get_points(int(max(indexes)) + 1)[indexes].astype(object)[:, np.newaxis]
+    points = polynomials.get_points(int(max(indexes)) + 1)[indexes].astype(object)
     values = 0
-    for row in coefficients[::-1].astype(object):
-        values = (values * points + row) % MODULUS
+    for column in coefficients.T[::-1, :, np.newaxis].astype(object):
+        values = (values * points + column) % MODULUS
     return values
 
 
@@ -71,13 +69,22 @@ def test_mismatched_shapes_are_rejected():
         field.multiply_matrices(short, long)
     with pytest.raises(ValueError, match="length 4"):
         Challenge(SEED, 4).compute_fingerprints(short)
+    with pytest.raises(ValueError, match="key has 28 bytes"):
+        field.expand_seed(SEED[:28], 1)
+    with pytest.raises(ValueError, match="multiple of 16"):
+        hash_columns(short, 0)
+    with pytest.raises(ValueError, match="multiple of 16"):
+        polynomials.evaluate_samples(long, 0, short[0], 3)
+    with pytest.raises(ValueError, match="size is 4"):
+        polynomials.interpolate_polynomials(long)
 
 
 @pytest.mark.parametrize("length", [0, 1, 4, 1000])
 def test_expand_seed_is_rejection_sampling(length):
     for seed_byte in range(200):
         seed = bytes([seed_byte]) * 32
-        words = np.frombuffer(blake3(b"peermean/expand-seed", key=seed).digest(8000), "<u4") % 2**31
+        blocks = np.frombuffer(blake3(key=seed).digest(8192), "<u4").reshape(-1, 16, 16)
+        words = blocks.transpose(0, 2, 1) % 2**31
         assert np.array_equal(field.expand_seed(seed, length), words[words < MODULUS][:length])
 
 
@@ -108,7 +115,7 @@ def test_extension_arithmetic_matches_reference():
         extension.scale_extension_vector(left, base).T, [multiply_reference(x, base) for x in left.T]
     )
     assert_congruent(
-        extension.compute_extension_inner_product(left, right), sum(map(multiply_reference, left.T, right.T))
+        extension.evaluate_extension_polynomial(right, base), sum(map(multiply_reference, right.T, powers))
     )
 
 
@@ -125,18 +132,19 @@ def test_fingerprint_is_polynomial_evaluation(length, row_length):
         assert_congruent(actual, expected)
 
 
-@pytest.mark.parametrize(("coefficient_count", "width"), [(5, 1), (64, 4), (150, 37)])
-def test_transforms_match_horner_evaluation(coefficient_count, width):
-    coefficients = draw_elements(width, coefficient_count, width)
-    expected = evaluate_reference(coefficients, np.arange(256, 512))
-    values = polynomials.evaluate_polynomials(coefficients, 256, 256, 64)
+@pytest.mark.parametrize("coefficient_count", [5, 64, 150, 272, 1000])
+def test_transforms_match_horner_evaluation(coefficient_count):
+    coefficients = draw_elements(coefficient_count, 3, coefficient_count)
+    expected = evaluate_reference(coefficients, np.arange(1024, 2048))
+    assert_congruent(polynomials.evaluate_polynomials(coefficients, 1056, 32), expected[:, 32:64])
+    values = polynomials.evaluate_polynomials(coefficients, 1024, 1024)
     assert_congruent(values, expected)
-    interpolated = polynomials.interpolate_polynomials(values, 256)
-    assert np.array_equal(interpolated, np.pad(coefficients, ((0, 256 - coefficient_count), (0, 0))))
-    samples = 16 * np.arange(13) + np.random.default_rng(0).integers(0, 16, 13)
-    assert_congruent(polynomials.evaluate_samples(coefficients, 256 + samples, 64, 16), expected[samples])
-    runs = expected.reshape(-1, 8, width)[samples // 8].reshape(-1, width)
-    assert_congruent(polynomials.evaluate_samples(coefficients, 256 + samples, 64, 16, 8), runs)
+    interpolated = polynomials.interpolate_polynomials(values, 1024)
+    assert np.array_equal(interpolated, np.pad(coefficients, ((0, 0), (0, 1024 - coefficient_count))))
+    samples = (16 * np.arange(48) + np.random.default_rng(0).integers(0, 16, 48)).astype(np.uint32)
+    assert_congruent(polynomials.evaluate_samples(coefficients, 1024, samples, 4), expected[:, samples])
+    runs = expected.reshape(3, -1, 8)[:, samples // 8].reshape(3, -1)
+    assert_congruent(polynomials.evaluate_samples(coefficients, 1024, samples, 4, 3), runs)
 
 
 def test_points_are_distinct_and_start_with_subgroups():
@@ -145,18 +153,34 @@ def test_points_are_distinct_and_start_with_subgroups():
     assert [pow(point, 128, MODULUS) == 1 for point in points.tolist()] == [True] * 128 + [False] * 3968
 
 
-@pytest.mark.parametrize(("prefix_width", "suffix_width"), [(7, 7), (14, 0), (4, 12), (4, 13), (20, 300)])
-def test_hash_rows_matches_hashlib(prefix_width, suffix_width):
-    words = np.random.default_rng(0).integers(0, 2**32, (71, prefix_width + suffix_width), np.uint32)
-    digests = hash_rows(words[:, :prefix_width].copy(), words[:, prefix_width:].copy(), 5)
-    expected = [hashlib.blake2s(row.tobytes(), digest_size=28, node_depth=5).digest() for row in words]
-    assert [digest.tobytes() for digest in digests] == expected
+def hash_reference(message, domain):
+    key = domain.to_bytes(32, "little")
+    for start in range(0, len(message), 1024):
+        key = blake3(message[start : start + 1024], key=key).digest()
+    return key[:28]
+
+
+@pytest.mark.parametrize("word_count", [1, 14, 16, 17, 256, 257, 600])
+def test_batch_hashes_match_library(word_count):
+    words = np.random.default_rng(0).integers(0, 2**32, (71, word_count), np.uint32)
+    expected = [hash_reference(row.tobytes(), 5) for row in words]
+    assert [digest.tobytes() for digest in hash_columns(words[:48].T.copy(), 5).T] == expected[:48]
+    assert [digest.tobytes() for digest in hash_rows(words[:, :4].copy(), words[:, 4:].copy(), 5)] == expected
+
+
+@pytest.mark.parametrize("start", [0, 3, 2**32 - 100])
+@pytest.mark.parametrize("count", [1, 5, 100])
+def test_find_stream_block_matches_library(start, count):
+    words = np.frombuffer(blake3(key=SEED).digest(64 * count, seek=64 * start), "<u4")[::16].tolist()
+    for bound in (0, 2**28, min(words), min(words) + 1, 2**32):
+        expected = next((index for index, word in enumerate(words) if word < bound), count)
+        assert find_stream_block(decode_key(SEED), bound, start, start + count) == start + expected
 
 
 def test_merkle_paths_bind_index_and_height():
-    levels = merkle.build_levels(merkle.hash_leaves(draw_elements(0, 24, 4), draw_elements(1, 24, 10)), 3)
-    indexes = np.array([5, 8, 23])
-    paths = np.array(merkle.get_paths(levels[:-1], indexes))
-    assert np.array_equal(merkle.compute_roots(levels[0][indexes], indexes, paths), levels[-1])
-    assert (merkle.compute_roots(levels[0][indexes], indexes ^ 2, paths) != levels[-1]).all()
-    assert (merkle.hash_leaves(levels[0][::2], levels[0][1::2]) != levels[1]).all()
+    levels = merkle.build_levels(merkle.hash_leaves(draw_elements(1, 10, 256)), 0, 3)
+    indexes = (8 * np.arange(32) + np.arange(32) % 8).astype(np.uint32)
+    leaves, paths = levels[0].take(indexes, axis=1), np.concatenate(merkle.get_paths(levels[:-1], indexes))
+    assert np.array_equal(merkle.compute_roots(leaves, indexes, paths), levels[-1])
+    assert (merkle.compute_roots(leaves, indexes ^ 2, paths) != levels[-1]).all()
+    assert (merkle.hash_leaves(np.vstack((levels[0][:, ::2], levels[0][:, 1::2]))) != levels[1]).all()

@@ -28,7 +28,7 @@ def find_failed_checks(circuit, prover):
     proof, fingerprint = prover.prove(CHALLENGE_SEED), compute_fingerprint(circuit, prover.output)
     statement = (circuit, prover.commitment, CHALLENGE_SEED, fingerprint)
     verifier = Verifier(*statement, decode_proof(circuit.parameters, proof))
-    checks = ("nonce", "fingerprint", "paths", "columns")
+    checks = ("nonce", "fingerprint", "columns")
     failed_checks = [name for name in checks if not getattr(verifier, f"verify_{name}")()]
     assert verify_proof(*statement, proof) == (not failed_checks)
     return failed_checks
@@ -109,7 +109,7 @@ def test_only_column_check_rejects_response_fitted_to_other_output():
             # Add 1 on slot 0 of the presence row, which is output position 10.
             polynomials = polynomials.copy()
             inverse = np.uint32(pow(128, -1, MODULUS))
-            polynomials[:128, 0] = add_vectors(polynomials[:128, 0], inverse)
+            polynomials[0, :128] = add_vectors(polynomials[0, :128], inverse)
             return super()._compute_response(transcript, polynomials)
 
     circuit, _ = build_statement(10)
@@ -121,9 +121,12 @@ def test_only_column_check_rejects_response_fitted_to_other_output():
 def test_only_column_check_rejects_row_of_high_degree():
     class ForgingProver(Prover):
         def _build_polynomials(self, rows):
-            polynomials = np.pad(super()._build_polynomials(rows), ((0, 1), (0, 0)))
-            polynomials[-1, 0] = 1
+            polynomials = np.pad(super()._build_polynomials(rows), ((0, 0), (0, 1)))
+            polynomials[0, -1] = 1
             return polynomials
+
+        def _compute_response(self, transcript, polynomials):
+            return super()._compute_response(transcript, polynomials[:, :-1].copy())
 
     builder = CircuitBuilder()
     builder.add_block(10).add_variable()
@@ -133,11 +136,11 @@ def test_only_column_check_rejects_row_of_high_degree():
     ]
 
 
-def test_only_path_check_rejects_witness_chosen_after_commitment():
+def test_only_column_check_rejects_witness_chosen_after_commitment():
     circuit, witness = build_statement(10)
     prover = Prover(circuit, witness, RANDOM_SEED)
     prover.commitment = Prover(circuit, circuit.create_witness(), RANDOM_SEED).commitment
-    assert find_failed_checks(circuit, prover) == ["paths"]
+    assert find_failed_checks(circuit, prover) == ["columns"]
 
 
 def test_only_nonce_check_rejects_skipped_grinding():
@@ -204,6 +207,7 @@ def test_parameters_give_100_bits_in_exact_arithmetic(lane_count, variable_count
     agreement = max(Fraction(column_count + dimension, 2), 2 * dimension - 2) / Fraction(column_count)
     assert agreement**parameters.query_count / 2**parameters.grinding_bits <= Fraction(1, 2**100)
     assert parameters.soundness_bits >= 100
+    assert MODULUS**parameters.row_count >= column_count * 2**128
     assert parameters.row_length <= parameters.domain_start
     assert parameters.interpolation_size <= column_count
 
@@ -217,17 +221,21 @@ def test_blinding_hides_fingerprints_under_four_challenges():
 
 
 def test_opened_values_and_response_have_full_rank():
-    """For a fixed witness and fixed queries, the randomness spans every value that a proof can reveal."""
+    """For a fixed witness and fixed queries, the randomness spans every value that a proof can reveal.
+
+    It also spans one unopened column, which the hash of that column needs in order to hide it.
+    """
     circuit, _ = build_statement(3)
     parameters = circuit.parameters
-    queries = np.arange(parameters.query_count) << parameters.tree_depth
+    queries = np.arange(parameters.query_count, dtype=np.uint32) << parameters.tree_depth
     openings, masks = [], []
     for index in range(parameters.dimension + 1):
         prover = Prover(circuit, circuit.create_witness(), index.to_bytes(32))
         polynomials = prover._build_polynomials(circuit.build_rows(circuit.create_witness()))
-        openings.append(prover._open_columns(polynomials, queries)[0][:, 0])
-        masks.append(polynomials[:, -1])
-    assert compute_rank(openings) == parameters.query_count
+        opened, unopened = (prover._open_columns(polynomials, queries + offset)[0] for offset in (0, 1))
+        openings.append([*opened[0], *opened[-1], *unopened[:, 0]])
+        masks.append(polynomials[-1])
+    assert compute_rank(openings) == 2 * parameters.query_count + parameters.row_count
     assert compute_rank(masks) == parameters.dimension
     points = get_points(parameters.domain_start + parameters.column_count)
     assert not set(points[: parameters.row_length].tolist()) & set(points[parameters.domain_start :].tolist())
@@ -235,9 +243,9 @@ def test_opened_values_and_response_have_full_rank():
 
 def test_proof_size_and_retained_memory_at_2000_lanes():
     circuit, witness = build_statement(2000)
-    assert len(Prover(circuit, witness, OTHER_SEED).prove(CHALLENGE_SEED)) < 70_000
+    assert len(Prover(circuit, witness, OTHER_SEED).prove(CHALLENGE_SEED)) < 63_000
     tracemalloc.start()
     prover = Prover(circuit, witness, RANDOM_SEED)
     retained_bytes, _ = tracemalloc.get_traced_memory()
     tracemalloc.stop()
-    assert prover.output.nbytes < retained_bytes < 120_000
+    assert prover.output.nbytes < retained_bytes < 105_000

@@ -1,141 +1,179 @@
-"""BLAKE2s (RFC 7693) of many messages of equal length, vectorized across the messages.
+"""Keyed BLAKE3 of many messages of equal length, or many blocks of one output stream, a pack at a time.
 
 A proof hashes about 15,000 short messages, and one library call for each would cost more than the rest
-of the proof. Messages and digests are rows of little-endian 32-bit words.
+of the proof. Messages and digests consist of little-endian 32-bit words.
+
+The key of a message is its `domain`, as a little-endian integer. BLAKE3's tree mode is not implemented: each
+further 1,024 bytes are hashed under the 32-byte digest of the previous ones as the key.
 """
 
-from typing import Any
-
 import numpy as np
-from numpy import uint32, uint64
 from numpy.typing import NDArray
 
-from peermean.crypto.modular import INPUT_MATRIX, INTEGER, compile_inline, compile_kernel
+from peermean.crypto.modular import (
+    INPUT_MATRIX,
+    INPUT_VECTOR,
+    INTEGER,
+    allocate_matrix,
+    compile_inline,
+    compile_kernel,
+)
+from peermean.crypto.simd import PACK_SIZE, Words, add_words, load_pack, rotate_right, store_pack, xor_words
 
+WordVector = NDArray[np.uint32]
 WordMatrix = NDArray[np.uint32]
 
 # 224-bit digests: two of them fit one compression, and finding a collision takes 2^112 evaluations.
 DIGEST_WORD_COUNT = 7
+BLOCK_WORD_COUNT = 16
 
-_BATCH_SIZE = 32
-_BLOCK_WORD_COUNT = 16
-_INITIAL_STATE = np.array(
-    [0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19], uint32
-)
-_MESSAGE_SCHEDULE = np.array(
+_CHUNK_WORD_COUNT = 256
+_KEY_WORD_COUNT = 8
+_WORD_TYPE = np.dtype("<u4")
+_CHUNK_START, _CHUNK_END, _ROOT, _KEYED_HASH = 1, 2, 8, 16
+_INITIALIZATION_VECTOR = (0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A)
+_COUNTER_OFFSETS = np.arange(PACK_SIZE, dtype=np.uint32)
+# The rows of a state that hold the message words of each round.
+_MESSAGE_SCHEDULE = BLOCK_WORD_COUNT + np.array(
     [
         [0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15],
-        [14, 10, 4, 8, 9, 15, 13, 6, 1, 12, 0, 2, 11, 7, 5, 3],
-        [11, 8, 12, 0, 5, 2, 15, 13, 10, 14, 3, 6, 7, 1, 9, 4],
-        [7, 9, 3, 1, 13, 12, 11, 14, 2, 6, 5, 10, 4, 0, 15, 8],
-        [9, 0, 5, 7, 2, 4, 10, 15, 14, 1, 11, 12, 6, 8, 3, 13],
-        [2, 12, 6, 10, 0, 11, 8, 3, 4, 13, 7, 5, 15, 14, 1, 9],
-        [12, 5, 1, 15, 14, 13, 4, 10, 0, 7, 6, 3, 9, 2, 8, 11],
-        [13, 11, 7, 14, 12, 1, 3, 9, 5, 0, 15, 4, 8, 6, 2, 10],
-        [6, 15, 14, 9, 11, 3, 0, 8, 12, 2, 13, 7, 1, 4, 10, 5],
-        [10, 2, 8, 4, 7, 6, 1, 5, 15, 11, 9, 14, 3, 12, 13, 0],
-    ]
+        [2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8],
+        [3, 4, 10, 12, 13, 2, 7, 14, 6, 5, 9, 0, 11, 15, 8, 1],
+        [10, 7, 12, 9, 14, 3, 13, 15, 4, 0, 11, 2, 5, 8, 1, 6],
+        [12, 13, 9, 11, 15, 10, 14, 8, 7, 2, 5, 3, 0, 1, 6, 4],
+        [9, 14, 11, 5, 8, 12, 15, 1, 13, 3, 0, 10, 2, 6, 4, 7],
+        [11, 15, 5, 0, 1, 9, 8, 6, 14, 10, 2, 12, 3, 4, 7, 13],
+    ],
+    np.uint8,
 )
 
-# One flat buffer holds 16 work words, 16 message words and 8 chaining words, each for a whole batch.
-# Constant offsets let LLVM prove that the words do not alias, which it needs in order to vectorize.
-_BLOCK = 16 * _BATCH_SIZE
-_CHAIN = 32 * _BATCH_SIZE
-_BUFFER_SIZE = 40 * _BATCH_SIZE
+
+def decode_key(key: bytes) -> WordVector:
+    if len(key) != 4 * _KEY_WORD_COUNT:
+        raise ValueError(f"key has {len(key)} bytes, expected {4 * _KEY_WORD_COUNT}")
+    return np.frombuffer(key, _WORD_TYPE)
 
 
 @compile_inline
-def _allocate_buffer() -> NDArray[uint32]:
-    """Allocate at a 64-byte boundary, so that no vector access spans two cache lines."""
-    buffer = np.zeros(_BUFFER_SIZE + 16, uint32)
-    return buffer[(64 - int(buffer.ctypes.data) % 64) // 4 :]
+def create_state() -> WordMatrix:
+    """Return rows for 16 output words, of which the first 8 are the chaining value, and 16 message words."""
+    return allocate_matrix(2 * BLOCK_WORD_COUNT, PACK_SIZE)
 
 
 @compile_inline
-def _rotate_right(word: Any, bit_count: int) -> uint32:
-    return uint32((uint32(word) >> uint32(bit_count)) | uint32(uint32(word) << uint32(32 - bit_count)))
+def _mix_words(
+    state: WordMatrix, round_index: int, step: int, a: Words, b: Words, c: Words, d: Words
+) -> tuple[Words, Words, Words, Words]:
+    """Apply the function G of the BLAKE3 specification."""
+    a = add_words(add_words(a, load_pack(state, (_MESSAGE_SCHEDULE[round_index, 2 * step], 0))), b)
+    d = rotate_right(xor_words(d, a), 16)
+    c = add_words(c, d)
+    b = rotate_right(xor_words(b, c), 12)
+    a = add_words(add_words(a, load_pack(state, (_MESSAGE_SCHEDULE[round_index, 2 * step + 1], 0))), b)
+    d = rotate_right(xor_words(d, a), 8)
+    c = add_words(c, d)
+    return a, rotate_right(xor_words(b, c), 7), c, d
 
 
 @compile_inline
-def _mix_words(buffer: NDArray[uint32], round_index: int, step: int, a: int, b: int, c: int, d: int) -> None:
-    """Apply the function G of RFC 7693 to the work words `a`, `b`, `c` and `d`."""
-    # The mask changes no value; it tells LLVM that the message words cannot alias the work words.
-    first_word = _BLOCK + (_MESSAGE_SCHEDULE[round_index, 2 * step] & 15) * _BATCH_SIZE
-    second_word = _BLOCK + (_MESSAGE_SCHEDULE[round_index, 2 * step + 1] & 15) * _BATCH_SIZE
-    for lane in range(_BATCH_SIZE):
-        word_a = buffer[a * _BATCH_SIZE + lane]
-        word_b = buffer[b * _BATCH_SIZE + lane]
-        word_c = buffer[c * _BATCH_SIZE + lane]
-        word_d = buffer[d * _BATCH_SIZE + lane]
-        word_a = uint32(word_a + word_b + buffer[first_word + lane])
-        word_d = _rotate_right(word_d ^ word_a, 16)
-        word_c = uint32(word_c + word_d)
-        word_b = _rotate_right(word_b ^ word_c, 12)
-        word_a = uint32(word_a + word_b + buffer[second_word + lane])
-        word_d = _rotate_right(word_d ^ word_a, 8)
-        word_c = uint32(word_c + word_d)
-        buffer[a * _BATCH_SIZE + lane] = word_a
-        buffer[b * _BATCH_SIZE + lane] = _rotate_right(word_b ^ word_c, 7)
-        buffer[c * _BATCH_SIZE + lane] = word_c
-        buffer[d * _BATCH_SIZE + lane] = word_d
+def _load_four_rows(state: WordMatrix, row: int) -> tuple[Words, Words, Words, Words]:
+    first, second = load_pack(state, (row, 0)), load_pack(state, (row + 1, 0))
+    return first, second, load_pack(state, (row + 2, 0)), load_pack(state, (row + 3, 0))
 
 
 @compile_inline
-def _compress_blocks(buffer: NDArray[uint32], byte_count: int, is_last: bool) -> None:
-    """Absorb the blocks into the chaining values; `byte_count` includes these blocks."""
-    for index in range(8 * _BATCH_SIZE):
-        buffer[index] = buffer[_CHAIN + index]
-    for word in range(8):
-        constant = _INITIAL_STATE[word] ^ (byte_count if word == 4 else 0)
-        constant ^= 0xFFFFFFFF if word == 6 and is_last else 0
-        for lane in range(_BATCH_SIZE):
-            buffer[(8 + word) * _BATCH_SIZE + lane] = constant
+def _compress_blocks(state: WordMatrix, counters: Words, byte_count: int, flags: int) -> None:
+    """Compute the output words of `state` from its chaining value and its `byte_count` message bytes."""
+    for word, value in enumerate((*_INITIALIZATION_VECTOR, 0, 0, byte_count, flags | _KEYED_HASH)):
+        store_pack(state, (8 + word, 0), value)
+    store_pack(state, (12, 0), counters)
+    a0, a1, a2, a3 = _load_four_rows(state, 0)
+    b0, b1, b2, b3 = _load_four_rows(state, 4)
+    c0, c1, c2, c3 = _load_four_rows(state, 8)
+    d0, d1, d2, d3 = _load_four_rows(state, 12)
     for round_index in range(len(_MESSAGE_SCHEDULE)):
-        _mix_words(buffer, round_index, 0, 0, 4, 8, 12)
-        _mix_words(buffer, round_index, 1, 1, 5, 9, 13)
-        _mix_words(buffer, round_index, 2, 2, 6, 10, 14)
-        _mix_words(buffer, round_index, 3, 3, 7, 11, 15)
-        _mix_words(buffer, round_index, 4, 0, 5, 10, 15)
-        _mix_words(buffer, round_index, 5, 1, 6, 11, 12)
-        _mix_words(buffer, round_index, 6, 2, 7, 8, 13)
-        _mix_words(buffer, round_index, 7, 3, 4, 9, 14)
-    for index in range(8 * _BATCH_SIZE):
-        buffer[_CHAIN + index] ^= buffer[index] ^ buffer[8 * _BATCH_SIZE + index]
+        a0, b0, c0, d0 = _mix_words(state, round_index, 0, a0, b0, c0, d0)
+        a1, b1, c1, d1 = _mix_words(state, round_index, 1, a1, b1, c1, d1)
+        a2, b2, c2, d2 = _mix_words(state, round_index, 2, a2, b2, c2, d2)
+        a3, b3, c3, d3 = _mix_words(state, round_index, 3, a3, b3, c3, d3)
+        a0, b1, c2, d3 = _mix_words(state, round_index, 4, a0, b1, c2, d3)
+        a1, b2, c3, d0 = _mix_words(state, round_index, 5, a1, b2, c3, d0)
+        a2, b3, c0, d1 = _mix_words(state, round_index, 6, a2, b3, c0, d1)
+        a3, b0, c1, d2 = _mix_words(state, round_index, 7, a3, b0, c1, d2)
+    low_words, high_words = (a0, a1, a2, a3, b0, b1, b2, b3), (c0, c1, c2, c3, d0, d1, d2, d3)
+    for word in range(8):
+        store_pack(state, (8 + word, 0), xor_words(high_words[word], load_pack(state, (word, 0))))
+        store_pack(state, (word, 0), xor_words(low_words[word], high_words[word]))
 
 
 @compile_inline
-def _load_words(buffer: NDArray[uint32], messages: WordMatrix, first: int, count: int, start: int) -> None:
-    """Transpose words `start` to `start` + 15 of `count` messages, as far as those words exist."""
-    for word in range(max(0, -start), min(_BLOCK_WORD_COUNT, messages.shape[1] - start)):
-        target, source = uint64(_BLOCK + word * _BATCH_SIZE), uint64(start + word)
-        for lane in range(uint64(count)):
-            buffer[target + lane] = messages[uint64(first) + lane, source]
+def _hash_pack(state: WordMatrix, messages: WordMatrix, column: int, domain: int) -> None:
+    """Set the output words of `state` to the digests of `PACK_SIZE` columns, from `column` on."""
+    for word in range(_KEY_WORD_COUNT):
+        store_pack(state, (word, 0), 0 if word else domain)
+    for start in range(0, len(messages), BLOCK_WORD_COUNT):
+        end = min(start + BLOCK_WORD_COUNT, len(messages))
+        for word in range(BLOCK_WORD_COUNT):
+            if start + word < end:
+                store_pack(state, (BLOCK_WORD_COUNT + word, 0), load_pack(messages, (start + word, column)))
+            else:
+                store_pack(state, (BLOCK_WORD_COUNT + word, 0), 0)
+        flags = 0 if start % _CHUNK_WORD_COUNT else _CHUNK_START
+        if end == len(messages) or end % _CHUNK_WORD_COUNT == 0:
+            flags |= _CHUNK_END | _ROOT
+        _compress_blocks(state, 0, 4 * (end - start), flags)
+
+
+@compile_kernel(INPUT_MATRIX, INTEGER)
+def hash_columns(messages: WordMatrix, domain: int) -> WordMatrix:
+    """Return a column with the digest of each column of `messages`."""
+    if messages.shape[1] % PACK_SIZE or not len(messages):
+        raise ValueError("messages must have at least one row and a multiple of 16 columns")
+    state, digests = create_state(), allocate_matrix(DIGEST_WORD_COUNT, messages.shape[1])
+    for column in range(0, messages.shape[1], PACK_SIZE):
+        _hash_pack(state, messages, column, domain)
+        for word in range(DIGEST_WORD_COUNT):
+            store_pack(digests, (word, column), load_pack(state, (word, 0)))
+    return digests
 
 
 @compile_kernel(INPUT_MATRIX, INPUT_MATRIX, INTEGER)
-def hash_rows(prefixes: WordMatrix, suffixes: WordMatrix, node_depth: int) -> WordMatrix:
-    """Hash each row of `prefixes` followed by the same row of `suffixes`.
-
-    The result equals `hashlib.blake2s(message, digest_size=28, node_depth=node_depth)`.
-    """
-    initial_state = _INITIAL_STATE.copy()
-    initial_state[0] ^= 0x01010000 | 4 * DIGEST_WORD_COUNT
-    initial_state[3] ^= node_depth << 16
-    word_count = prefixes.shape[1] + suffixes.shape[1]
-    digests = np.empty((len(prefixes), DIGEST_WORD_COUNT), uint32)
-    buffer = _allocate_buffer()
-    for first in range(0, len(prefixes), _BATCH_SIZE):
-        count = min(_BATCH_SIZE, len(prefixes) - first)
-        for index in range(8 * _BATCH_SIZE):
-            buffer[_CHAIN + index] = initial_state[index // _BATCH_SIZE]
-        for start in range(0, word_count, _BLOCK_WORD_COUNT):
-            end = min(start + _BLOCK_WORD_COUNT, word_count)
-            for index in range((end - start) * _BATCH_SIZE, _BLOCK_WORD_COUNT * _BATCH_SIZE):
-                buffer[_BLOCK + index] = 0
-            _load_words(buffer, prefixes, first, count, start)
-            _load_words(buffer, suffixes, first, count, start - prefixes.shape[1])
-            _compress_blocks(buffer, 4 * end, end == word_count)
-        for lane in range(count):
+def hash_rows(prefixes: WordMatrix, suffixes: WordMatrix, domain: int) -> WordMatrix:
+    """Return a row with the digest of each row of `prefixes` followed by the same row of `suffixes`."""
+    (message_count, prefix_length), suffix_length = prefixes.shape, suffixes.shape[1]
+    state, columns = create_state(), allocate_matrix(prefix_length + suffix_length, PACK_SIZE)
+    digests = np.empty((message_count + PACK_SIZE, DIGEST_WORD_COUNT), np.uint32)
+    for first in range(0, message_count, PACK_SIZE):
+        for offset in range(min(PACK_SIZE, message_count - first)):
+            for word in range(prefix_length):
+                columns[word, offset] = prefixes[first + offset, word]
+            for word in range(suffix_length):
+                columns[prefix_length + word, offset] = suffixes[first + offset, word]
+        _hash_pack(state, columns, 0, domain)
+        for offset in range(PACK_SIZE):
             for word in range(DIGEST_WORD_COUNT):
-                digests[first + lane, word] = buffer[_CHAIN + word * _BATCH_SIZE + lane]
-    return digests
+                digests[first + offset, word] = state[word, offset]
+    return digests[:message_count]
+
+
+@compile_inline
+def compute_stream_blocks(state: WordMatrix, key: WordVector, first_block: int) -> None:
+    """Set output column i of `state` to block (`first_block` + i) mod 2^32 of `blake3(key=key)`."""
+    for word in range(_KEY_WORD_COUNT):
+        store_pack(state, (word, 0), key[word])
+    for word in range(BLOCK_WORD_COUNT):
+        store_pack(state, (BLOCK_WORD_COUNT + word, 0), 0)
+    counters = add_words(load_pack(_COUNTER_OFFSETS, 0), first_block)
+    _compress_blocks(state, counters, 0, _CHUNK_START | _CHUNK_END | _ROOT)
+
+
+@compile_kernel(INPUT_VECTOR, INTEGER, INTEGER, INTEGER)
+def find_stream_block(key: WordVector, bound: int, start: int, stop: int) -> int:
+    """Return the first block in `range(start, stop)` whose first word is below `bound`, or else `stop`."""
+    state = create_state()
+    for first_block in range(start, stop, PACK_SIZE):
+        compute_stream_blocks(state, key, first_block)
+        for offset in range(PACK_SIZE):
+            if state[0, offset] < bound:
+                return min(first_block + offset, stop)
+    return stop

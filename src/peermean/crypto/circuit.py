@@ -153,7 +153,7 @@ class Circuit:
     @cached_property
     def constraint_system(self) -> ConstraintSystem:
         """The compiled form. It replaces the blocks' constraints, which hold large per-lane constants."""
-        system = ConstraintSystem(self._all_blocks, self.parameters.row_length, self.output_length)
+        system = ConstraintSystem(self._all_blocks, self.parameters, self.output_length)
         for block in self._blocks:
             # Deleted rather than cleared, so that a second compilation fails instead of omitting them.
             del block.constraints

@@ -23,8 +23,6 @@ from peermean.crypto.field import (
     FieldVector,
     add_vectors,
     encode_vector,
-    multiply_vectors,
-    reduce_integers,
 )
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.modular import (
@@ -32,6 +30,7 @@ from peermean.crypto.modular import (
     INTEGER,
     MONTGOMERY_RADIX,
     add_elements,
+    allocate_matrix,
     compile_kernel,
     compute_shoup_quotient,
     multiply_elements,
@@ -39,6 +38,8 @@ from peermean.crypto.modular import (
     multiply_shoup,
 )
 from peermean.crypto.polynomials import interpolate_polynomials
+from peermean.crypto.proof_parameters import ProofParameters
+from peermean.crypto.simd import PACK_SIZE, load_pack, store_pack
 
 # The columns of a term table: the index of the sum, the scalar, and the two row indexes.
 _Term = tuple[int, int, int, int]
@@ -67,11 +68,13 @@ class _Chunk:
 class ConstraintSystem:
     """The term tables and public rows of `blocks`. `digest` identifies the statement."""
 
-    def __init__(self, blocks: Sequence[BlockDefinition], row_length: int, output_length: int) -> None:
-        self.row_length = row_length
+    def __init__(
+        self, blocks: Sequence[BlockDefinition], parameters: ProofParameters, output_length: int
+    ) -> None:
+        row_length = self.row_length = parameters.row_length
         self.output_length = output_length
         self._chunks = _split_blocks(blocks, row_length)
-        self.row_count = self._chunks[-1].rows.stop
+        self.row_count = parameters.row_count
         compiler = _Compiler(self.row_count, row_length)
         for chunk in self._chunks:
             compiler.add_chunk(blocks[chunk.block_index], chunk)
@@ -81,6 +84,7 @@ class ConstraintSystem:
         self._output_terms = np.array(compiler.output_terms, np.uint32).reshape(-1, 4)
         self._constraint_terms = np.array(compiler.constraint_terms, np.uint32).reshape(-1, 4)
         self._derived_rows = compiler.derived_rows
+        self._derived_terms = np.array(compiler.derived_terms, np.uint32).reshape(-1, 4)
         tables = (self.public_rows, self._output_offsets, self._output_terms, self._constraint_terms)
         self.digest = compute_digest(
             "constraint-system", self.row_count, row_length, output_length, *map(encode_vector, tables)
@@ -88,8 +92,8 @@ class ConstraintSystem:
 
     @cached_property
     def public_polynomials(self) -> FieldMatrix:
-        """The coefficients of the public rows, one column per row."""
-        return interpolate_polynomials(self.public_rows.T)
+        """The coefficients of the public rows."""
+        return interpolate_polynomials(self.public_rows)
 
     def build_rows(self, block_values: Sequence[FieldMatrix]) -> FieldMatrix:
         """Split the variables of each block into witness rows, and compute the derived variables."""
@@ -97,24 +101,20 @@ class ConstraintSystem:
         for chunk in self._chunks:
             values = block_values[chunk.block_index][:, chunk.lanes]
             rows[chunk.rows, : values.shape[1]] = values
-        if self._derived_rows:
-            row_indexes = list(self._derived_rows)
-            residuals = self.evaluate_residuals(rows)[list(self._derived_rows.values())]
-            rows[row_indexes] = add_vectors(rows[row_indexes], residuals)
+        residuals = _evaluate_terms(self._derived_terms, len(self._derived_rows), rows, self.public_rows)
+        rows[self._derived_rows] = add_vectors(rows[self._derived_rows], residuals)
         return rows
 
     def evaluate_constraints(self, witness_values: FieldMatrix, public_values: FieldMatrix) -> FieldMatrix:
         """Return one row per constraint, given the values of all rows at the same points."""
-        values = np.ascontiguousarray(np.concatenate((witness_values, public_values)))
-        return _evaluate_terms(self._constraint_terms, self.constraint_count, values)
+        return _evaluate_terms(self._constraint_terms, self.constraint_count, witness_values, public_values)
 
     def evaluate_residuals(self, rows: FieldMatrix) -> FieldMatrix:
         """Evaluate every constraint on every slot of the witness `rows`."""
         return self.evaluate_constraints(rows, self.public_rows)
 
     def compute_output(self, rows: FieldMatrix) -> FieldVector:
-        values = np.concatenate((rows, self.public_rows[:1]))
-        segments = _evaluate_terms(self._output_terms, len(self._output_offsets), values)
+        segments = _evaluate_terms(self._output_terms, len(self._output_offsets), rows, self.public_rows)
         output = np.zeros(self.output_length + self.row_length, np.uint32)
         for offset, segment in zip(self._output_offsets.tolist(), segments, strict=True):
             positions = slice(offset, offset + self.row_length)
@@ -123,13 +123,8 @@ class ConstraintSystem:
 
     def compute_row_weights(self, point: FieldVector) -> FieldMatrix:
         """Return the extension elements that combine the rows' fingerprints at `point` into the output's."""
-        segments, scalars, row_indexes, _ = self._output_terms.T
-        term_weights = multiply_vectors(
-            raise_extension_element(point, self._output_offsets)[:, segments], scalars
-        )
-        weights = np.zeros((EXTENSION_DEGREE, self.row_count), np.int64)
-        np.add.at(weights.T, row_indexes, term_weights.T)
-        return reduce_integers(weights)
+        segment_weights = raise_extension_element(point, self._output_offsets)
+        return _accumulate_row_weights(self._output_terms, segment_weights, self.row_count)
 
 
 def _split_blocks(blocks: Sequence[BlockDefinition], row_length: int) -> list[_Chunk]:
@@ -153,15 +148,18 @@ class _Compiler:
         self.constraint_terms: list[_Term] = []
         self.output_terms: list[_Term] = []
         self.output_offsets: list[int] = []
-        self.derived_rows: dict[int, int] = {}
+        self.derived_rows: list[int] = []
+        self.derived_terms: list[_Term] = []
         self.public_rows: dict[bytes, int] = {}
         self._ones_row = self._add_public_row(np.ones(row_length, np.uint32))
 
     def add_chunk(self, block: BlockDefinition, chunk: _Chunk) -> None:
+        constraints = [self._compile_expression(constraint, chunk) for constraint in block.constraints]
         for variable_index, constraint_index in block.derived_variables.items():
-            self.derived_rows[chunk.rows.start + variable_index] = self.constraint_count + constraint_index
-        for constraint in block.constraints:
-            self._add_constraint(self._compile_expression(constraint, chunk))
+            self.derived_terms += [(len(self.derived_rows), *term) for term in constraints[constraint_index]]
+            self.derived_rows.append(chunk.rows.start + variable_index)
+        for terms in constraints:
+            self._add_constraint(terms)
         is_padding = np.arange(self._row_length) >= chunk.lanes.stop - chunk.lanes.start
         for offset, expression in block.outputs:
             terms = self._compile_expression(expression, chunk)
@@ -189,8 +187,10 @@ class _Compiler:
             if (constants == constants[0]).all():
                 coefficient = int(constants[0])
             else:
-                coefficient = 1
-                rows.append(self._add_public_row(constants))
+                # The weights of most digits differ only by a power of two, and so share a public row.
+                used_bits = int(np.bitwise_or.reduce(constants))
+                coefficient = used_bits & -used_bits
+                rows.append(self._add_public_row(constants // coefficient))
         if coefficient and not rows:
             rows.append(self._add_public_row(np.ones(chunk.lanes.stop - chunk.lanes.start, np.uint32)))
         left_row, right_row, *_ = *rows, self._ones_row, self._ones_row
@@ -203,14 +203,31 @@ class _Compiler:
         return self.public_rows.setdefault(row.tobytes(), self._row_count + len(self.public_rows))
 
 
-@compile_kernel(INPUT_MATRIX, INTEGER, INPUT_MATRIX)
-def _evaluate_terms(terms: FieldMatrix, sum_count: int, values: FieldMatrix) -> FieldMatrix:
-    sums = np.zeros((sum_count, values.shape[1]), np.uint32)
+@compile_kernel(INPUT_MATRIX, INTEGER, INPUT_MATRIX, INPUT_MATRIX)
+def _evaluate_terms(
+    terms: FieldMatrix, sum_count: int, witness: FieldMatrix, public: FieldMatrix
+) -> FieldMatrix:
+    """Return the sums of `terms`. The length of the rows is a multiple of `PACK_SIZE`."""
+    sums = allocate_matrix(sum_count, witness.shape[1])
+    sums[:] = 0
     for term in terms:
-        total, left, right = sums[term[0]], values[term[2]], values[term[3]]
-        scalar = multiply_elements(term[1], MONTGOMERY_RADIX)
+        left = witness[term[2]] if term[2] < len(witness) else public[term[2] - len(witness)]
+        right = witness[term[3]] if term[3] < len(witness) else public[term[3] - len(witness)]
+        total, scalar = sums[term[0]], multiply_elements(term[1], MONTGOMERY_RADIX)
         shoup_quotient = compute_shoup_quotient(scalar)
-        for index in range(len(total)):
-            product = multiply_montgomery(left[index], right[index])
-            total[index] = add_elements(total[index], multiply_shoup(product, scalar, shoup_quotient))
+        for index in range(0, len(total), PACK_SIZE):
+            product = multiply_montgomery(load_pack(left, index), load_pack(right, index))
+            product = multiply_shoup(product, scalar, shoup_quotient)
+            store_pack(total, index, add_elements(load_pack(total, index), product))
     return sums
+
+
+@compile_kernel(INPUT_MATRIX, INPUT_MATRIX, INTEGER)
+def _accumulate_row_weights(terms: FieldMatrix, sum_weights: FieldMatrix, row_count: int) -> FieldMatrix:
+    """Return the weight of each witness row in the weighted total of the sums of the linear `terms`."""
+    weights = np.zeros((EXTENSION_DEGREE, row_count), np.uint32)
+    for term in terms:
+        for degree in range(EXTENSION_DEGREE):
+            product = multiply_elements(sum_weights[degree, term[0]], term[1])
+            weights[degree, term[2]] = add_elements(weights[degree, term[2]], product)
+    return weights

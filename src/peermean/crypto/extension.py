@@ -6,7 +6,7 @@ with 4 rows, one per coordinate.
 
 import numpy as np
 
-from peermean.crypto.field import FieldMatrix, FieldVector, compute_inner_products
+from peermean.crypto.field import FieldMatrix, FieldVector
 from peermean.crypto.modular import (
     INPUT_MATRIX,
     INPUT_VECTOR,
@@ -16,12 +16,21 @@ from peermean.crypto.modular import (
     add_multiple,
     compile_inline,
     compile_kernel,
+    compute_inner_product,
     multiply_elements,
 )
 
 EXTENSION_DEGREE = 4
 EXTENSION_ORDER = MODULUS**EXTENSION_DEGREE
 _NON_RESIDUE = 11
+
+
+@compile_inline
+def _add_monomial(total: FieldVector, coefficient: np.uint32, degree: int) -> None:
+    """Add `coefficient` * X^`degree` to the element `total`, for a `degree` below 8."""
+    if degree >= EXTENSION_DEGREE:
+        coefficient = multiply_elements(coefficient, _NON_RESIDUE)
+    total[degree % EXTENSION_DEGREE] = add_elements(total[degree % EXTENSION_DEGREE], coefficient)
 
 
 @compile_inline
@@ -51,11 +60,8 @@ def multiply_extension_elements(left: FieldVector, right: FieldVector) -> FieldV
     product = np.zeros(EXTENSION_DEGREE, np.uint32)
     for left_degree in range(EXTENSION_DEGREE):
         for right_degree in range(EXTENSION_DEGREE):
-            degree = left_degree + right_degree
             term = multiply_elements(left[left_degree], right[right_degree])
-            if degree >= EXTENSION_DEGREE:
-                term = multiply_elements(term, _NON_RESIDUE)
-            product[degree % EXTENSION_DEGREE] = add_elements(product[degree % EXTENSION_DEGREE], term)
+            _add_monomial(product, term, left_degree + right_degree)
     return product
 
 
@@ -89,12 +95,13 @@ def raise_extension_element(base: FieldVector, exponents: FieldVector) -> FieldM
     return powers.T.copy()
 
 
-def compute_extension_inner_product(left: FieldMatrix, right: FieldMatrix) -> FieldVector:
-    """Return the inner product of two vectors of extension elements."""
-    products = compute_inner_products(left, right).astype(np.uint64)
-    coordinates = np.zeros(2 * EXTENSION_DEGREE, np.uint64)
-    for degree, row in enumerate(products):
-        coordinates[degree : degree + EXTENSION_DEGREE] += row
-    low, high = coordinates.reshape(2, EXTENSION_DEGREE)
-    inner_product: FieldVector = ((low + _NON_RESIDUE * high) % MODULUS).astype(np.uint32)
-    return inner_product
+@compile_kernel(INPUT_MATRIX, INPUT_VECTOR)
+def evaluate_extension_polynomial(coefficients: FieldMatrix, point: FieldVector) -> FieldVector:
+    """Return the sum of `coefficients`[i] * `point`^i."""
+    powers = compute_extension_powers(point, coefficients.shape[1])
+    value = np.zeros(EXTENSION_DEGREE, np.uint32)
+    for left_degree in range(len(coefficients)):
+        for right_degree in range(len(powers)):
+            term = compute_inner_product(coefficients[left_degree], powers[right_degree])
+            _add_monomial(value, term, left_degree + right_degree)
+    return value

@@ -7,10 +7,10 @@ arguments.
 from collections.abc import Iterable, Sequence
 
 import numpy as np
-from blake3 import blake3
 from numpy import uint64
 from numpy.typing import ArrayLike, NDArray
 
+from peermean.crypto.batch_hashing import BLOCK_WORD_COUNT, compute_stream_blocks, create_state, decode_key
 from peermean.crypto.modular import (
     INPUT_MATRIX,
     INPUT_VECTOR,
@@ -21,6 +21,7 @@ from peermean.crypto.modular import (
     compute_inner_product,
 )
 from peermean.crypto.modular import MODULUS as MODULUS
+from peermean.crypto.simd import PACK_SIZE, load_pack, mask_words, store_words_below
 
 FieldVector = NDArray[np.uint32]
 FieldMatrix = NDArray[np.uint32]
@@ -92,18 +93,12 @@ def multiply_matrices(left: FieldMatrix, right: FieldMatrix) -> FieldMatrix:
 def expand_seed(seed: bytes, length: int) -> FieldVector:
     """Derive `length` uniform elements from a 32-byte `seed`; a shorter result is a prefix.
 
-    The elements are the 31-bit words of the keyed BLAKE3 output stream that are below `MODULUS`.
+    The elements are the 31-bit words below `MODULUS` of the BLAKE3 output stream with the key `seed`. Each
+    group of 16 blocks of 16 words is read in transposed order.
     """
-    stream = blake3(b"peermean/expand-seed", key=seed)
-    elements = np.empty(length, np.uint32)
-    filled_count = stream_offset = 0
-    while filled_count < length:
-        # One word in 16 is rejected, so the margin makes a second iteration rare.
-        byte_count = ELEMENT_SIZE * ((length - filled_count) * 13 // 12 + 12)
-        words = np.frombuffer(stream.digest(byte_count, seek=stream_offset), _WIRE_TYPE)
-        filled_count = _append_canonical_words(elements, filled_count, words)
-        stream_offset += byte_count
-    return elements
+    elements = np.empty(length + PACK_SIZE, np.uint32)
+    _sample_elements(elements, length, decode_key(seed))
+    return elements[:length]
 
 
 def encode_vector(vector: FieldVector) -> bytes:
@@ -154,11 +149,14 @@ def _multiply_matrices(left: FieldMatrix, right: FieldMatrix) -> FieldMatrix:
 
 
 @compile_kernel(VECTOR, INTEGER, INPUT_VECTOR)
-def _append_canonical_words(elements: FieldVector, filled_count: int, words: FieldVector) -> int:
-    for word in words:
-        if filled_count == len(elements):
-            break
-        candidate = word & 0x7FFFFFFF
-        elements[uint64(filled_count)] = candidate
-        filled_count += candidate < MODULUS
-    return filled_count
+def _sample_elements(elements: FieldVector, length: int, key: FieldVector) -> None:
+    """Fill the first `length` of `elements`, and overwrite at most `PACK_SIZE` more."""
+    state = create_state()
+    filled_count = block_index = 0
+    while filled_count < length:
+        compute_stream_blocks(state, key, block_index)
+        block_index += PACK_SIZE
+        for word in range(BLOCK_WORD_COUNT):
+            if filled_count < length:
+                candidates = mask_words(load_pack(state, (word, 0)), 0x7FFFFFFF)
+                filled_count += store_words_below(elements, filled_count, candidates, MODULUS)

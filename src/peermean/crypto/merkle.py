@@ -1,46 +1,62 @@
-"""Merkle forests over salted leaves.
+"""Merkle forests over the columns of a matrix.
 
-A level is a matrix with one digest per row. All trees of a forest have the same depth and are stored
-side by side, so nodes 2i and 2i + 1 of a level are the children of node i of the next. Each digest is
-bound to its height by BLAKE2's `node_depth` parameter, so a leaf cannot pose as an inner node.
+A level is a matrix with one digest per column. All trees of a forest have the same depth and are stored
+side by side, so nodes 2i and 2i + 1 of a level are the children of node i of the next. The number of trees is
+a multiple of `PACK_SIZE`. A node's height is the key of its hash, so a leaf cannot pose as an inner node.
 """
 
 from collections.abc import Sequence
 
 import numpy as np
-from numpy.typing import NDArray
 
-from peermean.crypto.batch_hashing import WordMatrix, hash_rows
-
-
-def hash_leaves(salts: WordMatrix, values: WordMatrix) -> WordMatrix:
-    """Return the level of height 0, with one leaf for each row of `salts` and `values`."""
-    return hash_rows(np.ascontiguousarray(salts), np.ascontiguousarray(values), 0)
+from peermean.crypto.batch_hashing import DIGEST_WORD_COUNT, WordMatrix, WordVector, hash_columns
+from peermean.crypto.modular import INPUT_MATRIX, INPUT_VECTOR, allocate_matrix, compile_kernel
+from peermean.crypto.simd import PACK_SIZE, deinterleave_packs, load_pack, store_pack
 
 
-def build_levels(leaves: WordMatrix, depth: int) -> list[WordMatrix]:
-    """Return the levels of heights 0 to `depth`; the last holds the roots."""
-    levels = [leaves]
-    for height in range(1, depth + 1):
-        levels.append(_hash_children(levels[-1].reshape(len(levels[-1]) // 2, -1), height))
+def hash_leaves(columns: WordMatrix) -> WordMatrix:
+    """Return the level of height 0."""
+    return hash_columns(columns, 0)
+
+
+def build_levels(nodes: WordMatrix, first_height: int, last_height: int) -> list[WordMatrix]:
+    """Return the levels from `nodes`, which have `first_height`, to `last_height` inclusive."""
+    levels = [nodes]
+    for height in range(first_height, last_height):
+        levels.append(hash_columns(_pair_siblings(levels[-1]), height + 1))
     return levels
 
 
-def get_paths(levels: Sequence[WordMatrix], indexes: NDArray[np.int64]) -> list[WordMatrix]:
+def get_paths(levels: Sequence[WordMatrix], indexes: WordVector) -> list[WordMatrix]:
     """Return, for each of `levels`, the siblings on the paths from nodes `indexes` of the first level."""
-    return [level[(indexes >> height) ^ 1] for height, level in enumerate(levels)]
+    return [level.take((indexes >> height) ^ 1, axis=1) for height, level in enumerate(levels)]
 
 
-def compute_roots(leaves: WordMatrix, indexes: NDArray[np.int64], paths: NDArray[np.uint32]) -> WordMatrix:
-    """Return the root that each leaf leads to; `paths` holds one matrix of siblings per height."""
-    nodes = leaves
-    path_bits = (indexes >> np.arange(len(paths))[:, np.newaxis] & 1).astype(bool)[:, :, np.newaxis]
-    for height, (siblings, is_right_child) in enumerate(zip(paths, path_bits, strict=True)):
-        nodes = hash_rows(
-            np.where(is_right_child, siblings, nodes), np.where(is_right_child, nodes, siblings), height + 1
-        )
+@compile_kernel(INPUT_MATRIX, INPUT_VECTOR, INPUT_MATRIX)
+def compute_roots(leaves: WordMatrix, indexes: WordVector, paths: WordMatrix) -> WordMatrix:
+    """Return the root that each leaf leads to; `paths` is the concatenated result of `get_paths`."""
+    nodes = leaves.copy()
+    children = allocate_matrix(2 * DIGEST_WORD_COUNT, len(indexes))
+    for height in range(len(paths) // DIGEST_WORD_COUNT):
+        for word in range(DIGEST_WORD_COUNT):
+            for tree in range(len(indexes)):
+                node, sibling = nodes[word, tree], paths[height * DIGEST_WORD_COUNT + word, tree]
+                is_right_child = indexes[tree] & np.uint32(1 << height)
+                children[word, tree] = sibling if is_right_child else node
+                children[DIGEST_WORD_COUNT + word, tree] = node if is_right_child else sibling
+        nodes = hash_columns(children, height + 1)
     return nodes
 
 
-def _hash_children(children: WordMatrix, height: int) -> WordMatrix:
-    return hash_rows(children, np.empty((len(children), 0), np.uint32), height)
+@compile_kernel(INPUT_MATRIX)
+def _pair_siblings(level: WordMatrix) -> WordMatrix:
+    """Return one column for each parent: the digest of its left child, then that of its right child."""
+    pairs = allocate_matrix(2 * DIGEST_WORD_COUNT, level.shape[1] // 2)
+    for word in range(DIGEST_WORD_COUNT):
+        for parent in range(0, pairs.shape[1] - PACK_SIZE + 1, PACK_SIZE):
+            left, right = deinterleave_packs(
+                load_pack(level, (word, 2 * parent)), load_pack(level, (word, 2 * parent + PACK_SIZE))
+            )
+            store_pack(pairs, (word, parent), left)
+            store_pack(pairs, (DIGEST_WORD_COUNT + word, parent), right)
+    return pairs

@@ -1,23 +1,36 @@
-"""Scalar arithmetic modulo the BabyBear prime, for use inside numba kernels.
+"""Arithmetic modulo the BabyBear prime, for use inside numba kernels.
 
-Every function is branch-free and inlined, so that LLVM vectorizes the calling loop. Numba widens
-32-bit operands to 64 bits; the explicit `uint32` casts let LLVM narrow them again. Operands and
-results are canonical (below `MODULUS`) unless stated otherwise.
+Every function is branch-free and inlined. Those on `Words` accept both single elements and SIMD packs.
+Operands and results are canonical (below `MODULUS`) unless stated otherwise.
 
-Numba's cache tracks only the file that defines a kernel: after editing this module, delete the
-package's `__pycache__` directory.
+Numba's cache tracks only the file that defines a kernel: after editing a function that the kernels of
+another module call, delete the package's `__pycache__` directory.
 """
 
 from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
 import numba
+import numpy as np
 from numpy import uint32, uint64
 from numpy.typing import NDArray
+
+from peermean.crypto.simd import (
+    PACK_SIZE,
+    Words,
+    add_words,
+    load_pack,
+    multiply_high,
+    multiply_low,
+    select_minimum,
+    store_pack,
+    subtract_words,
+)
 
 MODULUS = 15 * 2**27 + 1
 MONTGOMERY_RADIX = 2**32 % MODULUS
 _MODULUS_INVERSE = pow(MODULUS, -1, 2**32)
+_RADIX_SHOUP_QUOTIENT = (MONTGOMERY_RADIX << 32) // MODULUS
 
 # Argument types of kernels. Inputs are read-only so that they accept views of `bytes`.
 VECTOR = numba.types.Array(numba.uint32, 1, "C")
@@ -41,20 +54,28 @@ def compile_inline(function: _Function) -> _Function:
 
 
 @compile_inline
-def reduce_once(value: Any) -> uint32:
+def allocate_matrix(row_count: int, column_count: int) -> NDArray[uint32]:
+    """Allocate without initializing, and aligned so that no pack spans two cache lines."""
+    words = np.empty(row_count * column_count + PACK_SIZE, uint32)
+    start = -np.int64(words.ctypes.data) // words.itemsize % PACK_SIZE
+    return words[start : start + row_count * column_count].reshape(row_count, column_count)
+
+
+@compile_inline
+def reduce_once(value: Words) -> Words:
     """Reduce `value`, which is below 2 * MODULUS after truncation to 32 bits."""
-    return min(uint32(value), uint32(uint32(value) - uint32(MODULUS)))
+    return select_minimum(value, subtract_words(value, MODULUS))
 
 
 @compile_inline
-def add_elements(left: Any, right: Any) -> uint32:
-    return reduce_once(uint32(left) + uint32(right))
+def add_elements(left: Words, right: Words) -> Words:
+    return reduce_once(add_words(left, right))
 
 
 @compile_inline
-def subtract_elements(left: Any, right: Any) -> uint32:
-    difference = uint32(uint32(left) - uint32(right))
-    return min(difference, uint32(difference + uint32(MODULUS)))
+def subtract_elements(left: Words, right: Words) -> Words:
+    difference = subtract_words(left, right)
+    return select_minimum(difference, add_words(difference, MODULUS))
 
 
 @compile_inline
@@ -64,23 +85,23 @@ def multiply_elements(left: Any, right: Any) -> uint32:
 
 
 @compile_inline
-def compute_shoup_quotient(factor: Any) -> uint32:
-    return uint32((uint64(factor) << uint64(32)) // uint64(MODULUS))
-
-
-@compile_inline
-def multiply_shoup(value: Any, factor: Any, shoup_quotient: Any) -> uint32:
+def multiply_shoup(value: Words, factor: Words, shoup_quotient: Words) -> Words:
     """Multiply any 32-bit `value` by `factor`, given `compute_shoup_quotient(factor)`."""
-    quotient = uint32((uint64(value) * uint64(shoup_quotient)) >> uint64(32))
-    return reduce_once(uint32(uint32(value) * uint32(factor)) - uint32(quotient * uint32(MODULUS)))
+    quotient = multiply_high(value, shoup_quotient)
+    return reduce_once(subtract_words(multiply_low(value, factor), multiply_low(quotient, MODULUS)))
 
 
 @compile_inline
-def multiply_montgomery(left: Any, right: Any) -> uint32:
+def compute_shoup_quotient(factor: Words) -> Words:
+    """Return factor * 2^32 // MODULUS, by subtracting the remainder and dividing exactly modulo 2^32."""
+    return multiply_low(multiply_shoup(factor, MONTGOMERY_RADIX, _RADIX_SHOUP_QUOTIENT), -_MODULUS_INVERSE)
+
+
+@compile_inline
+def multiply_montgomery(left: Words, right: Words) -> Words:
     """Return left * right / MONTGOMERY_RADIX."""
-    product = uint64(left) * uint64(right)
-    quotient = uint32(uint32(product) * uint32(_MODULUS_INVERSE))
-    return subtract_elements(product >> uint64(32), (uint64(quotient) * uint64(MODULUS)) >> uint64(32))
+    quotient = multiply_low(multiply_low(left, right), _MODULUS_INVERSE)
+    return subtract_elements(multiply_high(left, right), multiply_high(quotient, MODULUS))
 
 
 @compile_inline
@@ -102,5 +123,9 @@ def compute_inner_product(left: NDArray[uint32], right: NDArray[uint32]) -> uint
 def add_multiple(total: NDArray[uint32], vector: NDArray[uint32], factor: Any) -> None:
     """Add `factor` times `vector` to the prefix of `total` of the same length."""
     shoup_quotient = compute_shoup_quotient(factor)
-    for index in range(len(vector)):
+    packed_length = len(vector) - len(vector) % PACK_SIZE
+    for index in range(0, packed_length, PACK_SIZE):
+        product = multiply_shoup(load_pack(vector, index), factor, shoup_quotient)
+        store_pack(total, index, add_elements(load_pack(total, index), product))
+    for index in range(packed_length, len(vector)):
         total[index] = add_elements(total[index], multiply_shoup(vector[index], factor, shoup_quotient))

@@ -1,12 +1,13 @@
-"""Evaluation and interpolation of many polynomials at once, by number-theoretic transforms.
+"""Evaluation and interpolation of the rows of a matrix as polynomials, by number-theoretic transforms.
 
 Points are addressed by index into one infinite sequence, the roots of unity in bit-reversed order. For
 a power of two `size`, points 0 to `size` - 1 are the subgroup of that order, and each further aligned
-range of `size` points is a coset of it. The points of a coset are the roots of X^size - c, which a
-butterfly splits into X^(size / 2) - sqrt(c) and X^(size / 2) + sqrt(c).
+range of `size` points is a coset of it. Coset i consists of the roots of X^size - c, where c is point i.
+A butterfly splits it into the roots of X^(size / 2) - sqrt(c) and of X^(size / 2) + sqrt(c).
 
-Matrices have one column per polynomial, and one row per coefficient or point. All butterflies of one
-split then share a twiddle factor and form one contiguous loop.
+The transforms have constant geometry (Pease): a buffer holds the remainders of one polynomial modulo several
+cosets, ordered by degree and then by coset, and each stage combines its two halves and interleaves the
+results. Every stage therefore works on whole packs. Sizes are at least 2 * `PACK_SIZE`.
 """
 
 from functools import lru_cache
@@ -19,19 +20,20 @@ from peermean.crypto.modular import (
     INPUT_MATRIX,
     INPUT_VECTOR,
     INTEGER,
-    MATRIX,
     MODULUS,
     add_elements,
-    add_multiple,
+    allocate_matrix,
     compile_inline,
     compile_kernel,
     compute_shoup_quotient,
-    multiply_elements,
     multiply_shoup,
     subtract_elements,
 )
+from peermean.crypto.simd import PACK_SIZE, Words, deinterleave_packs, interleave_packs, load_pack, store_pack
 
 _GENERATOR = 31
+_INVERSE_GENERATOR = pow(_GENERATOR, -1, MODULUS)
+_LOG_PACK_SIZE = PACK_SIZE.bit_length() - 1
 
 
 def get_points(count: int) -> FieldVector:
@@ -39,41 +41,36 @@ def get_points(count: int) -> FieldVector:
     return _compute_points((count - 1).bit_length(), _GENERATOR)
 
 
-def evaluate_polynomials(coefficients: FieldMatrix, start: int, count: int, coset_size: int) -> FieldMatrix:
-    """Evaluate on points `start` to `start` + `count` - 1; `start` is a multiple of `coset_size`."""
-    coset_count = -(-count // coset_size)
-    values = np.empty((coset_count * coset_size, coefficients.shape[1]), np.uint32)
-    points = get_points(start + len(values))
-    _evaluate_cosets(values, np.ascontiguousarray(coefficients), points, start // coset_size, coset_size)
-    return values[:count]
+def evaluate_polynomials(coefficients: FieldMatrix, start: int, size: int) -> FieldMatrix:
+    """Evaluate on the coset of `size` points that begins at `start`."""
+    return _evaluate_coset(coefficients, get_points(start + size), start // size, _count_stages(size))
 
 
 def evaluate_samples(
-    coefficients: FieldMatrix,
-    indexes: NDArray[np.int64],
-    coset_size: int,
-    stratum_size: int,
-    run_size: int = 1,
+    coefficients: FieldMatrix, start: int, offsets: FieldVector, log_stratum_size: int, log_run_size: int = 0
 ) -> FieldMatrix:
-    """Evaluate on the aligned run of `run_size` points around each of `indexes`.
+    """Evaluate on the aligned run of 2^`log_run_size` points around each of the points `start` + `offsets`.
 
-    The indexes ascend, with at most one in each aligned range of `stratum_size` points. The transform is
-    pruned: inside a stratum, it follows only the half that contains the run.
+    Offset i lies in stratum i, the i-th range of 2^`log_stratum_size` points. Each `PACK_SIZE` strata must
+    form a coset. The transform is pruned: inside a stratum, it follows only the half that contains the run.
     """
-    points = get_points((int(indexes[-1]) // coset_size + 1) * coset_size)
-    coefficients = np.ascontiguousarray(coefficients)
-    return _evaluate_samples(
-        coefficients, points, indexes.astype(np.uint32), coset_size, stratum_size, run_size
-    )
+    if len(offsets) % PACK_SIZE:
+        raise ValueError(f"offsets has length {len(offsets)}, expected a multiple of {PACK_SIZE}")
+    points = get_points(start + (len(offsets) << log_stratum_size))
+    return _evaluate_samples(coefficients, points, start, offsets, log_stratum_size, log_run_size)
 
 
 def interpolate_polynomials(values: FieldMatrix, start: int = 0) -> FieldMatrix:
     """Return the coefficients of the polynomials with `values` on the coset that begins at `start`."""
-    size = len(values)
-    coefficients = combine_vectors([pow(size, -1, MODULUS)], [values])
-    inverse_points = _compute_points((start + size - 1).bit_length(), pow(_GENERATOR, -1, MODULUS))
-    _interpolate_coset(coefficients, inverse_points, start // size)
-    return coefficients
+    size = values.shape[1]
+    inverse_points = _compute_points((start + size - 1).bit_length(), _INVERSE_GENERATOR)
+    return _interpolate_coset(values, inverse_points, start // size, _count_stages(size))
+
+
+def _count_stages(size: int) -> int:
+    if size <= PACK_SIZE or size.bit_count() != 1:
+        raise ValueError(f"size is {size}, expected a power of two above {PACK_SIZE}")
+    return size.bit_length() - 1
 
 
 @lru_cache(maxsize=32)
@@ -87,82 +84,148 @@ def _compute_points(log_count: int, generator: int) -> FieldVector:
 
 
 @compile_inline
-def _split_coset(
-    data: FieldVector, coefficients: FieldVector, points: FieldVector, coset: int, part_count: int
-) -> None:
-    """Set each of `part_count` parts of `data` to the remainders modulo that part of `coset`.
+def _build_twiddles(points: FieldVector, cosets: NDArray[np.int64], stage_count: int) -> FieldMatrix:
+    """Return two rows for each stage that splits `cosets`: the twiddle factors and their Shoup quotients.
 
-    Both arrays are flattened matrices. With one part per point, the remainders are the values.
+    A stage has one factor for each coset that it splits. Fewer than `PACK_SIZE` are repeated to fill a pack.
     """
-    for index in range(min(len(data), len(coefficients))):
-        data[index] = coefficients[index]
-    data[len(coefficients) :] = 0
-    factor = points[coset]
-    for start in range(len(data), len(coefficients), len(data)):
-        add_multiple(data, coefficients[start : start + len(data)], factor)
-        factor = multiply_elements(factor, points[coset])
-    split_count = 1
-    while split_count < part_count:
-        half = len(data) // (2 * split_count)
-        for split in range(split_count):
-            twiddle = points[2 * (coset * split_count + split)]
-            shoup_quotient = compute_shoup_quotient(twiddle)
-            low, high = data[2 * split * half :], data[(2 * split + 1) * half :]
-            for index in range(half):
-                product = multiply_shoup(high[index], twiddle, shoup_quotient)
-                high[index] = subtract_elements(low[index], product)
-                low[index] = add_elements(low[index], product)
-        split_count *= 2
+    twiddles = allocate_matrix(2 * stage_count, max(len(cosets) << stage_count >> 1, PACK_SIZE))
+    for stage in range(stage_count):
+        count = max(len(cosets) << stage, PACK_SIZE)
+        for index in range(count):
+            coset = (cosets[index >> stage & len(cosets) - 1] << stage) + (index & (1 << stage) - 1)
+            twiddles[2 * stage, index] = points[2 * coset]
+        for index in range(0, count, PACK_SIZE):
+            quotients = compute_shoup_quotient(load_pack(twiddles, (2 * stage, index)))
+            store_pack(twiddles, (2 * stage + 1, index), quotients)
+    return twiddles
 
 
-@compile_kernel(MATRIX, INPUT_MATRIX, INPUT_VECTOR, INTEGER, INTEGER)
-def _evaluate_cosets(
-    values: FieldMatrix, coefficients: FieldMatrix, points: FieldVector, first_coset: int, coset_size: int
-) -> None:
-    cosets = values.reshape(-1, coset_size * values.shape[1])
-    for index in range(len(cosets)):
-        _split_coset(cosets[index], coefficients.reshape(-1), points, first_coset + index, coset_size)
+@compile_inline
+def _multiply_twiddles(pack: Words, twiddles: FieldMatrix, stage: int, index: int) -> Words:
+    return multiply_shoup(
+        pack, load_pack(twiddles, (2 * stage, index)), load_pack(twiddles, (2 * stage + 1, index))
+    )
 
 
-@compile_kernel(INPUT_MATRIX, INPUT_VECTOR, INPUT_VECTOR, INTEGER, INTEGER, INTEGER)
+@compile_inline
+def _reduce_polynomial(buffers: FieldMatrix, coefficients: FieldMatrix, row: int, constant: int) -> None:
+    """Set row 0 of `buffers`, of length n, to polynomial `row` modulo X^n - `constant`, by Horner's rule."""
+    size, coefficient_count = buffers.shape[1], coefficients.shape[1]
+    shoup_quotient = compute_shoup_quotient(constant)
+    packed_count = coefficient_count - coefficient_count % PACK_SIZE
+    for index in range(0, size, PACK_SIZE):
+        store_pack(buffers, (0, index), 0)
+    for index in range(packed_count, coefficient_count):
+        buffers[0, index & size - 1] = coefficients[row, index]
+    for index in range(packed_count - PACK_SIZE, -1, -PACK_SIZE):
+        pack, target = load_pack(coefficients, (row, index)), (0, index & size - 1)
+        if index + size < coefficient_count:
+            pack = add_elements(pack, multiply_shoup(load_pack(buffers, target), constant, shoup_quotient))
+        store_pack(buffers, target, pack)
+
+
+@compile_inline
+def _split_cosets(
+    buffers: FieldMatrix, source: int, size: int, coset_count: int, twiddles: FieldMatrix
+) -> int:
+    """Apply the stages of `twiddles` to `size` elements of row `source`; return the row of the result."""
+    for stage in range(len(twiddles) // 2):
+        index_mask = (coset_count << stage) - 1
+        for index in range(0, size // 2, PACK_SIZE):
+            low, high = load_pack(buffers, (source, index)), load_pack(buffers, (source, size // 2 + index))
+            product = _multiply_twiddles(high, twiddles, stage, index & index_mask)
+            first, second = interleave_packs(add_elements(low, product), subtract_elements(low, product))
+            store_pack(buffers, (1 - source, 2 * index), first)
+            store_pack(buffers, (1 - source, 2 * index + PACK_SIZE), second)
+        source = 1 - source
+    return source
+
+
+@compile_kernel(INPUT_MATRIX, INPUT_VECTOR, INTEGER, INTEGER)
+def _evaluate_coset(
+    coefficients: FieldMatrix, points: FieldVector, coset: int, stage_count: int
+) -> FieldMatrix:
+    size = 1 << stage_count
+    values, buffers = allocate_matrix(len(coefficients), size), allocate_matrix(2, size)
+    twiddles = _build_twiddles(points, np.full(1, coset), stage_count)
+    for row in range(len(coefficients)):
+        _reduce_polynomial(buffers, coefficients, row, points[coset])
+        source = _split_cosets(buffers, 0, size, 1, twiddles)
+        for index in range(0, size, PACK_SIZE):
+            store_pack(values, (row, index), load_pack(buffers, (source, index)))
+    return values
+
+
+@compile_kernel(INPUT_MATRIX, INPUT_VECTOR, INTEGER, INPUT_VECTOR, INTEGER, INTEGER)
 def _evaluate_samples(
     coefficients: FieldMatrix,
     points: FieldVector,
-    indexes: FieldVector,
-    coset_size: int,
-    stratum_size: int,
-    run_size: int,
+    start: int,
+    offsets: FieldVector,
+    log_stratum_size: int,
+    log_run_size: int,
 ) -> FieldMatrix:
-    width = coefficients.shape[1]
-    runs = np.empty((len(indexes), run_size * width), np.uint32)
-    data = np.empty(coset_size * width, np.uint32)
-    for sample, index in enumerate(indexes):
-        if sample == 0 or index // coset_size != indexes[sample - 1] // coset_size:
-            _split_coset(
-                data, coefficients.reshape(-1), points, index // coset_size, coset_size // stratum_size
-            )
-        remainder = data[index % coset_size // stratum_size * stratum_size * width :]
-        half = stratum_size // 2
-        while half >= run_size:
-            add_multiple(remainder, remainder[half * width : 2 * half * width], points[index // half])
-            half //= 2
-        _split_coset(runs[sample], remainder[: run_size * width], points, index // run_size, run_size)
-    return runs.reshape(-1, width)
+    size, pruned_size = PACK_SIZE << log_stratum_size, PACK_SIZE << log_run_size
+    values, buffers = (
+        allocate_matrix(len(coefficients), len(offsets) << log_run_size),
+        allocate_matrix(2, size),
+    )
+    # Row i holds the constants of the cosets of 2^i points that contain the samples.
+    constants = allocate_matrix(log_stratum_size, PACK_SIZE)
+    runs = np.empty(PACK_SIZE, np.int64)
+    for first in range(0, len(offsets), PACK_SIZE):
+        for sample in range(PACK_SIZE):
+            point_index = start + offsets[first + sample]
+            runs[sample] = point_index >> log_run_size
+            for level in range(log_stratum_size):
+                constants[level, sample] = points[point_index >> level]
+        coset = start // size + first // PACK_SIZE
+        stratum_twiddles = _build_twiddles(points, np.full(1, coset), _LOG_PACK_SIZE)
+        run_twiddles = _build_twiddles(points, runs, log_run_size)
+        for row in range(len(coefficients)):
+            _reduce_polynomial(buffers, coefficients, row, points[coset])
+            source = _split_cosets(buffers, 0, size, 1, stratum_twiddles)
+            for level in range(log_stratum_size - 1, log_run_size - 1, -1):
+                half, factors = PACK_SIZE << level, load_pack(constants, (level, 0))
+                quotients = compute_shoup_quotient(factors)
+                for index in range(0, half, PACK_SIZE):
+                    product = multiply_shoup(load_pack(buffers, (source, half + index)), factors, quotients)
+                    store_pack(
+                        buffers, (source, index), add_elements(load_pack(buffers, (source, index)), product)
+                    )
+            source = _split_cosets(buffers, source, pruned_size, PACK_SIZE, run_twiddles)
+            for index in range(0, pruned_size, PACK_SIZE):
+                store_pack(
+                    values, (row, (first << log_run_size) + index), load_pack(buffers, (source, index))
+                )
+    return values
 
 
-@compile_kernel(MATRIX, INPUT_VECTOR, INTEGER)
-def _interpolate_coset(values: FieldMatrix, inverse_points: FieldVector, coset: int) -> None:
-    """Invert the butterflies of `_split_coset` in place, up to a factor of the coset's size."""
-    data = values.reshape(-1)
-    split_count = len(values) // 2
-    while split_count:
-        half = len(data) // (2 * split_count)
-        for split in range(split_count):
-            twiddle = inverse_points[2 * (coset * split_count + split)]
-            shoup_quotient = compute_shoup_quotient(twiddle)
-            low, high = data[2 * split * half :], data[(2 * split + 1) * half :]
-            for index in range(half):
-                difference = subtract_elements(low[index], high[index])
-                low[index] = add_elements(low[index], high[index])
-                high[index] = multiply_shoup(difference, twiddle, shoup_quotient)
-        split_count //= 2
+@compile_kernel(INPUT_MATRIX, INPUT_VECTOR, INTEGER, INTEGER)
+def _interpolate_coset(
+    values: FieldMatrix, inverse_points: FieldVector, coset: int, stage_count: int
+) -> FieldMatrix:
+    """Invert the stages of `_split_cosets`, each up to a factor of 2, and divide by the coset's size."""
+    size = 1 << stage_count
+    coefficients, buffers = allocate_matrix(len(values), size), allocate_matrix(2, size)
+    twiddles = _build_twiddles(inverse_points, np.full(1, coset), stage_count)
+    inverse_size = MODULUS - (MODULUS - 1) // size
+    shoup_quotient = compute_shoup_quotient(inverse_size)
+    for row in range(len(values)):
+        for index in range(0, size, PACK_SIZE):
+            store_pack(buffers, (stage_count % 2, index), load_pack(values, (row, index)))
+        for stage in range(stage_count - 1, -1, -1):
+            source, index_mask = 1 - stage % 2, (1 << stage) - 1
+            for index in range(0, size // 2, PACK_SIZE):
+                even, odd = deinterleave_packs(
+                    load_pack(buffers, (source, 2 * index)),
+                    load_pack(buffers, (source, 2 * index + PACK_SIZE)),
+                )
+                high = _multiply_twiddles(subtract_elements(even, odd), twiddles, stage, index & index_mask)
+                store_pack(buffers, (1 - source, index), add_elements(even, odd))
+                store_pack(buffers, (1 - source, size // 2 + index), high)
+        for index in range(0, size, PACK_SIZE):
+            pack = multiply_shoup(load_pack(buffers, (0, index)), inverse_size, shoup_quotient)
+            store_pack(coefficients, (row, index), pack)
+    return coefficients

@@ -4,26 +4,26 @@ A proof contains no lengths or indexes. Every shape follows from the parameters 
 """
 
 import math
+from functools import lru_cache
+from itertools import accumulate
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from peermean.crypto.batch_hashing import DIGEST_WORD_COUNT, WordMatrix
+from peermean.crypto.batch_hashing import DIGEST_WORD_COUNT, WordMatrix, WordVector
 from peermean.crypto.extension import EXTENSION_DEGREE
 from peermean.crypto.field import ELEMENT_SIZE, FieldMatrix, FieldVector, decode_vector, encode_vector
-from peermean.crypto.proof_parameters import SALT_WORD_COUNT, ProofParameters
+from peermean.crypto.proof_parameters import ProofParameters
 
 
 class Proof(NamedTuple):
-    """`response` has one row per coefficient; `columns` and `salts` have one row per query."""
+    """`response` is an extension vector of coefficients; `columns` and `paths` have one column per query."""
 
     test_fingerprint: FieldVector
     response: FieldMatrix
     columns: FieldMatrix
-    salts: WordMatrix
-    paths: NDArray[np.uint32]
-    nonce: NDArray[np.uint32]
+    paths: WordMatrix
+    nonce: WordVector
 
 
 def encode_proof(proof: Proof) -> bytes:
@@ -34,26 +34,19 @@ def decode_proof(parameters: ProofParameters, data: bytes) -> Proof:
     """Raise ValueError if `data` has the wrong length or a field element is not canonical."""
     if len(data) != parameters.proof_size:
         raise ValueError(f"proof has {len(data)} bytes, expected {parameters.proof_size}")
+    element_count, fields = _locate_fields(parameters)
+    elements = decode_vector(memoryview(data)[: ELEMENT_SIZE * element_count], element_count)
+    return Proof(*[np.ndarray(shape, elements.dtype, data, offset) for shape, offset in fields])
+
+
+@lru_cache(maxsize=64)
+def _locate_fields(parameters: ProofParameters) -> tuple[int, list[tuple[tuple[int, ...], int]]]:
+    """Return the number of leading words that are field elements, and each field's shape and byte offset."""
     element_shapes = [
         (EXTENSION_DEGREE,),
-        (parameters.dimension, EXTENSION_DEGREE),
-        (parameters.query_count, parameters.committed_row_count),
+        (EXTENSION_DEGREE, parameters.dimension),
+        (parameters.row_count, parameters.query_count),
     ]
-    word_shapes = [
-        (parameters.query_count, SALT_WORD_COUNT),
-        (parameters.tree_depth, parameters.query_count, DIGEST_WORD_COUNT),
-        (1,),
-    ]
-    element_count = sum(map(math.prod, element_shapes))
-    elements = decode_vector(memoryview(data)[: ELEMENT_SIZE * element_count], element_count)
-    words = np.frombuffer(data, elements.dtype, offset=elements.nbytes)
-    return Proof(*_split_words(elements, element_shapes), *_split_words(words, word_shapes))
-
-
-def _split_words(words: NDArray[np.uint32], shapes: list[tuple[int, ...]]) -> list[NDArray[np.uint32]]:
-    arrays = []
-    for shape in shapes:
-        size = math.prod(shape)
-        arrays.append(words[:size].reshape(shape))
-        words = words[size:]
-    return arrays
+    shapes = [*element_shapes, (parameters.tree_depth * DIGEST_WORD_COUNT, parameters.query_count), (1,)]
+    offsets = accumulate((ELEMENT_SIZE * math.prod(shape) for shape in shapes[:-1]), initial=0)
+    return sum(map(math.prod, element_shapes)), list(zip(shapes, offsets, strict=True))

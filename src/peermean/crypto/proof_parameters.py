@@ -3,7 +3,6 @@
 docs/range-proof.md derives the formulas.
 """
 
-import bisect
 import math
 from functools import lru_cache
 from typing import NamedTuple
@@ -11,23 +10,25 @@ from typing import NamedTuple
 from peermean.crypto.batch_hashing import DIGEST_WORD_COUNT
 from peermean.crypto.extension import EXTENSION_DEGREE, EXTENSION_ORDER
 from peermean.crypto.field import ELEMENT_SIZE
+from peermean.crypto.simd import PACK_SIZE
 
 SECURITY_BITS = 100
 MAX_OUTPUT_LENGTH = 2**22
 
-SALT_WORD_COUNT = 4
+# The uniform elements of an unopened column have at least 154 bits of entropy, so its hash needs no salt.
+MIN_ROW_COUNT = 5
 
 _ROW_LENGTHS = (128, 256, 512, 1024, 2048, 4096, 8192)
 _TREE_DEPTHS = range(3, 8)
-_GRINDING_BITS = range(10, 17)
+_QUERY_COUNTS = range(6 * PACK_SIZE, 13 * PACK_SIZE, PACK_SIZE)
+_MIN_GRINDING_BITS, _MAX_GRINDING_BITS = 10, 20
 
 # The cost model of `estimate_cost`, in nanoseconds; journal/range-proof.md compares it with measurements.
 _VERIFIER_COUNT = 5
 _BYTE_COST = 20
-_CODEWORD_ELEMENT_COST = 4
+_CODEWORD_ELEMENT_COST = 3
 _LEAF_COST = 50
 _GRINDING_TRIAL_COST = 20
-_VERIFIER_PRODUCT_COST = 2
 
 
 class ProofParameters(NamedTuple):
@@ -40,16 +41,14 @@ class ProofParameters(NamedTuple):
     grinding_bits: int
 
     @property
-    def committed_row_count(self) -> int:
-        return self.row_count + EXTENSION_DEGREE
+    def cofactor_length(self) -> int:
+        """The number of random coefficients of a row: one per query, and one to hide the unopened columns."""
+        return self.query_count + 1
 
     @property
     def dimension(self) -> int:
-        """The number of coefficients of the response: a product of two rows, divided by X^row_length - 1.
-
-        A row has one coefficient per slot, and a random one per query.
-        """
-        return self.row_length + 2 * self.query_count - 1
+        """The number of coefficients of the response: a product of two rows, divided by X^row_length - 1."""
+        return self.row_length + 2 * self.cofactor_length - 1
 
     @property
     def column_count(self) -> int:
@@ -61,15 +60,20 @@ class ProofParameters(NamedTuple):
         return 1 << (self.dimension - 1).bit_length()
 
     @property
+    def batch_size(self) -> int:
+        """The number of columns that are evaluated at once: those of `PACK_SIZE` trees."""
+        return PACK_SIZE << self.tree_depth
+
+    @property
     def domain_start(self) -> int:
-        """The point index of column 0: past the slots, and the start of a coset of `interpolation_size`."""
-        return self.interpolation_size
+        """The point index of column 0: past the slots, and the start of a coset of either size."""
+        return max(self.interpolation_size, self.batch_size)
 
     @property
     def proof_size(self) -> int:
         """The bytes of the extension elements, the openings and the one-word nonce."""
         extension_count = 1 + self.dimension
-        opening_word_count = self.committed_row_count + SALT_WORD_COUNT + DIGEST_WORD_COUNT * self.tree_depth
+        opening_word_count = self.row_count + DIGEST_WORD_COUNT * self.tree_depth
         return ELEMENT_SIZE * (EXTENSION_DEGREE * extension_count + self.query_count * opening_word_count + 1)
 
     @property
@@ -84,46 +88,34 @@ class ProofParameters(NamedTuple):
 
     def estimate_cost(self) -> float:
         """Estimate the nanoseconds to prove once, and to send and verify the proof 5 times."""
-        column_cost = _CODEWORD_ELEMENT_COST * self.committed_row_count + _LEAF_COST
+        column_cost = _CODEWORD_ELEMENT_COST * (self.row_count + EXTENSION_DEGREE) + _LEAF_COST
         prover_cost = self.column_count * column_cost + _GRINDING_TRIAL_COST * 2**self.grinding_bits
-        verifier_cost = _VERIFIER_PRODUCT_COST * self.query_count * self.dimension
-        return float(prover_cost + _VERIFIER_COUNT * (verifier_cost + _BYTE_COST * self.proof_size))
+        return float(prover_cost + _VERIFIER_COUNT * _BYTE_COST * self.proof_size)
 
 
 def find_parameters(
-    block_shapes: tuple[tuple[int, int], ...], row_length: int, tree_depth: int, grinding_bits: int
+    block_shapes: tuple[tuple[int, int], ...], row_length: int, tree_depth: int, query_count: int
 ) -> ProofParameters | None:
-    """Return the secure parameters with the fewest queries, if the other arguments allow any.
+    """Return the secure parameters with the least grinding, if the other arguments allow any.
 
     `block_shapes` holds the lane count and the variable count of each block.
     """
     row_count = sum(
         -(-lane_count // row_length) * variable_count for lane_count, variable_count in block_shapes
     )
-    query_count = _find_query_count(row_length, tree_depth, grinding_bits)
-    if query_count is None:
-        return None
-    return ProofParameters(row_count, row_length, query_count, tree_depth, grinding_bits)
+    parameters = ProofParameters(max(row_count, MIN_ROW_COUNT), row_length, query_count, tree_depth, 0)
+    grinding_bits = max(math.ceil(SECURITY_BITS - parameters.soundness_bits), _MIN_GRINDING_BITS)
+    parameters = parameters._replace(grinding_bits=min(grinding_bits, _MAX_GRINDING_BITS))
+    return parameters if parameters.soundness_bits >= SECURITY_BITS else None
 
 
 @lru_cache(maxsize=256)
 def select_parameters(block_shapes: tuple[tuple[int, int], ...]) -> ProofParameters:
     """Return the secure parameters of the lowest estimated cost."""
     candidates = (
-        find_parameters(block_shapes, row_length, tree_depth, grinding_bits)
+        find_parameters(block_shapes, row_length, tree_depth, query_count)
         for row_length in _ROW_LENGTHS
         for tree_depth in _TREE_DEPTHS
-        for grinding_bits in _GRINDING_BITS
+        for query_count in _QUERY_COUNTS
     )
     return min(filter(None, candidates), key=ProofParameters.estimate_cost)
-
-
-@lru_cache(maxsize=1024)
-def _find_query_count(row_length: int, tree_depth: int, grinding_bits: int) -> int | None:
-    def is_sound(query_count: int) -> bool:
-        parameters = ProofParameters(0, row_length, query_count, tree_depth, grinding_bits)
-        return parameters.soundness_bits >= SECURITY_BITS
-
-    query_counts = range(SECURITY_BITS - grinding_bits, 2 * SECURITY_BITS)
-    index = bisect.bisect_left(query_counts, True, key=is_sound)
-    return query_counts[index] if index < len(query_counts) else None
