@@ -300,15 +300,48 @@ def test_voter_obeys_both_rules_across_restarts():
         network.run_for(1)
         return len(network.collector_messages)
 
-    assert count_votes(lambda voter: voter.vote_to_prepare(1, Phase.PREPARE, first_digest)) == 1
-    assert count_votes(lambda voter: voter.vote_to_prepare(1, Phase.PREPARE, first_digest)) == 1
-    assert count_votes(lambda voter: voter.vote_to_prepare(1, Phase.PREPARE, second_digest)) == 0
-    assert count_votes(lambda voter: voter.vote_to_prepare(0, Phase.PREPARE, second_digest)) == 0
+    def count_prepare_votes(view, phase, *digests):
+        def vote_to_prepare(voter):
+            voter.reserve_view(view)
+            for digest in digests:
+                voter.vote_to_prepare(view, phase, digest)
+                network.run_for(1)
+
+        return count_votes(vote_to_prepare)
+
+    assert count_prepare_votes(1, Phase.PREPARE, first_digest, second_digest) == 1
+    assert count_prepare_votes(1, Phase.PREPARE, first_digest) == 1
+    assert count_prepare_votes(1, Phase.PREPARE, second_digest) == 0
+    assert count_prepare_votes(0, Phase.PREPARE, second_digest) == 0
     count_votes(lambda voter: voter.update_lock(sign_certificate(network, [0], 1, Phase.PREPARE, b"first")))
     assert count_votes(Voter.vote_to_commit) == 1
-    assert count_votes(lambda voter: voter.vote_to_prepare(2, Phase.PREPARE, second_digest)) == 0
-    assert count_votes(lambda voter: voter.vote_to_prepare(2, Phase.PREPARE_AGAIN, first_digest)) == 1
+    assert count_prepare_votes(2, Phase.PREPARE_AGAIN, second_digest, first_digest) == 1
+    statement = compute_vote_statement(SESSION_ID, "manifest", 2, Phase.PREPARE_AGAIN, first_digest)
+    assert network.collector_messages[0][1].digest == statement
     assert count_votes(Voter.vote_to_commit) == 0
+    assert count_prepare_votes(3, Phase.PREPARE, second_digest) == 0
+
+
+def test_voter_that_lost_its_prepare_vote_neither_votes_again_nor_commits_earlier():
+    network = Network()
+    for value in (b"first", b"second"):
+        voter = Voter(MemoryContext(network, 0), "manifest")
+        voter.reserve_view(1)
+        network.run_for(1)
+        voter.vote_to_prepare(1, Phase.PREPARE, compute_value_digest(value))
+        assert len(network.collector_messages) == 1
+    voter.update_lock(sign_certificate(network, [0], 0, Phase.PREPARE, b"second"))
+    voter.vote_to_commit()
+    network.run_for(1)
+    assert len(network.collector_messages) == 1
+
+
+def test_restart_of_most_voters_costs_no_timeout():
+    network = Network().start()
+    network.run_for(0.5)
+    for member in set(network.members) - {network.get_leader(0)}:
+        network.restart(member)
+    assert network.run_to_decision(tick_limit=20).counted == list(network.members)
 
 
 class LeaderName(Subject):

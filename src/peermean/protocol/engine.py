@@ -60,9 +60,7 @@ class Engine:
             self._handle_peer_change,
         )
         self._relay = Relay(roster, identity, host, clock, memory)
-        self._witness = Witness(
-            roster, identity, host, scheduler.call_when_durable, self._handle_storage_checked
-        )
+        self._witness = Witness(roster, identity, host, scheduler, self._handle_storage_checked)
         self._services = Services(
             roster, identity, host, clock, scheduler, self._relay, self._witness, memory, self.counters
         )

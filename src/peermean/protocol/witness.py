@@ -1,8 +1,8 @@
 """Detection of a lost or rolled-back disk, so that a member never votes or deals twice.
 
 Before an action that must not be repeated, a member stores a signed progress record at 2F + 1 neighbors: a
-counter, and the highest sequence number per organizer in which it has acted. One record covers every action
-that is waiting. On each start the member asks `degree - F` neighbors. The two sets share F + 1 members, one
+counter, and the highest sequence number per organizer in which it has acted. One record covers all actions
+of a commit. On each start the member asks `degree - F` neighbors. The two sets share F + 1 members, one
 of them honest, so a disk that is behind is noticed. The member then abstains in every session that the record
 covers.
 
@@ -11,7 +11,8 @@ abstains in every session that was announced by the time it has caught up. Abste
 member first waits for unreachable neighbors whose answers could still complete the check.
 """
 
-from collections.abc import Callable
+from collections import deque
+from functools import partial
 
 import msgspec
 
@@ -21,14 +22,16 @@ from peermean.identity import Identity
 from peermean.protocol.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.frames import WitnessAcknowledgement, WitnessAnswer, WitnessQuery, WitnessStore, encode
 from peermean.protocol.host import Host
+from peermean.protocol.scheduler import Scheduler
 from peermean.protocol.step import Callback, ProtocolViolationError
 from peermean.roster import FAULT_BOUND, Roster
 
 _PEERS_PREFIX = "witness/peers/"
 _COMPLETE_KEY = _PEERS_PREFIX + "complete"
 _OWN_KEY = "witness/own"
-RECOVERY_COUNTER_STEP = 1000
-"""Exceeds any counter that was sent to only a few neighbors before the disk was lost."""
+RESTART_COUNTER_STEP = 1_000_000
+"""Exceeds any counter that was sent to only a few neighbors before the restart."""
+RECORD_PRIORITY = -1
 MAX_RECORD_BYTES = 65_536
 UNREACHABLE_WITNESS_TIMEOUT_SECONDS = 120.0
 
@@ -54,7 +57,7 @@ class Witness:
         roster: Roster,
         identity: Identity,
         host: Host,
-        call_when_durable: Callable[[Callback], None],
+        scheduler: Scheduler,
         on_ready: Callback,
     ) -> None:
         self.is_ready = False
@@ -63,7 +66,7 @@ class Witness:
         self._own_index = roster.get_index(identity.name)
         self._neighbors = roster.neighbors[self._own_index]
         self._host = host
-        self._call_when_durable = call_when_durable
+        self._scheduler = scheduler
         self._on_ready = on_ready
         stored = host.read(_OWN_KEY)
         self._has_own_record = stored is not None
@@ -74,9 +77,11 @@ class Witness:
         self._peer_records: dict[int, WitnessStore] = {}
         """The neighbors' records that were written since the start."""
         self._store_frame: bytes | None = None
-        self._acknowledged: set[int] = set()
-        self._waiting: list[Callback] = []
-        self._in_flight: list[Callback] = []
+        self._durable_counter = self._sent_counter = 0
+        self._acknowledged_counters = dict.fromkeys(self._neighbors, 0)
+        self._startup_actions: list[Callback] | None = []
+        """They wait until a record of this process is witnessed, which exposes every earlier disk as old."""
+        self._recorded_actions: deque[tuple[int, Callback]] = deque()
 
     @property
     def is_storage_intact(self) -> bool:
@@ -91,8 +96,10 @@ class Witness:
                 callback()
 
         _merge_sequences(self._progress.joined_sequences, {organizer: sequence})
-        self._waiting.append(call_unless_forgotten)
-        self._start_batch()
+        if self._startup_actions is None:
+            self._record_action(call_unless_forgotten)
+        else:
+            self._startup_actions.append(call_unless_forgotten)
 
     def handle_link_restored(self, peer: int) -> None:
         if not self.is_ready:
@@ -109,17 +116,15 @@ class Witness:
                 self._peer_records[peer] = frame
                 self._host.write(f"{_PEERS_PREFIX}{peer}", encode(frame))
             acknowledgement = encode(WitnessAcknowledgement(frame.counter))
-            self._call_when_durable(lambda: self._host.send_frame(peer, acknowledgement))
+            self._scheduler.call_when_durable(lambda: self._host.send_frame(peer, acknowledgement))
 
     def handle_acknowledgement(self, peer: int, frame: WitnessAcknowledgement) -> None:
-        if peer not in self._neighbors or frame.counter != self._progress.counter or not self._store_frame:
-            return
-        self._acknowledged.add(peer)
-        if len(self._acknowledged) >= RECEIPT_THRESHOLD:
-            callbacks, self._in_flight = self._in_flight, []
-            for callback in callbacks:
-                callback()
-            self._start_batch()
+        counters = self._acknowledged_counters
+        if peer in counters and counters[peer] < frame.counter <= self._sent_counter:
+            counters[peer] = frame.counter
+            witnessed_counter = sorted(counters.values())[-RECEIPT_THRESHOLD]
+            while self._recorded_actions and self._recorded_actions[0][0] <= witnessed_counter:
+                self._recorded_actions.popleft()[1]()
 
     def handle_query(self, peer: int, frame: WitnessQuery) -> None:
         stored = self._read_peer_record(peer)
@@ -175,30 +180,36 @@ class Witness:
             for sequences in [unverified_sequences or {}, *(answer.joined_sequences for answer in reported)]:
                 _merge_sequences(progress.forgotten_sequences, sequences)
                 _merge_sequences(progress.joined_sequences, sequences)
-            progress.counter = max(progress.counter, highest_counter) + RECOVERY_COUNTER_STEP
+        progress.counter = max(progress.counter, highest_counter) + RESTART_COUNTER_STEP
         if is_behind and self._has_own_record:
             self._host.delete_prefix(_PEERS_PREFIX)  # The records of the neighbors are as old as the disk.
             self._peer_records.clear()
         self.is_ready = True
-        self._waiting.append(lambda: None)
-        self._start_batch()
+        self._record_action(self._record_startup_actions)
         self._on_ready()
 
-    def _start_batch(self) -> None:
-        if not self.is_ready or self._in_flight or not self._waiting:
-            return
-        self._in_flight, self._waiting = self._waiting, []
-        self._acknowledged.clear()
-        self._store_frame = None
+    def _record_startup_actions(self) -> None:
+        actions, self._startup_actions = self._startup_actions, None
+        for action in actions or ():
+            self._record_action(action)
+
+    def _record_action(self, action: Callback) -> None:
         progress = self._progress
         progress.counter += 1
+        self._recorded_actions.append((progress.counter, action))
         self._host.write(_OWN_KEY, encode(progress))
-        signed = _SignedProgress(progress, self._identity.sign(self._compute_statement(progress)))
-        frame = encode(WitnessStore(progress.counter, encode(signed)))
-        self._call_when_durable(lambda: self._send_record(frame))
+        self._scheduler.call_when_durable(partial(self._handle_durable_counter, progress.counter))
 
-    def _send_record(self, frame: bytes) -> None:
-        self._store_frame = frame
+    def _handle_durable_counter(self, counter: int) -> None:
+        if self._durable_counter == self._sent_counter:
+            self._scheduler.add_job(RECORD_PRIORITY, self._send_record)
+        self._durable_counter = counter
+
+    def _send_record(self) -> None:
+        self._sent_counter = self._durable_counter
+        progress = msgspec.structs.replace(self._progress, counter=self._sent_counter)
+        signed = _SignedProgress(progress, self._identity.sign(self._compute_statement(progress)))
+        frame = self._store_frame = encode(WitnessStore(progress.counter, encode(signed)))
         for neighbor in self._neighbors:
             self._host.send_frame(neighbor, frame)
 

@@ -99,6 +99,7 @@ class Consensus(Step, Generic[Value]):
         retained = {proposal.value for proposal in self._proposals.values()}
         self._values = {digest: pair for digest, pair in self._values.items() if pair[0] in retained}
         leader = self.clock.get_leader(view)
+        self.voter.reserve_view(view)
         self.subject.handle_view(view, leader)
         if leader == self.context.own_index:
             self.proposer.lead_view(view)
@@ -156,6 +157,10 @@ class Consensus(Step, Generic[Value]):
     def _consider_proposal(self, view: int) -> None:
         proposal = self._proposals.get(view)
         if proposal is None or view != self.clock.view or not self.clock.is_running:
+            return
+        if self.voter.has_forfeited_vote(view):
+            # If many members have restarted, the others follow them instead of waiting for a timeout.
+            self.clock.join_view(view + 1)
             return
         self.clock.restart_timer()
         digest = compute_value_digest(proposal.value)
