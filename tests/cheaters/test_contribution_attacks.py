@@ -92,7 +92,7 @@ def test_entry_with_an_uncancelled_mask_is_certified_but_never_counted(issuer):
     trial = trials.Trial(MEMBER_COUNT, dict.fromkeys((issuer, user), "uncancelled-masks"), seed=0)
     entries = record_messages(trial, EntryCertified)
     assert run_exact_session(trial).counted == trial.list_honest_members()
-    assert list_observed(trial, "invalid dealing: mask") == [issuer]
+    assert list_observed(trial, "invalid dealing: a bound mask") == [issuer]
     user_entry = next(message.certificate.entry for source, _, message in entries if source == user)
     assert user_entry.used_dealings[ROSTER.neighbors[user].index(issuer)]
     assert (trial.get_outcome().outcome.decision.view > 0) == (COORDINATOR in trial.strategies)

@@ -7,15 +7,15 @@ keys, and zero-knowledge proofs. Those hide computationally, so no alternative c
 import numpy as np
 import pytest
 
-from peermean.crypto.field import MODULUS, add_vectors, combine_vectors, subtract_vectors
+from peermean.crypto.field import MODULUS, add_vectors, combine_vectors, encode_vector, subtract_vectors
 from peermean.crypto.fingerprint import FINGERPRINT_LENGTH
 from peermean.crypto.secret_sharing import interpolate_share
 from peermean.protocol.contribution.items import (
     INPUT_ITEM,
     SHARE_THRESHOLD,
-    TABLE_POINTS,
-    encode_table,
+    get_basis_points,
     get_secret_point,
+    split_seeds,
 )
 from peermean.statistics.submission import Submission
 from tests.privacy.linear_algebra import reduce_rows
@@ -70,17 +70,22 @@ def list_contradictions(recording, view, sharings):
         if any(not np.array_equal(share, sharings[key][point]) for point, share in shares.items()):
             kinds.add("share")
     for dealer, dealing in recording.dealings.items():
-        if dealing.header.fingerprints != encode_table(
-            dealing.challenge.compute_fingerprint(scheme.scatter_item(item, sharings[dealer, item][point]))
-            for point in TABLE_POINTS
+        bases = [
+            np.array([sharings[dealer, item][point] for point in get_basis_points(item, scheme.degree)])
             for item in range(dealing.item_count)
-        ):
+        ]
+        table = [
+            dealing.challenge.compute_fingerprints(scheme.scatter_item(item, basis))
+            for item, basis in enumerate(bases)
+        ]
+        if dealing.header.fingerprints != encode_vector(np.array(table)):
             kinds.add("fingerprint")
-        for item, binding in enumerate(dealing.header.bindings, start=1):
-            challenge = scheme.create_challenge(binding.challenge_seed)
-            rows = (challenge.compute_fingerprint(sharings[dealer, item][point]) for point in TABLE_POINTS)
-            if binding.fingerprints != encode_table(rows):
-                kinds.add("binding")
+        binding_table = [
+            scheme.create_challenge(seed).compute_fingerprints(bases[item])
+            for item, seed in enumerate(split_seeds(dealing.header.binding_seeds), start=1)
+        ]
+        if dealing.header.binding_fingerprints != encode_vector(np.array(binding_table)):
+            kinds.add("binding")
     return kinds
 
 

@@ -10,13 +10,13 @@ import msgspec
 import numpy as np
 import pytest
 
-from peermean.crypto.field import add_vectors, combine_vectors
+from peermean.crypto.field import add_vectors, combine_vectors, encode_vector
 from peermean.crypto.secret_sharing import compute_lagrange_weights
 from peermean.protocol.contribution import Contribution
 from peermean.protocol.contribution.builder import DealingBuilder
 from peermean.protocol.contribution.dealer import Dealer
 from peermean.protocol.contribution.holder import Holder
-from peermean.protocol.contribution.items import TABLE_POINTS, encode_table
+from peermean.protocol.contribution.items import SHARE_THRESHOLD, get_basis_points
 from peermean.protocol.contribution.scheme import PublicDealing
 from peermean.protocol.engine import Engine
 from peermean.protocol.session import Session
@@ -42,11 +42,11 @@ class ShiftingBuilder(DealingBuilder):
         complete = super().complete_dealing(commitment, user_seeds)
         dealing = PublicDealing(self.scheme, self.dealer, complete.header)
         error = dealing.challenge.compute_fingerprint(self.get_shift())
-        table = [dealing.get_fingerprints(point) for point in TABLE_POINTS]
-        for point, rows in zip(TABLE_POINTS, table, strict=True):
+        table = dealing.table.copy()
+        for row, point in enumerate(get_basis_points(FORGED_POINT, 8), start=FORGED_POINT * SHARE_THRESHOLD):
             weight = compute_lagrange_weights((FORGED_POINT, *HONEST_POINTS), point)[0]
-            rows[FORGED_POINT] = combine_vectors([1, -weight], [rows[FORGED_POINT], error])
-        header = msgspec.structs.replace(complete.header, fingerprints=encode_table(table))
+            table[row] = combine_vectors([1, -weight], [table[row], error])
+        header = msgspec.structs.replace(complete.header, fingerprints=encode_vector(table))
         return dataclasses.replace(complete, header=header)
 
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from peermean.crypto.field import add_vectors, encode_vector
 from peermean.graph import place_cheaters
 from peermean.protocol.certificates import compute_complaint_statement, verify_receipts
-from peermean.protocol.contribution.builder import DealingBuilder, derive_seed
+from peermean.protocol.contribution.builder import DealingBuilder, derive_seeds
 from peermean.protocol.contribution.dealer import OFFER_TIMEOUT_TICKS, Dealer
 from peermean.protocol.contribution.encryption import SEED_ROLE, SHARES_ROLE, decrypt_payload, encrypt_payload
 from peermean.protocol.contribution.messages import (
@@ -21,6 +21,7 @@ from peermean.protocol.contribution.messages import (
     EntryReceipt,
     EntryRequest,
     Excerpt,
+    MaskChallenge,
     MaskOffer,
 )
 from peermean.protocol.contribution.records import HeldMasks, OwnDealing, load_record
@@ -123,13 +124,13 @@ def test_holders_of_bad_shares_complain_and_the_others_certify(item):
 
 
 class WrongBindingBuilder(DealingBuilder):
-    def bind_mask(self, sharing, user_seed):
-        return replace(super().bind_mask(sharing, bytes(32)), challenge_seed=user_seed)
+    def bind_mask(self, basis, binding_seed):
+        return super().bind_mask(basis, bytes(32))
 
 
 class WrongLaneTableBuilder(DealingBuilder):
-    def compute_lane_table(self, sharing, challenge_seed):
-        return super().compute_lane_table(sharing, bytes(32))
+    def compute_lane_table(self, basis, challenge_seed):
+        return super().compute_lane_table(basis, bytes(32))
 
 
 class WrongLaneRootBuilder(DealingBuilder):
@@ -171,13 +172,18 @@ class WrongSeedDealer(Dealer):
 
 class WrongExcerptDealer(Dealer):
     def choose_mask_evidence(self, dealing, offset):
-        return replace(super().choose_mask_evidence(dealing, offset), fingerprints=bytes(48))
+        return replace(super().choose_mask_evidence(dealing, offset), binding_seeds=bytes(256))
+
+
+class WrongMaskFingerprintDealer(Dealer):
+    def choose_mask_evidence(self, dealing, offset):
+        return replace(super().choose_mask_evidence(dealing, offset), mask_fingerprints=bytes(128))
 
 
 @pytest.mark.parametrize(
     ("dealer_class", "builder_class", "reason"),
     [
-        (Dealer, WrongBindingBuilder, "mask 1 does not match its fingerprint"),
+        (Dealer, WrongBindingBuilder, "a bound mask does not match its fingerprint"),
         (Dealer, WrongLaneTableBuilder, "a group does not match its fingerprint"),
         (Dealer, WrongLaneRootBuilder, "does not match its root"),
         (Dealer, NoLaneMaskBuilder, "must deal a lane mask"),
@@ -187,6 +193,7 @@ class WrongExcerptDealer(Dealer):
         (HiddenMaskDealer, DealingBuilder, "neither used nor disclosed"),
         (WrongSeedDealer, DealingBuilder, "disclosed seed 0 does not match"),
         (WrongExcerptDealer, DealingBuilder, "lacks the user's binding"),
+        (WrongMaskFingerprintDealer, DealingBuilder, "the range proof is invalid"),
     ],
 )
 def test_invalid_contribution_excludes_only_its_member(dealer_class, builder_class, reason):
@@ -228,6 +235,37 @@ def test_entry_goes_to_more_neighbors_if_verifiers_do_not_sign():
     )
     network.run_contribution()
     assert len(network.get_entries()) == 16
+
+
+def test_neighbor_signs_an_entry_only_once_it_holds_the_dealing():
+    network = Network()
+    silent, late_holder = ROSTER.neighbors[0][:3], ROSTER.neighbors[0][3]
+    delayed_dealings = []
+
+    def delay_dealing(sender, peer, message):
+        if (sender, peer) == (0, late_holder) and isinstance(message, Dealing):
+            delayed_dealings.append(message)
+            return None
+        return None if sender in silent and peer == 0 and isinstance(message, EntryReceipt) else message
+
+    network.rewrite = delay_dealing
+    network.run_contribution()
+    assert 0 not in network.get_entries()
+    network.deliver_frame(0, late_holder, msgspec.msgpack.encode(delayed_dealings[0]))
+    network.run_ticks()
+    assert 0 in network.get_entries()
+
+
+def test_user_with_a_late_challenge_discloses_the_seed_and_blames_nobody():
+    network = Network()
+    issuer = ROSTER.neighbors[0][0]
+    network.rewrite = lambda sender, peer, message: (
+        None if (sender, peer) == (0, issuer) and isinstance(message, MaskChallenge) else message
+    )
+    network.run_contribution()
+    assert list(map(bool, network.get_entries()[0].used_dealings)) == [False] + [True] * 7
+    assert network.members[0].observations == []
+    network.finish_session()
 
 
 def test_member_without_a_witness_releases_no_dealing_and_no_seed():
@@ -296,7 +334,7 @@ def test_no_seed_or_share_is_sent_in_plaintext():
     network.run_contribution()
     traffic = b"".join(msgspec.msgpack.encode(message) for _, _, message in network.sent_messages)
     own = load_record(network.members[0], 0, OwnDealing)
-    secrets = [own.master_seed, own.masked_input, derive_seed(own.master_seed, 1, 1)]
+    secrets = [own.master_seed, own.masked_input, derive_seeds(own.master_seed, 1)[0]]
     for holder in ROSTER.neighbors[0]:
         secrets += load_record(network.members[holder], 0, HeldMasks).payloads
     assert own.header.fingerprints in traffic

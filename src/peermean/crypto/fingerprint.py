@@ -15,18 +15,23 @@ The coefficients are a tensor product at every offset and row length: z^(offset 
 z^offset * z^i. The range proof relies on that to fingerprint rows that start at any output position.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
+from blake3 import blake3
 
 from peermean.crypto.extension import (
     EXTENSION_DEGREE,
     compute_extension_powers,
     multiply_extension_elements,
 )
-from peermean.crypto.field import FieldMatrix, FieldVector, expand_seed
+from peermean.crypto.field import FieldMatrix, FieldVector
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.modular import (
     INPUT_MATRIX,
     INPUT_VECTOR,
+    INTEGER,
+    MODULUS,
     add_elements,
     compile_kernel,
     compute_inner_product,
@@ -34,14 +39,20 @@ from peermean.crypto.modular import (
 
 FINGERPRINT_LENGTH = EXTENSION_DEGREE
 DEFAULT_ROW_LENGTH = 256
+_POINT_KEY = compute_digest("fingerprint point")
+_DIGEST_WORD_COUNT = 2 * EXTENSION_DEGREE
 
 
 def derive_point(seed: bytes) -> FieldVector:
     """Return the challenge point z that `seed` selects."""
-    point = expand_seed(compute_digest("fingerprint-point", seed), EXTENSION_DEGREE)
-    # The proper subfields contain only elements of the form a + b * X^2.
-    point[1] = point[1] or 1
-    return point
+    return _reduce_digest(_hash_seeds((seed,)))
+
+
+def compute_paired_fingerprints(seeds: Sequence[bytes], matrix: FieldMatrix) -> FieldMatrix:
+    """Return the fingerprint of each row `i` of `matrix` under the challenge that `seeds[i]` selects."""
+    if len(seeds) != len(matrix):
+        raise ValueError(f"got {len(seeds)} seeds for {len(matrix)} rows")
+    return _evaluate_pairs(np.ascontiguousarray(matrix), _hash_seeds(seeds))
 
 
 class Challenge:
@@ -53,7 +64,7 @@ class Challenge:
 
     def __init__(self, seed: bytes, length: int, row_length: int = DEFAULT_ROW_LENGTH) -> None:
         self.length = length
-        self._powers = compute_extension_powers(derive_point(seed), max(min(row_length, length), 1) + 1)
+        self._powers = _compute_powers(_hash_seeds((seed,)), min(row_length, length))
 
     def compute_fingerprint(self, vector: FieldVector) -> FieldVector:
         """Return the 4 coordinates of the fingerprint of `vector`."""
@@ -66,6 +77,27 @@ class Challenge:
         if matrix.shape[1:] != (self.length,):
             raise ValueError(f"matrix has shape {matrix.shape}, expected rows of length {self.length}")
         return _evaluate_rows(np.ascontiguousarray(matrix), self._powers)
+
+
+def _hash_seeds(seeds: Sequence[bytes]) -> FieldVector:
+    return np.frombuffer(b"".join([blake3(seed, key=_POINT_KEY).digest() for seed in seeds]), "<u4")
+
+
+@compile_kernel(INPUT_VECTOR)
+def _reduce_digest(words: FieldVector) -> FieldVector:
+    """Reduce 64 bits to each coordinate. No value is more likely than another by a factor above 1 + 2^-33."""
+    point = np.empty(EXTENSION_DEGREE, np.uint32)
+    for index in range(EXTENSION_DEGREE):
+        integer = np.uint64(words[2 * index + 1]) << np.uint64(32) | np.uint64(words[2 * index])
+        point[index] = integer % np.uint64(MODULUS)
+    # The proper subfields contain only elements of the form a + b * X^2.
+    point[1] = max(point[1], 1)
+    return point
+
+
+@compile_kernel(INPUT_VECTOR, INTEGER)
+def _compute_powers(digest_words: FieldVector, row_length: int) -> FieldMatrix:
+    return compute_extension_powers(_reduce_digest(digest_words), max(row_length, 1) + 1)
 
 
 @compile_kernel(INPUT_VECTOR, INPUT_MATRIX)
@@ -89,5 +121,14 @@ def _evaluate_vector(vector: FieldVector, powers: FieldMatrix) -> FieldVector:
 def _evaluate_rows(matrix: FieldMatrix, powers: FieldMatrix) -> FieldMatrix:
     fingerprints = np.empty((len(matrix), EXTENSION_DEGREE), np.uint32)
     for row_index in range(len(matrix)):
+        fingerprints[row_index] = _evaluate_vector(matrix[row_index], powers)
+    return fingerprints
+
+
+@compile_kernel(INPUT_MATRIX, INPUT_VECTOR)
+def _evaluate_pairs(matrix: FieldMatrix, digest_words: FieldVector) -> FieldMatrix:
+    fingerprints = np.empty((len(matrix), EXTENSION_DEGREE), np.uint32)
+    for row_index in range(len(matrix)):
+        powers = _compute_powers(digest_words[row_index * _DIGEST_WORD_COUNT :], DEFAULT_ROW_LENGTH)
         fingerprints[row_index] = _evaluate_vector(matrix[row_index], powers)
     return fingerprints

@@ -10,10 +10,9 @@ from math import prod
 
 import numpy as np
 
-from peermean.crypto.field import MODULUS, FieldMatrix, FieldVector, combine_vectors, multiply_matrices
+from peermean.crypto.field import MODULUS, FieldMatrix, FieldVector, multiply_matrices
 
 
-@lru_cache(maxsize=4096)
 def compute_lagrange_weights(points: tuple[int, ...], target: int) -> tuple[int, ...]:
     """Return the weights that map a polynomial's values at the distinct `points` to its value at `target`."""
     return tuple(
@@ -23,23 +22,16 @@ def compute_lagrange_weights(points: tuple[int, ...], target: int) -> tuple[int,
     )
 
 
+@lru_cache(maxsize=1024)
+def compute_weight_matrix(points: tuple[int, ...], targets: tuple[int, ...]) -> FieldMatrix:
+    """Return one row of `compute_lagrange_weights` for each of `targets`."""
+    return np.array([compute_lagrange_weights(points, target) for target in targets], np.uint32)
+
+
 def interpolate_share(shares: Mapping[int, FieldVector], target: int) -> FieldVector:
     """Evaluate at `target` the polynomial of degree `len(shares) - 1` that has the value `shares[point]`."""
     if target in shares:
         return shares[target]
-    return combine_vectors(compute_lagrange_weights(tuple(shares), target), list(shares.values()))
-
-
-def interpolate_shares(shares: Mapping[int, FieldVector], targets: range) -> dict[int, FieldVector]:
-    """Return `interpolate_share` for each of `targets`, from one matrix product."""
-    missing_points = tuple(target for target in targets if target not in shares)
-    weights = _compute_weight_matrix(tuple(shares), missing_points)
-    rows = multiply_matrices(weights, np.array(list(shares.values())))
-    vectors = {**shares, **dict(zip(missing_points, rows, strict=True))}
-    return {target: vectors[target] for target in targets}
-
-
-@lru_cache(maxsize=256)
-def _compute_weight_matrix(points: tuple[int, ...], targets: tuple[int, ...]) -> FieldMatrix:
-    weights = [compute_lagrange_weights(points, target) for target in targets]
-    return np.array(weights, np.uint32).reshape(len(targets), len(points))
+    values = np.array(list(shares.values()))
+    weights = compute_weight_matrix(tuple(shares), (target,))
+    return multiply_matrices(weights, values.reshape(len(shares), -1)).reshape(values.shape[1:])

@@ -35,7 +35,7 @@ class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 
 class EntryCertificate(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """Proof that the entry is valid. Its signers also verified the certificate of the member's dealing."""
+    """Proof that the entry is valid. Its signers also hold verified shares of the member's dealing."""
 
     entry: Entry
     receipts: tuple[Receipt, ...]

@@ -1,33 +1,46 @@
 """Computes a member's own dealing.
 
 All seeds derive from one master seed. Shares are computed once for their hashes and again when they are sent,
-so that a session that waits for a neighbor holds two vectors instead of about 70.
+so that a session that waits for a neighbor holds one vector instead of about 70.
 """
 
 from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
+from blake3 import blake3
 
-from peermean.crypto.field import FieldVector, encode_vector, subtract_vectors, sum_vectors
-from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
-from peermean.crypto.secret_sharing import interpolate_shares
+from peermean.crypto.field import (
+    ELEMENT_SIZE,
+    FieldMatrix,
+    FieldVector,
+    encode_vector,
+    expand_seed,
+    multiply_matrices,
+    subtract_vectors,
+    sum_vectors,
+)
+from peermean.crypto.secret_sharing import compute_weight_matrix
 from peermean.protocol.contribution.headers import (
     compute_challenge_seed,
     compute_issuer_commitment,
     compute_lane_table_digest,
 )
 from peermean.protocol.contribution.items import (
+    FIRST_MASK_ITEM,
     INPUT_ITEM,
-    TABLE_POINTS,
-    encode_table,
+    SEED_SIZE,
+    SHARE_THRESHOLD,
+    Payload,
     expand_payload,
-    get_secret_point,
-    get_seeded_points,
+    expand_payloads,
+    get_basis_points,
+    get_interpolated_points,
     hash_payload,
+    split_seeds,
 )
 from peermean.protocol.contribution.lane_masks import compute_group_fingerprints
-from peermean.protocol.contribution.messages import Binding, Commitment, DealingHeader, ReceivedMask
+from peermean.protocol.contribution.messages import Commitment, DealingHeader, ReceivedMask
 from peermean.protocol.contribution.scheme import Scheme
 
 
@@ -39,24 +52,22 @@ class OfferedMask:
 
 @dataclass(frozen=True)
 class Sharing:
-    """One item's dealt vectors and payloads by point. A mask has no point 0."""
-
-    vectors: dict[int, FieldVector]
-    payloads: dict[int, bytes]
+    basis: FieldMatrix
+    payloads: list[Payload]
+    """By point. That of a mask at point 0 is empty."""
 
 
 @dataclass(frozen=True)
 class CompleteDealing:
     header: DealingHeader
     lane_table: bytes
-    sharings: list[Sharing]
-
-    def get_payloads(self, point: int) -> tuple[bytes, ...]:
-        return tuple(sharing.payloads[point] for sharing in self.sharings)
+    payloads: list[tuple[Payload, ...]]
+    """By point and item."""
 
 
-def derive_seed(master_seed: bytes, item: int, point: int) -> bytes:
-    return compute_digest("share seed", master_seed, item, point)
+def derive_seeds(master_seed: bytes, item: int) -> list[bytes]:
+    """Return a seed for each basis point of `item`. The masked input does not use its first."""
+    return split_seeds(blake3(b"share seeds %d" % item, key=master_seed).digest(SHARE_THRESHOLD * SEED_SIZE))
 
 
 class DealingBuilder:
@@ -73,10 +84,10 @@ class DealingBuilder:
 
     def commit_masks(self) -> bytes:
         """Subtract the own masks from `masked_input`, and return the issuer commitment."""
-        for item in range(1, self.item_count):
+        for item in range(FIRST_MASK_ITEM, self.item_count):
             sharing = self.compute_sharing(item)
             self._mask_hashes += (self.hash_sharing(sharing),)
-            mask = self.scheme.scatter_item(item, sharing.vectors[get_secret_point(item, self.scheme.degree)])
+            mask = self.scheme.scatter_item(item, sharing.basis[0])
             self.masked_input = subtract_vectors(self.masked_input, mask)
             if item == self.scheme.lane_item:
                 self._lane_roots = self.compute_lane_roots(sharing)
@@ -92,7 +103,7 @@ class DealingBuilder:
         offers: Sequence[OfferedMask | None],
     ) -> Commitment:
         """Add `input_vector` and the offered masks to `masked_input`."""
-        masks = [expand_payload(offer.seed, len(input_vector)) for offer in offers if offer is not None]
+        masks = [expand_seed(offer.seed, len(input_vector)) for offer in offers if offer is not None]
         self.masked_input = sum_vectors([self.masked_input, input_vector, *masks])
         received_masks = tuple(
             None if offer is None else ReceivedMask(offer.issuer_commitment, hash_payload(offer.seed))
@@ -103,55 +114,58 @@ class DealingBuilder:
 
     def complete_dealing(self, commitment: Commitment, user_seeds: Sequence[bytes | None]) -> CompleteDealing:
         """Fingerprint every item under the own challenge, and each mask under its entry in `user_seeds`."""
-        sharings = [self.compute_sharing(item) for item in range(self.item_count)]
-        challenge_seed = compute_challenge_seed(self.scheme.session_id, self.dealer, commitment)
-        challenge = self.scheme.create_challenge(challenge_seed)
-        fingerprints = encode_table(
-            challenge.compute_fingerprint(self.scheme.scatter_item(item, sharing.vectors[point]))
-            for point in TABLE_POINTS
-            for item, sharing in enumerate(sharings)
-        )
-        bindings = tuple(
-            None if user_seed is None else self.bind_mask(sharings[item], user_seed)
-            for item, user_seed in enumerate(user_seeds, start=1)
-        )
-        lane_table = self.compute_lane_table(sharings[-1], challenge_seed) if self._lane_roots else b""
-        header = DealingHeader(commitment, fingerprints, compute_lane_table_digest(lane_table), bindings)
-        return CompleteDealing(header, lane_table, sharings)
+        scheme = self.scheme
+        challenge_seed = compute_challenge_seed(scheme.session_id, self.dealer, commitment)
+        challenge = scheme.create_challenge(challenge_seed)
+        binding_seeds = [user_seed or challenge_seed for user_seed in user_seeds]
+        table = binding_table = lane_table = b""
+        item_payloads = []
+        for item in range(self.item_count):
+            sharing = self.compute_sharing(item)
+            item_payloads.append(sharing.payloads)
+            table += encode_vector(challenge.compute_fingerprints(scheme.scatter_item(item, sharing.basis)))
+            if item == scheme.lane_item:
+                lane_table = self.compute_lane_table(sharing.basis, challenge_seed)
+            elif item != INPUT_ITEM:
+                binding_table += self.bind_mask(sharing.basis, binding_seeds[item - FIRST_MASK_ITEM])
+        lane_table_digest = compute_lane_table_digest(lane_table)
+        header = DealingHeader(commitment, table, lane_table_digest, b"".join(binding_seeds), binding_table)
+        return CompleteDealing(header, lane_table, list(zip(*item_payloads, strict=True)))
 
     def compute_sharing(self, item: int) -> Sharing:
-        degree = self.scheme.degree
-        seeds = {
-            point: derive_seed(self.master_seed, item, point) for point in get_seeded_points(item, degree)
-        }
-        basis = {point: self.scheme.expand_item(item, seed) for point, seed in seeds.items()}
+        degree, length = self.scheme.degree, self.scheme.get_dealt_length(item)
+        basis_points, other_points = get_basis_points(item, degree), get_interpolated_points(item, degree)
+        basis_payloads = derive_seeds(self.master_seed, item)
         if item == INPUT_ITEM:
-            basis[0] = self.masked_input
-        points = range(0 if 0 in basis else 1, degree + 1)
-        vectors = interpolate_shares(basis, points)
-        return Sharing(
-            vectors, {point: seeds.get(point) or encode_vector(vectors[point]) for point in points}
-        )
+            basis_payloads[0] = encode_vector(self.masked_input)
+        basis = expand_payloads(basis_payloads, length)
+        shares = multiply_matrices(compute_weight_matrix(basis_points, other_points), basis)
+        data, size = memoryview(encode_vector(shares)), length * ELEMENT_SIZE
+        payloads: list[Payload] = [b""] * (degree + 1)
+        for point, payload in zip(basis_points, basis_payloads, strict=True):
+            payloads[point] = payload
+        for index, point in enumerate(other_points):
+            payloads[point] = data[index * size : (index + 1) * size]
+        return Sharing(basis, payloads)
 
     def hash_sharing(self, sharing: Sharing) -> bytes:
-        hashes = b"".join(hash_payload(payload) for payload in sharing.payloads.values())
-        return hashes if 0 in sharing.payloads else bytes(DIGEST_SIZE) + hashes
+        return b"".join(map(hash_payload, sharing.payloads))
 
-    def bind_mask(self, sharing: Sharing, user_seed: bytes) -> Binding:
-        challenge = self.scheme.create_challenge(user_seed)
-        rows = (challenge.compute_fingerprint(sharing.vectors[point]) for point in TABLE_POINTS)
-        return Binding(user_seed, encode_table(rows))
+    def bind_mask(self, basis: FieldMatrix, binding_seed: bytes) -> bytes:
+        return encode_vector(self.scheme.create_challenge(binding_seed).compute_fingerprints(basis))
 
     def compute_lane_roots(self, sharing: Sharing) -> tuple[bytes, ...]:
         geometry = self.scheme.lane_geometry
         return tuple(
-            geometry.compute_payload_root(payload, geometry.build_rows(sharing.vectors[point]))
-            for point, payload in sharing.payloads.items()
+            geometry.compute_payload_root(
+                payload, geometry.build_rows(expand_payload(payload, geometry.length))
+            )
+            for payload in sharing.payloads
         )
 
-    def compute_lane_table(self, sharing: Sharing, challenge_seed: bytes) -> bytes:
+    def compute_lane_table(self, basis: FieldMatrix, challenge_seed: bytes) -> bytes:
         geometry = self.scheme.lane_geometry
-        return encode_table(
-            compute_group_fingerprints(challenge_seed, geometry.build_rows(sharing.vectors[point]))
-            for point in TABLE_POINTS
+        return b"".join(
+            encode_vector(compute_group_fingerprints(challenge_seed, geometry.build_rows(vector)))
+            for vector in basis
         )

@@ -26,7 +26,12 @@ from peermean.protocol.certificates import (
     compute_dealing_statement,
     compute_entry_statement,
 )
-from peermean.protocol.contribution.builder import CompleteDealing, DealingBuilder, OfferedMask, derive_seed
+from peermean.protocol.contribution.builder import (
+    CompleteDealing,
+    DealingBuilder,
+    OfferedMask,
+    derive_seeds,
+)
 from peermean.protocol.contribution.directory import CertificateDirectory
 from peermean.protocol.contribution.encryption import (
     SEED_ROLE,
@@ -34,10 +39,15 @@ from peermean.protocol.contribution.encryption import (
     decrypt_payload,
     encrypt_payload,
 )
-from peermean.protocol.contribution.entries import get_disclosed_seeds, verify_used_mask
+from peermean.protocol.contribution.entries import (
+    compute_seed_fingerprint,
+    compute_used_digest,
+    find_binding,
+    get_disclosed_seeds,
+)
 from peermean.protocol.contribution.entry_sender import EntrySender
-from peermean.protocol.contribution.headers import compute_challenge_seed, create_excerpts
-from peermean.protocol.contribution.items import SEED_SIZE, require_equal
+from peermean.protocol.contribution.headers import compute_challenge_seed, create_excerpt
+from peermean.protocol.contribution.items import FIRST_MASK_ITEM, SEED_SIZE
 from peermean.protocol.contribution.messages import (
     Abstention,
     Commitment,
@@ -116,6 +126,8 @@ class Dealer(Step):
         }
 
     def handle_peer_change(self) -> None:
+        if self._is_stopped:
+            return
         for protocol_round in self._rounds:
             protocol_round.check_progress()
         if self._entry_sender is not None:
@@ -144,7 +156,7 @@ class Dealer(Step):
             return
         for certificate in own_entry.dealing_certificates:
             self._directory.add_dealing_certificate(certificate.dealer, certificate)
-        dealing = PublicDealing(self.scheme, self.context.own_index, own_dealing.header)
+        dealing = PublicDealing(self.scheme, self.context.own_index, own_dealing.header, own_dealing.digests)
         self.send_dealing_certificate(dealing, own_entry.dealing_certificates[0])
         self._send_to_neighbors(Abstention())
         self._schedule_job(lambda: self._announce_entry(own_entry.certificate))
@@ -165,13 +177,13 @@ class Dealer(Step):
         return Prover(circuit, witness, self.context.generate_random_bytes(SEED_SIZE))
 
     def send_dealing(self, neighbor: int, dealing: CompleteDealing) -> None:
-        payloads = dealing.get_payloads(self.scheme.get_point(self.context.own_index, neighbor))
+        payloads = dealing.payloads[self.scheme.get_point(self.context.own_index, neighbor)]
         shares = encrypt_payload(self.context, SHARES_ROLE, neighbor, msgspec.msgpack.encode(payloads))
         self.context.send(neighbor, Dealing(dealing.header, dealing.lane_table, shares))
 
     def send_dealing_certificate(self, dealing: PublicDealing, certificate: DealingCertificate) -> None:
-        for neighbor, excerpt in zip(self.context.neighbors, create_excerpts(dealing.header), strict=True):
-            self.context.send(neighbor, DealingCertified(certificate, excerpt))
+        excerpt = create_excerpt(dealing.header, dealing.challenge_seed)
+        self._send_to_neighbors(DealingCertified(certificate, excerpt))
 
     def choose_mask_evidence(self, dealing: PublicDealing, offset: int) -> Excerpt | bytes | None:
         """Return the excerpt of the mask from the neighbor at `offset` if it is usable, and else its seed."""
@@ -180,15 +192,12 @@ class Dealer(Step):
         issuer = self.context.neighbors[offset]
         seed = self._offers[issuer].seed
         message = self._certified_masks.get(issuer)
-        if message is None or message.excerpt is None:
+        if message is None or (fingerprint := find_binding(dealing, offset, message.excerpt)) is None:
             return seed
-        try:
-            digest, fingerprint = verify_used_mask(dealing, offset, message.excerpt)
-            mask = dealing.verify_disclosed_seed(offset, seed)
-            require_equal(dealing.challenge.compute_fingerprint(mask), fingerprint, "the mask")
-        except ProtocolViolationError as error:
-            self.context.record_observation(issuer, f"issued an invalid mask: {error}")
+        if fingerprint != compute_seed_fingerprint(dealing, offset, seed):
+            self.context.record_observation(issuer, "issued a mask that does not match its fingerprint")
             return seed
+        digest = compute_used_digest(dealing, offset, message.excerpt)
         return message.excerpt if digest == message.certificate.dealing_digest else seed
 
     def _begin_rounds(self, submission: Submission | None) -> None:
@@ -203,8 +212,8 @@ class Dealer(Step):
         master_seed = context.generate_random_bytes(SEED_SIZE)
         builder = self.builder_class(self.scheme, context.own_index, master_seed, has_lane_mask)
         issuer_commitment = builder.commit_masks()
-        for point, neighbor in enumerate(context.neighbors, start=1):
-            seed = encrypt_payload(context, SEED_ROLE, neighbor, derive_seed(master_seed, point, point))
+        for item, neighbor in enumerate(context.neighbors, start=FIRST_MASK_ITEM):
+            seed = encrypt_payload(context, SEED_ROLE, neighbor, derive_seeds(master_seed, item)[0])
             context.send(neighbor, MaskOffer(issuer_commitment, seed))
         return builder
 
@@ -227,9 +236,11 @@ class Dealer(Step):
         user_seeds = [self._user_seeds.get(neighbor) for neighbor in context.neighbors]
         complete = builder.complete_dealing(commitment, user_seeds)
         masked_input = encode_vector(builder.masked_input)
-        record = OwnDealing(complete.header, complete.lane_table, builder.master_seed, masked_input)
-        store_record(context, context.own_index, record)
         dealing = PublicDealing(self.scheme, context.own_index, complete.header)
+        record = OwnDealing(
+            dealing.header, dealing.digests, complete.lane_table, builder.master_seed, masked_input
+        )
+        store_record(context, context.own_index, record)
         self._dealing_receipts = ReceiptCollector(
             context.roster,
             compute_dealing_statement(context.session_id, context.own_index, dealing.digest),
@@ -261,13 +272,17 @@ class Dealer(Step):
             used[issuer].dealing_digest if issuer in used else b"" for issuer in context.neighbors
         )
         entry = Entry(context.own_index, dealing.digest, dealing.header.commitment.is_empty, digests)
-        request = EntryRequest(dealing.header, certificate, evidence, self._proof)
+        request = EntryRequest(dealing.digest, evidence, self._proof)
         self._proof = b""
         statement = compute_entry_statement(context.session_id, entry)
         store_record(context, context.own_index, SignedEntry(statement, get_disclosed_seeds(request)))
         certificates = (certificate, *used.values())
         self._entry_sender = EntrySender(
-            context, entry, request, lambda certified: self._finish_entry(OwnEntry(certified, certificates))
+            context,
+            entry,
+            request,
+            [receipt.signer for receipt in certificate.receipts],
+            lambda certified: self._finish_entry(OwnEntry(certified, certificates)),
         )
         self._entry_sender.start()
 
@@ -314,8 +329,7 @@ class Dealer(Step):
         self.context.call_soon(lambda: None if self._is_stopped else callback())
 
     def _send_to_neighbors(self, message: Message) -> None:
-        for neighbor in self.context.neighbors:
-            self.context.send(neighbor, message)
+        self.context.multicast(self.context.neighbors, message)
 
     def _handle_offer(self, sender: int, message: MaskOffer) -> None:
         require_neighbor(self.context, sender)

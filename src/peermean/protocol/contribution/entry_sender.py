@@ -4,7 +4,7 @@ The request goes to the 2F + 1 neighbors whose dealing receipts came first. It g
 them that is down, and to all others after a timeout.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from peermean.protocol.certificates import (
     RECEIPT_THRESHOLD,
@@ -26,13 +26,13 @@ class EntrySender:
         context: Context,
         entry: Entry,
         request: EntryRequest,
+        dealing_signers: Iterable[int],
         on_certificate: Callable[[EntryCertificate], None],
     ) -> None:
         self._context = context
         self._request: EntryRequest | None = request
         self._verifiers: set[int] = set()
-        signers = [receipt.signer for receipt in request.certificate.receipts]
-        self._candidates = list(dict.fromkeys([*signers, *context.neighbors]))
+        self._candidates = list(dict.fromkeys([*dealing_signers, *context.neighbors]))
         self._collector = ReceiptCollector(
             context.roster,
             compute_entry_statement(context.session_id, entry),
@@ -41,7 +41,7 @@ class EntrySender:
 
     def start(self) -> None:
         self.add_verifiers()
-        self._context.call_after_ticks(ESCALATION_TICKS, self._send_to_all)
+        self._context.call_after_ticks(ESCALATION_TICKS, lambda: self._send_request(self._candidates))
 
     def stop(self) -> None:
         self._request = None
@@ -56,18 +56,14 @@ class EntrySender:
             for neighbor in self._candidates
             if neighbor in self._collector.receipts or is_responsive(self._context, neighbor)
         ]
-        for neighbor in usable[:RECEIPT_THRESHOLD]:
-            self._send_request(neighbor)
+        self._send_request(usable[:RECEIPT_THRESHOLD])
 
     def add_signature(self, signer: int, signature: bytes) -> None:
         self._collector.add_signature(signer, signature)
         self._context.withdraw(EntryRequest, signer)
 
-    def _send_to_all(self) -> None:
-        for neighbor in self._candidates:
-            self._send_request(neighbor)
-
-    def _send_request(self, neighbor: int) -> None:
-        if self._request is not None and neighbor not in self._verifiers:
-            self._verifiers.add(neighbor)
-            self._context.send(neighbor, self._request)
+    def _send_request(self, neighbors: list[int]) -> None:
+        new_verifiers = [neighbor for neighbor in neighbors if neighbor not in self._verifiers]
+        if self._request is not None and new_verifiers:
+            self._verifiers.update(new_verifiers)
+            self._context.multicast(new_verifiers, self._request)

@@ -1,8 +1,9 @@
 """A member's duties for its neighbors: it holds their shares and verifies their entries.
 
 It signs one dealing and one entry per neighbor, and only once what the receipt vouches for is durable: the
-shares of the dealing, or the disclosed seeds of the entry. An invalid dealing or entry yields a signed
-complaint, and the neighbor's further requests are ignored.
+shares of the dealing, or the disclosed seeds of the entry. It signs only an entry whose dealing it holds, so
+an entry's certificate also certifies that dealing. An invalid dealing or entry yields a signed complaint, and
+the neighbor's further requests are ignored.
 """
 
 from collections.abc import Iterator
@@ -49,6 +50,9 @@ class Holder(Step):
         self._directory = directory
         self._answered_dealers: set[int] = set()
         self._answered_entrants: set[int] = set()
+        self._early_requests: dict[int, EntryRequest] = {}
+        """The requests that arrived before their dealing."""
+        self._lane_mask_candidates = get_lane_mask_candidates(context.roster, context.rotation_seed)
         self._is_stopped = False
 
     def get_handlers(self) -> Handlers:
@@ -61,19 +65,15 @@ class Holder(Step):
     def stop(self) -> None:
         """Ignore further entries. Late dealings are still stored, because the opening can use them."""
         self._is_stopped = True
+        self._early_requests.clear()
 
     def verify_dealing(self, dealing: PublicDealing, payloads: tuple[bytes, ...], lane_table: bytes) -> None:
-        candidates = get_lane_mask_candidates(self.context.roster, self.context.rotation_seed)
-        if dealing.has_lane_mask != (dealing.dealer in candidates):
+        if dealing.has_lane_mask != (dealing.dealer in self._lane_mask_candidates):
             raise ProtocolViolationError("exactly the lane-mask candidates must deal a lane mask")
         point = self.scheme.get_point(dealing.dealer, self.context.own_index)
         dealing.verify_holder_shares(point, payloads, lane_table)
 
-    def verify_request(self, member: int, request: EntryRequest) -> SignedEntry:
-        dealing = PublicDealing(self.scheme, member, request.header)
-        self._directory.add_dealing_certificate(member, request.certificate)
-        if request.certificate.dealing_digest != dealing.digest:
-            raise ProtocolViolationError("the entry's certificate is for another dealing")
+    def verify_request(self, dealing: PublicDealing, request: EntryRequest) -> SignedEntry:
         statement = compute_entry_statement(self.context.session_id, verify_entry(dealing, request))
         return SignedEntry(statement, get_disclosed_seeds(request))
 
@@ -85,14 +85,14 @@ class Holder(Step):
         held = load_record(context, sender, HeldDealing)
         if held is None:
             with self._complain_on_violation(sender, "dealing"):
-                dealing = self._store_dealing(sender, message)
-        else:
-            dealing = PublicDealing(self.scheme, sender, held.header)
+                held = self._store_dealing(sender, message)
         self._answered_dealers.add(sender)
-        statement = compute_dealing_statement(context.session_id, sender, dealing.digest)
+        statement = compute_dealing_statement(context.session_id, sender, held.digests.dealing_digest)
         self._sign_when_durable(sender, DealingReceipt, statement)
+        if sender in self._early_requests:
+            self._handle_entry_request(sender, self._early_requests.pop(sender))
 
-    def _store_dealing(self, dealer: int, message: Dealing) -> PublicDealing:
+    def _store_dealing(self, dealer: int, message: Dealing) -> HeldDealing:
         dealing = PublicDealing(self.scheme, dealer, message.header)
         plaintext = decrypt_payload(self.context, SHARES_ROLE, dealer, message.encrypted_shares)
         try:
@@ -100,9 +100,10 @@ class Holder(Step):
         except msgspec.DecodeError as error:
             raise ProtocolViolationError(f"malformed shares: {error}") from error
         self.verify_dealing(dealing, payloads, message.lane_table)
-        store_record(self.context, dealer, HeldDealing(message.header, payloads[0]))
+        held = HeldDealing(message.header, dealing.digests, payloads[0])
+        store_record(self.context, dealer, held)
         store_record(self.context, dealer, HeldMasks(payloads[1:], message.lane_table))
-        return dealing
+        return held
 
     def _handle_entry_request(self, sender: int, message: EntryRequest) -> None:
         require_neighbor(self.context, sender)
@@ -110,8 +111,13 @@ class Holder(Step):
             return
         signed_entry = load_record(self.context, sender, SignedEntry)
         if signed_entry is None:
+            held = load_record(self.context, sender, HeldDealing)
+            if held is None:
+                self._early_requests[sender] = message
+                return
+            dealing = PublicDealing(self.scheme, sender, held.header, held.digests)
             with self._complain_on_violation(sender, "entry"):
-                signed_entry = self.verify_request(sender, message)
+                signed_entry = self.verify_request(dealing, message)
             store_record(self.context, sender, signed_entry)
         self._answered_entrants.add(sender)
         self._sign_when_durable(sender, EntryReceipt, signed_entry.statement)

@@ -9,17 +9,20 @@ polynomials of degree F:
 | 1 to degree    | the mask issued to that holder | the holder's own point    |
 | degree + 1     | the lane mask, if any          | 0                         |
 
-A payload is the value at one point: a 32-byte seed that expands to it, or the encoded vector. A fingerprint
-table holds the fingerprints at the points 1 to F + 1, which determine those at every other point.
+A payload is the value at one point: a 32-byte seed that expands to it, or the encoded vector. The basis of an
+item is its values at the secret's point and the next F holders' points. An honest dealer derives all of them
+from seeds, except the masked input. A fingerprint table holds the F + 1 fingerprints of each item's basis,
+which determine those at every other point.
 """
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 from functools import cache
 
 import numpy as np
 from blake3 import blake3
 
 from peermean.crypto.field import (
+    ELEMENT_SIZE,
     FieldMatrix,
     FieldVector,
     decode_vector,
@@ -36,10 +39,10 @@ from peermean.roster import FAULT_BOUND
 SEED_SIZE = 32
 SHARE_THRESHOLD = FAULT_BOUND + 1
 INPUT_ITEM = 0
-TABLE_POINTS = tuple(range(1, SHARE_THRESHOLD + 1))
-SEEDED_POINTS = tuple(range(1, FAULT_BOUND + 1))
-"""The holders whose shares of the masked input and of the lane mask are seeds."""
+FIRST_MASK_ITEM = 1
 _SHARE_HASH_KEY = compute_digest("share")
+
+Payload = bytes | memoryview
 
 
 def get_lane_item(degree: int) -> int:
@@ -50,16 +53,23 @@ def get_secret_point(item: int, degree: int) -> int:
     return 0 if item == get_lane_item(degree) else item
 
 
-def get_seeded_points(item: int, degree: int) -> tuple[int, ...]:
-    """Return the points at which an honest dealer's payload of `item` is a seed."""
-    if item == INPUT_ITEM:
-        return SEEDED_POINTS
-    if item == get_lane_item(degree):
-        return (0, *SEEDED_POINTS)
-    return tuple((item - 1 + offset) % degree + 1 for offset in range(SHARE_THRESHOLD))
+@cache
+def get_basis_points(item: int, degree: int) -> tuple[int, ...]:
+    secret_point = get_secret_point(item, degree)
+    return (secret_point, *((secret_point + offset) % degree + 1 for offset in range(FAULT_BOUND)))
 
 
-def hash_payload(payload: bytes) -> bytes:
+@cache
+def get_interpolated_points(item: int, degree: int) -> tuple[int, ...]:
+    """Return the holders' points outside the basis of `item`."""
+    return tuple(point for point in range(1, degree + 1) if point not in get_basis_points(item, degree))
+
+
+def split_seeds(data: bytes) -> list[bytes]:
+    return [data[start : start + SEED_SIZE] for start in range(0, len(data), SEED_SIZE)]
+
+
+def hash_payload(payload: Payload) -> bytes:
     return blake3(payload, key=_SHARE_HASH_KEY).digest()
 
 
@@ -67,46 +77,52 @@ def get_share_hash(share_hashes: bytes, point: int) -> bytes:
     return share_hashes[point * DIGEST_SIZE : (point + 1) * DIGEST_SIZE]
 
 
-def decode_peer_vector(data: bytes, length: int) -> FieldVector:
+def decode_peer_vector(data: Payload, length: int) -> FieldVector:
     try:
         return decode_vector(data, length)
     except ValueError as error:
         raise ProtocolViolationError(f"malformed vector of length {length}: {error}") from error
 
 
-def expand_payload(payload: bytes, length: int) -> FieldVector:
+def expand_payload(payload: Payload, length: int) -> FieldVector:
     """Return the vector of `payload`. Blinding makes every encoded vector longer than a seed."""
     if len(payload) == SEED_SIZE:
-        return expand_seed(payload, length)
+        return expand_seed(bytes(payload), length)
     return decode_peer_vector(payload, length)
 
 
-def encode_table(rows: Iterable[FieldVector]) -> bytes:
-    """Encode the fingerprints at `TABLE_POINTS`."""
-    return b"".join(map(encode_vector, rows))
+def expand_payloads(payloads: Sequence[Payload], length: int) -> FieldMatrix:
+    """Return the matrix whose rows are the vectors of `payloads`."""
+    if not set(map(len, payloads)) <= {SEED_SIZE, length * ELEMENT_SIZE}:
+        raise ProtocolViolationError(f"a payload is neither a seed nor a vector of length {length}")
+    rows = [
+        encode_vector(expand_seed(bytes(payload), length)) if len(payload) == SEED_SIZE else payload
+        for payload in payloads
+    ]
+    return decode_peer_vector(b"".join(rows), len(rows) * length).reshape(-1, length)
 
 
-def evaluate_table(table: bytes, row_count: int, point: int) -> FieldVector:
-    """Return the `row_count` fingerprints that `table` implies at `point`, as a matrix."""
-    rows = decode_peer_vector(table, SHARE_THRESHOLD * row_count * FINGERPRINT_LENGTH)
-    fingerprints = multiply_matrices(_get_table_weights(point), rows.reshape(SHARE_THRESHOLD, -1))
-    return fingerprints.reshape(row_count, FINGERPRINT_LENGTH)
+def decode_table(data: bytes, item_count: int, row_length: int = FINGERPRINT_LENGTH) -> FieldMatrix:
+    """Return F + 1 consecutive rows per item."""
+    return decode_peer_vector(data, item_count * SHARE_THRESHOLD * row_length).reshape(-1, row_length)
 
 
-def sum_table_rows(table: bytes, points: tuple[int, ...]) -> FieldVector:
-    """Return the sum of the fingerprints that `table` implies for each row `i` at `points[i]`."""
-    rows = decode_peer_vector(table, SHARE_THRESHOLD * len(points) * FINGERPRINT_LENGTH)
-    return multiply_matrices(_get_row_weights(points), rows.reshape(-1, FINGERPRINT_LENGTH)).ravel()
+def get_secret_rows(table: FieldMatrix) -> FieldMatrix:
+    return table[::SHARE_THRESHOLD]
+
+
+def evaluate_table(table: FieldMatrix, first_item: int, point: int, degree: int) -> FieldMatrix:
+    """Return the row that `table` implies at `point` for each of its items, which start at `first_item`."""
+    items = range(first_item, first_item + len(table) // SHARE_THRESHOLD)
+    return multiply_matrices(_compute_table_weights(items, point, degree), table)
 
 
 @cache
-def _get_row_weights(points: tuple[int, ...]) -> FieldMatrix:
-    return np.concatenate([_get_table_weights(point) for point in points]).T.reshape(1, -1).copy()
-
-
-@cache
-def _get_table_weights(point: int) -> FieldMatrix:
-    return np.array([compute_lagrange_weights(TABLE_POINTS, point)], dtype=np.uint32)
+def _compute_table_weights(items: range, point: int, degree: int) -> FieldMatrix:
+    weights = np.zeros((len(items), len(items), SHARE_THRESHOLD), np.uint32)
+    for index, item in enumerate(items):
+        weights[index, index] = compute_lagrange_weights(get_basis_points(item, degree), point)
+    return weights.reshape(len(items), -1)
 
 
 def require_equal(actual: FieldVector, expected: FieldVector, description: str) -> None:

@@ -17,6 +17,7 @@ from peermean.crypto.batch_hashing import WordMatrix, hash_rows
 from peermean.crypto.field import ELEMENT_SIZE, FieldMatrix, FieldVector, compute_inner_products, expand_seed
 from peermean.crypto.fingerprint import FINGERPRINT_LENGTH
 from peermean.crypto.hashing import compute_digest
+from peermean.protocol.contribution.items import Payload
 from peermean.statistics.layout import PUBLIC_GROUP, Layout
 
 SALT_WORD_COUNT = 4
@@ -46,9 +47,9 @@ class LaneGeometry:
         self._group_element_count = int(sizes.sum())
 
     def scatter_values(self, dealt_vector: FieldVector) -> FieldVector:
-        """Return the mask at the layout's positions."""
-        mask = np.zeros(self._layout.length, dtype=np.uint32)
-        mask[self._positions] = dealt_vector[self._value_indexes]
+        """Return the mask at the layout's positions. For a matrix, do so for each row."""
+        mask = np.zeros((*dealt_vector.shape[:-1], self._layout.length), dtype=np.uint32)
+        mask[..., self._positions] = dealt_vector[..., self._value_indexes]
         return mask
 
     def build_rows(self, dealt_vector: FieldVector) -> FieldMatrix:
@@ -74,7 +75,7 @@ class LaneGeometry:
         dealt_vector[: self._group_element_count][is_selected] = self.pack_rows(rows, groups)
         return self.scatter_values(dealt_vector)[get_group_positions(self._layout, groups)]
 
-    def compute_payload_root(self, payload: bytes, rows: FieldMatrix) -> bytes:
+    def compute_payload_root(self, payload: Payload, rows: FieldMatrix) -> bytes:
         return compute_root(compute_leaves(derive_salts(payload, self.group_count), rows))
 
 
@@ -91,7 +92,7 @@ def compute_group_fingerprints(challenge_seed: bytes, rows: FieldMatrix) -> Fiel
     return compute_inner_products(rows, weights)
 
 
-def derive_salts(payload: bytes, group_count: int) -> WordMatrix:
+def derive_salts(payload: Payload, group_count: int) -> WordMatrix:
     stream = blake3(compute_digest("group salts", payload)).digest(
         group_count * SALT_WORD_COUNT * ELEMENT_SIZE
     )

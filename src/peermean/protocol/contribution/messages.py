@@ -30,13 +30,6 @@ class Commitment(Record, frozen=True):
     """Per neighbor."""
 
 
-class Binding(Record, frozen=True):
-    """The fingerprint table of one mask under its user's challenge."""
-
-    challenge_seed: bytes
-    fingerprints: bytes
-
-
 class DealingHeader(Record, frozen=True):
     """The public part of a dealing."""
 
@@ -44,16 +37,19 @@ class DealingHeader(Record, frozen=True):
     fingerprints: bytes
     """The fingerprint table of all items under the dealer's challenge."""
     lane_table_digest: bytes
-    bindings: tuple[Binding | None, ...]
-    """Per neighbor; None if its challenge did not arrive in time."""
+    binding_seeds: bytes
+    """Per neighbor: its challenge seed, or the dealer's own if that did not arrive in time."""
+    binding_fingerprints: bytes
+    """The fingerprint table of the masks, each under its binding seed."""
 
 
 class Excerpt(Record, frozen=True):
-    """The part of a header that links one user's binding to the dealing digest."""
+    """The part of a header that links the bindings to the dealing digest."""
 
     body_digest: bytes
-    binding_digests: tuple[bytes, ...]
-    fingerprints: bytes
+    binding_seeds: bytes
+    mask_fingerprints: bytes
+    """Per neighbor: the fingerprint of its mask under its binding seed."""
 
 
 class MaskOffer(Message, frozen=True, tag=10):
@@ -82,17 +78,16 @@ class DealingReceipt(Message, frozen=True, tag=13):
 
 
 class DealingCertified(Message, frozen=True, tag=14):
-    """End of round 3, from a dealer to a neighbor. `excerpt` is None if its mask has no binding."""
+    """End of round 3, from a dealer to its neighbors."""
 
     certificate: DealingCertificate
-    excerpt: Excerpt | None
+    excerpt: Excerpt
 
 
 class EntryRequest(Message, frozen=True, tag=15):
-    """Round 4, from a member to a verifier."""
+    """Round 4, from a member to a holder of its dealing."""
 
-    header: DealingHeader
-    certificate: DealingCertificate
+    dealing_digest: bytes
     mask_evidence: tuple[Excerpt | bytes | None, ...]
     """Per neighbor: the excerpt of a used mask, the seed of a disclosed one, or None if none was added."""
     proof: bytes

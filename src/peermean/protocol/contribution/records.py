@@ -1,11 +1,16 @@
-"""What the contribution step stores, and what the openings read back. No share stays in memory."""
+"""What the contribution step stores, and what the openings read back.
+
+The records that every opening needs also stay in memory until `release_records`.
+"""
 
 from functools import cache
 from typing import Any, TypeVar
+from weakref import WeakKeyDictionary
 
 import msgspec
 
 from peermean.protocol.certificates import DealingCertificate, EntryCertificate
+from peermean.protocol.contribution.headers import HeaderDigests
 from peermean.protocol.contribution.messages import DealingHeader, Record
 from peermean.protocol.step import Context
 
@@ -18,6 +23,7 @@ class OwnStart(Record, frozen=True):
 
 class OwnDealing(Record, frozen=True):
     header: DealingHeader
+    digests: HeaderDigests
     lane_table: bytes
     master_seed: bytes
     masked_input: bytes
@@ -33,6 +39,7 @@ class HeldDealing(Record, frozen=True):
     """The part of a neighbor's dealing that every opening needs."""
 
     header: DealingHeader
+    digests: HeaderDigests
     input_payload: bytes
 
 
@@ -51,16 +58,29 @@ class SignedEntry(Record, frozen=True):
 
 
 RecordType = TypeVar("RecordType", bound=Record)
+_CACHED_TYPES = (OwnDealing, HeldDealing, SignedEntry)
+_caches: WeakKeyDictionary[Context, dict[str, Record]] = WeakKeyDictionary()
 
 
 def store_record(context: Context, member: int, record: Record) -> None:
-    context.store(_get_key(type(record), member), _encoder.encode(record))
+    key = _get_key(type(record), member)
+    context.store(key, _encoder.encode(record))
+    if isinstance(record, _CACHED_TYPES):
+        _caches.setdefault(context, {})[key] = record
 
 
 def load_record(context: Context, member: int, record_type: type[RecordType]) -> RecordType | None:
-    data = context.load(_get_key(record_type, member))
+    key = _get_key(record_type, member)
+    if isinstance(cached_record := _caches.get(context, {}).get(key), record_type):
+        return cached_record
+    data = context.load(key)
     record: RecordType | None = None if data is None else _get_decoder(record_type).decode(data)
     return record
+
+
+def release_records(context: Context) -> None:
+    """Free the records in memory. Later loads read them from the store."""
+    _caches.pop(context, None)
 
 
 def _get_key(record_type: type[Record], member: int) -> str:

@@ -6,41 +6,37 @@ polynomials, except with negligible probability, so any F + 1 such payloads, or 
 open the same value.
 """
 
+from collections.abc import Sequence
 from functools import cached_property
-from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
-import numpy as np
-
-from peermean.crypto.field import FieldVector
-from peermean.crypto.fingerprint import Challenge
-from peermean.crypto.hashing import compute_digest
+from peermean.crypto.field import FieldMatrix, FieldVector
+from peermean.crypto.fingerprint import FINGERPRINT_LENGTH, Challenge, compute_paired_fingerprints
 from peermean.protocol.contribution.headers import (
-    compute_challenge_seed,
-    compute_dealing_digest,
+    HeaderDigests,
     compute_lane_table_digest,
-    validate_header,
+    digest_header,
 )
 from peermean.protocol.contribution.items import (
+    FIRST_MASK_ITEM,
+    INPUT_ITEM,
     SEED_SIZE,
+    Payload,
+    decode_table,
     evaluate_table,
     expand_payload,
+    expand_payloads,
     get_lane_item,
     get_share_hash,
     hash_payload,
     require_equal,
+    split_seeds,
 )
 from peermean.protocol.contribution.lane_masks import LaneGeometry, compute_group_fingerprints
 from peermean.protocol.contribution.messages import DealingHeader
 from peermean.protocol.step import Context, ProtocolViolationError
 from peermean.roster import Roster
 from peermean.statistics.layout import Layout
-
-
-class _HeaderDigests(NamedTuple):
-    encoding_digest: bytes
-    dealing_digest: bytes
-    challenge_seed: bytes
 
 
 class Scheme:
@@ -52,7 +48,6 @@ class Scheme:
         self.layout = layout
         self.degree = len(roster.neighbors[0])
         self.lane_item = get_lane_item(self.degree)
-        self._header_digests: dict[int, _HeaderDigests] = {}
 
     @cached_property
     def lane_geometry(self) -> LaneGeometry:
@@ -63,26 +58,15 @@ class Scheme:
             raise ProtocolViolationError(f"member {holder} is not a neighbor of member {dealer}")
         return self.roster.neighbors[dealer].index(holder) + 1
 
-    def digest_header(self, dealer: int, header: DealingHeader) -> tuple[bytes, bytes]:
-        """Validate `header` and return its dealing digest and challenge seed. Cached for each `dealer`."""
-        encoding_digest = compute_digest("header encoding", header)
-        digests = self._header_digests.get(dealer)
-        if digests is None or digests.encoding_digest != encoding_digest:
-            validate_header(header, self.degree)
-            digests = self._header_digests[dealer] = _HeaderDigests(
-                encoding_digest,
-                compute_dealing_digest(self.session_id, dealer, header),
-                compute_challenge_seed(self.session_id, dealer, header.commitment),
-            )
-        return digests.dealing_digest, digests.challenge_seed
-
     def create_challenge(self, challenge_seed: bytes) -> Challenge:
         return self.layout.circuit.create_challenge(challenge_seed)
 
-    def expand_item(self, item: int, payload: bytes) -> FieldVector:
+    def get_dealt_length(self, item: int) -> int:
+        return self.lane_geometry.length if item == self.lane_item else self.layout.length
+
+    def expand_item(self, item: int, payload: Payload) -> FieldVector:
         """Return the dealt vector of `payload`."""
-        length = self.lane_geometry.length if item == self.lane_item else self.layout.length
-        return expand_payload(payload, length)
+        return expand_payload(payload, self.get_dealt_length(item))
 
     def scatter_item(self, item: int, dealt_vector: FieldVector) -> FieldVector:
         """Return `dealt_vector` at the layout's positions."""
@@ -93,7 +77,7 @@ _schemes: WeakKeyDictionary[Context, Scheme] = WeakKeyDictionary()
 
 
 def get_scheme(context: Context) -> Scheme:
-    """Return the scheme that all steps of `context` share, and with it the header digests and geometry."""
+    """Return the scheme that all steps of `context` share, and with it the lane geometry."""
     if context not in _schemes:
         _schemes[context] = Scheme(context.roster, context.session_id, context.layout)
     return _schemes[context]
@@ -102,8 +86,13 @@ def get_scheme(context: Context) -> Scheme:
 class PublicDealing:
     """A well-formed header and its derived values. A failed check raises ProtocolViolationError."""
 
-    def __init__(self, scheme: Scheme, dealer: int, header: DealingHeader) -> None:
-        self.digest, self.challenge_seed = scheme.digest_header(dealer, header)
+    def __init__(
+        self, scheme: Scheme, dealer: int, header: DealingHeader, digests: HeaderDigests | None = None
+    ) -> None:
+        """Validate `header`, unless its `digests` are known from an earlier validation."""
+        self.digests = digests or digest_header(scheme.session_id, dealer, header, scheme.degree)
+        self.digest = self.digests.dealing_digest
+        self.challenge_seed = self.digests.challenge_seed
         self.scheme = scheme
         self.dealer = dealer
         self.header = header
@@ -114,35 +103,44 @@ class PublicDealing:
     def challenge(self) -> Challenge:
         return self.scheme.create_challenge(self.challenge_seed)
 
-    def get_fingerprints(self, point: int) -> FieldVector:
-        """Return one row per item."""
-        return evaluate_table(self.header.fingerprints, self.item_count, point)
+    @cached_property
+    def table(self) -> FieldMatrix:
+        return decode_table(self.header.fingerprints, self.item_count)
 
-    def verify_share(self, item: int, point: int, payload: bytes) -> FieldVector:
-        """Return the value of `payload` at the layout's positions."""
-        vector = self.scheme.scatter_item(item, self._expand_committed(item, point, payload))
-        fingerprint = self.challenge.compute_fingerprint(vector)
+    def get_fingerprints(self, point: int) -> FieldMatrix:
+        """Return one row per item."""
+        return evaluate_table(self.table, INPUT_ITEM, point, self.scheme.degree)
+
+    def get_group_fingerprints(self, lane_table: bytes, point: int) -> FieldMatrix:
+        """Return one row per group of the lane mask."""
+        scheme = self.scheme
+        table = decode_table(lane_table, 1, scheme.lane_geometry.group_count * FINGERPRINT_LENGTH)
+        return evaluate_table(table, scheme.lane_item, point, scheme.degree).reshape(-1, FINGERPRINT_LENGTH)
+
+    def verify_share(self, item: int, point: int, payload: Payload) -> FieldVector:
+        """Return the dealt vector of `payload`."""
+        if not (0 <= item < self.item_count and 0 <= point <= self.scheme.degree):
+            raise ProtocolViolationError(f"the dealing has no share {point} of item {item}")
+        self._verify_hash(item, point, payload)
+        vector = self.scheme.expand_item(item, payload)
+        fingerprint = self.challenge.compute_fingerprint(self.scheme.scatter_item(item, vector))
         require_equal(fingerprint, self.get_fingerprints(point)[item], f"share {point} of item {item}")
         return vector
 
-    def verify_holder_shares(self, point: int, payloads: tuple[bytes, ...], lane_table: bytes) -> None:
+    def verify_holder_shares(self, point: int, payloads: Sequence[Payload], lane_table: bytes) -> None:
         """Run every check that the holder of `point` vouches for with its receipt."""
+        scheme, lane_item = self.scheme, self.scheme.lane_item
         if len(payloads) != self.item_count:
             raise ProtocolViolationError(f"expected {self.item_count} payloads, got {len(payloads)}")
-        vectors = [self._expand_committed(item, point, payload) for item, payload in enumerate(payloads)]
-        fingerprints = [
-            self.challenge.compute_fingerprint(self.scheme.scatter_item(item, vector))
-            for item, vector in enumerate(vectors)
-        ]
-        require_equal(np.concatenate(fingerprints), self.get_fingerprints(point), "a share")
-        for item, binding in enumerate(self.header.bindings, start=1):
-            if binding is not None:
-                challenge = self.scheme.create_challenge(binding.challenge_seed)
-                expected = evaluate_table(binding.fingerprints, 1, point)[0]
-                require_equal(challenge.compute_fingerprint(vectors[item]), expected, f"mask {item}")
+        for item in range(lane_item):
+            self._verify_hash(item, point, payloads[item])
+        shares = expand_payloads(payloads[:lane_item], scheme.layout.length)
+        fingerprints = self.challenge.compute_fingerprints(shares)
+        require_equal(fingerprints, self.get_fingerprints(point)[:lane_item], "a share")
+        self._verify_bindings(point, shares[FIRST_MASK_ITEM:])
         self.verify_lane_table(lane_table)
         if self.has_lane_mask:
-            self._verify_lane_share(point, payloads[-1], vectors[-1], lane_table)
+            self._verify_lane_share(point, payloads[lane_item], lane_table)
 
     def verify_lane_table(self, lane_table: bytes) -> None:
         if compute_lane_table_digest(lane_table) != self.header.lane_table_digest or (
@@ -157,17 +155,20 @@ class PublicDealing:
             raise ProtocolViolationError(f"disclosed seed {offset} does not match its hash")
         return expand_payload(seed, self.scheme.layout.length)
 
-    def _expand_committed(self, item: int, point: int, payload: bytes) -> FieldVector:
-        if not (0 <= item < self.item_count and 0 <= point <= self.scheme.degree):
-            raise ProtocolViolationError(f"the dealing has no share {point} of item {item}")
+    def _verify_hash(self, item: int, point: int, payload: Payload) -> None:
         if hash_payload(payload) != get_share_hash(self.header.commitment.share_hashes[item], point):
             raise ProtocolViolationError(f"share {point} of item {item} does not match its hash")
-        return self.scheme.expand_item(item, payload)
 
-    def _verify_lane_share(self, point: int, payload: bytes, vector: FieldVector, lane_table: bytes) -> None:
+    def _verify_bindings(self, point: int, mask_shares: FieldMatrix) -> None:
+        header, degree = self.header, self.scheme.degree
+        fingerprints = compute_paired_fingerprints(split_seeds(header.binding_seeds), mask_shares)
+        table = decode_table(header.binding_fingerprints, degree)
+        require_equal(fingerprints, evaluate_table(table, FIRST_MASK_ITEM, point, degree), "a bound mask")
+
+    def _verify_lane_share(self, point: int, payload: Payload, lane_table: bytes) -> None:
         geometry = self.scheme.lane_geometry
-        rows = geometry.build_rows(vector)
+        rows = geometry.build_rows(self.verify_share(self.scheme.lane_item, point, payload))
         if geometry.compute_payload_root(payload, rows) != self.header.commitment.lane_roots[point]:
             raise ProtocolViolationError("the lane mask's share does not match its root")
         fingerprints = compute_group_fingerprints(self.challenge_seed, rows)
-        require_equal(fingerprints, evaluate_table(lane_table, geometry.group_count, point), "a group")
+        require_equal(fingerprints, self.get_group_fingerprints(lane_table, point), "a group")

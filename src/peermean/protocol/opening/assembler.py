@@ -7,8 +7,9 @@ Over all vertices this adds up to the inputs of the entries minus the chosen lan
 of a dealing without an entry, and the used masks of a dealing with one, are never opened.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from contextlib import suppress
+from functools import reduce
 
 import msgspec
 import numpy as np
@@ -54,15 +55,20 @@ class _DealingAssembler:
         self.secrets: list[FieldVector] = []
         self.missing_items: dict[int, dict[int, FieldVector]] = {item: {} for item in items}
 
-    def add_share(self, share: Share) -> None:
-        vectors = self.missing_items.get(share.item)
+    def add_share(self, share: Share, is_verified: bool) -> None:
+        item, scheme = share.item, self.dealing.scheme
+        vectors = self.missing_items.get(item)
         if vectors is None or share.point in vectors:
             return
-        vectors[share.point] = self.dealing.verify_share(share.item, share.point, share.payload)
+        if is_verified:
+            vectors[share.point] = scheme.expand_item(item, share.payload)
+        else:
+            vectors[share.point] = self.dealing.verify_share(item, share.point, share.payload)
         self.accepted_shares.append(share)
-        secret_point = get_secret_point(share.item, self.dealing.scheme.degree)
+        secret_point = get_secret_point(item, scheme.degree)
         if secret_point in vectors or len(vectors) == SHARE_THRESHOLD:
-            self.secrets.append(interpolate_share(self.missing_items.pop(share.item), secret_point))
+            secret = interpolate_share(self.missing_items.pop(item), secret_point)
+            self.secrets.append(scheme.scatter_item(item, secret))
 
 
 class VertexAssembler:
@@ -73,10 +79,10 @@ class VertexAssembler:
         self._scheme = scheme
         self._manifest = manifest
         self._digests = manifest.get_dealing_digests(vertex)
-        self._entry = manifest.get_entry(vertex)
+        self._entry_digest = self._digests[0] if manifest.entry_mask[vertex] else None
         self._dealings: dict[bytes, _DealingAssembler] = {}
         self._disclosed_seeds: tuple[bytes, ...] = ()
-        self._disclosed_masks: list[FieldVector] | None = [] if self._entry is None else None
+        self._disclosed_masks: list[FieldVector] | None = [] if self._entry_digest is None else None
 
     @property
     def accepted_count(self) -> int:
@@ -89,6 +95,15 @@ class VertexAssembler:
             self._add_dealing_shares(dealing_shares)
         self._add_disclosed_seeds(message.disclosed_seeds)
 
+    def add_stored_shares(
+        self, dealing: PublicDealing, shares: Iterable[Share], disclosed_seeds: tuple[bytes, ...]
+    ) -> None:
+        """Add `shares` of a `dealing` in the manifest that this member dealt, or verified on receipt."""
+        assembler = self._dealings.get(dealing.digest) or self._add_dealing(dealing)
+        for share in shares:
+            assembler.add_share(share, is_verified=True)
+        self._add_disclosed_seeds(disclosed_seeds)
+
     def compute_value(self) -> FieldVector | None:
         """Return v, or None if something is missing."""
         if (
@@ -97,16 +112,12 @@ class VertexAssembler:
             or any(dealing.missing_items for dealing in self._dealings.values())
         ):
             return None
-        value: FieldVector = np.zeros(self._scheme.layout.length, dtype=np.uint32)
+        added: list[FieldVector] = []
+        subtracted = list(self._disclosed_masks)
         for digest, dealing in self._dealings.items():
-            combine = (
-                add_vectors if is_entry_dealing(self._manifest, self.vertex, digest) else subtract_vectors
-            )
-            for secret in dealing.secrets:
-                value = combine(value, secret)
-        for mask in self._disclosed_masks:
-            value = subtract_vectors(value, mask)
-        return value
+            (added if digest == self._entry_digest else subtracted).extend(dealing.secrets)
+        total = reduce(add_vectors, added) if added else np.zeros(self._scheme.layout.length, np.uint32)
+        return reduce(subtract_vectors, subtracted, total)
 
     def export_evidence(self) -> bytes:
         dealings = tuple(
@@ -114,6 +125,11 @@ class VertexAssembler:
             for digest, dealing in self._dealings.items()
         )
         return msgspec.msgpack.encode(VertexShares(self.vertex, dealings, self._disclosed_seeds))
+
+    def _add_dealing(self, dealing: PublicDealing) -> _DealingAssembler:
+        assembler = _DealingAssembler(dealing, list_opened_items(self._manifest, dealing))
+        self._dealings[dealing.digest] = assembler
+        return assembler
 
     def _add_dealing_shares(self, dealing_shares: DealingShares) -> None:
         digest = dealing_shares.dealing_digest
@@ -125,19 +141,19 @@ class VertexAssembler:
             dealing = PublicDealing(self._scheme, self.vertex, dealing_shares.header)
             if dealing.digest != digest:
                 raise ProtocolViolationError(f"the header of vertex {self.vertex} does not match its digest")
-            self._dealings[digest] = _DealingAssembler(dealing, list_opened_items(self._manifest, dealing))
+            self._add_dealing(dealing)
         for share in dealing_shares.shares:
-            self._dealings[digest].add_share(share)
+            self._dealings[digest].add_share(share, is_verified=False)
 
     def _add_disclosed_seeds(self, seeds: tuple[bytes, ...]) -> None:
-        entry = self._entry
-        if entry is None or self._disclosed_masks is not None or entry.dealing_digest not in self._dealings:
+        if self._disclosed_masks is not None or self._entry_digest not in self._dealings:
             return
-        dealing = self._dealings[entry.dealing_digest].dealing
+        dealing = self._dealings[self._entry_digest].dealing
+        used_masks = self._manifest.used_masks[self.vertex].tolist()
         offsets = [
             offset
             for offset, mask in enumerate(dealing.header.commitment.received_masks)
-            if mask is not None and not entry.used_dealings[offset]
+            if mask is not None and not used_masks[offset]
         ]
         if not offsets:
             self._disclosed_masks = []

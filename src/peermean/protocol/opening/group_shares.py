@@ -12,7 +12,6 @@ from peermean.crypto.secret_sharing import interpolate_share
 from peermean.protocol.contribution.items import (
     SHARE_THRESHOLD,
     decode_peer_vector,
-    evaluate_table,
     require_equal,
 )
 from peermean.protocol.contribution.lane_masks import (
@@ -87,6 +86,6 @@ class GroupAssembler:
         if compute_root(leaves) != roots[share.point]:
             raise ProtocolViolationError(f"group share {share.point} does not match its root")
         fingerprints = compute_group_fingerprints(self._dealing.challenge_seed, rows)
-        expected = evaluate_table(self._lane_table, len(groups), share.point)[groups]
+        expected = self._dealing.get_group_fingerprints(self._lane_table, share.point)[groups]
         require_equal(fingerprints, expected, f"group share {share.point}")
         return rows

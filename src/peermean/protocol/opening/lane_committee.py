@@ -9,7 +9,7 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from peermean.protocol.certificates import Receipt
-from peermean.protocol.contribution.builder import derive_seed
+from peermean.protocol.contribution.builder import derive_seeds
 from peermean.protocol.contribution.lane_masks import GroupMask
 from peermean.protocol.contribution.receipts import ReceiptCollector
 from peermean.protocol.contribution.records import HeldDealing, HeldMasks, OwnDealing, load_record
@@ -100,15 +100,16 @@ class CommitteeMember:
             own = load_record(context, self._issuer, OwnDealing)
             if own is None:
                 return
-            header, lane_table = own.header, own.lane_table
-            self._payload = derive_seed(own.master_seed, self._scheme.lane_item, 0)
+            header, digests, lane_table = own.header, own.digests, own.lane_table
+            self._payload = derive_seeds(own.master_seed, self._scheme.lane_item)[0]
         else:
             held = load_record(context, self._issuer, HeldDealing)
             masks = load_record(context, self._issuer, HeldMasks)
             if held is None or masks is None:
                 return
-            header, lane_table, self._payload = held.header, masks.lane_table, masks.payloads[-1]
-        dealing = PublicDealing(self._scheme, self._issuer, header)
+            header, digests, lane_table = held.header, held.digests, masks.lane_table
+            self._payload = masks.payloads[-1]
+        dealing = PublicDealing(self._scheme, self._issuer, header, digests)
         if dealing.digest == self._manifest.get_dealing_digests(self._issuer)[0]:
             self._assembler = GroupAssembler(dealing, lane_table, self._groups)
 

@@ -7,16 +7,17 @@ neighbors.
 """
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from itertools import islice
 
 from peermean.crypto.field import FieldVector
-from peermean.protocol.contribution.items import SHARE_THRESHOLD
+from peermean.protocol.contribution.items import INPUT_ITEM, SHARE_THRESHOLD
+from peermean.protocol.contribution.records import release_records
 from peermean.protocol.contribution.rounds import is_responsive
 from peermean.protocol.contribution.scheme import get_scheme
 from peermean.protocol.manifest import Manifest
-from peermean.protocol.opening.assembler import VertexAssembler
+from peermean.protocol.opening.assembler import VertexAssembler, list_opened_items
 from peermean.protocol.opening.backlog import Backlog, require_neighborhood
 from peermean.protocol.opening.messages import ShareRequest, VertexShares
 from peermean.protocol.opening.stored_shares import StoredShares
@@ -61,8 +62,8 @@ class Opening(Step):
         self._manifest = manifest
         self._stored = StoredShares(self.context, self._scheme, manifest)
         if manifest.dealer_mask[self.context.own_index]:
-            for neighbor, opening in self._stored.create_openings().items():
-                self.send_shares(neighbor, opening)
+            for receivers, opening in self._stored.create_openings():
+                self.send_shares(receivers, opening)
         self.context.call_soon(self._assemble_values)
 
     def get_value(self, vertex: int) -> FieldVector | None:
@@ -74,13 +75,13 @@ class Opening(Step):
         if vertex not in self._values:
             return None
         assembler = VertexAssembler(self._scheme, self._manifest, vertex)
-        for message in (self._stored.load_shares(vertex), *self._useful_messages.get(vertex, ())):
+        for message in (self._stored.create_response(vertex), *self._useful_messages.get(vertex, ())):
             with suppress(ProtocolViolationError):
                 assembler.add_shares(message)
         return assembler.export_evidence()
 
-    def send_shares(self, peer: int, message: VertexShares) -> None:
-        self.context.send(peer, message)
+    def send_shares(self, peers: Sequence[int], message: VertexShares) -> None:
+        self.context.multicast(peers, message)
 
     def handle_peer_change(self) -> None:
         for vertex in list(self._assemblers):
@@ -104,7 +105,8 @@ class Opening(Step):
     def _assemble_values(self) -> None:
         for vertex in (self.context.own_index, *self.context.neighbors):
             self._assemblers[vertex] = VertexAssembler(self._scheme, self._manifest, vertex)
-            self._add_stored_shares(vertex, include_masks=False)
+            self._add_stored_shares(vertex, include_masks=vertex == self.context.own_index)
+        release_records(self.context)
         backlog, self._backlog = self._backlog, None
         if backlog is not None:
             backlog.replay_messages(self.get_handlers())
@@ -112,11 +114,15 @@ class Opening(Step):
         self.context.call_after_ticks(DEALER_TIMEOUT_TICKS, self._handle_dealer_timeout)
 
     def _add_stored_shares(self, vertex: int, include_masks: bool) -> None:
-        if vertex in self._assemblers:
-            # A stored share that is corrupt is recovered like a missing one.
-            with suppress(ProtocolViolationError):
-                self._assemblers[vertex].add_shares(self._stored.load_shares(vertex, include_masks))
-            self._check_value(vertex)
+        if vertex not in self._assemblers:
+            return
+        dealing = self._stored.load_dealing(vertex)
+        if dealing is not None:
+            items = list_opened_items(self._manifest, dealing) if include_masks else [INPUT_ITEM]
+            self._assemblers[vertex].add_stored_shares(
+                dealing, self._stored.load_shares(vertex, items), self._stored.load_disclosed_seeds(vertex)
+            )
+        self._check_value(vertex)
 
     def _check_value(self, vertex: int) -> None:
         value = self._assemblers[vertex].compute_value()
@@ -191,4 +197,4 @@ class Opening(Step):
             self._backlog.add_message(sender, message)
         elif self._response_counts[sender, message.vertex] < RESPONSE_LIMIT:
             self._response_counts[sender, message.vertex] += 1
-            self.send_shares(sender, self._stored.load_shares(message.vertex))
+            self.send_shares((sender,), self._stored.create_response(message.vertex))

@@ -1,11 +1,11 @@
-"""Reads from the store what this member can contribute to the opening of a vertex.
+"""Reads from the store what this member can contribute to the opening of a vertex."""
 
-Only items that the manifest opens are ever returned.
-"""
+from collections.abc import Collection, Sequence
 
-from peermean.protocol.contribution.builder import derive_seed
-from peermean.protocol.contribution.items import INPUT_ITEM, SEEDED_POINTS, get_secret_point
-from peermean.protocol.contribution.messages import DealingHeader
+from msgspec.structs import replace
+
+from peermean.protocol.contribution.builder import derive_seeds
+from peermean.protocol.contribution.items import INPUT_ITEM, get_basis_points
 from peermean.protocol.contribution.records import (
     HeldDealing,
     HeldMasks,
@@ -18,6 +18,7 @@ from peermean.protocol.manifest import Manifest
 from peermean.protocol.opening.assembler import list_opened_items
 from peermean.protocol.opening.messages import DealingShares, Share, VertexShares
 from peermean.protocol.step import Context
+from peermean.roster import FAULT_BOUND
 
 
 class StoredShares:
@@ -26,69 +27,70 @@ class StoredShares:
         self._scheme = scheme
         self._manifest = manifest
 
-    def load_shares(self, vertex: int, include_masks: bool = True) -> VertexShares:
-        """Return the header with this member's shares, or with the secrets if it is `vertex` itself."""
-        if vertex == self._context.own_index:
-            return self._wrap_dealing(vertex, self._load_own_secrets())
-        return self._wrap_dealing(vertex, self._load_held_shares(vertex, include_masks))
+    def load_dealing(self, vertex: int) -> PublicDealing | None:
+        """Return the stored dealing of `vertex`, if the manifest lists it."""
+        record = self._load_record(vertex)
+        if record is None or record.digests.dealing_digest not in self._manifest.get_dealing_digests(vertex):
+            return None
+        return PublicDealing(self._scheme, vertex, record.header, record.digests)
 
-    def create_openings(self) -> dict[int, VertexShares]:
-        """Return this member's opening for each neighbor, without what a holder already has.
+    def load_shares(self, vertex: int, items: Collection[int]) -> tuple[Share, ...]:
+        """Return this member's shares of `items`, or the secrets if it is `vertex` itself."""
+        record = self._load_record(vertex)
+        if record is None:
+            return ()
+        if isinstance(record, OwnDealing):
+            return tuple(self._list_basis_shares(record, item)[0] for item in items)
+        masks = load_record(self._context, vertex, HeldMasks) if set(items) - {INPUT_ITEM} else None
+        payloads = (record.input_payload, *(() if masks is None else masks.payloads))
+        point = self._scheme.get_point(vertex, self._context.own_index)
+        return tuple(Share(item, point, payloads[item]) for item in items if item < len(payloads))
+
+    def load_disclosed_seeds(self, vertex: int) -> tuple[bytes, ...]:
+        has_entry = self._manifest.entry_mask[vertex]
+        signed_entry = load_record(self._context, vertex, SignedEntry) if has_entry else None
+        return () if signed_entry is None else signed_entry.disclosed_seeds
+
+    def create_response(self, vertex: int) -> VertexShares:
+        """Return the header, and the shares of only those items that the manifest opens."""
+        seeds = self.load_disclosed_seeds(vertex)
+        dealing = self.load_dealing(vertex)
+        if dealing is None:
+            return VertexShares(vertex, (), seeds)
+        shares = self.load_shares(vertex, list_opened_items(self._manifest, dealing))
+        return VertexShares(vertex, (DealingShares(dealing.digest, dealing.header, shares),), seeds)
+
+    def create_openings(self) -> list[tuple[Sequence[int], VertexShares]]:
+        """Return this member's openings with their receivers, without what those already have.
 
         A holder with an explicit share of the masked input gets the F seeded shares instead of the vector.
         """
-        context = self._context
-        full_opening = self.load_shares(context.own_index)
-        own = load_record(context, context.own_index, OwnDealing)
-        if own is None or not full_opening.dealings:
-            return dict.fromkeys(context.neighbors, full_opening)
-        dealing = full_opening.dealings[0]
-        seeded_shares = tuple(
-            Share(INPUT_ITEM, point, derive_seed(own.master_seed, INPUT_ITEM, point))
-            for point in SEEDED_POINTS
-        )
-        short_shares = tuple(
-            share
-            for secret in dealing.shares
-            for share in (seeded_shares if secret.item == INPUT_ITEM else (secret,))
-        )
-        openings = {}
-        for point, neighbor in enumerate(context.neighbors, start=1):
-            shares = dealing.shares if point in SEEDED_POINTS else short_shares
-            dealings = (DealingShares(dealing.dealing_digest, None, shares),)
-            openings[neighbor] = VertexShares(context.own_index, dealings, full_opening.disclosed_seeds)
-        return openings
+        own_index, neighbors = self._context.own_index, self._context.neighbors
+        response = self.create_response(own_index)
+        own = load_record(self._context, own_index, OwnDealing)
+        if own is None or not response.dealings:
+            return [(neighbors, response)]
 
-    def _find_dealing(self, dealer: int, header: DealingHeader) -> PublicDealing | None:
-        """Return the dealing of `header` if the manifest lists it."""
-        dealing = PublicDealing(self._scheme, dealer, header)
-        return dealing if dealing.digest in self._manifest.get_dealing_digests(dealer) else None
+        def create_opening(shares: tuple[Share, ...]) -> VertexShares:
+            return replace(response, dealings=(DealingShares(own.digests.dealing_digest, None, shares),))
 
-    def _load_own_secrets(self) -> DealingShares | None:
-        own = load_record(self._context, self._context.own_index, OwnDealing)
-        if own is None or (dealing := self._find_dealing(self._context.own_index, own.header)) is None:
-            return None
-        shares = []
-        for item in list_opened_items(self._manifest, dealing):
-            point = get_secret_point(item, self._scheme.degree)
-            payload = own.masked_input if item == INPUT_ITEM else derive_seed(own.master_seed, item, point)
-            shares.append(Share(item, point, payload))
-        return DealingShares(dealing.digest, own.header, tuple(shares))
+        secrets = response.dealings[0].shares
+        if not secrets or secrets[0].item != INPUT_ITEM:
+            return [(neighbors, create_opening(secrets))]
+        seeded_shares = self._list_basis_shares(own, INPUT_ITEM)[1:]
+        return [
+            (neighbors[:FAULT_BOUND], create_opening(secrets)),
+            (neighbors[FAULT_BOUND:], create_opening((*seeded_shares, *secrets[1:]))),
+        ]
 
-    def _load_held_shares(self, dealer: int, include_masks: bool) -> DealingShares | None:
-        held = load_record(self._context, dealer, HeldDealing)
-        if held is None or (dealing := self._find_dealing(dealer, held.header)) is None:
-            return None
-        items = list_opened_items(self._manifest, dealing)
-        needs_masks = include_masks and any(item != INPUT_ITEM for item in items)
-        masks = load_record(self._context, dealer, HeldMasks) if needs_masks else None
-        payloads = (held.input_payload, *(() if masks is None else masks.payloads))
-        point = self._scheme.get_point(dealer, self._context.own_index)
-        shares = tuple(Share(item, point, payloads[item]) for item in items if item < len(payloads))
-        return DealingShares(dealing.digest, held.header, shares)
+    def _load_record(self, vertex: int) -> OwnDealing | HeldDealing | None:
+        if vertex == self._context.own_index:
+            return load_record(self._context, vertex, OwnDealing)
+        return load_record(self._context, vertex, HeldDealing)
 
-    def _wrap_dealing(self, vertex: int, dealing: DealingShares | None) -> VertexShares:
-        has_entry = self._manifest.entry_mask[vertex]
-        signed_entry = load_record(self._context, vertex, SignedEntry) if has_entry else None
-        seeds = () if signed_entry is None else signed_entry.disclosed_seeds
-        return VertexShares(vertex, () if dealing is None else (dealing,), seeds)
+    def _list_basis_shares(self, own: OwnDealing, item: int) -> list[Share]:
+        payloads = derive_seeds(own.master_seed, item)
+        if item == INPUT_ITEM:
+            payloads[0] = own.masked_input
+        points = get_basis_points(item, self._scheme.degree)
+        return [Share(item, point, payload) for point, payload in zip(points, payloads, strict=True)]

@@ -9,7 +9,7 @@ from typing import cast
 
 from peermean.protocol.certificates import Entry, compute_dealing_statement, compute_entry_statement
 from peermean.protocol.contribution import Contribution
-from peermean.protocol.contribution.entries import verify_used_mask
+from peermean.protocol.contribution.entries import compute_used_digest
 from peermean.protocol.contribution.holder import Holder
 from peermean.protocol.contribution.messages import (
     Dealing,
@@ -40,24 +40,29 @@ def get_accomplices(context: Context) -> set[int]:
 class ColludingHolder(Holder):
     """Signs any number of dealings and entries of an accomplice, and neither checks nor stores them."""
 
+    @cached_property
+    def _dealings(self) -> dict[bytes, PublicDealing]:
+        return {}
+
     def _handle_dealing(self, sender: int, message: Dealing) -> None:
         if sender not in get_accomplices(self.context):
             super()._handle_dealing(sender, message)
             return
-        digest = PublicDealing(self.scheme, sender, message.header).digest
-        statement = compute_dealing_statement(self.context.session_id, sender, digest)
+        dealing = PublicDealing(self.scheme, sender, message.header)
+        self._dealings[dealing.digest] = dealing
+        statement = compute_dealing_statement(self.context.session_id, sender, dealing.digest)
         self._sign_when_durable(sender, DealingReceipt, statement)
 
     def _handle_entry_request(self, sender: int, message: EntryRequest) -> None:
-        if sender not in get_accomplices(self.context):
+        dealing = self._dealings.get(message.dealing_digest)
+        if dealing is None:
             super()._handle_entry_request(sender, message)
             return
-        dealing = PublicDealing(self.scheme, sender, message.header)
         used_dealings = tuple(
-            verify_used_mask(dealing, offset, evidence)[0] if isinstance(evidence, Excerpt) else b""
+            compute_used_digest(dealing, offset, evidence) if isinstance(evidence, Excerpt) else b""
             for offset, evidence in enumerate(message.mask_evidence)
         )
-        entry = Entry(sender, dealing.digest, message.header.commitment.is_empty, used_dealings)
+        entry = Entry(sender, dealing.digest, dealing.header.commitment.is_empty, used_dealings)
         self._sign_when_durable(sender, EntryReceipt, compute_entry_statement(self.context.session_id, entry))
 
 

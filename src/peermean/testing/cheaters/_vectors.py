@@ -2,7 +2,8 @@
 
 import numpy as np
 
-from peermean.crypto.field import FieldVector, add_vectors, decode_vector, encode_vector
+from peermean.crypto.field import FieldVector, add_vectors, encode_vector
+from peermean.protocol.contribution.items import Payload, expand_payload
 
 OFFSET = 1_000_000
 
@@ -11,5 +12,5 @@ def add_offset(vector: FieldVector) -> FieldVector:
     return add_vectors(vector, np.full_like(vector, OFFSET))
 
 
-def add_offset_to_payload(payload: bytes, length: int) -> bytes:
-    return encode_vector(add_offset(decode_vector(payload, length)))
+def add_offset_to_payload(payload: Payload, length: int) -> bytes:
+    return encode_vector(add_offset(expand_payload(payload, length)))

@@ -12,7 +12,6 @@ from typing import cast
 
 from msgspec.structs import replace
 
-from peermean.crypto.field import encode_vector
 from peermean.protocol.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.contribution.builder import DealingBuilder, Sharing
 from peermean.protocol.contribution.dealer import Dealer
@@ -22,7 +21,7 @@ from peermean.protocol.opening import Opening
 from peermean.protocol.opening.messages import DealingShares, VertexShares
 from peermean.statistics.submission import Submission
 from peermean.testing.cheaters._collusion import ColludingContribution, ColludingSession, get_accomplices
-from peermean.testing.cheaters._vectors import add_offset
+from peermean.testing.cheaters._vectors import add_offset_to_payload
 
 
 class _Builder(DealingBuilder):
@@ -32,7 +31,9 @@ class _Builder(DealingBuilder):
         sharing = super().compute_sharing(item)
         if item == INPUT_ITEM:
             for point in self.corrupted_points:
-                sharing.payloads[point] = encode_vector(add_offset(sharing.vectors[point]))
+                sharing.payloads[point] = add_offset_to_payload(
+                    sharing.payloads[point], self.scheme.layout.length
+                )
         return sharing
 
 
@@ -58,8 +59,8 @@ class _Opening(Opening):
     def get_evidence(self, vertex: int) -> bytes | None:
         return None
 
-    def send_shares(self, peer: int, message: VertexShares) -> None:
-        super().send_shares(peer, replace(message, dealings=tuple(map(_corrupt_shares, message.dealings))))
+    def send_shares(self, peers: Sequence[int], message: VertexShares) -> None:
+        super().send_shares(peers, replace(message, dealings=tuple(map(_corrupt_shares, message.dealings))))
 
 
 def _corrupt_shares(dealing: DealingShares) -> DealingShares:

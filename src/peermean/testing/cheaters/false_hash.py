@@ -5,6 +5,8 @@ No holder can check the hash of the secret, so the dealing is certified.
 Defense: an opened vector must also match its fingerprint, and any F + 1 shares open the true one.
 """
 
+from collections.abc import Sequence
+
 from msgspec.structs import replace
 
 from peermean.protocol.contribution import Contribution
@@ -36,7 +38,7 @@ class _Contribution(Contribution):
 
 
 class _Opening(Opening):
-    def send_shares(self, peer: int, message: VertexShares) -> None:
+    def send_shares(self, peers: Sequence[int], message: VertexShares) -> None:
         context = self.context
         own = load_record(context, context.own_index, OwnDealing)
         if own is not None and message.vertex == context.own_index and message.dealings:
@@ -44,7 +46,7 @@ class _Opening(Opening):
             false_input = Share(INPUT_ITEM, 0, add_offset_to_payload(own.masked_input, context.layout.length))
             masks = (share for share in dealing.shares if share.item != INPUT_ITEM)
             message = replace(message, dealings=(replace(dealing, shares=(false_input, *masks)),))
-        super().send_shares(peer, message)
+        super().send_shares(peers, message)
 
 
 class _Session(Session):

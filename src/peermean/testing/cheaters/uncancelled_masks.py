@@ -9,18 +9,16 @@ drops an entry that uses an uncertified dealing, and the issuer's neighbors do n
 one.
 """
 
-import dataclasses
 from collections.abc import Sequence
 from typing import cast
 
-from msgspec.structs import replace
-
+from peermean.crypto.field import FieldMatrix
 from peermean.protocol.agreement import ManifestAgreement
 from peermean.protocol.agreement.manifest_agreement import Plan
 from peermean.protocol.certificates import DealingCertificate, Entry
-from peermean.protocol.contribution.builder import CompleteDealing, DealingBuilder, Sharing
+from peermean.protocol.contribution.builder import CompleteDealing, DealingBuilder
 from peermean.protocol.contribution.dealer import Dealer
-from peermean.protocol.contribution.headers import create_excerpts
+from peermean.protocol.contribution.headers import create_excerpt
 from peermean.protocol.contribution.messages import Commitment, DealingCertified, Excerpt
 from peermean.protocol.contribution.scheme import PublicDealing
 from peermean.protocol.engine import Engine
@@ -34,14 +32,12 @@ class _Builder(DealingBuilder):
     forged_offsets: Sequence[int] = ()
 
     def complete_dealing(self, commitment: Commitment, user_seeds: Sequence[bytes | None]) -> CompleteDealing:
-        dealing = super().complete_dealing(commitment, user_seeds)
-        bindings = list(dealing.header.bindings)
-        for offset in self.forged_offsets:
-            if (user_seed := user_seeds[offset]) is not None:
-                vectors = dealing.sharings[offset + 1].vectors
-                larger_mask = Sharing({point: add_offset(vector) for point, vector in vectors.items()}, {})
-                bindings[offset] = self.bind_mask(larger_mask, user_seed)
-        return dataclasses.replace(dealing, header=replace(dealing.header, bindings=tuple(bindings)))
+        self._forged_seeds = [user_seeds[offset] for offset in self.forged_offsets]
+        return super().complete_dealing(commitment, user_seeds)
+
+    def bind_mask(self, basis: FieldMatrix, binding_seed: bytes) -> bytes:
+        is_forged = binding_seed in self._forged_seeds
+        return super().bind_mask(add_offset(basis) if is_forged else basis, binding_seed)
 
 
 class _Dealer(Dealer):
@@ -51,11 +47,10 @@ class _Dealer(Dealer):
         super().send_dealing(neighbor, dealing)
         if self._is_colluding_user(neighbor):
             context = self.context
-            digest = PublicDealing(self.scheme, context.own_index, dealing.header).digest
-            excerpt = create_excerpts(dealing.header)[context.neighbors.index(neighbor)]
-            context.send(
-                neighbor, DealingCertified(DealingCertificate(context.own_index, digest, ()), excerpt)
-            )
+            public = PublicDealing(self.scheme, context.own_index, dealing.header)
+            certificate = DealingCertificate(context.own_index, public.digest, ())
+            excerpt = create_excerpt(dealing.header, public.challenge_seed)
+            context.send(neighbor, DealingCertified(certificate, excerpt))
 
     def choose_mask_evidence(self, dealing: PublicDealing, offset: int) -> Excerpt | bytes | None:
         issuer = self.context.neighbors[offset]
