@@ -4,7 +4,10 @@ import numpy as np
 import pytest
 
 from peermean.errors import ConflictError
+from peermean.protocol.registry import SessionRecord
+from peermean.protocol.submissions import SubmissionStore
 from peermean.statistics.submission import Submission
+from peermean.testing.freight import generate_market
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulated_client import create_spec
 from peermean.testing.simulator import Simulation
@@ -95,3 +98,20 @@ def test_submission_without_lanes_is_not_taken_for_a_lost_one(simulation):
     result = simulation.get_result(MEMBER, session.id)
     assert (result.excluded, result.lanes[0].count) == ({}, len(MEMBERS) - 1)
     assert simulation.nodes[MEMBER].engine.get_status(session.id).observations == []
+
+
+def test_correction_under_another_roster_version_moves_the_lock_to_the_new_data(simulation):
+    market = generate_market(3, 20, seed=1, dense=True)
+    old_version, new_version = (SubmissionStore(simulation.nodes[MEMBER].host) for _ in range(2))
+
+    def save_submission(store, sequence, data_index):
+        record = SessionRecord(bytes([sequence]), 0, sequence, "topic", str(sequence), 0, None)
+        store.save_submission(record, create_spec(market, "0"), market.get_submission(data_index), False)
+
+    save_submission(old_version, 1, data_index=0)
+    save_submission(new_version, 2, data_index=1)
+    save_submission(old_version, 1, data_index=2)
+    save_submission(old_version, 1, data_index=2)
+    with pytest.raises(ConflictError, match="mostly repeats the submission to session 01"):
+        save_submission(new_version, 3, data_index=2)
+    save_submission(new_version, 3, data_index=0)

@@ -5,7 +5,7 @@ import pytest
 from peermean.errors import InvalidInputError
 from peermean.files.curves import read_curve_submission
 from peermean.statistics.curves import tabulate_curves
-from peermean.statistics.differencing import is_repeat, summarize_submission
+from peermean.statistics.differencing import RepeatFilter, is_repeat, summarize_submission
 from peermean.statistics.spec import Objective
 from peermean.statistics.submission import Submission, validate_submission
 from tests.statistics.support import create_spec, create_submissions
@@ -119,3 +119,28 @@ def test_repeat_check_matches_a_direct_count(seed):
     expected = 2 * np.count_nonzero(shared & (costs[0] == costs[1])) > np.count_nonzero(shared)
     summaries = [summarize_costs(costs[row].tolist(), present=present[row].tolist()) for row in range(2)]
     assert is_repeat(*summaries) == expected
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_repeat_filter_finds_every_repeat_and_few_other_summaries(seed):
+    generator = np.random.default_rng(seed)
+    base_costs = generator.integers(10**4, 10**6, 12) * generator.choice((-1, 0, 1, 1, 1), 12)
+    repeat_filter, summaries, repeat_count, candidate_count = RepeatFilter(), {}, 0, 0
+    for index in range(60):
+        costs = (base_costs * generator.choice((0.999, 1, 1, 1.001, 1.1, 1.2, 2), 12)).astype(int)
+        summary = summarize_costs(costs.tolist(), present=(generator.random(12) < index / 60).tolist())
+        expected = {key for key, earlier in summaries.items() if is_repeat(summary, earlier)}
+        candidates = repeat_filter.find_candidates(summary)
+        assert expected.issubset(candidates)
+        repeat_count, candidate_count = repeat_count + len(expected), candidate_count + len(candidates)
+        summaries[str(index)] = summary
+        repeat_filter.add_summary(str(index), summary)
+    assert 0 < candidate_count < 3 * repeat_count
+
+
+def test_repeat_filter_covers_the_tolerance_across_every_bucket_boundary():
+    for cost in range(100_000, 135_000, 40):
+        repeat_filter = RepeatFilter()
+        repeat_filter.add_summary("earlier", summarize_costs([cost]))
+        for difference in (cost // 1000, -(cost // 1000)):
+            assert repeat_filter.find_candidates(summarize_costs([cost + difference])) == ["earlier"]

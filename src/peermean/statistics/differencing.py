@@ -8,7 +8,9 @@ Lanes are matched by name and costs by value, so reordering the catalog, changin
 and removing lanes does not hide a repeat.
 """
 
-import hashlib
+import sys
+from array import array
+from hashlib import blake2s
 
 import numba
 import numpy as np
@@ -21,13 +23,16 @@ from peermean.statistics.submission import Submission
 RELATIVE_TOLERANCE = 0.001
 
 _RECORD_TYPE = np.dtype([("lane_key", "<u8"), ("cost", "<f8")])
-_INPUT_RECORDS = numba.types.Array(numba.from_dtype(_RECORD_TYPE), 1, "C", readonly=True)
+_BUCKET_WIDTH = 1.1 * RELATIVE_TOLERANCE
+"""The logarithms of two costs within the tolerance are in equal or adjacent buckets."""
+_ABSENT = -1
 
 
 def summarize_submission(spec: SessionSpec, submission: Submission) -> bytes:
     """Return a record of 16 bytes for each served lane, sorted by the hash of the lane's name."""
     indexes = np.flatnonzero(submission.present)
-    keys = b"".join(_hash_lane_name(spec.lane_names[index]) for index in indexes.tolist())
+    names = map(spec.lane_names.__getitem__, indexes.tolist())
+    keys = b"".join([blake2s(name.strip().casefold().encode()).digest()[:8] for name in names])
     lane_keys, first_indexes = np.unique(np.frombuffer(keys, "<u8"), return_index=True)
     records = np.empty(len(lane_keys), _RECORD_TYPE)
     records["lane_key"] = lane_keys
@@ -38,24 +43,78 @@ def summarize_submission(spec: SessionSpec, submission: Submission) -> bytes:
 def is_repeat(summary: bytes, earlier_summary: bytes) -> bool:
     """Return whether more than half of the lanes in both submissions have the same cost within 0.1%."""
     records, earlier = np.frombuffer(summary, _RECORD_TYPE), np.frombuffer(earlier_summary, _RECORD_TYPE)
-    shared_count, close_count = _count_matches(records, earlier)
-    return 2 * close_count > shared_count
+    _, indexes, earlier_indexes = np.intersect1d(
+        records["lane_key"], earlier["lane_key"], assume_unique=True, return_indices=True
+    )
+    costs, earlier_costs = records["cost"][indexes], earlier["cost"][earlier_indexes]
+    is_close = np.abs(costs - earlier_costs) <= RELATIVE_TOLERANCE * np.abs(earlier_costs)
+    return 2 * int(is_close.sum()) > len(is_close)
 
 
-@compile_kernel(_INPUT_RECORDS, _INPUT_RECORDS)
-def _count_matches(records: NDArray[np.void], earlier: NDArray[np.void]) -> tuple[int, int]:
-    """Merge two sorted summaries. Return the number of shared lanes, and of those with close costs."""
-    shared_count = close_count = index = earlier_index = 0
-    while index < len(records) and earlier_index < len(earlier):
-        key, earlier_key = records[index]["lane_key"], earlier[earlier_index]["lane_key"]
-        if key == earlier_key:
-            cost, earlier_cost = records[index]["cost"], earlier[earlier_index]["cost"]
-            shared_count += 1
-            close_count += abs(cost - earlier_cost) <= RELATIVE_TOLERANCE * abs(earlier_cost)
-        index += key <= earlier_key
-        earlier_index += earlier_key <= key
-    return shared_count, close_count
+class RepeatFilter:
+    """Finds the summaries that a new one may repeat, with 5 bytes of memory for each of their records.
+
+    It keeps each record's lane exactly, and its cost as a bucket modulo 256. It therefore counts the shared
+    lanes as `is_repeat` does and at least as many close costs, so it has no false negatives.
+    """
+
+    def __init__(self) -> None:
+        self.summary_keys: list[str] = []
+        self._summary_ends = array("I")
+        self._lane_ids = array("I")
+        self._buckets = array("B")
+        self._known_keys = np.empty(0, np.uint64)
+        """The sorted keys of the lanes that have an ID."""
+        self._known_ids = np.empty(0, np.uint32)
+
+    def add_summary(self, summary_key: str, summary: bytes) -> None:
+        lane_ids, buckets = self._reduce_summary(summary)
+        self._lane_ids.frombytes(lane_ids.tobytes())
+        self._buckets.frombytes(buckets.tobytes())
+        self._summary_ends.append(len(self._buckets))
+        self.summary_keys.append(summary_key)
+
+    def find_candidates(self, summary: bytes) -> list[str]:
+        lane_ids, buckets = self._reduce_summary(summary)
+        buckets_by_id = np.full(len(self._known_ids), _ABSENT, np.int16)
+        buckets_by_id[lane_ids] = buckets
+        columns = map(np.asarray, (self._summary_ends, self._lane_ids, self._buckets))
+        is_candidate = _compare_buckets(buckets_by_id, *columns)
+        return [self.summary_keys[index] for index in np.flatnonzero(is_candidate)]
+
+    def _reduce_summary(self, summary: bytes) -> tuple[NDArray[np.uint32], NDArray[np.uint8]]:
+        """Return each record's lane ID and bucket. A new lane gets the next ID."""
+        records = np.frombuffer(summary, _RECORD_TYPE)
+        keys = records["lane_key"]
+        positions = self._known_keys.searchsorted(keys)
+        is_new = positions == self._known_keys.searchsorted(keys, side="right")
+        if is_new.any():
+            new_ids = len(self._known_ids) + np.arange(is_new.sum())
+            self._known_keys = np.insert(self._known_keys, positions[is_new], keys[is_new])
+            self._known_ids = np.insert(self._known_ids, positions[is_new], new_ids)
+            positions = self._known_keys.searchsorted(keys)
+        logarithms = np.log(np.maximum(np.abs(records["cost"]), sys.float_info.min))
+        buckets = np.floor(logarithms / _BUCKET_WIDTH).astype(np.int64)
+        return self._known_ids[positions], buckets.astype(np.uint8)
 
 
-def _hash_lane_name(name: str) -> bytes:
-    return hashlib.blake2s(name.strip().casefold().encode(), digest_size=8).digest()
+@compile_kernel(numba.int16[::1], numba.uint32[::1], numba.uint32[::1], numba.uint8[::1])
+def _compare_buckets(
+    buckets_by_id: NDArray[np.int16],
+    summary_ends: NDArray[np.uint32],
+    lane_ids: NDArray[np.uint32],
+    buckets: NDArray[np.uint8],
+) -> NDArray[np.bool_]:
+    """Return for each summary whether most of its shared lanes have an equal or adjacent bucket."""
+    is_candidate = np.empty(len(summary_ends), np.bool_)
+    start = 0
+    for summary_index, end in enumerate(summary_ends):
+        summary_ids, summary_buckets = lane_ids[start:end], buckets[start:end]
+        shared_count = close_count = 0
+        for index in range(len(summary_ids)):
+            bucket = buckets_by_id[summary_ids[index]]
+            shared_count += bucket != _ABSENT
+            close_count += (bucket != _ABSENT) & ((bucket - summary_buckets[index] + 1) & 255 <= 2)
+        is_candidate[summary_index] = 2 * close_count > shared_count
+        start = end
+    return is_candidate
