@@ -1,5 +1,7 @@
 """The stored sessions of one member: announcements in order, their progress, and their outcomes."""
 
+from functools import lru_cache
+
 import msgspec
 
 from peermean.protocol.announcement import Announcement, decode_announcement
@@ -62,9 +64,11 @@ class Registry:
         records = sorted(self._read_records("unfinished/"), key=lambda record: record.announced_at)
         self.unfinished = {record.session_id: record for record in records}
         self.forked_ids = [bytes.fromhex(key.rpartition("/")[2]) for key in host.list_keys("forked/")]
+        # One request both parses and submits a file, and each step needs the decoded lane names.
+        self._get_spec_by_key = lru_cache(maxsize=1)(self._read_spec)
 
     def get_spec(self, record: SessionRecord) -> SessionSpec:
-        return decode_encoded_spec(self.read_announcement(record).encoded_spec)
+        return self._get_spec_by_key(_get_announcement_key(record))
 
     def get_record(self, session_id: bytes) -> SessionRecord | None:
         return self.unfinished.get(session_id) or self._read_record(f"finished/{session_id.hex()}")
@@ -142,6 +146,9 @@ class Registry:
             if session_id not in self.forked_ids:
                 self.forked_ids.append(session_id)
                 self._host.write(f"forked/{record.organizer}/{session_id.hex()}", b"1")
+
+    def _read_spec(self, announcement_key: str) -> SessionSpec:
+        return decode_encoded_spec(decode_announcement(self._read_required(announcement_key)).encoded_spec)
 
     def _read_required(self, key: str) -> bytes:
         value = self._host.read(key)

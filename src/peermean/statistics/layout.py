@@ -4,6 +4,8 @@ Contributor counts are public as soon as the masked sum is. Every other value be
 lane mask is opened only if the lane has enough contributors and a statistic needs that group.
 """
 
+from functools import cached_property
+
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
@@ -33,7 +35,6 @@ class Layout:
     def __init__(self, spec: SessionSpec, member_count: int, contributor_threshold: int) -> None:
         self.spec = spec
         self._contributor_threshold = max(contributor_threshold, 1)
-        self._constraints = PriceConstraints(spec)
         builder = CircuitBuilder()
         self._blocks = [LaneBlock(builder, lanes) for lanes in _partition_lanes(spec)]
         frame = Frame(spec, member_count, self._blocks)
@@ -51,7 +52,7 @@ class Layout:
     @property
     def needs_price_agreement(self) -> bool:
         """Whether `decode_lanes` needs `prices` from a solver, on which the nodes must agree first."""
-        return self._constraints.row_count > 0
+        return self.spec.objective is not None and self._constraints.row_count > 0
 
     def build_witness(self, submission: Submission | None, random_seed: bytes) -> Witness:
         """Encode a valid `submission` for `circuit`, or None for `circuit.empty_circuit`.
@@ -122,6 +123,10 @@ class Layout:
         # One division instead of two, so that a mean is the correctly rounded quotient.
         columns |= {name: average.compute_values(self.spec.scale) for name, average in averages.items()}
         return build_lane_results(self.spec.lane_names, self.read_counts(total), totals.is_published, columns)
+
+    @cached_property
+    def _constraints(self) -> PriceConstraints:
+        return PriceConstraints(self.spec)
 
     def _add_components(self, frame: Frame) -> list[Component]:
         spec, objective = self.spec, self.spec.objective

@@ -55,8 +55,9 @@ class MeanSums:
         self.slots = frame.allocate_slots(1)
         self._capacity = compute_capacity(frame.member_count)
         self._max_volume = (spec.max_volume or 1) if needs_weighted_sum else 1
-        self._minimums = spec.minimums - spec.noise_amplitudes
-        widths = spec.maximums + spec.noise_amplitudes - self._minimums
+        self._minimums, widths = spec.minimums, spec.maximums - spec.minimums
+        if spec.noise:
+            self._minimums, widths = spec.minimums - spec.noise_amplitudes, widths + 2 * spec.noise_amplitudes
         self._costs = [(block, BoundedInteger(block, widths[block.lanes])) for block in frame.blocks]
         self._products: list[tuple[LaneBlock, BoundedInteger, Product]] = []
         self._cost_channels: list[Channel] = []

@@ -132,7 +132,7 @@ class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
         """Each lane's maximum in fixed-point units."""
         return self.bounds[1, :]
 
-    @cached_property
+    @property
     def noise_amplitudes(self) -> IntegerArray:
         """The largest noise that a member adds to its cost on each lane, in fixed-point units."""
         return np.ceil((self.maximums - self.minimums) * self.noise).astype(np.int64)
