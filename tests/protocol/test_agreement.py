@@ -84,6 +84,36 @@ def test_member_with_a_slow_clock_is_awaited_for_a_bounded_time(report_ticks, is
     assert network.get_decision().view <= 2
 
 
+def test_coordinator_checks_no_signature_of_an_attested_certificate(monkeypatch):
+    monkeypatch.setattr("peermean.protocol.agreement.evidence.verify_entry_certificate", pytest.fail)
+    network = Network().start()
+    assert network.run_to_decision().counted == list(network.members)
+
+
+@pytest.mark.parametrize("has_valid_copy", [False, True])
+def test_forged_certificate_with_two_attestations_costs_no_view(has_valid_copy):
+    network = Network()
+    leader = network.get_leader(0)
+    cheater = min(set(network.members) - {leader, *network.roster.neighbors[leader]})
+    certificate = network.contributions[cheater].own_entry_certificate
+    forged = msgspec.structs.replace(certificate, receipts=network.sign_receipts(cheater, bytes(32)))
+    if not has_valid_copy:
+        network.remove_entry(cheater)
+    network.contributions[cheater].own_entry_certificate = forged
+    for accomplice in network.roster.neighbors[cheater][:2]:
+        network.contributions[accomplice].entries[cheater] = forged
+    assert list(network.start().run_to_decision().get_exclusions()) == ([] if has_valid_copy else [cheater])
+    assert network.get_decision().view == 0
+    assert (leader, cheater, f"the entry certificate of member {cheater} is invalid") in network.observations
+
+
+def test_reports_wait_only_briefly_for_neighbors_without_an_entry():
+    network = Network(12)
+    for member in pick_followers(network, 3):
+        network.remove_entry(member)
+    assert len(network.start().run_to_decision(tick_limit=10).counted) == 9
+
+
 def test_two_suspicions_do_not_end_the_wait():
     network = Network()
     (slow_member,) = pick_followers(network, 1)

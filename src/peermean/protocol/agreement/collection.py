@@ -17,6 +17,7 @@ from functools import partial
 
 import numpy as np
 
+from peermean.protocol.agreement.attestation import UnverifiedEntries
 from peermean.protocol.agreement.evidence import EvidenceStore, check_evidence_size
 from peermean.protocol.agreement.messages import EvidenceRequest, ProgressQuery, ProgressReply, Report
 from peermean.protocol.certificates import Entry, Receipt, compute_complaint_statement, verify_receipts
@@ -26,9 +27,10 @@ from peermean.protocol.step import Context, Handlers, ProtocolViolationError, St
 from peermean.roster import FAULT_BOUND
 
 POLL_AFTER_IDLE_TICKS = 3
-EARLY_POLL_SHARE = 0.04
+EARLY_POLL_SHARE = 0.005
 """In a large roster, resuming members keep reports arriving, so idleness alone would start the polls late."""
 ASK_NEIGHBORS_AFTER_TICKS = 12
+"""In idle ticks: under load, many members are late, and each would cost F + 2 connections."""
 REPORT_TIMEOUT_TICKS = 40
 DEALING_DEADLINE_TICKS = 230
 """From the start of the session, so that a false `ProgressReply` wastes two views rather than all."""
@@ -43,7 +45,8 @@ class _Attempt:
     on_complete: CollectionCallback
     idle_ticks: int = 0
     had_outage: bool = False
-    ticks_since_quorum: int = 0
+    are_timers_started: bool = False
+    are_reports_overdue: bool = False
     is_report_timeout_over: bool = False
     fetch_ticks: int | None = None
     """None until the wait for reports is over."""
@@ -58,6 +61,7 @@ class ReportCollector(Step):
     def __init__(self, context: Context, store: EvidenceStore) -> None:
         super().__init__(context)
         self._store = store
+        self._unverified = UnverifiedEntries(context, store)
         self._attempt: _Attempt | None = None
         self._has_reported = np.zeros(context.roster.member_count, dtype=np.bool_)
         self._is_suspected = np.zeros(context.roster.member_count, dtype=np.bool_)
@@ -111,6 +115,7 @@ class ReportCollector(Step):
                 f"the report of member {sender} names members that are not its neighbors"
             )
         check_evidence_size(self.context, report.evidence)
+        self._unverified.add_report(sender, report)
         self._store.add_evidence(report.evidence)
         for accused, complaint in report.complaints:
             statement = compute_complaint_statement(self.context.session_id, accused)
@@ -143,6 +148,7 @@ class ReportCollector(Step):
         if attempt is not self._attempt:
             return
         self.context.call_after_ticks(1, partial(self._handle_tick, attempt))
+        self._unverified.resolve_certificates(len(self.context.neighbors) - 1)
         if attempt.fetch_ticks is not None:
             attempt.fetch_ticks += 1
         elif self._has_quorum():
@@ -164,10 +170,12 @@ class ReportCollector(Step):
 
     def _query_awaited_members(self, attempt: _Attempt) -> None:
         attempt.idle_ticks += 1
-        if attempt.ticks_since_quorum == 0:
+        if not attempt.are_timers_started:
+            attempt.are_timers_started = True
             self._start_report_timer(attempt)
-        attempt.ticks_since_quorum += 1
-        is_overdue = attempt.ticks_since_quorum >= ASK_NEIGHBORS_AFTER_TICKS
+            expire = partial(setattr, attempt, "are_reports_overdue", True)
+            self.context.call_after_idle_ticks(ASK_NEIGHBORS_AFTER_TICKS, expire)
+        is_overdue = attempt.are_reports_overdue
         awaited_members = self._list_awaited_members(attempt)
         are_few = len(awaited_members) <= EARLY_POLL_SHARE * self.context.roster.member_count
         if is_overdue or are_few or attempt.idle_ticks >= POLL_AFTER_IDLE_TICKS:
@@ -219,6 +227,7 @@ class ReportCollector(Step):
             if not attempt.is_report_timeout_over and self._list_awaited_members(attempt):
                 return
             attempt.fetch_ticks = 0
+        self._unverified.resolve_certificates()
         entries = {member: certificates[0].entry for member, certificates in self._store.entries.items()}
         uncertified = self._find_uncertified_dealings(entries)
         if uncertified and attempt.fetch_ticks < FETCH_TIMEOUT_TICKS:

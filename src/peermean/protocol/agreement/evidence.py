@@ -7,6 +7,7 @@ from typing import Protocol
 from peermean.protocol.agreement.messages import Evidence, EvidenceRequest
 from peermean.protocol.certificates import (
     DealingCertificate,
+    Entry,
     EntryCertificate,
     Receipt,
     verify_dealing_certificate,
@@ -97,11 +98,11 @@ class EvidenceStore(Step):
         roster, session_id = self.context.roster, self.context.session_id
         for certificate in evidence.entries:
             entry = certificate.entry
-            if any(known.entry == entry for known in self.entries.get(entry.member, ())):
-                continue
-            if not verify_entry_certificate(roster, session_id, certificate):
+            if not self._is_entry_known(entry) and not verify_entry_certificate(
+                roster, session_id, certificate
+            ):
                 raise ProtocolViolationError(f"the entry certificate of member {entry.member} is invalid")
-            self.entries.setdefault(entry.member, []).append(certificate)
+            self.add_valid_entry(certificate)
         for dealing in evidence.dealings:
             key = (dealing.dealer, dealing.dealing_digest)
             if key not in self._dealings:
@@ -110,6 +111,15 @@ class EvidenceStore(Step):
                         f"the dealing certificate of member {dealing.dealer} is invalid"
                     )
                 self._dealings[key] = dealing
+
+    def add_valid_entry(self, certificate: EntryCertificate) -> None:
+        if not self._is_entry_known(certificate.entry):
+            self.entries.setdefault(certificate.entry.member, []).append(certificate)
+
+    def _is_entry_known(self, entry: Entry) -> bool:
+        return entry.member in self.entries and any(
+            known.entry == entry for known in self.entries[entry.member]
+        )
 
     def _is_local(self, vertex: int) -> bool:
         return vertex == self.context.own_index or vertex in self.context.neighbors

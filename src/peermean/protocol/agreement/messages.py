@@ -69,8 +69,12 @@ class EvidenceRequest(Message, tag=48, frozen=True):
 class Report(Message, tag=49, frozen=True):
     """What a member tells the coordinator once its entry is certified or it has given up."""
 
+    certificate: EntryCertificate | None
+    """That of the member's own entry."""
+    attestations: tuple[bytes, ...]
+    """Per neighbor, in roster order: the digest of its entry certificate if verified, or `b""`."""
     evidence: Evidence
-    """The member's own entry certificate, and what it has of the certificates of `suspects`."""
+    """What the member has of the certificates of `suspects`."""
     suspects: tuple[int, ...]
     """The neighbors that it sees as down, late or cheating."""
     complaints: tuple[tuple[int, Receipt], ...]

@@ -1,10 +1,16 @@
-"""A member's report to the coordinator of the current view, sent again whenever there is more to report."""
+"""A member's report to the coordinator of the current view, sent again whenever there is more to report.
 
+The first report waits up to one refresh interval for the neighbors' certificates, in order to attest them.
+"""
+
+from peermean.protocol.agreement.attestation import compute_attestation
 from peermean.protocol.agreement.evidence import ContributionView, EvidenceStore
 from peermean.protocol.agreement.messages import ProgressQuery, ProgressReply, Report
+from peermean.protocol.contribution.messages import EntryCertified
 from peermean.protocol.step import Context, Handlers, Step
 
 REFRESH_INTERVAL_TICKS = 2
+UNAWAITED_NEIGHBOR_COUNT = 1
 
 
 class Reporter(Step):
@@ -15,18 +21,23 @@ class Reporter(Step):
         self._store = store
         self._leader: int | None = None
         self._is_ready = False
+        self._is_awaiting_neighbors = True
         self._is_refresh_scheduled = False
         self._suspects: set[int] = set()
-        self._sent_report: Report | None = None
+        self._reported_state: tuple[int, ...] = ()
+        """The sizes of the parts of the last report that can grow, other than the attestations."""
 
     def get_handlers(self) -> Handlers:
-        return {ProgressQuery: self._handle_progress_query}
+        return {ProgressQuery: self._handle_progress_query, EntryCertified: lambda *_: self.send_report()}
+
+    def handle_peer_change(self) -> None:
+        self.send_report()
 
     def set_leader(self, leader: int | None) -> None:
         """Report to `leader` from now on, or to nobody."""
         self._leader = leader
         self._suspects.clear()
-        self._sent_report = None
+        self._reported_state = ()
         self.send_report()
 
     def set_ready(self) -> None:
@@ -37,33 +48,44 @@ class Reporter(Step):
         """Send the report if this member is ready and the leader does not have it in this form."""
         if self._leader is None or not self._is_ready:
             return
-        report = self.build_report()
-        if report != self._sent_report:
-            self._sent_report = report
-            self.context.send_to_collector(self._leader, report)
         if not self._is_refresh_scheduled:
             self._is_refresh_scheduled = True
             self.context.call_after_ticks(REFRESH_INTERVAL_TICKS, self._refresh_report)
-
-    def build_report(self) -> Report:
-        context, complaints = self.context, self._contribution.complaints
+        context, contribution = self.context, self._contribution
         # Suspects only accumulate during a view, so a flapping neighbor causes one more report at most.
         self._suspects.update(
-            neighbor
-            for neighbor in context.neighbors
-            if context.is_down(neighbor) or neighbor in context.memory.late_members or neighbor in complaints
+            filter(context.is_down, context.neighbors),
+            context.memory.late_members.intersection(context.neighbors),
+            contribution.complaints,
         )
+        certified = set(filter(contribution.get_entry_certificate, context.neighbors))
+        awaited_count = len(context.neighbors) - len(certified | self._suspects)
+        self._is_awaiting_neighbors &= awaited_count > UNAWAITED_NEIGHBOR_COUNT
+        state = (
+            contribution.own_entry_certificate is not None,
+            len(self._suspects),
+            len(self._suspects & certified),
+            len(contribution.complaints),
+        )
+        if state != self._reported_state and not self._is_awaiting_neighbors:
+            self._reported_state = state
+            context.send_to_collector(self._leader, self.build_report())
+
+    def build_report(self) -> Report:
+        context, contribution = self.context, self._contribution
         suspects = tuple(sorted(self._suspects))
-        own_certificate = self._contribution.own_entry_certificate
+        own_certificate = contribution.own_entry_certificate
         used_dealings = own_certificate.entry.used_dealings if own_certificate else ()
         digests = {
             issuer: [digest]
             for issuer, digest in zip(context.neighbors, used_dealings, strict=False)
             if digest
         }
-        vertices = (context.own_index, *suspects)
-        evidence = self._store.gather_evidence((vertex, digests.get(vertex, ())) for vertex in vertices)
-        return Report(evidence, suspects, tuple(sorted(complaints.items())))
+        certificates = map(contribution.get_entry_certificate, context.neighbors)
+        attestations = tuple(map(compute_attestation, certificates))
+        evidence = self._store.gather_evidence((vertex, digests.get(vertex, ())) for vertex in suspects)
+        complaints = tuple(sorted(contribution.complaints.items()))
+        return Report(own_certificate, attestations, evidence, suspects, complaints)
 
     def _handle_progress_query(self, sender: int, _query: ProgressQuery) -> None:
         if self._contribution.is_in_progress and sender not in self._answered_peers:
@@ -71,5 +93,5 @@ class Reporter(Step):
             self.context.send(sender, ProgressReply())
 
     def _refresh_report(self) -> None:
-        self._is_refresh_scheduled = False
+        self._is_refresh_scheduled = self._is_awaiting_neighbors = False
         self.send_report()
