@@ -56,7 +56,8 @@ def test_down_leaders_are_skipped_before_anyone_has_reported():
     assert network.collector_messages == []
     manifest = network.run_to_decision()
     name = network.roster.members[network.get_leader(2)].name
-    assert manifest.get_exclusions() == dict.fromkeys(leaders, f"absent, or omitted by coordinator {name}")
+    reason = f"absent according to coordinator {name}: its neighbors reported it as unreachable or late"
+    assert manifest.get_exclusions() == dict.fromkeys(leaders, reason)
 
 
 def test_slow_member_is_awaited():
@@ -150,6 +151,7 @@ def test_dealing_without_an_entry_is_fetched_from_its_users():
     network.remove_entry(dealer)
     manifest = network.start().run_to_decision()
     assert manifest.get_entry(dealer) is None
+    assert manifest.get_exclusions()[dealer].endswith("it was online, but had no certified contribution")
     assert manifest.get_dealing_digests(dealer) == (get_dealing_digest(dealer),)
     assert len(manifest.counted) == len(network.members) - 1
 
@@ -182,7 +184,7 @@ def test_user_of_an_uncertified_dealing_is_dropped():
 
 
 @pytest.mark.parametrize(
-    ("complaint_count", "reason"), [(2, "absent, or omitted"), (3, "invalid contribution")]
+    ("complaint_count", "reason"), [(2, "absent according to"), (3, "invalid contribution")]
 )
 def test_member_is_named_as_a_cheater_only_on_three_complaints(complaint_count, reason):
     network = Network()

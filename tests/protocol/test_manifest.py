@@ -11,6 +11,7 @@ from peermean.graph import generate_graph, place_cheaters
 from peermean.protocol.agreement.planning import plan_manifest
 from peermean.protocol.agreement.privacy import prune_entries, satisfies_privacy_rule
 from peermean.protocol.manifest import (
+    AbsenceCause,
     Accusation,
     Refusal,
     RefusalCause,
@@ -42,7 +43,9 @@ def roster():
 @pytest.fixture(scope="module")
 def manifest(roster):
     entries = [create_entry(roster, member, [ABSENT], member == 2) for member in range(2, MEMBER_COUNT)]
-    return run_to_completion(plan_manifest(roster, bytes(32), 5, entries, []))
+    return run_to_completion(
+        plan_manifest(roster, bytes(32), 5, entries, [], {ABSENT: AbsenceCause.UNRESPONSIVE})
+    )
 
 
 def encode_members(members):
@@ -97,6 +100,8 @@ def test_dealers_are_the_entries_and_the_issuers_of_used_masks(manifest):
         ({"lane_mask_issuers": (DEALER_ONLY, 5, 6)}, "issuer has no entry"),
         ({"schedule": None}, "schedule is missing"),
         ({"accusations": (Accusation(5, ()),)}, "accused has an entry"),
+        ({"absences": ((5, AbsenceCause.TIMED_OUT),)}, "absentee has an entry"),
+        ({"absences": ((ABSENT, AbsenceCause.TIMED_OUT),) * 2}, "absences is unsorted"),
         ({"refusal": Refusal(RefusalCause.TOO_FEW_INPUTS, 0, 0)}, "other columns"),
     ],
 )

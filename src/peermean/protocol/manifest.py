@@ -49,6 +49,19 @@ class Accusation(msgspec.Struct, array_like=True, frozen=True):
     complaints: tuple[Receipt, ...]
 
 
+class AbsenceCause(IntEnum):
+    UNRESPONSIVE = 0
+    UNCERTIFIED = 1
+    TIMED_OUT = 2
+
+
+_ABSENCE_DESCRIPTIONS = {
+    AbsenceCause.UNRESPONSIVE: "its neighbors reported it as unreachable or late",
+    AbsenceCause.UNCERTIFIED: "it was online, but had no certified contribution",
+    AbsenceCause.TIMED_OUT: "it did not report in time",
+}
+
+
 class ManifestColumns(msgspec.Struct, array_like=True, frozen=True):
     """The wire form of a manifest. The defaults are those of a refusal."""
 
@@ -68,6 +81,8 @@ class ManifestColumns(msgspec.Struct, array_like=True, frozen=True):
     lane_mask_issuers: tuple[int, ...] = ()
     schedule: Schedule | None = None
     accusations: tuple[Accusation, ...] = ()
+    absences: tuple[tuple[int, AbsenceCause], ...] = ()
+    """Why members have no entry, in ascending order. Only the coordinator vouches for the causes."""
 
 
 class Manifest:
@@ -167,6 +182,7 @@ class Manifest:
         """Return the reason for every member that is not counted."""
         coordinator = self.roster.members[self.coordinator].name
         accusations = {accusation.accused: accusation for accusation in self.columns.accusations}
+        absences = dict(self.columns.absences)
         exclusions = {}
         for member in np.flatnonzero(~self.entry_mask | self.empty_mask).tolist():
             if self.empty_mask[member]:
@@ -178,6 +194,9 @@ class Manifest:
                 exclusions[member] = f"invalid contribution, reported by {', '.join(signers)}"
             elif self.pruned_mask[member]:
                 exclusions[member] = f"omitted for the privacy rule by coordinator {coordinator}"
+            elif member in absences:
+                description = _ABSENCE_DESCRIPTIONS[absences[member]]
+                exclusions[member] = f"absent according to coordinator {coordinator}: {description}"
             else:
                 exclusions[member] = f"absent, or omitted by coordinator {coordinator}"
         return exclusions
@@ -212,13 +231,13 @@ def build_manifest(
 ) -> Manifest:
     """Return the manifest of `entries` and of the dealings that they use, without checking any rule."""
     ordered_entries = sorted(entries, key=lambda entry: entry.member)
-    dealings = _list_dealings(roster, ordered_entries)
+    dealings = {entry.member: [entry.dealing_digest] for entry in ordered_entries}
+    used_masks = {entry.member: bytearray(map(bool, entry.used_dealings)) for entry in ordered_entries}
+    for (issuer, digest), users in sorted(find_dealings_without_entry(roster, ordered_entries).items()):
+        dealings.setdefault(issuer, []).append(digest)
+        for user in users:
+            used_masks[user][roster.neighbors[user].index(issuer)] = len(dealings[issuer])
     dealers = sorted(dealings)
-    used_masks = bytes(
-        dealings[issuer].index(digest) + 1 if digest else 0
-        for entry in ordered_entries
-        for issuer, digest in zip(roster.neighbors[entry.member], entry.used_dealings, strict=True)
-    )
 
     def encode_members(members: Iterable[int]) -> bytes:
         mask = np.zeros(roster.member_count, dtype=np.bool_)
@@ -233,7 +252,7 @@ def build_manifest(
         pruned_members=encode_members(pruned_members),
         dealing_digests=b"".join(dealings[dealer][0] for dealer in dealers),
         extra_dealings=tuple((dealer, digest) for dealer in dealers for digest in dealings[dealer][1:]),
-        used_masks=used_masks,
+        used_masks=b"".join(used_masks.values()),
         lane_mask_issuers=tuple(sorted(lane_mask_issuers)),
         schedule=schedule,
         accusations=tuple(sorted(accusations, key=lambda accusation: accusation.accused)),
@@ -241,18 +260,19 @@ def build_manifest(
     return Manifest(roster, columns)
 
 
-def _list_dealings(roster: Roster, entries: list[Entry]) -> dict[int, list[bytes]]:
-    """Return the digests per dealer: that of its entry first, the others in ascending order."""
-    dealings = {entry.member: [entry.dealing_digest] for entry in entries}
-    uncovered_dealings = {
-        (issuer, digest)
-        for entry in entries
-        for issuer, digest in zip(roster.neighbors[entry.member], entry.used_dealings, strict=True)
-        if digest and digest not in dealings.get(issuer, ())
-    }
-    for issuer, digest in sorted(uncovered_dealings):
-        dealings.setdefault(issuer, []).append(digest)
-    return dealings
+def find_dealings_without_entry(
+    roster: Roster, entries: Collection[Entry]
+) -> dict[tuple[int, bytes], list[int]]:
+    """Return the users of each dealing, as (issuer, digest), that `entries` use but do not own."""
+    entry_digests = [b""] * roster.member_count
+    for entry in entries:
+        entry_digests[entry.member] = entry.dealing_digest
+    users: dict[tuple[int, bytes], list[int]] = {}
+    for entry in entries:
+        for issuer, digest in zip(roster.neighbors[entry.member], entry.used_dealings, strict=True):
+            if digest != entry_digests[issuer] and digest:
+                users.setdefault((issuer, digest), []).append(entry.member)
+    return users
 
 
 def encode_manifest(manifest: Manifest) -> bytes:
@@ -278,6 +298,7 @@ def decode_manifest(roster: Roster, data: bytes) -> Manifest:
     _check_dealings(manifest)
     _check_lane_mask_issuers(manifest)
     _check_accusations(manifest)
+    _check_absences(manifest)
     _require_condition(columns.schedule is not None, "the schedule is missing")
     check_schedule_limits(manifest.schedule)
     return manifest
@@ -360,3 +381,12 @@ def _check_accusations(manifest: Manifest) -> None:
         _require_condition(
             signers.issubset(roster.neighbors[accusation.accused]), "a complaint is not from a neighbor"
         )
+
+
+def _check_absences(manifest: Manifest) -> None:
+    members = [member for member, _ in manifest.columns.absences]
+    _require_condition(members == sorted(set(members)), "absences is unsorted")
+    _require_condition(
+        set(members).issubset(np.flatnonzero(~manifest.entry_mask).tolist()),
+        "an absentee has an entry or is not a member",
+    )

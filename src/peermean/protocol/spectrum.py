@@ -20,6 +20,7 @@ SPECTRUM_TOLERANCE = 0.02
 _ITERATION_COUNT = 512
 _BREAKDOWN_NORM = 1e-9
 _BISECTION_COUNT = 48
+_SLOTS_PER_PASS = 4
 
 
 class Spectrum(NamedTuple):
@@ -44,7 +45,10 @@ def compute_spectrum(
     if vertex_count < 2:
         return Spectrum(0.0, 0.0)
     seed = int.from_bytes(compute_digest("lanczos start", secret_seed, edges.tobytes()))
-    diagonal, off_diagonal = _tridiagonalize(edges, np.random.default_rng(seed).standard_normal(vertex_count))
+    start = np.random.default_rng(seed).standard_normal(vertex_count)
+    diagonal, off_diagonal = _tridiagonalize(
+        _build_adjacency(edges, vertex_count, neighbor_array.shape[1]), start
+    )
     limit = 2.0 * neighbor_array.shape[1] + 1.0
     return Spectrum(
         max(0.0, _find_eigenvalue(diagonal, off_diagonal, 0, limit)),
@@ -62,40 +66,74 @@ def list_edges(
     vertices, slots = np.nonzero(is_kept if edge_mask is None else is_kept & edge_mask)
     ranks = np.cumsum(vertex_mask) - 1
     first, second = ranks[vertices], ranks[neighbor_array[vertices, slots]]
-    keys = np.unique(np.minimum(first, second) * len(vertex_mask) + np.maximum(first, second))
+    keys = np.sort(np.minimum(first, second) * len(vertex_mask) + np.maximum(first, second))
+    keys = keys[np.diff(keys, prepend=-1) > 0]
     return np.stack(np.divmod(keys, len(vertex_mask)), axis=1).astype(np.uint32)
 
 
-@njit("float64(float64[::1])", cache=True)  # type: ignore[untyped-decorator]
-def _center_vector(vector: NDArray[np.float64]) -> float:
-    """Subtract the mean from `vector` in place and return the remaining norm."""
-    vector -= vector.mean()
-    return float(np.sqrt((vector * vector).sum()))
+@njit("uint32[:, ::1](uint32[:, ::1], int64, int64)", cache=True)  # type: ignore[untyped-decorator]
+def _build_adjacency(edges: NDArray[np.uint32], vertex_count: int, degree: int) -> NDArray[np.uint32]:
+    """Return the neighbors of each vertex as a column. The padding is loops, which a Laplacian ignores."""
+    adjacency = np.empty((degree + -degree % _SLOTS_PER_PASS, vertex_count), dtype=np.uint32)
+    for vertex in range(vertex_count):
+        adjacency[:, vertex] = vertex
+    degrees = np.zeros(vertex_count, dtype=np.int64)
+    for edge in range(len(edges)):
+        for end in range(2):
+            vertex = edges[edge, end]
+            adjacency[degrees[vertex], vertex] = edges[edge, 1 - end]
+            degrees[vertex] += 1
+    return adjacency
 
 
-@njit("UniTuple(float64[::1], 2)(uint32[:, ::1], float64[::1])", cache=True)  # type: ignore[untyped-decorator]
+@njit("float64(float64[::1])", cache=True, fastmath={"reassoc"})  # type: ignore[untyped-decorator]
+def _normalize_vector(vector: NDArray[np.float64]) -> float:
+    """Center `vector` in place, scale it to unit length, and return the norm before scaling."""
+    total = squared_norm = 0.0
+    for index in range(len(vector)):
+        total += vector[index]
+    for index in range(len(vector)):
+        vector[index] -= total / len(vector)
+        squared_norm += vector[index] * vector[index]
+    norm = float(np.sqrt(squared_norm))
+    scale = 1 / max(norm, _BREAKDOWN_NORM)
+    for index in range(len(vector)):
+        vector[index] *= scale
+    return norm
+
+
+@njit("UniTuple(float64[::1], 2)(uint32[:, ::1], float64[::1])", cache=True, fastmath={"reassoc"})  # type: ignore[untyped-decorator]
 def _tridiagonalize(
-    edges: NDArray[np.uint32], start: NDArray[np.float64]
+    adjacency: NDArray[np.uint32], start: NDArray[np.float64]
 ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-    """Return the Lanczos matrix. `off_diagonal[k]` couples rows k - 1 and k."""
+    """Return the Lanczos matrix, and overwrite `start`. `off_diagonal[k]` couples rows k - 1 and k."""
+    slot_count, vertex_count = adjacency.shape
     diagonal = np.zeros(_ITERATION_COUNT)
     off_diagonal = np.zeros(_ITERATION_COUNT + 1)
-    norm = _center_vector(start)
-    current, previous = start / norm, np.zeros_like(start)
+    _normalize_vector(start)
+    # `product` holds the previous Lanczos vector at the start of each step.
+    current, product = start, np.zeros_like(start)
     for step in range(_ITERATION_COUNT):
-        product = -off_diagonal[step] * previous
-        for edge in range(len(edges)):
-            first, second = edges[edge, 0], edges[edge, 1]
-            difference = current[first] - current[second]
-            product[first] += difference
-            product[second] -= difference
-        diagonal[step] = (product * current).sum()
-        product -= diagonal[step] * current
-        norm = _center_vector(product)
+        coupling, projection = off_diagonal[step], 0.0
+        for vertex in range(vertex_count):
+            product[vertex] = slot_count * current[vertex] - coupling * product[vertex]
+        for slot in range(0, slot_count, _SLOTS_PER_PASS):
+            slots = adjacency[slot:]
+            for vertex in range(vertex_count):
+                neighbor_sum = 0.0
+                for offset in range(_SLOTS_PER_PASS):
+                    neighbor_sum += current[slots[offset, vertex]]
+                product[vertex] -= neighbor_sum
+        for vertex in range(vertex_count):
+            projection += product[vertex] * current[vertex]
+        for vertex in range(vertex_count):
+            product[vertex] -= projection * current[vertex]
+        diagonal[step] = projection
+        norm = _normalize_vector(product)
         if norm < _BREAKDOWN_NORM:
             return diagonal[: step + 1], off_diagonal
         off_diagonal[step + 1] = norm
-        current, previous = product / norm, current
+        current, product = product, current
     return diagonal, off_diagonal
 
 

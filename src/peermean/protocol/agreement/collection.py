@@ -21,7 +21,7 @@ from peermean.protocol.agreement.attestation import UnverifiedEntries
 from peermean.protocol.agreement.evidence import EvidenceStore, check_evidence_size
 from peermean.protocol.agreement.messages import EvidenceRequest, ProgressQuery, ProgressReply, Report
 from peermean.protocol.certificates import Entry, Receipt, compute_complaint_statement, verify_receipts
-from peermean.protocol.manifest import Accusation
+from peermean.protocol.manifest import AbsenceCause, Accusation, find_dealings_without_entry
 from peermean.protocol.quorum import STALL_TICKS, describe_missing_quorum
 from peermean.protocol.step import Context, Handlers, ProtocolViolationError, Step
 from peermean.roster import FAULT_BOUND
@@ -102,6 +102,19 @@ class ReportCollector(Step):
         if self._attempt is None or self._has_quorum() or not self._attempt.had_outage:
             return None
         return describe_missing_quorum(self.context.roster, self._has_reported)
+
+    def explain_absences(self, entries: list[Entry]) -> dict[int, AbsenceCause]:
+        absences = {}
+        for member in set(range(self.context.roster.member_count)).difference(
+            entry.member for entry in entries
+        ):
+            if self._has_reported[member] or member in self._store.entries:
+                absences[member] = AbsenceCause.UNCERTIFIED
+            elif self._is_suspected[member]:
+                absences[member] = AbsenceCause.UNRESPONSIVE
+            else:
+                absences[member] = AbsenceCause.TIMED_OUT
+        return absences
 
     def _has_quorum(self) -> bool:
         return int(np.count_nonzero(self._has_reported)) >= self.context.roster.quorum
@@ -243,12 +256,7 @@ class ReportCollector(Step):
 
     def _find_uncertified_dealings(self, entries: dict[int, Entry]) -> dict[tuple[int, bytes], list[int]]:
         """Return the users of each used dealing, as (issuer, digest), that has no known certificate."""
-        entry_digests = {member: entry.dealing_digest for member, entry in entries.items()}
-        users: defaultdict[tuple[int, bytes], list[int]] = defaultdict(list)
-        for user, entry in entries.items():
-            for issuer, digest in zip(self.context.roster.neighbors[user], entry.used_dealings, strict=True):
-                if digest and digest != entry_digests.get(issuer):
-                    users[issuer, digest].append(user)
+        users = find_dealings_without_entry(self.context.roster, entries.values())
         return {key: users[key] for key in users if not self._store.is_dealing_certified(*key)}
 
     def _list_accusations(self, entries: dict[int, Entry]) -> list[Accusation]:

@@ -81,8 +81,10 @@ class ManifestAgreement(Subject[Manifest]):
         self.collector.collect(start_planning)
 
     def create_plan(self, entries: list[Entry], accusations: list[Accusation]) -> Plan:
-        context = self.context
-        return plan_manifest(context.roster, context.rotation_seed, context.own_index, entries, accusations)
+        context, absences = self.context, self.collector.explain_absences(entries)
+        return plan_manifest(
+            context.roster, context.rotation_seed, context.own_index, entries, accusations, absences
+        )
 
     def encode_proposal(self, manifest: Manifest, view: int) -> bytes | None:
         """Return the value to propose in `view`, or None to abdicate."""

@@ -1,6 +1,6 @@
 """The coordinator's choice of a manifest from the certified entries that it has collected."""
 
-from collections.abc import Collection, Generator
+from collections.abc import Collection, Generator, Mapping
 
 import msgspec
 import numpy as np
@@ -9,6 +9,7 @@ from peermean.protocol.agreement.privacy import get_edge_mask, prune_entries
 from peermean.protocol.certificates import Entry
 from peermean.protocol.manifest import (
     LANE_MASK_ISSUER_COUNT,
+    AbsenceCause,
     Accusation,
     Manifest,
     ManifestColumns,
@@ -28,6 +29,7 @@ def plan_manifest(
     coordinator: int,
     entries: Collection[Entry],
     accusations: Collection[Accusation],
+    absences: Mapping[int, AbsenceCause],
 ) -> Generator[None, None, Manifest]:
     """Return a valid manifest with as many of `entries` as possible, or a refusal.
 
@@ -58,9 +60,10 @@ def plan_manifest(
         schedule = plan_schedule(roster, draft.dealer_mask)
     except ScheduleError:
         return refuse(RefusalCause.TOO_MANY_ABSENT)
-    return Manifest(
-        roster, msgspec.structs.replace(draft.columns, lane_mask_issuers=issuers, schedule=schedule)
+    columns = msgspec.structs.replace(
+        draft.columns, lane_mask_issuers=issuers, schedule=schedule, absences=tuple(sorted(absences.items()))
     )
+    return Manifest(roster, columns)
 
 
 def select_lane_mask_issuers(
