@@ -1,10 +1,9 @@
-"""Run sessions on real nodes during faults, and check the recorded history. Exit with 1 on a violation.
+"""Run waves of sessions on real nodes during faults, and check the record. Exit with 1 on a violation.
 
-    local   start a cluster on this host, apply faults to its processes, and check
-    start   create this host's part of a cluster if necessary, start its dead nodes, and return
-    check   drive the APIs of all hosts while faults are applied from outside, and check
-
-`start` and `check` need the same --nodes, --degree, --cheaters, --seed, --hosts and --first-port.
+local   do all of the following on this host, and stop the nodes
+start   create and start this host's nodes; every host needs the same settings
+run     drive this host's nodes, apply their faults and record; repeat it after a power loss
+check   check the records of all hosts, once they are under one directory
 """
 
 import argparse
@@ -17,38 +16,62 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from collections.abc import Collection
 from pathlib import Path
-from typing import Any
 
-import aiohttp
+import msgspec
 
-from benchmarks.fault_load.client import POLL_SECONDS, LoadClient
-from benchmarks.fault_load.faults import ProcessFaults, launch_nodes
+from benchmarks.fault_load.check import RecordChecker
+from benchmarks.fault_load.faults import MASS_FAULT_SHARES
+from benchmarks.fault_load.host import run_host
+from benchmarks.fault_load.record import Start, read_records
+from benchmarks.fault_load.report import build_report
+from benchmarks.fault_load.workload import Settings
+from peermean.documents import load_document, save_document
 from peermean.testing.cluster import Cluster, create_cluster
-from peermean.testing.cluster_nodes import CLUSTER_FILE_NAME
-from peermean.testing.cluster_plan import LOOPBACK_HOST, ClusterPlan, create_plan
-from peermean.testing.history import History
+from peermean.testing.cluster_plan import PORTS_PER_NODE, allocate_ports
+
+SETTINGS_FILE_NAME = "fault-load.json"
+MAX_PRINTED_VIOLATIONS_PER_CHECK = 10
+MAX_PRINTED_CHARACTERS = 1500
+SETTING_DESCRIPTIONS = {
+    "seed": "determines keys, tokens, data and faults",
+    "first_port": "local: ignored, because it allocates free ports",
+    "sessions": "per wave, all closed at once",
+    "wave_seconds": "from one wave's announcements to the next one's",
+    "open_seconds": "from a wave's announcements to its close",
+    "fault_seconds": "faults start until this long after each close",
+    "mass_faults": f"one for each wave, of {', '.join(MASS_FAULT_SHARES)}",
+}
 
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
-    add("command", choices=("local", "start", "check"))
-    add("--nodes", type=int, default=24)
-    add("--degree", type=int, default=8)
-    add("--cheaters", type=split_list, default=(), help="strategies, one node for each")
-    add("--seed", type=int, help="determines keys, tokens, data and faults; default: random")
-    add("--hosts", type=split_list, default=(LOOPBACK_HOST,))
-    add("--first-port", type=int)
-    add("--host-index", type=int, default=0, help="start: this host's index in --hosts")
-    add("--directory", type=Path, help="start: the cluster directory; local: the parent of a temporary one")
+    add("command", choices=("local", "start", "run", "check"))
+    add(
+        "--directory",
+        type=Path,
+        help="start, run: the cluster directory; local: the parent of a temporary one",
+    )
+    add("--record-directory", type=Path, help="run, check: it must survive a power loss")
+    add("--host-index", type=int, default=0, help="start, run: this host's index in --hosts")
     add("--lost-disk", action="store_true", help="start: this host replaces a destroyed one")
-    add("--volatile-hosts", type=split_list, default=(), help="check: the hosts that may be destroyed")
-    add("--lanes", type=int, default=200)
-    add("--rate", type=float, default=1.0, help="sessions announced per second")
-    add("--open-seconds", type=float, default=4.0, help="length of the submission window")
-    add("--duration", type=float, default=120.0, help="seconds of announcements and faults")
-    add("--timeout", type=float, default=180.0, help="seconds for startup, and for recovery after --duration")
+    add("--start-at", type=float, help="run: the Unix time of the first announcement; default: now")
+    add("--timeout", type=float, default=180.0, help="seconds for startup, and for recovery after the faults")
+    add("--lost-hosts", type=int, nargs="+", default=(), help="check: the indexes of destroyed hosts")
+    add(
+        "--partitions",
+        type=float,
+        nargs="+",
+        default=(),
+        help="check: their starts, in seconds after --start-at",
+    )
+    settings = parser.add_argument_group("settings, for local and start")
+    for name, default in msgspec.structs.asdict(Settings()).items():
+        convert = split_list if isinstance(default, tuple) else type(default)
+        flag = f"--{name.replace('_', '-')}"
+        settings.add_argument(flag, type=convert, default=default, help=SETTING_DESCRIPTIONS.get(name))
     return parser.parse_args()
 
 
@@ -56,109 +79,56 @@ def split_list(text: str) -> tuple[str, ...]:
     return tuple(text.split(","))
 
 
-def start_host(options: argparse.Namespace, plan: ClusterPlan) -> None:
-    if not (options.directory / CLUSTER_FILE_NAME).exists():
-        cluster = create_cluster(options.directory, plan, options.host_index)
-        if options.lost_disk:
-            for node in cluster.nodes:
-                shutil.rmtree(node.state_directory)
-        os.sync()
-    launch_nodes(Cluster(options.directory))
+def start_nodes(options: argparse.Namespace) -> None:
+    settings = msgspec.convert(options, Settings, from_attributes=True)
+    cluster = create_cluster(options.directory, settings.create_plan(), options.host_index)
+    save_document(settings, options.directory / SETTINGS_FILE_NAME)
+    if options.lost_disk:
+        for node in cluster.nodes:
+            shutil.rmtree(node.state_directory)
+    os.sync()
+    cluster.start(timeout_seconds=options.timeout)
 
 
-async def announce_sessions(options: argparse.Namespace, client: LoadClient, end_seconds: float) -> None:
-    while time.monotonic() < end_seconds:
-        await client.announce_session(options.lanes, options.open_seconds)
-        await asyncio.sleep(1 / options.rate)
+def record_run(options: argparse.Namespace) -> None:
+    settings = load_document(options.directory / SETTINGS_FILE_NAME, Settings, "settings file")
+    start = Start(settings, options.host_index, options.start_at or time.time())
+    asyncio.run(run_host(Cluster(options.directory), start, options.record_directory, options.timeout))
 
 
-async def wait_for_recovery(
-    client: LoadClient, history: History, volatile_members: set[int], timeout_seconds: float
-) -> list[int]:
-    """Read every answer again until all are final. Return the members that must have them."""
-    deadline_seconds = time.monotonic() + timeout_seconds
-    client.forget_results()
-    while True:
-        await asyncio.gather(*map(client.poll_node, history.honest_members))
-        members = sorted(set(history.honest_members) - (client.unreachable_members & volatile_members))
-        is_recovered = client.unreachable_members.isdisjoint(members) and not any(
-            history.list_pending_members(session_id, members) for session_id in history.sessions
-        )
-        if is_recovered or time.monotonic() > deadline_seconds:
-            return members
-        await asyncio.sleep(POLL_SECONDS)
+def check_records(directory: Path, lost_hosts: Collection[int], partition_seconds: Collection[float]) -> bool:
+    """Print the violations and the report, and return whether every promise held."""
+    records = read_records(directory)
+    if not records:
+        sys.exit(f"directory {directory} holds no record")
+    checker = RecordChecker(records, lost_hosts)
+    counts: Counter[str] = Counter()
+    for check, session_id, description in checker.find_violations():
+        counts[check] += 1
+        if counts[check] <= MAX_PRINTED_VIOLATIONS_PER_CHECK:
+            session = checker.sessions.get(session_id)
+            subject = f"session {session.number} ({session.kind}, {session_id[:12]}): " if session else ""
+            print(f"{check}: {subject}{description[:MAX_PRINTED_CHARACTERS]}")
+    for name, value in (build_report(checker, partition_seconds) | {"violations": counts}).items():
+        print(f"{name}: {json.dumps(value)}")
+    return not counts
 
 
-async def check_cluster(options: argparse.Namespace, plan: ClusterPlan, cluster: Cluster | None) -> bool:
-    """Print the report, and return whether every promise held. With `cluster`, also apply faults to it."""
-    members = range(plan.node_count)
-    volatile_members = {member for member in members if plan.get_host(member) in options.volatile_hosts}
-    threshold = plan.roster.policy.contributor_threshold
-    history = History(list(map(plan.get_name, members)), threshold, plan.strategies, volatile_members)
-    faults = ProcessFaults(plan, cluster, history) if cluster else None
-    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as http:
-        client = LoadClient(plan, history, http)
-        async with asyncio.timeout(options.timeout):
-            await asyncio.gather(*map(client.wait_until_ready, history.honest_members))
-        print(f"load started with seed {plan.seed}", flush=True)
-        end_seconds = time.monotonic() + options.duration
-        async with asyncio.TaskGroup() as tasks:
-            pollers = [tasks.create_task(client.poll_continuously(member)) for member in members]
-            announcer = tasks.create_task(announce_sessions(options, client, end_seconds))
-            await (faults.apply_until(end_seconds) if faults else asyncio.sleep(options.duration))
-            faults_ended_at = time.monotonic()
-            await asyncio.wait_for(announcer, options.timeout)
-            for poller in pollers:
-                poller.cancel()
-        live_members = await wait_for_recovery(client, history, volatile_members, options.timeout)
-    recovery_seconds = time.monotonic() - faults_ended_at
-    violations = history.find_violations(live_members)
-    for check, session_id, description in violations:
-        print(f"{check}: session {session_id}: {description}")
-    unreachable_members = sorted(client.unreachable_members.intersection(live_members))
-    report = summarize_sessions(history) | {
-        "violations": len(violations),
-        "unreachable_members": unreachable_members,
-        "checked_members": len(live_members),
-        "recovery_seconds": round(recovery_seconds, 1),
-        "faults": faults.counters if faults else None,
-        "requests": client.counters,
-    }
-    print(json.dumps(report), flush=True)
-    return not (violations or unreachable_members or client.counters["HTTP 500"]) and report["done"] > 0
-
-
-def summarize_sessions(history: History) -> dict[str, Any]:
-    answers = [answer for session in history.sessions.values() for answer in session.answers]
-    counts = [len(json.loads(body)["counted"]) for status, body in answers if status == "done"]
-    return {
-        "sessions": len(history.sessions),
-        "done": len(counts),
-        "refused": Counter(
-            body.decode().partition(":")[0][:40] for status, body in answers if status != "done"
-        ),
-        "mean_counted": round(sum(counts) / max(len(counts), 1), 1),
-    }
-
-
-def run_locally(options: argparse.Namespace, plan: ClusterPlan) -> bool:
-    """Keep the cluster's directory, with its logs, only after a failure."""
-    directory = Path(tempfile.mkdtemp(prefix="fault-load-", dir=options.directory))
-    cluster = create_cluster(directory, plan)
+def run_locally(options: argparse.Namespace) -> bool:
+    """Keep the cluster's directory only after a failure."""
+    options.directory = Path(tempfile.mkdtemp(prefix="fault-load-", dir=options.directory))
+    options.record_directory = options.record_directory or options.directory / "records"
+    options.first_port = allocate_ports(PORTS_PER_NODE * options.nodes)
     try:
-        cluster.start()
-        has_passed = asyncio.run(check_cluster(options, plan, cluster))
+        start_nodes(options)
+        record_run(options)
     finally:
-        cluster.stop()
-    for node in cluster.nodes:
-        lines = node.log_file.read_text().splitlines()
-        if errors := [line for line in lines if '"level": "error"' in line.lower()]:
-            print(node.name, errors[0])
-            has_passed = False
+        Cluster(options.directory).stop()
+    has_passed = check_records(options.record_directory, (), ())
     if has_passed:
-        shutil.rmtree(directory)
+        shutil.rmtree(options.directory)
     else:
-        print(f"the nodes' logs and disks are in {directory}")
+        print(f"the nodes' logs and disks are in {options.directory}")
     return has_passed
 
 
@@ -166,18 +136,14 @@ def main() -> None:
     options = parse_options()
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
-    # An API listens on its own host's address. With 0.0.0.0, the plan gives the URLs of all hosts.
-    api_host = "0.0.0.0" if options.command == "check" else options.hosts[options.host_index]
-    cheaters = dict(Counter(options.cheaters))
-    plan = create_plan(
-        options.nodes, options.degree, cheaters, options.seed, options.hosts, api_host, options.first_port
-    )
     if options.command == "start":
-        start_host(options, plan)
+        start_nodes(options)
+    elif options.command == "run":
+        record_run(options)
     elif options.command == "check":
-        sys.exit(0 if asyncio.run(check_cluster(options, plan, None)) else 1)
+        sys.exit(0 if check_records(options.record_directory, options.lost_hosts, options.partitions) else 1)
     else:
-        sys.exit(0 if run_locally(options, plan) else 1)
+        sys.exit(0 if run_locally(options) else 1)
 
 
 if __name__ == "__main__":

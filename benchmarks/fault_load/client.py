@@ -1,156 +1,226 @@
-"""The owners of all nodes. Each polls its own node, submits to open sessions, and records every answer."""
+"""The owners of one host's nodes. Each polls its node, submits to open sessions, and reads every result."""
 
 import asyncio
-import json
+import contextlib
 import random
-import time
-from collections import Counter
-from dataclasses import dataclass
-from typing import Any
+import re
+from http import HTTPStatus
 
 import aiohttp
+import msgspec
 
-from peermean.statistics.spec import SessionSpec, decode_spec
+from benchmarks.fault_load import record
+from benchmarks.fault_load.workload import LATE_VERSION, ORGANIZER, PlannedSession, Settings, plan_sessions
+from peermean.protocol.outcome import render_result, verify_outcome
+from peermean.protocol.status import FINAL_STATUSES
+from peermean.protocol.step import ProtocolViolationError
+from peermean.statistics.spec import decode_spec, encode_spec
 from peermean.testing.cluster_plan import ClusterPlan
-from peermean.testing.freight import Market, generate_market
-from peermean.testing.history import History
 
-ORGANIZER = 0
-POLL_SECONDS = 1.0
-REQUEST_TIMEOUT_SECONDS = 10.0
-CORRECTION_PROBABILITY_PER_SESSION = 0.5
-"""In such a session, one member submits other data first."""
+POLL_SECONDS = 2.0
+ORGANIZER_POLL_SECONDS = 0.5
+RESULT_BODY_COPIES = 2
+MAX_SESSIONS_PER_CERTIFICATE = 40
+"""An owner verifies the outcome of one session in this many, or more in a small cluster."""
 
 
 class NoAnswerError(Exception):
-    """The node is unreachable, or its answer did not arrive in time."""
+    """The node is unreachable or asks for a retry."""
 
 
-@dataclass
-class LoadSession:
-    market: Market
-    spec: SessionSpec
-    correcting_member: int | None
-    close_at_seconds: float = float("inf")
+class ListedSession(msgspec.Struct, frozen=True):
+    id: str
+    status: str | None = None
+    reason: str | None = None
+    has_input: bool = False
 
 
-class LoadClient:
-    """The requests to one node are sequential, so the history has its answers in their true order."""
+class SessionList(msgspec.Struct):
+    sessions: list[ListedSession]
 
-    def __init__(self, plan: ClusterPlan, history: History, http: aiohttp.ClientSession) -> None:
-        self.counters: Counter[str] = Counter()
-        self.unreachable_members: set[int] = set()
-        self._plan = plan
-        self._history = history
-        self._http = http
-        self._random = random.Random(plan.seed)
-        self._sessions: dict[str, LoadSession] = {}
-        """By period."""
-        self._fetched_results: list[set[str]] = [set() for _ in range(plan.node_count)]
 
-    async def wait_until_ready(self, member: int) -> None:
+class HostContext:
+    """What the owners on one host share."""
+
+    def __init__(
+        self,
+        settings: Settings,
+        plan: ClusterPlan,
+        host_index: int,
+        recorder: record.Recorder,
+        http: aiohttp.ClientSession,
+    ) -> None:
+        self.settings = settings
+        self.plan = plan
+        self.recorder = recorder
+        self.http = http
+        self.planned_sessions = plan_sessions(settings)
+        self.sessions: dict[str, PlannedSession] = {}
+        self._host_index = host_index
+        self._sessions_by_spec = {encode_spec(session.spec): session for session in self.planned_sessions}
+        self._result_digests: dict[str, set[str]] = {}
+
+    def add_session(self, session_id: str, document: bytes) -> None:
+        if session_id not in self.sessions:
+            session = self.sessions[session_id] = self._sessions_by_spec[encode_spec(decode_spec(document))]
+            self.recorder.write_event(record.Announced(session_id, session.number))
+
+    def record_result(self, member: int, session_id: str, body: bytes) -> None:
+        """Keep `body` if the session is assigned to this host, or if it differs from an earlier one."""
+        digest, digests = (
+            record.compute_result_digest(body),
+            self._result_digests.setdefault(session_id, set()),
+        )
+        distance = (self.sessions[session_id].number - self._host_index) % len(self.plan.hosts)
+        if digest not in digests and (digests or distance < RESULT_BODY_COPIES):
+            self.recorder.write_event(record.ResultBody(body.decode()))
+        digests.add(digest)
+        self.recorder.write_event(record.Result(member, session_id, digest))
+
+
+class Owner:
+    """The client of one node process. After a restart, a new one reads every answer again.
+
+    Requests on one session are sequential and have no timeout, so the record has them in their true order.
+    """
+
+    def __init__(self, context: HostContext, member: int) -> None:
+        self._context = context
+        self._member = member
+        self._write_event = context.recorder.write_event
+        self._headers = {"Authorization": f"Bearer {context.plan.get_token(member)}"}
+        self._states: dict[str, tuple[str | None, str | bool | None, bool]] = {}
+        self._submitted_ids: set[str] = set()
+        self._answered_ids: set[str] = set()
+
+    @property
+    def has_all_answers(self) -> bool:
+        return len(self._answered_ids) >= max(
+            len(self._context.planned_sessions), len(self._context.sessions)
+        )
+
+    async def poll_continuously(self) -> None:
+        interval_seconds = ORGANIZER_POLL_SECONDS if self._member == ORGANIZER else POLL_SECONDS
         while True:
+            await asyncio.sleep(interval_seconds * random.uniform(0.5, 1.5))
             try:
-                if json.loads((await self._request(member, "GET", "/health"))[1])["status"] == "ready":
-                    return
-            except NoAnswerError:
+                await self._poll_node()
+            except* NoAnswerError:
                 pass
-            await asyncio.sleep(POLL_SECONDS)
 
-    async def announce_session(self, lane_count: int, open_seconds: float) -> None:
-        """Announce a session with fresh data, and retry until the organizer accepts it."""
-        plan, period = self._plan, str(len(self._sessions))
-        market = generate_market(plan.node_count + 1, lane_count, self._random.getrandbits(32))
-        document = json.dumps(market.get_spec_document("faults", period)).encode()
-        has_correction = self._random.random() < CORRECTION_PROBABILITY_PER_SESSION
-        correcting_member = self._random.randrange(plan.node_count) if has_correction else None
-        session = self._sessions[period] = LoadSession(market, decode_spec(document), correcting_member)
-        while True:
-            try:
-                status, body = await self._request(ORGANIZER, "POST", "/v1/sessions", document)
-                if status == 200:
-                    self._history.record_session(json.loads(body)["id"], session.spec)
-                    session.close_at_seconds = time.monotonic() + open_seconds
-                    return
-            except NoAnswerError:
-                pass
-            await asyncio.sleep(POLL_SECONDS)
+    async def _poll_node(self) -> None:
+        listed = await self._list_sessions()
+        if self._member == ORGANIZER:
+            await self._organize_sessions(listed)
+        for state in listed:
+            if state.status == "open" and not state.has_input and state.id not in self._submitted_ids:
+                await self._submit_files(state.id)
+        if self._member in self._context.plan.strategies:
+            return
+        deadline_seconds = self._context.recorder.get_seconds() + POLL_SECONDS  # Reads must not delay writes.
+        for state in listed:
+            is_unread = state.status in FINAL_STATUSES and state.id not in self._answered_ids
+            if is_unread and self._context.recorder.get_seconds() < deadline_seconds:
+                await self._read_answer(state)
 
-    async def poll_continuously(self, member: int) -> None:
-        await asyncio.sleep(POLL_SECONDS * self._random.random())
-        while True:
-            await self.poll_node(member)
-            await asyncio.sleep(POLL_SECONDS)
+    async def _list_sessions(self) -> list[ListedSession]:
+        sessions = self._context.sessions
+        listed = msgspec.json.decode(await self._fetch_body("GET", ""), type=SessionList).sessions
+        for state in listed:
+            if state.id not in sessions:
+                self._context.add_session(state.id, await self._fetch_body("GET", f"/{state.id}/spec"))
+        missing = map(ListedSession, sessions.keys() - {state.id for state in listed})
+        for state in (*listed, *missing):
+            # The reason for a delay changes often, so only the first one is recorded.
+            key = (
+                state.status,
+                bool(state.reason) if state.status == "delayed" else state.reason,
+                state.has_input,
+            )
+            if self._states.get(state.id) != key:
+                self._states[state.id] = key
+                self._write_event(record.Status(self._member, *msgspec.structs.astuple(state)))
+        return sorted(listed, key=lambda state: sessions[state.id].number)
 
-    def forget_results(self) -> None:
-        """Fetch every result from every node again."""
-        for session_ids in self._fetched_results:
-            session_ids.clear()
+    async def _organize_sessions(self, listed: list[ListedSession]) -> None:
+        """Announce and close all sessions that are due, at once."""
+        context = self._context
+        settings, now_seconds = context.settings, context.recorder.get_seconds()
+        listed_numbers = {context.sessions[state.id].number for state in listed}
+        async with asyncio.TaskGroup() as tasks:
+            for session in context.planned_sessions:
+                if (
+                    session.number not in listed_numbers
+                    and now_seconds >= session.wave * settings.wave_seconds
+                ):
+                    tasks.create_task(self._announce_session(session))
+            for state in listed:
+                close_seconds = settings.get_close_seconds(context.sessions[state.id].wave)
+                if state.status == "open" and now_seconds >= close_seconds:
+                    tasks.create_task(self._close_session(state.id))
 
-    async def poll_node(self, member: int) -> None:
+    async def _announce_session(self, session: PlannedSession) -> None:
+        body = await self._fetch_body("POST", "", session.document)
+        self._context.add_session(msgspec.json.decode(body)["id"], session.document)
+
+    async def _close_session(self, session_id: str) -> None:
+        await self._fetch_body("POST", f"/{session_id}/close")
+        self._write_event(record.Closed(session_id))
+
+    async def _submit_files(self, session_id: str) -> None:
+        versions = self._context.sessions[session_id].list_versions(self._member)
+        random.shuffle(versions)  # The last file after a lost disk can then differ from the one before it.
+        for version in versions:
+            await self._submit_file(session_id, version)
+        self._submitted_ids.add(session_id)
+
+    async def _submit_file(self, session_id: str, version: int) -> None:
+        content = self._context.sessions[session_id].get_market(version).get_csv(self._member)
+        self._write_event(record.SubmissionRequest(self._member, session_id, version))
+        status, body = await self._send_request("PUT", f"/{session_id}/input", content, HTTPStatus.CONFLICT)
+        named_ids = set(re.findall("[0-9a-f]{64}", body.decode())) - {session_id}
+        self._write_event(record.SubmissionReply(self._member, status, min(named_ids, default=None)))
+
+    async def _read_answer(self, state: ListedSession) -> None:
+        context, session = self._context, self._context.sessions[state.id]
+        if state.status == "done":
+            context.record_result(
+                self._member, state.id, await self._fetch_body("GET", f"/{state.id}/result")
+            )
+        if (self._member + session.number) % min(
+            context.plan.node_count // 4, MAX_SESSIONS_PER_CERTIFICATE
+        ) == 0:
+            outcome = await self._fetch_body("GET", f"/{state.id}/outcome")
+            self._write_event(record.Certificate(self._member, state.id, self._verify_outcome(outcome)))
+        if self._member == session.correcting_members[0]:
+            with contextlib.suppress(NoAnswerError):
+                await self._submit_file(state.id, LATE_VERSION)
+        self._answered_ids.add(state.id)
+
+    def _verify_outcome(self, outcome: bytes) -> str:
+        roster = self._context.plan.roster
         try:
-            status, body = await self._request(member, "GET", "/v1/sessions")
-            if status == 200:
-                await self._handle_sessions(member, json.loads(body)["sessions"])
-                self.unreachable_members.discard(member)
-                return
-        except NoAnswerError:
-            self._fetched_results[member].clear()  # A restart must not change a result.
-        self.unreachable_members.add(member)
+            refusal = verify_outcome(roster, outcome).manifest.refusal
+        except ProtocolViolationError as error:
+            return f"invalid outcome: {error}"
+        return refusal or record.compute_result_digest(render_result(roster, outcome))
 
-    async def _handle_sessions(self, member: int, states: list[dict[str, Any]]) -> None:
-        history = self._history
-        for session_id in history.sessions.keys() - {state["id"] for state in states}:
-            history.record_status(member, session_id, None, None)
-        for state in states:
-            history.record_session(state["id"], self._sessions[state["period"]].spec)
-            history.record_status(member, state["id"], state["status"], state["reason"])
-            self.counters["delayed answers"] += state["status"] == "delayed"
-        for state in states:
-            if state["status"] == "open":
-                await self._handle_open_session(member, state)
-        for state in states:
-            if state["status"] == "done" and state["id"] not in self._fetched_results[member]:
-                await self._fetch_result(member, state["id"])
+    async def _fetch_body(self, method: str, path: str, content: bytes | None = None) -> bytes:
+        return (await self._send_request(method, path, content))[1]
 
-    async def _handle_open_session(self, member: int, state: dict[str, Any]) -> None:
-        session_id, session = state["id"], self._sessions[state["period"]]
-        attempts = self._history.sessions[session_id].attempts[member]
-        if member == session.correcting_member and not attempts:
-            await self._submit_input(member, session_id, session.market, self._plan.node_count)
-        if not any(attempt.response == "accepted" for attempt in attempts) or not state["has_input"]:
-            await self._submit_input(member, session_id, session.market, member)
-        if member == ORGANIZER and time.monotonic() > session.close_at_seconds:
-            await self._request(member, "POST", f"/v1/sessions/{session_id}/close")
-
-    async def _submit_input(self, member: int, session_id: str, market: Market, data_index: int) -> None:
-        attempt = self._history.record_submission(member, session_id, market.get_submission(data_index))
-        path = f"/v1/sessions/{session_id}/input"
-        status, _ = await self._request(member, "PUT", path, market.get_csv(data_index))
-        if status < 500:
-            attempt.response = "accepted" if status == 200 else "rejected"
-
-    async def _fetch_result(self, member: int, session_id: str) -> None:
-        status, body = await self._request(member, "GET", f"/v1/sessions/{session_id}/result")
-        if status == 200:
-            self._history.record_result(member, session_id, body)
-            self._fetched_results[member].add(session_id)
-            self.counters["results read"] += 1
-        elif status < 500:
-            self._history.record_status(member, session_id, None, None)
-
-    async def _request(
-        self, member: int, method: str, path: str, body: bytes | None = None
+    async def _send_request(
+        self, method: str, path: str, content: bytes | None, allowed_error: HTTPStatus | None = None
     ) -> tuple[int, bytes]:
-        headers = {"Authorization": f"Bearer {self._plan.get_token(member)}"}
-        url, timeout = self._plan.get_api_url(member) + path, aiohttp.ClientTimeout(REQUEST_TIMEOUT_SECONDS)
+        url = f"{self._context.plan.get_api_url(self._member)}/v1/sessions{path}"
         try:
-            async with self._http.request(
-                method, url, data=body, headers=headers, timeout=timeout
+            async with self._context.http.request(
+                method, url, data=content, headers=self._headers
             ) as response:
-                content = await response.read()
-        except (aiohttp.ClientError, TimeoutError) as error:
-            self.counters["no answer"] += 1
+                status, body = response.status, await response.read()
+        except aiohttp.ClientError as error:
             raise NoAnswerError(f"{method} {url}") from error
-        self.counters[f"HTTP {response.status}"] += 1
-        return response.status, content
+        if status in (HTTPStatus.OK, allowed_error):
+            return status, body
+        if status != HTTPStatus.SERVICE_UNAVAILABLE:
+            self._write_event(record.NodeError(self._member, f"{method} {url} returned {status}: {body!r}"))
+        raise NoAnswerError(f"{method} {url} returned {status}")

@@ -1,32 +1,60 @@
-"""Faults on the node processes of this host."""
+"""The faults on node processes, as a schedule that every host derives from the settings."""
 
-import asyncio
-import contextlib
 import random
-import shutil
-import signal
-import time
-from collections import Counter
-from collections.abc import Collection
+from typing import NamedTuple
 
-from peermean.errors import UnavailableError
+from benchmarks.burst.pauses import plan_pauses
+from benchmarks.fault_load.workload import ORGANIZER, Settings
 from peermean.roster import FAULT_BOUND
-from peermean.testing.cluster import Cluster
 from peermean.testing.cluster_plan import ClusterPlan
-from peermean.testing.history import History
 
-FAULT_KINDS = ("pause", "pause half", "kill", "kill all", "empty disk", "old disk")
+PAUSED_SHARE = 0.05
+SHARES_PER_WAVE = {"kill": 0.02, "old-disk": 0.01, "empty-disk": 0.01}
+MIN_FAULTS_PER_WAVE = 2
+MASS_FAULT_SHARES = {"none": 0.0, "pause-tenth": 0.1, "pause-half": 0.5, "kill-fifth": 0.2, "kill-all": 1.0}
 DURATION_RANGE_SECONDS = (0.5, 8.0)
-GAP_RANGE_SECONDS = (1.0, 8.0)
-EXIT_POLL_SECONDS = 0.02
 
 
-def launch_nodes(cluster: Cluster) -> None:
-    """Start the dead nodes without waiting until they are ready, since their neighbors may be down."""
-    with contextlib.suppress(UnavailableError):
-        cluster.start(timeout_seconds=0)
-    if dead_names := [node.name for node in cluster.nodes if node.get_running_pid() is None]:
-        raise UnavailableError(f"{', '.join(dead_names)} did not start; see the logs in {cluster.directory}")
+class Fault(NamedTuple):
+    """The kind `backup` copies the disk that a later `old-disk` restores, and is valid until its end."""
+
+    start_seconds: float
+    end_seconds: float
+    member: int
+    kind: str
+
+
+def get_faults_end_seconds(settings: Settings) -> float:
+    return settings.get_close_seconds(settings.waves - 1) + settings.fault_seconds + DURATION_RANGE_SECONDS[1]
+
+
+def plan_faults(settings: Settings, plan: ClusterPlan) -> list[Fault]:
+    """Return continuous pauses, single faults around each close, and one mass fault after each close."""
+    generator = random.Random(f"faults {settings.seed}")
+    members = range(plan.node_count)
+    damaged_members = select_damaged_members(plan, generator)
+    faults = _plan_continuous_pauses(settings, plan)
+
+    def draw_interval(close_seconds: float, lead_seconds: float) -> tuple[float, float]:
+        start_seconds = close_seconds + generator.uniform(-lead_seconds, settings.fault_seconds)
+        return start_seconds, start_seconds + generator.uniform(*DURATION_RANGE_SECONDS)
+
+    for wave in range(settings.waves):
+        close_seconds = settings.get_close_seconds(wave)
+        for kind, share in SHARES_PER_WAVE.items():
+            candidates = members if kind == "kill" else damaged_members
+            fault_count = min(max(round(share * len(members)), MIN_FAULTS_PER_WAVE), len(candidates))
+            for member in generator.sample(candidates, fault_count):
+                start_seconds, end_seconds = draw_interval(close_seconds, settings.open_seconds / 2)
+                faults.append(Fault(start_seconds, end_seconds, member, kind))
+                if kind == "old-disk":
+                    age_seconds = min(settings.wave_seconds, start_seconds) * generator.random() ** 2
+                    faults.append(Fault(start_seconds - age_seconds, end_seconds, member, "backup"))
+        kind = settings.mass_faults[wave % len(settings.mass_faults)]
+        interval = draw_interval(close_seconds, 0)
+        affected_members = generator.sample(members, round(MASS_FAULT_SHARES[kind] * len(members)))
+        faults += [Fault(*interval, member, kind) for member in affected_members]
+    return sorted(faults)
 
 
 def select_damaged_members(plan: ClusterPlan, generator: random.Random) -> list[int]:
@@ -38,65 +66,8 @@ def select_damaged_members(plan: ClusterPlan, generator: random.Random) -> list[
     return sorted(faulty.difference(plan.strategies))
 
 
-class ProcessFaults:
-    """Applies one fault at a time, and cycles through the kinds in a random order."""
-
-    def __init__(self, plan: ClusterPlan, cluster: Cluster, history: History) -> None:
-        self.counters: Counter[str] = Counter()
-        self._cluster = cluster
-        self._history = history
-        self._random = random.Random(plan.seed)
-        self._members = range(plan.node_count)
-        self._damaged_members = select_damaged_members(plan, self._random)
-
-    async def apply_until(self, end_seconds: float) -> None:
-        kinds: list[str] = []
-        while time.monotonic() < end_seconds:
-            kinds = kinds or self._random.sample(FAULT_KINDS, len(FAULT_KINDS))
-            await asyncio.sleep(self._random.uniform(*GAP_RANGE_SECONDS))
-            self.counters[kinds[-1]] += 1
-            await self._apply_fault(kinds.pop())
-
-    async def _apply_fault(self, kind: str) -> None:
-        generator, members = self._random, self._members
-        if kind in ("pause", "pause half"):
-            paused = generator.sample(members, len(members) // (10 if kind == "pause" else 2))
-            self._send_signal(paused, signal.SIGSTOP)
-            await self._wait_for_fault_end()
-            self._send_signal(paused, signal.SIGCONT)
-            return
-        if kind in ("kill", "kill all"):
-            await self._kill_nodes(generator.sample(members, len(members) // (5 if kind == "kill" else 1)))
-        else:
-            damaged = generator.sample(self._damaged_members, (len(self._damaged_members) + 1) // 2)
-            await self._replace_disks(damaged, is_empty=kind == "empty disk")
-        await asyncio.to_thread(launch_nodes, self._cluster)
-
-    async def _replace_disks(self, members: list[int], is_empty: bool) -> None:
-        directories = [self._cluster.nodes[member].state_directory for member in members]
-        if not is_empty:
-            self._send_signal(members, signal.SIGSTOP)
-            await asyncio.sleep(10 * EXIT_POLL_SECONDS)  # A write in progress ends before the copy.
-            for directory in directories:
-                await asyncio.to_thread(shutil.copytree, directory, f"{directory}.old")
-            self._send_signal(members, signal.SIGCONT)
-            await self._wait_for_fault_end()
-        await self._kill_nodes(members)
-        for member, directory in zip(members, directories, strict=True):
-            self._history.record_disk_loss(member)
-            shutil.rmtree(directory)
-            if not is_empty:
-                shutil.move(f"{directory}.old", directory)
-
-    async def _kill_nodes(self, members: Collection[int]) -> None:
-        self._send_signal(members, signal.SIGKILL)
-        await self._wait_for_fault_end()
-        while any(self._cluster.nodes[member].get_running_pid() for member in members):
-            await asyncio.sleep(EXIT_POLL_SECONDS)
-
-    async def _wait_for_fault_end(self) -> None:
-        await asyncio.sleep(self._random.uniform(*DURATION_RANGE_SECONDS))
-
-    def _send_signal(self, members: Collection[int], signal_number: int) -> None:
-        for member in members:
-            self._cluster.nodes[member].send_signal(signal_number)
+def _plan_continuous_pauses(settings: Settings, plan: ClusterPlan) -> list[Fault]:
+    candidates = set(range(plan.node_count)) - {ORGANIZER, *plan.strategies}
+    paused_count, end_seconds = round(PAUSED_SHARE * plan.node_count), get_faults_end_seconds(settings)
+    pauses = plan_pauses(candidates, paused_count, 0.0, end_seconds, f"pauses {settings.seed}")
+    return [Fault(pause.start, min(pause.end, end_seconds), pause.node, "pause") for pause in pauses]

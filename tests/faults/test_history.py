@@ -1,46 +1,62 @@
 """The history checker passes a correct record and reports each planted bug."""
 
 import json
+from dataclasses import replace
 
+import msgspec
 import pytest
 
-from peermean.testing.freight import generate_market
+from peermean.testing.freight import MAX_VOLUME, generate_market
 from peermean.testing.history import History
 from peermean.testing.simulated_client import create_spec
+from peermean.testing.simulator import create_members
+from tests.statistics.support import aggregate_submissions
 
-NAMES = [f"member-{index}" for index in range(8)]
+ROSTER = create_members(9, 8, 0)[1]
+NAMES = [member.name for member in ROSTER.members]
 MEMBERS = range(len(NAMES))
 MARKET = generate_market(2 * len(NAMES), 3, seed=1, dense=True)
+OTHER_MARKET = replace(MARKET, seed=2)
+SPEC = create_spec(MARKET, "period")
 SESSION_ID = "first"
+CONSTRAINT = {"terms": dict.fromkeys(MARKET.lane_names[:2], 1), "max": MARKET.base_costs[:2].sum() // 150}
+SESSION_FIELDS = {
+    "ranks": {"statistics": ["trimmed_mean", "median"]},
+    "prices": {"statistics": ["weighted_mean"], "objective": {"type": "quadratic"}},
+    "linked prices": {"objective": {"type": "quadratic", "constraints": [CONSTRAINT]}},
+    "tabulated prices": {"objective": {"type": "quadratic", "below_cost_penalty": 3}},
+}
 
 
-def create_history(strategies=None):
-    history = History(NAMES, 5, strategies or {})
-    add_session(history, SESSION_ID)
+def create_history(strategies=None, spec=SPEC):
+    history = History(ROSTER, strategies or {})
+    add_session(history, SESSION_ID, spec)
     return history
 
 
-def add_session(history, session_id, allow_repeat=False):
-    history.record_session(session_id, create_spec(MARKET, "period"))
+def add_session(history, session_id, spec, market=MARKET, allow_repeat=False):
+    history.record_session(session_id, spec)
     for member in MEMBERS:
-        submission = MARKET.get_submission(member)
+        submission = market.get_submission(member)
         history.record_submission(member, session_id, submission, allow_repeat).response = "accepted"
 
 
-def create_result(counted=MEMBERS, added=None, reason="absent"):
-    """Return a result that lists `counted`, and has the totals of the market's members `added`."""
-    totals = MARKET.compute_expected(counted if added is None else added)
-    lanes = [
-        {"lane": name, "count": int(totals.counts[i]), "mean": totals.get_mean(i), "lower": 0, "upper": 1e6}
-        for i, name in enumerate(MARKET.lane_names)
-    ]
-    excluded = {NAMES[member]: reason for member in MEMBERS if member not in counted}
-    return {"counted": [NAMES[member] for member in counted], "excluded": excluded, "lanes": lanes}
+def create_result(counted=MEMBERS, added=None, reason="absent", spec=SPEC, market=MARKET):
+    """Return a result that lists `counted`, and has the figures of the market's members `added`."""
+    submissions = [market.get_submission(index) for index in (counted if added is None else added)]
+    lanes = aggregate_submissions(spec, submissions).decode_lanes(ROSTER.byzantine_bound)
+    return {
+        "topic": spec.topic,
+        "period": spec.period,
+        "counted": [NAMES[member] for member in counted],
+        "excluded": {NAMES[member]: reason for member in MEMBERS if member not in counted},
+        "lanes": msgspec.to_builtins(lanes),
+    }
 
 
 def check_result(history, result, members=MEMBERS, session_id=SESSION_ID):
     for member in members:
-        history.record_result(member, session_id, json.dumps(result).encode())
+        history.record_result(member, session_id, json.dumps({"id": session_id} | result).encode())
     return list_failed_checks(history)
 
 
@@ -67,7 +83,16 @@ def test_error_of_one_cent_in_a_sum_is_reported():
 
 
 def test_mean_of_a_thin_lane_is_reported():
-    assert check_result(create_history(), create_result(counted=range(4))) == ["exactness"]
+    market = generate_market(len(NAMES), 20, seed=1)
+    spec, history = create_spec(market, "period"), History(ROSTER, {})
+    add_session(history, SESSION_ID, spec, market)
+    result = create_result(spec=spec, market=market)
+    next(lane for lane in result["lanes"] if lane["count"] == 4)["mean"] = 1000.0
+    assert check_result(history, result) == ["threshold"]
+
+
+def test_result_with_too_few_inputs_is_reported():
+    assert check_result(create_history(), create_result(counted=range(4))) == ["threshold"]
 
 
 def test_result_that_changes_after_a_lost_disk_is_reported():
@@ -94,11 +119,15 @@ def test_final_status_may_be_withdrawn_only_with_the_disk():
     assert list_failed_checks(history) == ["finality", "progress"]
 
 
-def test_lost_submission_is_reported_unless_its_disk_was_lost():
+def test_lost_submission_is_reported_unless_its_disk_was_lost_before_the_result():
     history = create_history()
-    assert check_result(history, create_result(counted=range(7), reason="no input")) == ["durability"]
-    history.record_disk_loss(7)
-    assert check_result(history, create_result(counted=range(7), reason="no input")) == []
+    result = create_result(counted=range(8), reason="no input")
+    assert check_result(history, result) == ["durability"]
+    history.record_disk_loss(8)
+    assert check_result(history, result) == ["durability"]
+    history = create_history()
+    history.record_disk_loss(8)
+    assert check_result(history, result) == []
 
 
 @pytest.mark.parametrize(
@@ -108,7 +137,7 @@ def test_correction_counts_according_to_its_response(response, allowed_indexes):
     for index in (7, 15):
         history = create_history()
         history.record_submission(7, SESSION_ID, MARKET.get_submission(15)).response = response
-        failed_checks = check_result(history, create_result(added=[*range(7), index]))
+        failed_checks = check_result(history, create_result(added=[*range(7), index, 8]))
         assert failed_checks == ([] if index in allowed_indexes else ["exactness"])
 
 
@@ -124,15 +153,18 @@ def test_interval_without_the_honest_mean_is_reported():
 
 
 @pytest.mark.parametrize(("allow_repeat", "expected"), [(False, ["differencing"]), (True, [])])
-def test_second_count_for_a_period_needs_an_override(allow_repeat, expected):
-    history = create_history()
+@pytest.mark.parametrize(("period", "market"), [("period", OTHER_MARKET), ("next period", MARKET)])
+def test_second_count_of_a_period_or_of_data_needs_an_override(period, market, allow_repeat, expected):
+    history, spec = create_history(), create_spec(market, period)
     check_result(history, create_result())
-    add_session(history, "second", allow_repeat)
-    assert check_result(history, create_result(range(7)), session_id="second") == expected
+    add_session(history, "second", spec, market, allow_repeat)
+    result = create_result(range(7), spec=spec, market=market)
+    assert check_result(history, result, session_id="second") == expected
 
 
 def test_announcement_may_be_lost_only_with_the_organizers_disk():
-    history = create_history()
+    history = History(ROSTER, {})
+    history.record_session(SESSION_ID, SPEC)
     for member in MEMBERS:
         history.record_status(member, SESSION_ID, None, None)
     assert list_failed_checks(history) == ["progress"]
@@ -146,3 +178,68 @@ def test_delay_without_a_reason_is_reported():
     history = create_history()
     history.record_status(1, SESSION_ID, "delayed", None)
     assert check_result(history, create_result()) == ["delay"]
+
+
+def test_result_of_another_session_is_reported():
+    assert check_result(create_history(), create_result() | {"id": "second"}) == ["identity"]
+    assert check_result(create_history(), create_result() | {"period": "other"}) == ["identity"]
+
+
+@pytest.mark.parametrize(("strategies", "expected"), [({}, ["accusation"]), ({8: "out-of-range"}, [])])
+def test_only_a_cheater_may_be_accused(strategies, expected):
+    result = create_result(range(8), reason="invalid contribution, reported by three members")
+    assert check_result(create_history(strategies), result) == expected
+
+
+@pytest.mark.parametrize(("field", "change"), [("lower", -0.01), ("upper", 0.01), ("influence", -0.01)])
+def test_bound_that_differs_from_its_formula_is_reported(field, change):
+    result = create_result()
+    result["lanes"][0][field] += change
+    assert check_result(create_history(), result) == ["bound"]
+
+
+@pytest.mark.parametrize(
+    ("kind", "field", "factor"),
+    [
+        ("ranks", "median", 1.3),
+        ("ranks", "trimmed_mean", 1.3),
+        ("prices", "weighted_mean", 1 + 1e-15),
+        ("prices", "price", 1 + 1e-9),
+        ("linked prices", "price", 1 + 3e-6),
+        ("tabulated prices", "price", 1.05),
+    ],
+)
+def test_wrong_or_missing_statistic_and_wrong_interval_are_reported(kind, field, factor):
+    spec = create_spec(MARKET, "period", max_volume=MAX_VOLUME, **SESSION_FIELDS[kind])
+    result = create_result(spec=spec)
+    lane, *other_lanes = result["lanes"]
+
+    def check_lane(changes):
+        return check_result(create_history(spec=spec), result | {"lanes": [lane | changes, *other_lanes]})
+
+    assert check_lane({}) == []
+    assert check_lane({field: lane[field] * factor}) == ["exactness"]
+    assert check_lane({field: None}) == ["exactness"]
+    assert check_lane({f"{field}_upper": lane[f"{field}_lower"]}) == ["bound"]
+
+
+@pytest.mark.parametrize(("is_disk_lost", "expected"), [(False, ["durability"]), (True, [])])
+@pytest.mark.parametrize("lost_write", ["input", "close"])
+def test_acknowledged_write_may_vanish_only_with_the_disk(lost_write, is_disk_lost, expected):
+    history = create_history()
+    if lost_write == "close":
+        history.record_close(SESSION_ID)
+    if is_disk_lost:
+        history.record_disk_loss(0)
+    history.record_status(0, SESSION_ID, "open", None, has_input=lost_write != "input")
+    assert check_result(history, create_result(counted=range(1, 9))) == expected
+
+
+@pytest.mark.parametrize(
+    ("member", "is_final", "expected"), [(8, True, ["release"]), (8, False, []), (7, True, [])]
+)
+def test_lock_must_end_with_a_final_exclusion(member, is_final, expected):
+    history = create_history()
+    history.record_status(member, SESSION_ID, "done" if is_final else "running", None)
+    history.record_lock_conflict(member, SESSION_ID)
+    assert check_result(history, create_result(counted=range(8))) == expected

@@ -26,7 +26,7 @@ MEMBER_COUNT = 12
 
 
 def create_history(simulation, strategies):
-    history = History([member.name for member in simulation.roster.members], 5, strategies)
+    history = History(simulation.roster, strategies)
     simulation.frame_listeners.append(FrameRecorder(history).handle_frame)
     return history
 

@@ -81,8 +81,7 @@ class FaultRun:
         classes = {member: get_engine_class(name) for member, name in self.strategies.items()}
         delay_seconds = generator.choice(MESSAGE_DELAYS_SECONDS)
         self.simulation = Simulation(member_count, seed, DEGREE, classes, max_delay_seconds=delay_seconds)
-        names = [member.name for member in roster.members]
-        self.history = History(names, roster.policy.contributor_threshold, self.strategies)
+        self.history = History(roster, self.strategies)
         self._client = SimulatedClient(self.simulation, self.history)
         self._recorder = FrameRecorder(self.history)
         self._trace = blake3()

@@ -1,17 +1,22 @@
 """A record of what clients send and get back, and its check against the promises.
 
 The record is independent of the transport: the simulator and the HTTP load test fill it through the same
-methods, in the order in which they observe events. Expected values come from the recorded submissions alone.
+methods. Only the order of each member's own events matters. Expected values come from the recorded
+submissions alone.
 
 | Check | Violation |
 |---|---|
 | `agreement` | Two final answers for one session differ, on two members or at two times |
 | `finality` | A member withdraws a final status although it kept its disk |
+| `identity` | A result has the ID, topic, period or lanes of another session |
 | `membership` | `counted` and `excluded` do not partition the roster, or a counted member submitted nothing |
-| `exactness` | A count or mean differs from that of one whole submission per counted member |
-| `bound` | The stated interval does not contain the mean of the counted honest members |
-| `durability` | An acknowledged submission is missing although the member kept its disk |
-| `differencing` | A member is counted twice for one topic and period without an override |
+| `accusation` | A result names an honest member as a cheater |
+| `exactness` | A count or statistic differs from that of one whole submission per counted member |
+| `bound` | An interval does not contain the honest members' statistic, or differs from its formula |
+| `threshold` | A result has too few inputs, or a figure on a lane with too few contributors |
+| `durability` | An acknowledged submission or close is missing although the member kept its disk |
+| `differencing` | Without an override, a member is counted twice for one period or with the same data |
+| `release` | A lock remains after its session was refused or excluded the member |
 | `delay` | A `delayed` or `refused` status has no reason |
 | `equivocation` | An honest member sends two values where one is allowed, such as two votes in a view |
 | `progress` | After the faults stop, an honest member has no final answer for a session |
@@ -19,22 +24,26 @@ methods, in the order in which they observe events. Expected values come from th
 
 import itertools
 import json
+import math
 from collections import defaultdict
-from collections.abc import Collection, Hashable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Hashable, Iterator, Mapping
 from dataclasses import dataclass, field
 from typing import Any, Literal, NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from peermean.protocol.status import FINAL_STATUSES
+from peermean.roster import Roster
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission, create_extreme_submission
+from peermean.testing.lane_checks import Failure, PublishedLanes
+from peermean.testing.reference import NO_ROWS, Rows, extract_rows
 
 Response = Literal["accepted", "rejected", "unknown"]
 """`unknown`: the request timed out or its connection broke, so it may have taken effect."""
 NO_INPUT_REASON = "no input"
-BOUND_RELATIVE_TOLERANCE = 1e-12
+ACCUSATION_PREFIX = "invalid contribution"
+MAX_INPUT_COMBINATIONS = 20_000
 
 
 class Violation(NamedTuple):
@@ -47,7 +56,7 @@ class Violation(NamedTuple):
 class SubmissionAttempt:
     """The client sets `response` when it arrives."""
 
-    submission: Submission
+    rows: Rows
     allow_repeat: bool
     disk_generation: int
     response: Response = "unknown"
@@ -64,33 +73,28 @@ class SessionHistory:
     """The members that gave each final answer: `done` with the result, or `refused` with the reason."""
     final_generations: dict[int, int] = field(default_factory=dict)
     """Per member, its disk generation when it last reported a final status."""
+    first_final_generations: dict[int, int] = field(default_factory=dict)
+    close_generation: int | None = None
+    """The organizer's disk generation when it last acknowledged the close."""
+    locked_members: set[int] = field(default_factory=set)
+    """The members that enforced this session's lock after they had reported a final status."""
 
     def list_results(self) -> list[dict[str, Any]]:
         return [json.loads(body) for status, body in self.answers if status == "done"]
 
 
 class History:
-    """Members are roster indexes. `strategies` names the cheaters, whose answers are ignored.
+    """Members are roster indexes. `strategies` names the cheaters, whose answers are ignored."""
 
-    The disks of `volatile_members` can be lost at times that the client does not know.
-    """
-
-    def __init__(
-        self,
-        member_names: Sequence[str],
-        contributor_threshold: int,
-        strategies: Mapping[int, str],
-        volatile_members: Collection[int] = (),
-    ) -> None:
+    def __init__(self, roster: Roster, strategies: Mapping[int, str]) -> None:
         self.sessions: dict[str, SessionHistory] = {}
-        self.honest_members = [member for member in range(len(member_names)) if member not in strategies]
-        self._indexes = {name: index for index, name in enumerate(member_names)}
-        self._contributor_threshold = contributor_threshold
+        self.honest_members = [member for member in range(roster.member_count) if member not in strategies]
+        self._roster = roster
+        self._indexes = {member.name: index for index, member in enumerate(roster.members)}
         self._strategies = strategies
-        self._volatile_members = volatile_members
-        self._disk_generations = [0] * len(member_names)
+        self._disk_generations = [0] * roster.member_count
         self._statements: dict[tuple[int, str, str], Hashable] = {}
-        self._violations: list[Violation] = []
+        self._violations: dict[Violation, None] = {}
 
     # Recording
 
@@ -102,21 +106,42 @@ class History:
         self, member: int, session_id: str, submission: Submission, allow_repeat: bool = False
     ) -> SubmissionAttempt:
         """Call this before sending the request."""
-        attempt = SubmissionAttempt(submission, allow_repeat, self._disk_generations[member])
+        attempt = SubmissionAttempt(extract_rows(submission), allow_repeat, self._disk_generations[member])
         self.sessions[session_id].attempts[member].append(attempt)
         return attempt
+
+    def record_lock_conflict(self, member: int, session_id: str) -> None:
+        """Note that `member` rejected a submission to another session because of the lock of `session_id`."""
+        session = self.sessions[session_id]
+        if session.final_generations.get(member) == self._disk_generations[member]:
+            session.locked_members.add(member)
+
+    def record_close(self, session_id: str) -> None:
+        """Note that the organizer has acknowledged the close."""
+        session = self.sessions[session_id]
+        session.close_generation = self._disk_generations[session.organizer]
 
     def record_disk_loss(self, member: int) -> None:
         """Note that `member` now has an empty or old disk."""
         self._disk_generations[member] += 1
 
-    def record_status(self, member: int, session_id: str, status: str | None, reason: str | None) -> None:
+    def record_status(
+        self, member: int, session_id: str, status: str | None, reason: str | None, has_input: bool = True
+    ) -> None:
         """`status` is None if the member does not know the session."""
         if member in self._strategies:
             return
         session, generation = self.sessions[session_id], self._disk_generations[member]
         if status in ("delayed", "refused") and not reason:
             self._report_violation("delay", session_id, f"member {member} reports {status} without a reason")
+        if (status is None or not has_input) and generation in _get_accepting_generations(session, member):
+            self._report_violation("durability", session_id, f"member {member} lost an acknowledged input")
+        if (
+            member == session.organizer
+            and status in (None, "open")
+            and generation == session.close_generation
+        ):
+            self._report_violation("durability", session_id, f"member {member} lost an acknowledged close")
         if status == "refused":
             session.answers[status, (reason or "").encode()].add(member)
         if status is None:
@@ -125,9 +150,8 @@ class History:
             session.holders.add(member)
         if status in FINAL_STATUSES:
             session.final_generations[member] = generation
-        elif (
-            session.final_generations.pop(member, None) == generation and member not in self._volatile_members
-        ):
+            session.first_final_generations.setdefault(member, generation)
+        elif session.final_generations.pop(member, None) == generation:
             self._report_violation(
                 "finality", session_id, f"member {member} went from a final status to {status}"
             )
@@ -150,7 +174,7 @@ class History:
     def list_pending_members(self, session_id: str, members: Collection[int]) -> list[int]:
         """Return those of `members` that have given no final answer from their current disk."""
         session = self.sessions[session_id]
-        if not session.holders and not session.answers and self._may_have_lost_disk(session.organizer):
+        if not session.holders and not session.answers and self._disk_generations[session.organizer]:
             return []  # The only copy of the announcement was lost before it spread.
         answered: set[int] = set().union(*session.answers.values())
         return [
@@ -163,109 +187,121 @@ class History:
     def find_violations(self, live_members: Collection[int] = ()) -> list[Violation]:
         """Check every promise. Each of `live_members` must have a final answer for every session."""
         violations = list(self._violations)
+        lock_holders: dict[Hashable, str] = {}
         for session_id, session in self.sessions.items():
             failures = list(self._check_agreement(session))
+            counted: set[int] = set()
             for result in session.list_results():
-                failures += self._check_result(session, result)
+                failures += self._check_result(session_id, result)
+                counted.update(self._indexes[name] for name in self._indexes.keys() & result["counted"])
+            failures += self._check_locks(session_id, counted, lock_holders)
             if pending_members := self.list_pending_members(session_id, live_members):
                 failures.append(("progress", f"members {pending_members} have no final answer"))
             violations += [Violation(check, session_id, description) for check, description in failures]
-        return violations + list(self._check_differencing())
+        return violations
 
     def _report_violation(self, check: str, session_id: str, description: str) -> None:
-        violation = Violation(check, session_id, description)
-        if violation not in self._violations:
-            self._violations.append(violation)
+        self._violations[Violation(check, session_id, description)] = None
 
-    def _check_agreement(self, session: SessionHistory) -> Iterator[tuple[str, str]]:
+    def _check_agreement(self, session: SessionHistory) -> Iterator[Failure]:
         if len(session.answers) > 1:
             groups = [f"{status} on {sorted(members)}" for (status, _), members in session.answers.items()]
-            yield "agreement", f"the final answers differ: {'; '.join(groups)}"
+            yield "agreement", f"the final answers differ: {'; '.join(sorted(groups, key=len))}"
 
-    def _check_result(self, session: SessionHistory, result: dict[str, Any]) -> Iterator[tuple[str, str]]:
+    def _check_result(self, session_id: str, result: dict[str, Any]) -> Iterator[Failure]:
+        session = self.sessions[session_id]
+        identity = result["id"], result["topic"], result["period"], [lane["lane"] for lane in result["lanes"]]
+        if identity != (session_id, session.spec.topic, session.spec.period, list(session.spec.lane_names)):
+            yield "identity", f"the result describes another session than the announced one: {identity[:3]}"
+            return
         if sorted([*result["counted"], *result["excluded"]]) != sorted(self._indexes):
             yield "membership", "counted and excluded do not list each member exactly once"
             return
-        for name, reason in result["excluded"].items():
-            if reason == NO_INPUT_REASON and self._has_durable_submission(session, self._indexes[name]):
-                yield "durability", f"{name} is excluded with {reason!r} after an acknowledged submission"
+        if len(result["counted"]) < self._roster.policy.minimum_inputs:
+            yield "threshold", f"the session was not refused with {len(result['counted'])} inputs"
+        yield from self._check_exclusions(session, result["excluded"])
         counted = [self._indexes[name] for name in result["counted"]]
-        candidates = [self._list_possible_inputs(session, member) for member in counted]
-        if not all(candidates):
-            yield "membership", f"member {counted[candidates.index([])]} is counted without a valid input"
+        candidates = {member: self._list_possible_inputs(session, member) for member in counted}
+        if members := [member for member in counted if not candidates[member]]:
+            yield "membership", f"members {members} are counted without a valid input"
             return
-        for inputs in itertools.product(*candidates):
-            if self._is_exact(session.spec, inputs, result["lanes"]):
-                pairs = zip(counted, inputs, strict=True)
-                honest_inputs = [submission for member, submission in pairs if member not in self._strategies]
-                yield from _check_bounds(session.spec, honest_inputs, result["lanes"])
+        lanes = PublishedLanes(self._roster, session.spec, result["lanes"])
+        yield from lanes.check_threshold()
+        yield from self._check_figures(lanes, candidates)
+
+    def _check_exclusions(self, session: SessionHistory, reasons: dict[str, str]) -> Iterator[Failure]:
+        for name, reason in reasons.items():
+            member = self._indexes[name]
+            if member in self._strategies:
+                continue
+            if reason.startswith(ACCUSATION_PREFIX):
+                yield "accusation", f"{name} is honest, but excluded with {reason!r}"
+            attempts = session.attempts[member]
+            if reason == NO_INPUT_REASON and any(
+                self._is_durable(session, member, item) for item in attempts
+            ):
+                yield "durability", f"{name} is excluded with {reason!r} after an acknowledged submission"
+
+    def _check_figures(self, lanes: PublishedLanes, candidates: dict[int, list[Rows]]) -> Iterator[Failure]:
+        """Search for one candidate input per member that explains `lanes`, the latest ones first."""
+        first_failure = None
+        for inputs in itertools.islice(itertools.product(*candidates.values()), MAX_INPUT_COMBINATIONS):
+            failure = next(lanes.check_exactness(np.vstack([NO_ROWS, *inputs])), None)
+            if failure is None:
+                pairs = zip(candidates, inputs, strict=True)
+                honest_inputs = [rows for member, rows in pairs if member not in self._strategies]
+                yield from lanes.check_bounds(np.vstack([NO_ROWS, *honest_inputs]))
                 return
-        yield "exactness", f"the counts or means are not those of the {len(counted)} counted submissions"
+            first_failure = first_failure or failure
+        assert first_failure is not None
+        check, description = first_failure
+        yield check, f"with {math.prod(map(len, candidates.values()))} possible sets of inputs, {description}"
 
-    def _may_have_lost_disk(self, member: int, since_generation: int = 0) -> bool:
-        return member in self._volatile_members or self._disk_generations[member] > since_generation
+    def _is_durable(self, session: SessionHistory, member: int, attempt: SubmissionAttempt) -> bool:
+        """Return whether `attempt` was accepted on a disk that the member kept until the session's end."""
+        generation = session.first_final_generations.get(member, self._disk_generations[member])
+        return attempt.response == "accepted" and attempt.disk_generation >= generation
 
-    def _is_durable(self, member: int, attempt: SubmissionAttempt) -> bool:
-        return attempt.response == "accepted" and not self._may_have_lost_disk(
-            member, attempt.disk_generation
-        )
-
-    def _has_durable_submission(self, session: SessionHistory, member: int) -> bool:
-        is_honest = member not in self._strategies
-        return is_honest and any(self._is_durable(member, attempt) for attempt in session.attempts[member])
-
-    def _list_possible_inputs(self, session: SessionHistory, member: int) -> list[Submission]:
-        """Return the last durable submission, and each later one that may have replaced it."""
+    def _list_possible_inputs(self, session: SessionHistory, member: int) -> list[Rows]:
+        """Return the last durable submission and each one that may have replaced it, the latest first."""
         strategy = self._strategies.get(member)
         if strategy == "max-input":
-            return [create_extreme_submission(session.spec)]
+            return [extract_rows(create_extreme_submission(session.spec))]
         if strategy in ("silent", "out-of-range"):
             return []
-        inputs: dict[bytes, Submission] = {}
-        for attempt in session.attempts[member]:
-            if self._is_durable(member, attempt):
-                inputs.clear()
+        inputs: dict[bytes, Rows] = {}
+        for attempt in reversed(session.attempts[member]):
             if attempt.response != "rejected":
-                inputs[attempt.submission.to_bytes()] = attempt.submission
+                inputs[attempt.rows.tobytes()] = attempt.rows
+            if self._is_durable(session, member, attempt):
+                break
         return list(inputs.values())
 
-    def _is_exact(self, spec: SessionSpec, inputs: Sequence[Submission], lanes: list[dict[str, Any]]) -> bool:
-        counts, sums = _add_inputs(spec, inputs)
-        expected = [
-            (name, count, total / (count * spec.scale) if count >= self._contributor_threshold else None)
-            for name, count, total in zip(spec.lane_names, counts.tolist(), sums.tolist(), strict=True)
-        ]
-        return [(lane["lane"], lane["count"], lane["mean"]) for lane in lanes] == expected
-
-    def _check_differencing(self) -> Iterator[Violation]:
-        first_ids: dict[tuple[int, str, str], str] = {}
-        for session_id, session in self.sessions.items():
-            for name in sorted({name for result in session.list_results() for name in result["counted"]}):
-                member = self._indexes.get(name, -1)
-                if member in self._strategies or any(item.allow_repeat for item in session.attempts[member]):
-                    continue
-                first_id = first_ids.setdefault((member, session.spec.topic, session.spec.period), session_id)
-                if first_id != session_id:
-                    yield Violation("differencing", session_id, f"{name} is also counted in {first_id}")
+    def _check_locks(
+        self, session_id: str, counted: set[int], lock_holders: dict[Hashable, str]
+    ) -> Iterator[Failure]:
+        """`lock_holders` maps each lock of a counted member to the first session that took it."""
+        session = self.sessions[session_id]
+        if members := sorted(session.locked_members - counted):
+            yield "release", f"members {members} keep their locks although they were not counted"
+        for member in sorted(counted.difference(self._strategies)):
+            if not any(attempt.allow_repeat for attempt in session.attempts[member]):
+                locks = _list_locks(session, member)
+                holders = {lock_holders.setdefault((member, lock), session_id) for lock in locks}
+                for other_id in sorted(holders - {session_id}):
+                    yield "differencing", f"member {member} has the same period or data counted in {other_id}"
 
 
-def _add_inputs(
-    spec: SessionSpec, inputs: Sequence[Submission]
-) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
-    counts, sums = np.zeros((2, spec.lane_count), dtype=np.int64)
-    for submission in inputs:
-        counts += submission.present
-        sums += submission.costs * submission.present
-    return counts, sums
+def _get_accepting_generations(session: SessionHistory, member: int) -> set[int]:
+    return {item.disk_generation for item in session.attempts[member] if item.response == "accepted"}
 
 
-def _check_bounds(
-    spec: SessionSpec, honest_inputs: Sequence[Submission], lanes: list[dict[str, Any]]
-) -> Iterator[tuple[str, str]]:
-    counts, sums = _add_inputs(spec, honest_inputs)
-    for lane, count, total in zip(lanes, counts.tolist(), sums.tolist(), strict=True):
-        if count and lane["mean"] is not None:
-            mean = total / (count * spec.scale)
-            margin = abs(mean) * BOUND_RELATIVE_TOLERANCE
-            if not lane["lower"] - margin <= mean <= lane["upper"] + margin:
-                yield "bound", f"the honest mean {mean} of lane {lane['lane']} is outside the stated interval"
+def _list_locks(session: SessionHistory, member: int) -> Iterator[Hashable]:
+    """A counted member locks the topic and period permanently, and its data for the life of its disk."""
+    spec = session.spec
+    yield spec.topic, spec.period
+    for attempt in [item for item in session.attempts[member] if item.response != "rejected"][-1:]:
+        if attempt.response == "accepted" and len(attempt.rows):
+            lanes, costs, _ = attempt.rows.T
+            names = tuple(map(spec.lane_names.__getitem__, lanes.tolist()))
+            yield attempt.disk_generation, names, (costs / spec.scale).tobytes()

@@ -127,7 +127,7 @@ class SimulatedClient:
             if status is None:
                 self._history.record_status(member, session_id, None, None)
                 continue
-            self._history.record_status(member, session_id, status.status, status.reason)
+            self._history.record_status(member, session_id, status.status, status.reason, status.has_input)
             if status.status == "done" and self._result_hosts.get((member, session_id)) is not node.host:
                 self._result_hosts[member, session_id] = node.host
                 outcome = node.engine.get_outcome(session_id)

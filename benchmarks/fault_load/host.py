@@ -1,0 +1,168 @@
+"""One host's part of a run. It follows the clock and contacts only its own nodes, never another host."""
+
+import asyncio
+import contextlib
+import math
+import os
+import shutil
+import signal
+from pathlib import Path
+
+import aiohttp
+
+from benchmarks.fault_load import record
+from benchmarks.fault_load.client import HostContext, Owner
+from benchmarks.fault_load.faults import Fault, get_faults_end_seconds, plan_faults
+from peermean.errors import UnavailableError
+from peermean.testing.cluster import Cluster
+from peermean.testing.cluster_nodes import ClusterNode
+
+PROCESS_POLL_SECONDS = 0.05
+MAX_LOG_ERRORS_PER_NODE = 2
+
+
+class Launcher:
+    """Starts dead nodes in batches, without waiting until they are ready: their neighbors may be down."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._pending_names: set[str] = set()
+        self._lock = asyncio.Lock()
+
+    async def launch_node(self, name: str) -> None:
+        self._pending_names.add(name)
+        await asyncio.sleep(2 * PROCESS_POLL_SECONDS)
+        async with self._lock:
+            if name in self._pending_names:
+                names, self._pending_names = self._pending_names, set()
+                with contextlib.suppress(UnavailableError):
+                    await asyncio.to_thread(self._cluster.start, names, timeout_seconds=0)
+
+
+class NodeDriver:
+    """Applies one node's faults one after another, and runs an owner for each of its processes."""
+
+    def __init__(
+        self,
+        context: HostContext,
+        member: int,
+        node: ClusterNode,
+        launcher: Launcher,
+        tasks: asyncio.TaskGroup,
+    ) -> None:
+        self._context = context
+        self._member = member
+        self._node = node
+        self._launcher = launcher
+        self._tasks = tasks
+        self._recorder = context.recorder
+        self._backup_directory = Path(f"{node.state_directory}.backup")
+        shutil.rmtree(self._backup_directory, ignore_errors=True)  # A power loss may have damaged it.
+        self._start_owner()
+
+    async def apply_faults(self, faults: list[Fault]) -> None:
+        """A pause ends early if another fault is due. Faults that ended before this call are skipped."""
+        faults = [fault for fault in faults if fault.end_seconds > self._recorder.get_seconds()]
+        if self._node.get_running_pid() is None:
+            await self._launcher.launch_node(self._node.name)
+        next_starts = [fault.start_seconds for fault in faults[1:]] + [math.inf]
+        for fault, next_start_seconds in zip(faults, next_starts, strict=False):
+            await self._sleep_until(fault.start_seconds)
+            if fault.kind == "backup":
+                await self._back_up_disk()
+            elif fault.kind.startswith("pause"):
+                await self._pause_node(fault.kind, min(fault.end_seconds, next_start_seconds))
+            elif fault.kind != "old-disk" or self._backup_directory.exists():
+                await self._restart_node(fault)
+
+    @property
+    def has_all_answers(self) -> bool:
+        return self._member in self._context.plan.strategies or self._owner.has_all_answers
+
+    def stop_owner(self) -> None:
+        self._poller.cancel()
+
+    def record_errors(self) -> None:
+        self._check_process()
+        lines = self._node.log_file.read_text(errors="replace").splitlines()
+        for line in [line for line in lines if '"level": "error"' in line][:MAX_LOG_ERRORS_PER_NODE]:
+            self._recorder.write_event(record.NodeError(self._member, line))
+
+    def _start_owner(self) -> None:
+        self._owner = Owner(self._context, self._member)
+        self._poller = self._tasks.create_task(self._owner.poll_continuously())
+
+    def _check_process(self) -> None:
+        if self._node.get_running_pid() is None:
+            self._recorder.write_event(record.NodeError(self._member, "the process exited without a fault"))
+
+    async def _pause_node(self, kind: str, end_seconds: float) -> None:
+        if end_seconds <= self._recorder.get_seconds():
+            return
+        self._recorder.write_event(record.FaultStart(self._member, kind))
+        self._node.send_signal(signal.SIGSTOP)
+        await self._sleep_until(end_seconds)
+        self._node.send_signal(signal.SIGCONT)
+
+    async def _back_up_disk(self) -> None:
+        self._node.send_signal(signal.SIGSTOP)
+        await asyncio.sleep(10 * PROCESS_POLL_SECONDS)  # A write in progress ends before the copy.
+        shutil.rmtree(self._backup_directory, ignore_errors=True)
+        await asyncio.to_thread(
+            shutil.copytree, self._node.state_directory, self._backup_directory, copy_function=_copy_durably
+        )
+        self._node.send_signal(signal.SIGCONT)
+
+    async def _restart_node(self, fault: Fault) -> None:
+        self._check_process()
+        self._recorder.write_event(record.FaultStart(self._member, fault.kind))
+        self._node.send_signal(signal.SIGKILL)
+        await self._sleep_until(fault.end_seconds)
+        while self._node.get_running_pid() is not None:
+            await asyncio.sleep(PROCESS_POLL_SECONDS)
+        self.stop_owner()
+        if fault.kind.endswith("disk"):
+            self._recorder.write_event(record.DiskLoss(self._member))
+            shutil.rmtree(self._node.state_directory, ignore_errors=True)
+        if fault.kind == "old-disk":
+            self._backup_directory.rename(self._node.state_directory)
+        self._start_owner()
+        await self._launcher.launch_node(self._node.name)
+
+    async def _sleep_until(self, seconds: float) -> None:
+        await asyncio.sleep(seconds - self._recorder.get_seconds())
+
+
+async def run_host(
+    cluster: Cluster, start: record.Start, record_directory: Path, timeout_seconds: float
+) -> None:
+    """Record until every honest node has every answer, or until `timeout_seconds` after the last fault."""
+    settings, plan = start.settings, start.settings.create_plan()
+    nodes = dict(zip(plan.get_indexes(start.host_index), cluster.nodes, strict=True))
+    faults, launcher = plan_faults(settings, plan), Launcher(cluster)
+    http = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0), timeout=aiohttp.ClientTimeout())
+    with contextlib.closing(record.Recorder(record_directory, start)) as recorder:
+        async with http, asyncio.TaskGroup() as tasks:
+            context = HostContext(settings, plan, start.host_index, recorder, http)
+            drivers = {
+                member: NodeDriver(context, member, node, launcher, tasks) for member, node in nodes.items()
+            }
+            async with asyncio.TaskGroup() as fault_tasks:
+                for member, driver in drivers.items():
+                    fault_tasks.create_task(
+                        driver.apply_faults([item for item in faults if item.member == member])
+                    )
+            deadline_seconds = get_faults_end_seconds(settings) + timeout_seconds
+            while recorder.get_seconds() < deadline_seconds:
+                if all(driver.has_all_answers for driver in drivers.values()):
+                    break
+                await asyncio.sleep(10 * PROCESS_POLL_SECONDS)
+            for driver in drivers.values():
+                driver.stop_owner()
+                driver.record_errors()
+        recorder.write_event(record.End())
+
+
+def _copy_durably(source: str, destination: str) -> None:
+    with open(shutil.copy(source, destination), "rb") as file:
+        os.fsync(file.fileno())

@@ -1,0 +1,154 @@
+"""What the clients of one host send and get back, as gzip-compressed JSON lines.
+
+Each event is flushed, so a killed client loses none. A client that starts again adds a new file. Submitted
+files are recorded by their version, and results by their digest; only a few hosts keep each result's body.
+"""
+
+import gzip
+import time
+import zlib
+from collections import defaultdict
+from pathlib import Path
+
+import msgspec
+from blake3 import blake3
+
+from benchmarks.fault_load.workload import Settings
+
+_GZIP_WINDOW_BITS = 31
+
+
+class Event(msgspec.Struct, array_like=True, tag=True, kw_only=True):
+    seconds: float = 0.0
+
+
+class Start(Event):
+    settings: Settings
+    host_index: int
+    start_unix_seconds: float
+
+
+class End(Event):
+    """The host's nodes have given every answer, or the timeout has passed."""
+
+
+class Announced(Event):
+    session_id: str
+    number: int
+
+
+class Closed(Event):
+    session_id: str
+
+
+class Status(Event):
+    """A change in a member's list of sessions. `status` is None if the list lacks the session."""
+
+    member: int
+    session_id: str
+    status: str | None
+    reason: str | None
+    has_input: bool
+
+
+class SubmissionRequest(Event):
+    member: int
+    session_id: str
+    version: int
+
+
+class SubmissionReply(Event):
+    """Answers the member's last request. `locking_id` is another session that the error message names."""
+
+    member: int
+    http_status: int
+    locking_id: str | None
+
+
+class Result(Event):
+    member: int
+    session_id: str
+    digest: str
+
+
+class ResultBody(Event):
+    body: str
+
+
+class Certificate(Event):
+    """`answer` is the result digest or refusal reason that the member's outcome certifies, or an error."""
+
+    member: int
+    session_id: str
+    answer: str
+
+
+class FaultStart(Event):
+    member: int
+    kind: str
+
+
+class DiskLoss(Event):
+    member: int
+
+
+class NodeError(Event):
+    """An undocumented HTTP status, an exit without a fault, or an error in the log."""
+
+    member: int
+    description: str
+
+
+_DECODER = msgspec.json.Decoder(
+    Start
+    | End
+    | Announced
+    | Closed
+    | Status
+    | SubmissionRequest
+    | SubmissionReply
+    | Result
+    | ResultBody
+    | Certificate
+    | FaultStart
+    | DiskLoss
+    | NodeError
+)
+
+
+class Recorder:
+    """Continues the host's record in `directory`, if there is one, and then keeps its start time."""
+
+    def __init__(self, directory: Path, start: Start) -> None:
+        directory.mkdir(parents=True, exist_ok=True)
+        earlier_events = read_records(directory).get(start.host_index)
+        if earlier_events:
+            start = earlier_events[0]
+        self._start_unix_seconds = start.start_unix_seconds
+        self._file = gzip.GzipFile(directory / f"host-{start.host_index}-{time.time_ns()}.jsonl.gz", "xb", 6)
+        self.write_event(start)
+
+    def get_seconds(self) -> float:
+        return time.time() - self._start_unix_seconds
+
+    def write_event(self, event: Event) -> None:
+        event.seconds = round(self.get_seconds(), 1)
+        self._file.write(msgspec.json.encode(event) + b"\n")
+        self._file.flush()
+
+    def close(self) -> None:
+        self._file.close()
+
+
+def read_records(directory: Path) -> dict[int, list[Event]]:
+    """Return the events under `directory` by host index. A file may end within an event."""
+    records = defaultdict(list)
+    for path in sorted(directory.rglob("host-*.jsonl.gz"), key=lambda path: path.name):
+        lines = zlib.decompressobj(_GZIP_WINDOW_BITS).decompress(path.read_bytes())
+        if events := _DECODER.decode_lines(lines.rpartition(b"\n")[0]):
+            records[events[0].host_index] += events
+    return dict(records)
+
+
+def compute_result_digest(body: bytes) -> str:
+    return blake3(body).hexdigest(16)

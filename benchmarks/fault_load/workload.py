@@ -1,0 +1,136 @@
+"""The settings of a run, and the sessions that every host and the checker derive from them."""
+
+import itertools
+import json
+import math
+import random
+from collections import Counter
+from dataclasses import dataclass, replace
+from functools import cached_property
+from typing import Any
+
+import msgspec
+
+from peermean.statistics.spec import SessionSpec, decode_spec
+from peermean.testing.cluster_plan import LOOPBACK_HOST, ClusterPlan, create_plan
+from peermean.testing.freight import CENTS_PER_DOLLAR, MAX_VOLUME, Market, generate_market
+
+ORGANIZER = 0
+SESSION_KINDS = {1: "linked prices", 2: "ranks", 3: "tabulated prices", 4: "prices", 24: "prices"}
+"""By index in a wave. The other sessions publish only the mean."""
+LATE_VERSION = 2
+"""The version of a file that is submitted after the close."""
+CORRECTING_SHARE = 0.03
+INSUFFICIENT_INPUT_COUNT = 4
+
+
+class Settings(msgspec.Struct, frozen=True, kw_only=True):
+    nodes: int = 24
+    degree: int = 8
+    seed: int = 1
+    hosts: tuple[str, ...] = (LOOPBACK_HOST,)
+    first_port: int = 12000
+    cheater_share: float = 0.02
+    strategies: tuple[str, ...] = ("drift", "max-input", "withhold", "equivocate", "out-of-range", "silent")
+    lanes: int = 2000
+    sessions: int = 40
+    waves: int = 4
+    wave_seconds: float = 45.0
+    open_seconds: float = 15.0
+    fault_seconds: float = 20.0
+    mass_faults: tuple[str, ...] = ("pause-tenth", "pause-half", "kill-fifth", "kill-all")
+
+    def create_plan(self) -> ClusterPlan:
+        cheater_count = math.ceil(self.cheater_share * self.nodes)
+        cheaters = dict(Counter(itertools.islice(itertools.cycle(self.strategies), cheater_count)))
+        return create_plan(
+            self.nodes, self.degree, cheaters, self.seed, self.hosts, first_port=self.first_port
+        )
+
+    def get_close_seconds(self, wave: int) -> float:
+        """Like all times of a run, it counts from the first announcement."""
+        return wave * self.wave_seconds + self.open_seconds
+
+
+@dataclass
+class PlannedSession:
+    number: int
+    wave: int
+    kind: str
+    period: str
+    market: Market
+    submitters: frozenset[int]
+    correcting_members: list[int]
+    """They submit two files. The first of them also submits a third one after the close."""
+
+    @cached_property
+    def document(self) -> bytes:
+        fields = _get_session_fields(self.kind, self.market)
+        return json.dumps(self.market.get_spec_document("faults", self.period, **fields)).encode()
+
+    @cached_property
+    def spec(self) -> SessionSpec:
+        return decode_spec(self.document)
+
+    def list_versions(self, member: int) -> list[int]:
+        """Return the versions of its file that `member` submits while the session is open."""
+        if member not in self.submitters:
+            return []
+        return [0, 1] if member in self.correcting_members else [0]
+
+    def get_market(self, version: int) -> Market:
+        """Return the market with this session's catalog that holds every member's file of `version`."""
+        return replace(self.market, seed=self.market.seed + version)
+
+
+def plan_sessions(settings: Settings) -> list[PlannedSession]:
+    """Each wave has three further sessions: one with too few inputs, and two that test the locks.
+
+    The latter repeat the period or the data of a session in the previous wave; in wave 0, of one in wave 0.
+    """
+    generator = random.Random(f"sessions {settings.seed}")
+    members = range(settings.nodes)
+    all_members = frozenset(members)
+    sessions: list[PlannedSession] = []
+
+    def add_session(
+        wave: int,
+        kind: str,
+        period: str | None = None,
+        market: Market | None = None,
+        submitters: frozenset[int] = all_members,
+    ) -> None:
+        number = len(sessions)
+        market = market or generate_market(settings.nodes, settings.lanes, generator.getrandbits(32))
+        correcting = generator.sample(members, max(round(CORRECTING_SHARE * settings.nodes), 3))
+        sessions.append(
+            PlannedSession(number, wave, kind, period or str(number), market, submitters, correcting)
+        )
+
+    for wave in range(settings.waves):
+        for index in range(settings.sessions):
+            add_session(wave, SESSION_KINDS.get(index, "mean"))
+        original = next(session for session in sessions if session.wave >= wave - 1)
+        add_session(wave, "repeated period", period=original.period)
+        add_session(wave, "repeated data", market=original.market)
+        submitters = frozenset(generator.sample(members, INSUFFICIENT_INPUT_COUNT))
+        add_session(wave, "too few inputs", submitters=submitters)
+    return sessions
+
+
+def _get_session_fields(kind: str, market: Market) -> dict[str, Any]:
+    def get_price_fields(**objective: Any) -> dict[str, Any]:
+        return {"max_volume": MAX_VOLUME, "objective": {"type": "quadratic", **objective}}
+
+    def create_constraint(lanes: slice) -> dict[str, Any]:
+        """Cap the sum of some prices below the sum of their usual costs."""
+        limit = round(0.9 * market.base_costs[lanes].sum() / CENTS_PER_DOLLAR)
+        return {"terms": dict.fromkeys(market.lane_names[lanes], 1), "max": limit}
+
+    constraints = [create_constraint(lanes) for lanes in (slice(0, 2), slice(2, 5), slice(-3, None))]
+    return {
+        "prices": get_price_fields() | {"statistics": ["mean", "weighted_mean"]},
+        "linked prices": get_price_fields(constraints=constraints),
+        "tabulated prices": get_price_fields(below_cost_penalty=3),
+        "ranks": {"statistics": ["mean", "trimmed_mean", "median"]},
+    }.get(kind, {})

@@ -1,0 +1,115 @@
+"""Statistics computed directly from submitted rows, without the code that encodes or decodes sums.
+
+Sessions with noise are not supported. Prices are computed for quadratic objectives without couplings, if
+no two constraints share a lane.
+"""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from peermean.statistics.spec import Constraint, FloatArray, IntegerArray, Objective, SessionSpec
+from peermean.statistics.submission import Submission
+
+Rows = IntegerArray
+"""One row for each served lane of each member: lane index, cost in fixed-point units, and volume."""
+NO_ROWS: Rows = np.zeros((0, 3), dtype=np.int64)
+BISECTION_STEPS = 128
+FREE_LANE_WEIGHT = 1e-9
+"""Stands for the weight 0 of a withheld lane, whose price yields to a constraint before any other does."""
+
+
+def extract_rows(submission: Submission) -> Rows:
+    lanes = np.flatnonzero(submission.present)
+    volumes = np.ones_like(lanes) if submission.volumes is None else submission.volumes[lanes]
+    return np.column_stack([lanes, submission.costs[lanes], volumes])
+
+
+def count_contributors(spec: SessionSpec, rows: Rows) -> IntegerArray:
+    return np.bincount(rows[:, 0], minlength=spec.lane_count)
+
+
+def compute_statistics(spec: SessionSpec, rows: Rows) -> dict[str, FloatArray]:
+    """Return the session's statistics by field name, in units of cost. A lane without rows has NaN."""
+    lanes, costs, volumes = rows.T
+    weights = volumes if spec.needs_volumes else np.ones_like(volumes)
+    statistics = {}
+    with np.errstate(invalid="ignore"):
+        for name, factors in (("mean", np.ones_like(weights)), ("weighted_mean", weights)):
+            if name in spec.statistics:
+                divisors = _add_by_lane(spec, lanes, factors) * spec.scale
+                statistics[name] = _add_by_lane(spec, lanes, costs * factors) / divisors
+        for name, trim_count in (("trimmed_mean", spec.trim_count), ("median", len(rows))):
+            if name in spec.statistics:
+                statistics[name] = _compute_trimmed_means(spec, rows, trim_count) / spec.scale
+        if spec.objective is not None and _is_supported(spec.objective):
+            statistics["price"] = _compute_prices(spec, spec.objective, lanes, costs, weights) / spec.scale
+    return statistics
+
+
+def _add_by_lane(spec: SessionSpec, lanes: IntegerArray, values: IntegerArray | FloatArray) -> FloatArray:
+    return np.bincount(lanes, values, spec.lane_count).astype(np.float64)
+
+
+def _compute_trimmed_means(spec: SessionSpec, rows: Rows, trim_count: int) -> FloatArray:
+    """Drop `trim_count` costs at each end of a lane, but keep its median."""
+    lanes, costs, _ = rows[np.lexsort((rows[:, 1], rows[:, 0]))].T
+    counts = count_contributors(spec, rows)[lanes]
+    ranks = np.arange(len(rows)) - np.searchsorted(lanes, lanes)
+    is_kept = np.minimum(ranks, counts - 1 - ranks) >= np.minimum(trim_count, (counts - 1) // 2)
+    return _add_by_lane(spec, lanes, costs * is_kept) / _add_by_lane(spec, lanes, is_kept)
+
+
+def _is_supported(objective: Objective) -> bool:
+    names = [name for constraint in objective.constraints for name in constraint.terms]
+    if objective.type != "quadratic" or objective.couplings or len(set(names)) < len(names):
+        return False
+    return not (names and objective.is_tabulated)
+
+
+def _compute_prices(
+    spec: SessionSpec, objective: Objective, lanes: IntegerArray, costs: IntegerArray, weights: IntegerArray
+) -> FloatArray:
+    def compute_slopes(prices: FloatArray) -> FloatArray:
+        distances = prices[lanes] - costs
+        penalties = np.where(distances < 0, objective.below_cost_penalty, 1.0)
+        return _add_by_lane(spec, lanes, weights * penalties * distances)
+
+    prices = _find_roots(compute_slopes, spec.minimums.astype(np.float64), spec.maximums.astype(np.float64))
+    lane_weights = _add_by_lane(spec, lanes, weights)
+    for constraint in objective.constraints:
+        _apply_constraint(spec, constraint, np.maximum(lane_weights, FREE_LANE_WEIGHT), prices)
+    return np.where(lane_weights > 0, prices, np.nan)
+
+
+def _apply_constraint(
+    spec: SessionSpec, constraint: Constraint, weights: FloatArray, prices: FloatArray
+) -> None:
+    """Move the unconstrained minimizers in `prices` by the constraint's Lagrange multiplier."""
+    lanes = [spec.lane_indexes[name] for name in constraint.terms]
+    coefficients = np.array(list(constraint.terms.values()))
+    minimums, maximums, steps = spec.minimums[lanes], spec.maximums[lanes], coefficients / weights[lanes]
+
+    def move_prices(multiplier: FloatArray) -> FloatArray:
+        moved_prices: FloatArray = np.clip(prices[lanes] + multiplier * steps, minimums, maximums)
+        return moved_prices
+
+    target = np.clip(
+        coefficients @ prices[lanes],
+        -np.inf if constraint.min is None else constraint.min * spec.scale,
+        np.inf if constraint.max is None else constraint.max * spec.scale,
+    )
+    limit = np.max((maximums - minimums) / np.abs(steps), keepdims=True)
+    multiplier = _find_roots(lambda value: coefficients @ move_prices(value) - target, -limit, limit)
+    prices[lanes] = move_prices(multiplier)
+
+
+def _find_roots(
+    function: Callable[[FloatArray], FloatArray], lower: FloatArray, upper: FloatArray
+) -> FloatArray:
+    """Bisect each component of the nondecreasing `function`."""
+    for _ in range(BISECTION_STEPS):
+        middle = (lower + upper) / 2
+        is_below = function(middle) < 0
+        lower, upper = np.where(is_below, middle, lower), np.where(is_below, upper, middle)
+    return upper

@@ -1,0 +1,198 @@
+"""A run on two hosts passes its check although one loses power, and each corruption of its record fails."""
+
+import asyncio
+import contextlib
+import copy
+import json
+import signal
+import time
+
+import pytest
+
+from benchmarks.fault_load import client, faults, record
+from benchmarks.fault_load.check import RecordChecker
+from benchmarks.fault_load.host import run_host
+from benchmarks.fault_load.report import build_report
+from benchmarks.fault_load.workload import Settings
+from peermean.roster import FAULT_BOUND
+from peermean.testing.cluster import create_cluster
+from peermean.testing.cluster_plan import LOOPBACK_HOST, PORTS_PER_NODE, ClusterPlan, allocate_ports
+from tests.node.support import TIMEOUT_SECONDS
+
+NODE_COUNT = 12
+FAULTS = [
+    faults.Fault(0.0, 600.0, 2, "backup"),
+    faults.Fault(1.0, 6.0, 2, "old-disk"),
+    faults.Fault(1.0, 6.0, 4, "kill"),
+]
+
+
+def get_distinct_port(plan, index):
+    """Both hosts of the test have the same address, so they cannot share port numbers."""
+    return plan.first_port + PORTS_PER_NODE * index
+
+
+async def wait_until(predicate):
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        while not predicate():
+            await asyncio.sleep(0.1)
+
+
+async def run_with_power_loss(clusters, settings, directory):
+    """End the client and the nodes of host 1 after its first result, and run it again."""
+    await asyncio.gather(*(asyncio.to_thread(cluster.start) for cluster in clusters))
+
+    def start_host(index):
+        start = record.Start(settings, index, time.time())
+        return asyncio.create_task(run_host(clusters[index], start, directory, TIMEOUT_SECONDS))
+
+    tasks = [start_host(0), start_host(1)]
+    await wait_until(lambda: select_events(record.read_records(directory).get(1, []), record.Result))
+    tasks[1].cancel()
+    with contextlib.suppress(asyncio.CancelledError):
+        await tasks[1]
+    for node in clusters[1].nodes:
+        node.send_signal(signal.SIGKILL)
+    await wait_until(lambda: not any(node.get_running_pid() for node in clusters[1].nodes))
+    await asyncio.gather(tasks[0], start_host(1))
+
+
+@pytest.fixture(scope="module")
+def original_records(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("fault-load")
+    settings = Settings(
+        nodes=NODE_COUNT,
+        hosts=(LOOPBACK_HOST, LOOPBACK_HOST),
+        first_port=allocate_ports(PORTS_PER_NODE * NODE_COUNT),
+        strategies=("max-input",),
+        lanes=12,
+        sessions=5,
+        waves=1,
+        open_seconds=5.0,
+    )
+    with contextlib.ExitStack() as resources, pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr("benchmarks.fault_load.host.plan_faults", lambda *_: FAULTS)
+        monkeypatch.setattr(client, "POLL_SECONDS", 0.2)
+        monkeypatch.setattr(ClusterPlan, "get_peer_port", get_distinct_port)
+        clusters = [create_cluster(directory / str(index), settings.create_plan(), index) for index in (0, 1)]
+        for cluster in clusters:
+            resources.callback(cluster.stop)
+        asyncio.run(run_with_power_loss(clusters, settings, directory / "records"))
+    return record.read_records(directory / "records")
+
+
+@pytest.fixture
+def records(original_records):
+    return copy.deepcopy(original_records)
+
+
+def select_events(events, event_type):
+    return [event for event in events if isinstance(event, event_type)]
+
+
+def list_failed_checks(records, lost_hosts=()):
+    return sorted({violation.check for violation in RecordChecker(records, lost_hosts).find_violations()})
+
+
+def append_events(records, *events):
+    records[0][-1:-1] = events
+
+
+def get_organizer_result(records):
+    return next(event for event in select_events(records[0], record.Result) if event.member == 0)
+
+
+def test_run_passes_and_reports_what_it_exercised(records):
+    checker = RecordChecker(records)
+    assert checker.find_violations() == []
+    close_seconds = select_events(records[0], record.Closed)[0].seconds
+    report = build_report(checker, partition_seconds=[0.0, close_seconds])
+    assert report["sessions"] == 8
+    assert report["done"] >= 5
+    assert report["refused"]
+    assert report["faults"].keys() == {"old-disk", "kill", "power-loss", "partition"}
+    assert report["faults"]["partition"] == {"total": 2, "while_running": 1}
+    for name in ("result after a restart", "certificate", "lock on repeated period", "lock on repeated data"):
+        assert report["replies"][name]
+    for name in ("mean", "weighted_mean", "median", "price", "linked price", "withheld"):
+        assert report["lanes"][name]
+
+
+def test_wrong_mean_on_every_member_is_reported(records):
+    events, digests = records[0] + records[1], {}
+    for event in select_events(events, record.ResultBody):
+        result, digest = json.loads(event.body), record.compute_result_digest(event.body.encode())
+        result["lanes"][0]["mean"] += 0.001
+        event.body = json.dumps(result)
+        digests[digest] = record.compute_result_digest(event.body.encode())
+    for event in select_events(events, record.Result):
+        event.digest = digests[event.digest]
+    assert list_failed_checks(records) == ["certificate", "exactness"]
+
+
+def test_changed_result_is_reported_without_its_body(records):
+    append_events(records, record.Result(0, get_organizer_result(records).session_id, "other digest"))
+    assert list_failed_checks(records) == ["agreement"]
+
+
+def test_forgotten_session_is_excused_only_by_a_disk_loss(records):
+    append_events(records, record.Status(0, get_organizer_result(records).session_id, None, None, False))
+    assert list_failed_checks(records) == ["durability", "finality", "progress"]
+    records[0].insert(-2, record.DiskLoss(0))
+    assert list_failed_checks(records) == ["progress"]
+
+
+def test_acknowledged_correction_after_the_result_is_reported(records):
+    request = record.SubmissionRequest(0, get_organizer_result(records).session_id, 2)
+    append_events(records, request, record.SubmissionReply(0, 200, None))
+    assert list_failed_checks(records) == ["exactness"]
+
+
+def test_lock_of_a_refused_session_is_reported(records):
+    statuses = select_events(records[0], record.Status)
+    refused_id = next(event.session_id for event in statuses if event.status == "refused")
+    request = record.SubmissionRequest(0, get_organizer_result(records).session_id, 0)
+    append_events(records, request, record.SubmissionReply(0, 409, refused_id))
+    assert list_failed_checks(records) == ["release"]
+
+
+def test_invalid_certificate_and_node_error_are_reported(records):
+    select_events(records[0], record.Certificate)[0].answer = "invalid outcome"
+    append_events(records, record.NodeError(0, "the process exited without a fault"))
+    assert list_failed_checks(records) == ["certificate", "error"]
+
+
+def test_missing_or_incomplete_record_is_reported_unless_its_host_was_lost(records):
+    records[1].pop()
+    assert list_failed_checks(records) == ["coverage"]
+    del records[1]
+    assert list_failed_checks(records, lost_hosts=[1]) == []
+    assert "coverage" in list_failed_checks(records)
+
+
+def test_record_without_result_bodies_is_reported(records):
+    for events in records.values():
+        events[:] = [event for event in events if not isinstance(event, record.ResultBody)]
+    assert "coverage" in list_failed_checks(records)
+
+
+def test_events_are_readable_without_a_close_and_after_a_partial_write(tmp_path):
+    with contextlib.closing(record.Recorder(tmp_path, record.Start(Settings(), 3, 0.0))) as recorder:
+        recorder.write_event(record.DiskLoss(1))
+        recorder.write_event(record.NodeError(2, bytes(range(100)).hex()))
+        [path] = tmp_path.iterdir()
+        assert len(record.read_records(tmp_path)[3]) == 3
+        content = path.read_bytes()
+    path.write_bytes(content[:-30])
+    assert list(map(type, record.read_records(tmp_path)[3])) == [record.Start, record.DiskLoss]
+
+
+def test_schedule_has_every_fault_kind_and_keeps_lost_disks_within_the_bound():
+    settings = Settings(nodes=60)
+    plan = settings.create_plan()
+    schedule = faults.plan_faults(settings, plan)
+    expected_kinds = {"pause", "backup", *faults.SHARES_PER_WAVE, *settings.mass_faults}
+    assert {fault.kind for fault in schedule} == expected_kinds
+    assert max(fault.end_seconds for fault in schedule) <= faults.get_faults_end_seconds(settings)
+    faulty = {fault.member for fault in schedule if fault.kind.endswith("disk")}.union(plan.strategies)
+    assert max(len(faulty.intersection(neighbors)) for neighbors in plan.roster.neighbors) == FAULT_BOUND
