@@ -8,8 +8,8 @@ import asyncio
 import socket
 import ssl
 
+from peermean.addresses import parse_address
 from peermean.crypto.tls_certificates import compute_subject_name
-from peermean.member import parse_address
 from peermean.network.framing import DATA_FRAME, FrameDecoder, encode_frame
 from peermean.network.tls import Authenticator, create_client_context
 

@@ -23,8 +23,8 @@ import msgspec
 
 from peermean.errors import ForbiddenError, InvalidInputError, NotFoundError, PeermeanError, UnavailableError
 from peermean.files.options import DEFAULT_OPTIONS, ReadOptions
+from peermean.files.previews import SubmissionPreview, SubmittedLane
 from peermean.files.results import export_dataframe
-from peermean.files.submissions import SubmissionPreview, SubmittedLane
 from peermean.node.config import load_config
 from peermean.node.documents import (
     ERROR_STATUSES,
@@ -40,13 +40,13 @@ from peermean.node.documents import (
     SubmissionReceipt,
 )
 from peermean.statistics.results import SessionResult
-from peermean.statistics.spec import SessionSpec
-from peermean.statistics.submission import Submission
 
 if TYPE_CHECKING:
     import pandas
 
     from peermean.statistics.curves import Curve
+    from peermean.statistics.spec import SessionSpec
+    from peermean.statistics.submission import Submission
 
 DEFAULT_TIMEOUT_SECONDS = 150.0
 _LONG_POLL_SECONDS = 10.0
@@ -86,7 +86,7 @@ class Client:
                 base_url=api_url,
                 headers={"Authorization": f"Bearer {token}"},
                 timeout=timeout_seconds,
-                verify=_get_tls_context(),
+                verify=_get_tls_context(httpx.URL(api_url).scheme),
                 trust_env=False,  # A proxy from the environment would see the token and the costs.
             )
         except (httpx.InvalidURL, UnicodeEncodeError) as error:
@@ -107,7 +107,7 @@ class Client:
     def close(self) -> None:
         self._http.close()
 
-    def create_session(self, spec: SessionSpec | Mapping[str, Any]) -> str:
+    def create_session(self, spec: "SessionSpec | Mapping[str, Any]") -> str:
         """Announce a session and return its identifier. Only an organizer's node can."""
         body = self._request_bytes("POST", "/v1/sessions", msgspec.json.encode(spec), "application/json")
         return msgspec.json.decode(body, type=CreatedSession).id
@@ -125,7 +125,7 @@ class Client:
         return msgspec.json.decode(body, type=SubmissionReceipt)
 
     def submit_input(
-        self, session_id: str, submission: Submission, allow_repeat: bool = False
+        self, session_id: str, submission: "Submission", allow_repeat: bool = False
     ) -> SubmissionReceipt:
         """Submit or correct this member's input as arrays in catalog order."""
         path, query = f"/v1/sessions/{session_id}/input", {"allow_repeat": allow_repeat}
@@ -163,7 +163,9 @@ class Client:
     def list_sessions(self) -> list[SessionInfo]:
         return self._get_document("/v1/sessions", SessionList).sessions
 
-    def get_spec(self, session_id: str) -> SessionSpec:
+    def get_spec(self, session_id: str) -> "SessionSpec":
+        from peermean.statistics.spec import SessionSpec  # Loads numpy.
+
         return self._get_document(f"/v1/sessions/{session_id}/spec", SessionSpec)
 
     def get_input(self, session_id: str) -> list[SubmittedLane]:
@@ -290,6 +292,6 @@ def _read_source(file: FileSource) -> bytes:
 
 
 @functools.cache
-def _get_tls_context() -> ssl.SSLContext:
-    """Share one context, because loading the trusted certificates takes longer than a request."""
-    return ssl.create_default_context()
+def _get_tls_context(scheme: str) -> ssl.SSLContext:
+    """Loading the trusted certificates takes longer than a request, so the context for `http` trusts none."""
+    return ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT) if scheme == "http" else ssl.create_default_context()

@@ -12,13 +12,14 @@ from typing import Self
 import msgspec
 from nacl.bindings import crypto_scalarmult, crypto_scalarmult_base
 
+from peermean.addresses import parse_address
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.multisignatures import VoteSecretKey
 from peermean.crypto.signatures import SigningKey
 from peermean.crypto.tls_certificates import encode_certificate, encode_certificate_body
 from peermean.documents import load_document, save_document
 from peermean.errors import InvalidInputError
-from peermean.member import Member, parse_address, validate_name
+from peermean.member import Member, validate_name
 
 SEED_SIZE = 32
 

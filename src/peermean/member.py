@@ -7,6 +7,7 @@ import msgspec
 from nacl.bindings import crypto_scalarmult
 from nacl.exceptions import CryptoError
 
+from peermean.addresses import parse_address
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.multisignatures import verify_possession
 from peermean.crypto.signatures import verify_signature
@@ -17,7 +18,6 @@ MAX_MEMBER_COUNT = 16_384
 EXCHANGE_KEY_SIZE = 32
 
 _NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
-_ADDRESS_PATTERN = re.compile(r"(?:\[([0-9A-Fa-f:.]+)\]|([A-Za-z0-9._-]{1,253})):([0-9]{1,5})")
 
 
 class Member(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=False):
@@ -46,14 +46,6 @@ def validate_name(name: str) -> None:
             f"name {name!r} must have 1 to 64 ASCII letters, digits, '.', '_' or '-', "
             "and start with a letter or digit"
         )
-
-
-def parse_address(address: str) -> tuple[str, int]:
-    """Split `host:port` or `[IPv6 address]:port`."""
-    match = _ADDRESS_PATTERN.fullmatch(address)
-    if match is None or int(match[3]) > 65_535:
-        raise InvalidInputError(f"address {address!r} must have the form host:port, with a port up to 65535")
-    return match[1] or match[2], int(match[3])
 
 
 @lru_cache(maxsize=2 * MAX_MEMBER_COUNT)

@@ -11,9 +11,11 @@ print(*sys.modules)
 """
 
 
-def test_session_commands_load_neither_kernels_nor_cluster_tools():
+def test_session_commands_load_neither_numerical_code_nor_cluster_tools():
     output = subprocess.run(
         [sys.executable, "-c", SCRIPT], stdout=subprocess.PIPE, text=True, check=True
     ).stdout
     assert "peermean.cli.sessions" in output.split()
-    assert not {"numba", "peermean.testing.cluster"}.intersection(output.split())
+    assert not {"numpy", "numba", "rich.console", "peermean.crypto", "peermean.testing.cluster"}.intersection(
+        output.split()
+    )

@@ -1,9 +1,10 @@
 import pytest
 from msgspec.structs import replace
 
+from peermean.addresses import parse_address
 from peermean.errors import InvalidInputError
 from peermean.identity import Identity
-from peermean.member import parse_address, verify_member
+from peermean.member import verify_member
 
 ALICE, BOB, CAROL = (Identity.from_seed(name, name.encode().ljust(32)) for name in ("alice", "bob", "carol"))
 

@@ -10,12 +10,13 @@ rosters/, state/     the roster directory and the node's store
 from dataclasses import dataclass
 from pathlib import Path
 
+from peermean.addresses import parse_address
 from peermean.alliance.approvals import Approval, approve_draft
 from peermean.alliance.drafts import validate_public_address
 from peermean.documents import create_directory, load_document, save_document
 from peermean.errors import ConflictError, ForbiddenError, InvalidInputError
 from peermean.identity import Identity
-from peermean.member import Member, parse_address
+from peermean.member import Member
 from peermean.node.config import CONFIG_FILE_NAME, NodeConfig, generate_token, load_config, save_config
 from peermean.node.store import initialize_state_directory
 from peermean.roster import Roster, RosterDraft

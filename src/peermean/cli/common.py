@@ -51,12 +51,14 @@ def print_table(columns: Sequence[str], rows: Iterable[Sequence[object]]) -> Non
     alignments = [
         ">" if any(isinstance(row[index], int | float) for row in rows) else "<" for index in indexes
     ]
-    for row in texts:
-        print("  ".join(f"{row[index]:{alignments[index]}{widths[index]}}" for index in indexes).rstrip())
+    row_format = "  ".join(f"{{:{alignments[index]}{widths[index]}}}" for index in indexes)
+    print("\n".join(row_format.format(*row).rstrip() for row in texts))
 
 
 def escape_text(text: str) -> str:
     """Replace control characters, so that text from another member cannot drive the terminal."""
+    if text.isprintable():
+        return text
     return "".join(character if character.isprintable() or character == "\n" else "?" for character in text)
 
 

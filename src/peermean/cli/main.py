@@ -4,7 +4,6 @@ A command imports the protocol only when it runs, because loading the compiled k
 """
 
 import sys
-from importlib.metadata import version
 from typing import Annotated
 
 import typer
@@ -31,6 +30,8 @@ sessions.app.command("propose-ranges")(results.propose_next_ranges)
 
 def _print_version(is_requested: bool) -> None:
     if is_requested:
+        from importlib.metadata import version
+
         print(f"peermean {version('peermean')}")
         raise typer.Exit
 

@@ -4,9 +4,6 @@ import math
 import time
 from contextlib import AbstractContextManager
 
-from rich.console import Console
-from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn, TimeElapsedColumn
-
 from peermean.cli.common import escape_text
 from peermean.client import Client, WaitTimeoutError
 from peermean.node.documents import SessionInfo
@@ -27,6 +24,8 @@ _REFRESH_SECONDS = 0.25
 
 def show_activity(description: str) -> AbstractContextManager[object]:
     """Show a spinner while the context is active."""
+    from rich.console import Console
+
     return Console(stderr=True).status(description)
 
 
@@ -37,6 +36,9 @@ def describe_state(session: SessionInfo) -> str:
 
 def watch_session(client: Client, session_id: str, timeout_seconds: float | None) -> SessionInfo:
     """Show the session's progress until it is final. The node may restart in the meantime."""
+    from rich.console import Console
+    from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn, TimeElapsedColumn
+
     console = Console(stderr=True, markup=False, highlight=False)
     columns = (
         SpinnerColumn(),

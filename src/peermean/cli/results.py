@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Mapping
 from enum import StrEnum
 from pathlib import Path
-from typing import Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any
 
 import msgspec
 import typer
@@ -23,8 +23,9 @@ from peermean.cli.sessions import OutputOption, SessionArgument, TimeoutOption, 
 from peermean.client import Client, SessionRefusedError, check_not_refused, read_file
 from peermean.errors import InvalidInputError, PeermeanError
 from peermean.files.results import export_result, tabulate_lanes
-from peermean.roster import Roster, load_roster
-from peermean.roster_directory import load_roster_directory
+
+if TYPE_CHECKING:
+    from peermean.roster import Roster
 
 _BOUND_SUFFIXES = ("_influence", "_lower", "_upper", "_tolerance")
 
@@ -145,10 +146,12 @@ def _print_result(document: Mapping[str, Any]) -> None:
         print(escape_text(f"Excluded ({reason}): {', '.join(names)}"))
 
 
-def _verify_outcome(outcome: bytes, roster_path: Path) -> tuple[Roster, str | None]:
+def _verify_outcome(outcome: bytes, roster_path: Path) -> tuple["Roster", str | None]:
     """Return the roster version that certifies `outcome`, and the reason if the session was refused."""
     from peermean.protocol.outcome import verify_outcome
     from peermean.protocol.step import ProtocolViolationError
+    from peermean.roster import load_roster
+    from peermean.roster_directory import load_roster_directory
 
     rosters = load_roster_directory(roster_path) if roster_path.is_dir() else [load_roster(roster_path)]
     if not rosters:

@@ -23,9 +23,8 @@ from peermean.cli.progress import describe_state, watch_session
 from peermean.client import Client, check_not_refused, read_file
 from peermean.errors import InvalidInputError, NotFoundError
 from peermean.files.options import ReadOptions, get_option_descriptions, parse_read_options
-from peermean.files.submissions import SubmissionPreview
+from peermean.files.previews import SubmissionPreview
 from peermean.node.documents import SessionInfo
-from peermean.statistics.spec import decode_spec
 
 SESSION_ID_LENGTH = 64
 SHORT_ID_LENGTH = 12
@@ -79,6 +78,8 @@ def create_session(
     as_json: JsonOption = False,
 ) -> None:
     """Announce a session and print its id. Only an organizer can."""
+    from peermean.statistics.spec import decode_spec
+
     document = msgspec.to_builtins(decode_spec(read_file(spec_file)))
     document |= {name: value for name, value in (("period", period), ("closes_at", closes_at)) if value}
     with Client.from_config(config_file) as client:

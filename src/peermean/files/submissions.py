@@ -9,11 +9,11 @@ from collections.abc import Callable
 from decimal import Decimal
 from fractions import Fraction
 
-import msgspec
 import numpy as np
 
 from peermean.files.options import DEFAULT_OPTIONS, ReadOptions
 from peermean.files.plain import read_plain_submission
+from peermean.files.previews import SubmissionPreview, SubmittedLane
 from peermean.files.records import ErrorList, Record, RecordReader, describe_rows
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission, validate_submission
@@ -26,22 +26,6 @@ _SELECTORS: dict[str, Callable[[list[Record]], Record]] = {
     "min": lambda records: min(records, key=lambda record: record[1][_COST]),
     "max": lambda records: max(records, key=lambda record: record[1][_COST]),
 }
-
-
-class SubmittedLane(msgspec.Struct, frozen=True, omit_defaults=True):
-    lane: str
-    cost: float
-    volume: int | None = None
-
-
-class SubmissionPreview(msgspec.Struct, frozen=True):
-    """What a file would submit, and what the options did to its rows."""
-
-    row_count: int
-    skipped_row_count: int
-    merged_row_count: int
-    rounded_value_count: int
-    lanes: list[SubmittedLane]
 
 
 def read_submission(data: bytes, spec: SessionSpec, options: ReadOptions = DEFAULT_OPTIONS) -> Submission:

@@ -4,7 +4,8 @@ import asyncio
 import time
 from collections.abc import Callable
 
-from peermean.member import Member, parse_address
+from peermean.addresses import parse_address
+from peermean.member import Member
 from peermean.network.link import Link
 from peermean.network.peer import PeerEnvironment
 from peermean.network.tls import LINK_PROTOCOL, PROBE_PROTOCOL, Authenticator

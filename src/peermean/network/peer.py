@@ -12,7 +12,8 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from peermean.member import Member, parse_address
+from peermean.addresses import parse_address
+from peermean.member import Member
 from peermean.network.framing import HEADER
 from peermean.network.limits import MAX_FRAME_SIZE, TransportLimits
 from peermean.network.link import Link, TransportCounters

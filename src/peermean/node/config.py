@@ -9,9 +9,9 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
+from peermean.addresses import parse_address
 from peermean.documents import write_file_atomically
 from peermean.errors import InvalidInputError
-from peermean.member import parse_address
 
 CONFIG_FILE_NAME = "peermean.toml"
 DEFAULT_API_ADDRESS = "127.0.0.1:7401"

@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Meta
 
 from peermean import errors
-from peermean.files.submissions import SubmittedLane
+from peermean.files.previews import SubmittedLane
 from peermean.protocol.status import SessionStatus
 
 MAX_WAIT_SECONDS = 300.0

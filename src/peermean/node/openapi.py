@@ -8,7 +8,7 @@ import msgspec
 
 from peermean.files.export import MEDIA_TYPES
 from peermean.files.options import ReadOptions
-from peermean.files.submissions import SubmissionPreview
+from peermean.files.previews import SubmissionPreview
 from peermean.node import documents
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import SessionSpec

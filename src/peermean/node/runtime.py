@@ -13,9 +13,9 @@ from contextlib import AsyncExitStack, suppress
 import uvloop
 from aiohttp import web
 
+from peermean.addresses import parse_address
 from peermean.errors import InvalidInputError, UnavailableError
 from peermean.identity import Identity
-from peermean.member import parse_address
 from peermean.node.api import create_application
 from peermean.node.config import NodeConfig
 from peermean.node.database import Database, quarantine_database

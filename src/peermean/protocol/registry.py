@@ -7,6 +7,7 @@ import msgspec
 from peermean.protocol.announcement import Announcement, decode_announcement
 from peermean.protocol.frames import encode
 from peermean.protocol.host import Host
+from peermean.protocol.status import Observation
 from peermean.roster import Roster
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec
 
@@ -14,13 +15,6 @@ MAX_UNFINISHED_SESSIONS = 256
 """Per organizer."""
 MAX_FORKED_SESSIONS = 128
 """Per organizer. One that loses its disk, or cheats, can sign two announcements with one sequence number."""
-
-
-class Observation(msgspec.Struct, frozen=True):
-    """Misbehavior that this member saw itself. It is not agreed with others."""
-
-    member: str
-    description: str
 
 
 class SessionRecord(msgspec.Struct):

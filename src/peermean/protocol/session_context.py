@@ -11,9 +11,10 @@ from peermean.protocol.frames import Poll, encode, encode_direct_prefix
 from peermean.protocol.gossip import Broadcaster
 from peermean.protocol.host import Host
 from peermean.protocol.outbox import Outbox
-from peermean.protocol.registry import Observation, SessionRecord, get_scratch_prefix
+from peermean.protocol.registry import SessionRecord, get_scratch_prefix
 from peermean.protocol.relay import MAX_RELAYED_BYTES, Relay
 from peermean.protocol.scheduler import Scheduler
+from peermean.protocol.status import Observation
 from peermean.protocol.step import Callback, Message, PeerMemory
 from peermean.protocol.witness import Witness
 from peermean.roster import Roster

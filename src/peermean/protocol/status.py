@@ -4,10 +4,15 @@ from typing import Literal
 
 import msgspec
 
-from peermean.protocol.registry import Observation
-
 Status = Literal["open", "running", "delayed", "refused", "done"]
 FINAL_STATUSES = ("done", "refused")
+
+
+class Observation(msgspec.Struct, frozen=True):
+    """Misbehavior that this member saw itself. It is not agreed with others."""
+
+    member: str
+    description: str
 
 
 class SessionStatus(msgspec.Struct, frozen=True):

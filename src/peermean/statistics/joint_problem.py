@@ -10,8 +10,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from peermean.statistics.columns import Interval
 from peermean.statistics.constraints import PriceConstraints
-from peermean.statistics.results import Interval
 from peermean.statistics.spec import FloatArray
 
 # Relative to the largest magnitude of a row's terms, and to the total variation of a cluster's cost.

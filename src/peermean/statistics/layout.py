@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from peermean.crypto.circuit import CircuitBuilder, Witness
 from peermean.crypto.field import FieldVector
 from peermean.statistics.channels import Placement
+from peermean.statistics.columns import Columns, build_lane_results, describe_statistic
 from peermean.statistics.component import Component, Frame, Inputs, Totals
 from peermean.statistics.constraints import PriceConstraints, find_exposing_couplings
 from peermean.statistics.gadgets import LaneBlock
@@ -20,7 +21,7 @@ from peermean.statistics.joint_problem import decode_solution
 from peermean.statistics.means import Average, MeanSums
 from peermean.statistics.prices import QuadraticCost, SummedCost, TabulatedCost
 from peermean.statistics.ranks import BucketCounts
-from peermean.statistics.results import Columns, LaneResult, build_lane_results, describe_statistic
+from peermean.statistics.results import LaneResult
 from peermean.statistics.slopes import SlopeSums
 from peermean.statistics.spec import BooleanArray, IntegerArray, SessionSpec
 from peermean.statistics.submission import Submission

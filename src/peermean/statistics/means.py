@@ -11,9 +11,9 @@ import numpy as np
 
 from peermean.crypto.circuit import Witness
 from peermean.statistics.channels import Channel, compute_capacity, split_digits, split_integer
+from peermean.statistics.columns import Interval
 from peermean.statistics.component import Frame, Inputs, Totals
 from peermean.statistics.gadgets import BoundedInteger, LaneBlock, Product
-from peermean.statistics.results import Interval
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 
 

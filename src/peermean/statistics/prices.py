@@ -10,11 +10,11 @@ from functools import cached_property
 
 import numpy as np
 
+from peermean.statistics.columns import Columns, Interval, describe_statistic
 from peermean.statistics.component import Totals
 from peermean.statistics.constraints import PriceConstraints
 from peermean.statistics.joint_problem import JointProblem, Solution
 from peermean.statistics.means import Average
-from peermean.statistics.results import Columns, Interval, describe_statistic
 from peermean.statistics.slope_table import SlopeTable
 from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
 

@@ -18,11 +18,11 @@ import numpy as np
 from peermean.crypto.circuit import Witness
 from peermean.crypto.expression import Variable
 from peermean.statistics.channels import Channel, compute_counter_multipliers
+from peermean.statistics.columns import Columns, Interval, describe_statistic
 from peermean.statistics.component import Frame, Inputs, Totals
 from peermean.statistics.gadgets import LaneBlock
 from peermean.statistics.grids import compute_grid
 from peermean.statistics.means import MeanSums
-from peermean.statistics.results import Columns, Interval, describe_statistic
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 
 # A small alliance could pack more, but would then open the counts far beyond the trim points.

@@ -9,7 +9,7 @@ from functools import cached_property
 
 import numpy as np
 
-from peermean.statistics.results import Interval
+from peermean.statistics.columns import Interval
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
 
 _BISECTION_STEP_COUNT = 24

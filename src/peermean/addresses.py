@@ -1,0 +1,15 @@
+"""The network addresses in rosters and configuration files."""
+
+import re
+
+from peermean.errors import InvalidInputError
+
+_ADDRESS_PATTERN = re.compile(r"(?:\[([0-9A-Fa-f:.]+)\]|([A-Za-z0-9._-]{1,253})):([0-9]{1,5})")
+
+
+def parse_address(address: str) -> tuple[str, int]:
+    """Split `host:port` or `[IPv6 address]:port`."""
+    match = _ADDRESS_PATTERN.fullmatch(address)
+    if match is None or int(match[3]) > 65_535:
+        raise InvalidInputError(f"address {address!r} must have the form host:port, with a port up to 65535")
+    return match[1] or match[2], int(match[3])

@@ -1,0 +1,51 @@
+"""Computes the figures that `results` defines, as one array over all lanes for each field."""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from peermean.statistics.results import LaneResult
+from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
+
+Interval = tuple[FloatArray, FloatArray]
+Columns = dict[str, FloatArray]
+
+
+def describe_statistic(
+    name: str,
+    values: FloatArray,
+    compute_interval: Callable[[IntegerArray], Interval],
+    counts: IntegerArray,
+    byzantine_bound: int,
+    has_tolerance: bool = True,
+) -> Columns:
+    """Return the columns of statistic `name`. `compute_interval` takes the number of liars per lane."""
+
+    def compute_bounds(liar_count: int) -> Interval:
+        return compute_interval(np.minimum(liar_count, counts - 1))
+
+    def compute_distance(liar_count: int) -> FloatArray:
+        lower, upper = compute_bounds(liar_count)
+        return np.maximum(values - lower, upper - values)
+
+    prefix = "" if name == "mean" else f"{name}_"
+    columns = {name: values, f"{prefix}influence": compute_distance(1)}
+    columns[f"{prefix}lower"], columns[f"{prefix}upper"] = compute_bounds(byzantine_bound)
+    if has_tolerance:
+        columns[f"{prefix}tolerance"] = compute_distance(0)
+    return columns
+
+
+def build_lane_results(
+    names: list[str], counts: IntegerArray, is_published: BooleanArray, columns: Columns
+) -> list[LaneResult]:
+    """Return `columns` by lane, with None on withheld lanes and for NaN. Adding 0.0 turns -0.0 into 0.0."""
+    fields = LaneResult.__struct_fields__[2:]
+    last_index = max(map(fields.index, columns))
+    figures = [
+        np.where(is_published & ~np.isnan(columns[field]), columns[field] + 0.0, np.array(None)).tolist()
+        if field in columns
+        else [default] * len(names)
+        for field, default in zip(fields[: last_index + 1], LaneResult.__struct_defaults__, strict=False)
+    ]
+    return list(map(LaneResult, names, counts.tolist(), *figures))
