@@ -152,8 +152,7 @@ class ViewClock(Step):
 
     def _announce_view(self) -> None:
         notice = ViewNotice(self.role, self.view, self._is_ready)
-        for neighbor in self.context.neighbors:
-            self.context.send(neighbor, notice)
+        self.context.multicast(self.context.neighbors, notice)
 
     def _handle_view_notice(self, sender: int, notice: ViewNotice) -> None:
         if notice.role != self.role or self._is_stopped:

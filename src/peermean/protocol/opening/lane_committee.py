@@ -117,9 +117,8 @@ class CommitteeMember:
         if self._assembler is None:
             return
         share = self._assembler.create_share(point, self._payload)
-        for holder in self._holders:
-            if holder != self._context.own_index:
-                self._context.send(holder, LaneShare(self._issuer, self._stage, share))
+        others = [holder for holder in self._holders if holder != self._context.own_index]
+        self._context.multicast(others, LaneShare(self._issuer, self._stage, share))
         self.add_share(share)
 
     def _attest_values(self, values: bytes) -> None:
@@ -142,8 +141,7 @@ class CommitteeMember:
 
     def _share_attestation(self) -> None:
         if self._is_recovering and self._attestation is not None:
-            for holder in self._holders:
-                self._context.send(holder, self._attestation)
+            self._context.multicast(self._holders, self._attestation)
             self._context.call_after_ticks(ATTESTATION_TIMEOUT_TICKS + self._get_delay(), self._release_proof)
 
     def _get_delay(self) -> float:
