@@ -1,7 +1,11 @@
 import gc
 import weakref
 
-from peermean.node.memory import SessionReclaimer
+import pytest
+
+from peermean.node.memory import MAX_SESSIONS_PER_COLLECTION, SessionReclaimer
+from peermean.testing.scenario import FreightSession
+from peermean.testing.simulator import Simulation
 
 
 class Cycle:
@@ -9,19 +13,30 @@ class Cycle:
         self.reference = self
 
 
-def test_ended_sessions_are_freed_once_they_are_a_large_enough_share():
-    reclaimer = SessionReclaimer()
+@pytest.fixture(autouse=True)
+def disable_automatic_collections():
     gc.disable()
-    try:
-        first = weakref.ref(Cycle())
-        reclaimer.reclaim_sessions(ended_count=1, running_count=39)
-        assert first() is not None
-        reclaimer.reclaim_sessions(ended_count=10, running_count=30)
-        assert first() is None
-        second = weakref.ref(Cycle())
-        reclaimer.reclaim_sessions(ended_count=10, running_count=0)
-        assert second() is not None
-        reclaimer.reclaim_sessions(ended_count=11, running_count=0)
-        assert second() is None
-    finally:
-        gc.enable()
+    yield
+    gc.enable()
+
+
+@pytest.mark.parametrize(("ended_count", "running_count"), [(1, 0), (MAX_SESSIONS_PER_COLLECTION, 40)])
+def test_cycles_are_freed_when_idle_or_after_many_sessions(ended_count, running_count):
+    reclaimer, first = SessionReclaimer(), weakref.ref(Cycle())
+    reclaimer.reclaim_sessions(ended_count - 1, running_count)
+    assert first() is not None
+    reclaimer.reclaim_sessions(ended_count, running_count)
+    assert first() is None
+    second = weakref.ref(Cycle())
+    reclaimer.reclaim_sessions(ended_count, running_count)
+    assert second() is not None
+
+
+def test_ended_session_is_freed_without_a_collection():
+    simulation = Simulation(9, seed=1)
+    session = FreightSession(simulation)
+    session.close()
+    context = weakref.ref(simulation.nodes[0].engine._pool.sessions[bytes.fromhex(session.id)].context)
+    session.wait_for_result(range(9))
+    simulation.run_until(lambda: simulation.nodes[0].engine.running_session_count == 0)
+    assert context() is None

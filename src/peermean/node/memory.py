@@ -1,15 +1,14 @@
 """When the garbage collector runs (journal/speed-runtime.md).
 
-A session is one reference cycle of about 2 MB, and hardly anything else is cyclic. Allocation counts, which
-trigger Python's own collections, say nothing about when one ends. They are therefore made rare, and a full
-collection follows the end of sessions instead.
+An ended session breaks its own reference cycles, and hardly anything else is cyclic. Collections traverse the
+running sessions in vain, so they are rare, and preferably run while the node is idle.
 """
 
 import gc
 
-YOUNG_GENERATION_THRESHOLD = 50_000
-RUNNING_SESSIONS_PER_ENDED_SESSION = 4
-"""A collection traverses the running sessions, so this bounds its cost per ended session."""
+YOUNG_GENERATION_THRESHOLD = 200_000
+MAX_SESSIONS_PER_COLLECTION = 256
+"""Bounds the cyclic garbage of a node that is never idle."""
 
 
 def configure_garbage_collector() -> None:
@@ -19,14 +18,14 @@ def configure_garbage_collector() -> None:
 
 
 class SessionReclaimer:
-    """Frees ended sessions in batches."""
+    """Frees the reference cycles that ended sessions may have left."""
 
     def __init__(self) -> None:
         self._reclaimed_count = 0
 
     def reclaim_sessions(self, ended_count: int, running_count: int) -> None:
-        """Run a full collection if enough of the `ended_count` sessions since the start are not yet freed."""
+        """Run a full collection if one is due. `ended_count` counts from the start of the node."""
         pending_count = ended_count - self._reclaimed_count
-        if pending_count * RUNNING_SESSIONS_PER_ENDED_SESSION > running_count:
+        if pending_count >= (MAX_SESSIONS_PER_COLLECTION if running_count else 1):
             self._reclaimed_count = ended_count
             gc.collect()

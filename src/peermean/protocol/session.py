@@ -122,6 +122,12 @@ class Session:
         if self.phase == "contribution":
             self.contribution.resume()
 
+    def end(self) -> None:
+        """Break the reference cycles, which frees the session without a garbage collection."""
+        self.context.end()
+        for part in (*self._steps, self.participant, self.agreement, self.context.broadcaster, self):
+            vars(part).clear()
+
     def handle_frame(self, peer: int, frame: SessionFrame | Relayed) -> None:
         broadcaster = self.context.broadcaster
         if isinstance(frame, _MESSAGE_FRAMES):

@@ -160,7 +160,7 @@ class SessionPool:
         del self.sessions[session.record.session_id]
         self._registry.save_record(session.record)  # It may have gained observations.
         self._inboxes.pop(session.context.priority, None)
-        session.context.end()
+        session.end()
         self._services.counters["ended_sessions"] += 1
 
     def _queue_inbox(self, priority: int, inbox: _Inbox) -> None:
@@ -221,8 +221,7 @@ class SessionPool:
         services.clock.set_active(True)
         assert record.close_signature is not None
         close_frame = encode(Close(record.session_id, record.close_signature))
-        for neighbor in self._neighbors:
-            session.context.outbox.send(neighbor, Close, close_frame)
+        session.context.outbox.multicast(self._neighbors, Close, close_frame)
         session.context.call_soon(session.start)
         if record.has_started:
             session.context.call_soon(session.resume_without_contributing)
