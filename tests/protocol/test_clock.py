@@ -4,7 +4,12 @@ from functools import partial
 
 import pytest
 
-from peermean.protocol.clock import MAX_LOAD_LEVEL, STALLED_ROUND_SECONDS, LogicalClock
+from peermean.protocol.clock import (
+    ACTIVE_INTERVAL_SECONDS,
+    MAX_LOAD_LEVEL,
+    STALLED_ROUND_SECONDS,
+    LogicalClock,
+)
 from peermean.protocol.frames import Probe, ProbeReply, decode_frame
 from peermean.testing.simulator import Simulation
 
@@ -27,6 +32,8 @@ class ScriptedHost:
 
     def get_monotonic_seconds(self):
         return self.simulation.now_seconds
+
+    get_unix_seconds = get_monotonic_seconds
 
     def send_frame(self, peer, frame):
         if isinstance(decode_frame(frame), Probe) and peer in self.load_levels:
@@ -91,20 +98,34 @@ def test_toggling_a_false_load_report_does_not_restore_the_credit(host):
     assert expired == ["idle ticks"]
 
 
-def test_false_suspicions_raise_the_threshold_of_suspicion_for_a_while(host):
-    def count_rounds_until_suspected():
-        host.load_levels.pop(1)
-        host.simulation.run_until(lambda: state.is_suspected, step_seconds=0.01)
-        round_count = state.missed_round_count
-        host.load_levels[1] = 0
-        host.clock.record_frame(1)
-        return round_count
+def measure_seconds_until_suspected(host):
+    """Neighbor 1 falls silent while frames are expected, and answers right after it is suspected."""
+    started_at = host.simulation.now_seconds
+    del host.load_levels[1]
+    host.clock.deadlines.expect_frames()
+    host.simulation.run_until(lambda: host.clock.peers[1].is_suspected, step_seconds=0.002)
+    host.load_levels[1] = 0
+    host.deliver_reply(1, 0)
+    return host.simulation.now_seconds - started_at
 
-    state = host.clock.peers[1]
-    round_counts = [count_rounds_until_suspected() for _ in range(12)]
-    assert (round_counts[0], max(round_counts)) == (2, 3)
+
+def test_silent_neighbor_is_suspected_within_one_round_while_frames_are_expected(host):
+    assert measure_seconds_until_suspected(host) < ACTIVE_INTERVAL_SECONDS
+    assert not any(state.is_suspected for state in host.clock.peers.values())
+
+
+def test_false_suspicions_raise_the_threshold_of_suspicion_for_a_while(host):
+    durations = [measure_seconds_until_suspected(host) for _ in range(4)]
+    assert durations[-1] > 3 * durations[0]
     host.run_for(30)
-    assert count_rounds_until_suspected() == 2
+    assert measure_seconds_until_suspected(host) == pytest.approx(durations[0], abs=0.025)
+
+
+def test_member_that_is_cut_off_suspects_nobody(host):
+    host.load_levels = {1: 0, 2: 0}
+    host.clock.deadlines.expect_frames()
+    host.run_for(2)
+    assert not any(state.is_suspected for state in host.clock.peers.values())
 
 
 def test_changed_incarnation_reveals_a_restart(host):

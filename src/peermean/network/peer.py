@@ -48,6 +48,8 @@ class Peer:
         self.is_pinned = False
         self.is_persistent = False
         """Whether a link is kept open even without frames."""
+        self.is_redialed = False
+        """Whether this end replaces a lost link even without frames."""
         self.links: list[Link] = []
         """The established links, oldest first. Frames are sent on the first."""
         self.last_error: str | None = None
@@ -191,7 +193,7 @@ class Peer:
 
     def _needs_dial(self) -> bool:
         is_dialable = self.member.address is not None and not self._is_closed
-        return is_dialable and not self.links and (self.is_persistent or bool(self._queue))
+        return is_dialable and not self.links and (self.is_redialed or bool(self._queue))
 
     async def _dial_until_linked(self, delay_seconds: float) -> None:
         try:

@@ -3,7 +3,8 @@
 Frames to one peer arrive in order and at most once. Whenever one may have been lost, `on_link_loss` follows;
 order is not guaranteed across such a loss. Neither callback is called from within a method of `Transport`.
 
-Links to pinned peers (the neighbors) are permanent. Other links are dialed on demand and closed when idle.
+Links to pinned peers (the neighbors) and to standby peers (their neighbors, which a failover needs at once)
+are permanent. Other links are dialed on demand and closed when idle.
 A member without an address cannot be dialed, so it keeps a link to every member that has one.
 """
 
@@ -53,6 +54,7 @@ class Transport:
         self._listener = Listener(self._authenticator, self._environment, self._adopt_inbound_link)
         self._members: dict[str, Member] = {}
         self._pinned_names: frozenset[str] = frozenset()
+        self._standby_names: frozenset[str] = frozenset()
         self._peers: dict[str, Peer] = {}
         self._is_running = False
         self._maintenance_timer: asyncio.TimerHandle | None = None
@@ -73,11 +75,16 @@ class Transport:
         return name in self._peers and bool(self._peers[name].links)
 
     def set_members(
-        self, members: Iterable[Member], pinned_names: Iterable[str], latest_roster: Roster | None = None
+        self,
+        members: Iterable[Member],
+        pinned_names: Iterable[str],
+        latest_roster: Roster | None = None,
+        standby_names: Iterable[str] = (),
     ) -> None:
         """Replace the admitted members. The last record of a name wins. Probes report `latest_roster`."""
         self._members = {member.name: member for member in members}
         self._pinned_names = frozenset(pinned_names)
+        self._standby_names = frozenset(standby_names)
         self._authenticator.set_members(self._members.values())
         if latest_roster is not None:
             summary = RosterSummary(latest_roster.version, latest_roster.roster_id)
@@ -143,13 +150,15 @@ class Transport:
         is_outbound_only = self._listen_address is None or (own_record is not None and not own_record.address)
         for name, member in self._members.items():
             is_pinned = name in self._pinned_names
-            is_persistent = is_pinned or is_outbound_only or member.address is None
+            is_required = is_pinned or is_outbound_only or member.address is None
+            is_persistent = is_required or name in self._standby_names
             peer = self._peers.get(name) or (self._create_peer(name) if is_persistent else None)
             if peer is not None:
                 peer.is_pinned, peer.is_persistent = is_pinned, is_persistent
                 # The end with the greater name waits, which usually saves the second connection.
                 is_first = is_outbound_only or self._name < name
-                peer.start_dial(0.0 if is_first else 2 * self._limits.min_backoff_seconds)
+                peer.is_redialed = is_required or (is_persistent and is_first)
+                peer.start_dial(0.0 if is_first and is_required else 2 * self._limits.min_backoff_seconds)
 
     def _run_maintenance(self) -> None:
         now_seconds = time.monotonic()

@@ -166,12 +166,13 @@ class EngineGroup:
     def _update_members(self) -> None:
         active = [version for version in self.versions if not version.is_drained]
         members = [member for version in active for member in version.roster.members]
-        neighbor_names = {
-            version.roster.members[neighbor].name
-            for version in active
-            for neighbor in version.roster.neighbors[version.roster.get_index(self._identity.name)]
-        }
-        self.transport.set_members(members, neighbor_names, self.latest_roster)
+        neighbor_names: set[str] = set()
+        two_hop_names: set[str] = set()
+        for roster in (version.roster for version in active):
+            for neighbor in roster.neighbors[roster.get_index(self._identity.name)]:
+                neighbor_names.add(roster.members[neighbor].name)
+                two_hop_names.update(roster.members[other].name for other in roster.neighbors[neighbor])
+        self.transport.set_members(members, neighbor_names, self.latest_roster, two_hop_names)
 
     def _receive_batch(self, name: str, data: bytes) -> None:
         try:

@@ -3,7 +3,7 @@
 No timeout is a number of seconds. The clock advances in probe rounds: after an interval it probes the peers
 that have been silent, and the round ends once most neighbors have been heard. So it follows the round-trip
 time, and stands still while this member is paused or cut off. F neighbors can neither stop it nor speed it
-up. A link that carries other frames needs no probes.
+up. A link that carries other frames needs no probes. `probe_deadlines` suspects a peer before it is down.
 
 Overload is not failure. A member with a backlog reports the highest load level, and each hop reduces the
 level by one. While any level reaches this member, its rounds are longer and count for less. Timeouts
@@ -18,6 +18,7 @@ from dataclasses import dataclass
 from peermean.protocol.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.frames import LoadReport, Probe, ProbeFrame, ProbeReply, encode
 from peermean.protocol.host import Host
+from peermean.protocol.probe_deadlines import MAX_ROUND_TRIP_SECONDS, ProbeDeadlines
 from peermean.protocol.step import Callback
 from peermean.roster import FAULT_BOUND
 
@@ -39,15 +40,9 @@ INITIAL_LOAD_CREDIT_SECONDS = 10.0
 MAX_LOAD_CREDIT_SECONDS = 300.0
 DOWN_AFTER_ROUNDS = 3.0
 """The round in which the probe is sent counts as the first."""
-SUSPECTED_AFTER_ROUNDS = 2
-ROUNDS_PER_FALSE_SUSPICION = 0.25
-"""A suspicion causes recomputation, which adds load. Without this backoff, overload would sustain itself."""
-SUSPICION_DECAY_PER_ROUND = 0.02
-MAX_SUSPICION_BACKOFF_ROUNDS = 10.0
 LOADED_SILENCE_WEIGHT = 0.4
 CONNECT_ALLOWANCE_ROUNDS = 2
 WATCH_ROUNDS = 10
-MAX_ROUND_TRIP_SECONDS = 1.0
 
 
 @dataclass(slots=True)
@@ -66,7 +61,6 @@ class PeerState:
     incarnation: bytes = b""
     probed_at_seconds: float | None = None
     round_trip_seconds: float = 0.0
-    min_round_trip_seconds: float = MAX_ROUND_TRIP_SECONDS
     watched_until_round: int | None = None
     """None for a neighbor, which is always probed."""
 
@@ -120,7 +114,7 @@ class LogicalClock:
         self._interval_seconds = IDLE_INTERVAL_SECONDS
         self._load_level = 0
         self._was_starved = False
-        self._suspicion_backoff_rounds = 0.0
+        self.deadlines = ProbeDeadlines(host, neighbors, self._request_probe, self._suspect_peer)
         self._probed_at_seconds: float | None = None
         """When the interval of the current round ended."""
         self._last_wait_seconds = 0.0
@@ -171,18 +165,18 @@ class LogicalClock:
     def record_frame(self, peer: int) -> None:
         """Note that any frame has arrived from `peer`."""
         state = self.peers.get(peer)
-        if state is None or state.was_heard:
+        if state is None:
+            return
+        self.deadlines.record_frame(peer)
+        state.is_suspected = False
+        if state.was_heard:
             return
         state.was_heard = True
         state.silent_rounds = state.missed_round_count = 0
-        if state.is_suspected and not state.is_down:
-            backoff_rounds = self._suspicion_backoff_rounds + ROUNDS_PER_FALSE_SUSPICION
-            self._suspicion_backoff_rounds = min(backoff_rounds, MAX_SUSPICION_BACKOFF_ROUNDS)
-        state.is_suspected = False
         if state.is_down or not state.is_connected:
             state.is_down = False
             state.is_connected = True
-            state.probed_at_seconds = None
+            self._cancel_probe(peer, state)
             self._on_peer_change(peer)
         if self._probed_at_seconds is not None:
             self._try_complete_round()
@@ -191,7 +185,7 @@ class LogicalClock:
         state = self.peers.get(peer)
         if state is not None:
             state.is_connected = state.was_heard = False
-            state.probed_at_seconds = None
+            self._cancel_probe(peer, state)
 
     def handle_probe(self, peer: int, frame: ProbeFrame) -> bool:
         """Answer a probe, and record the peer's load. Return whether the peer has restarted."""
@@ -201,7 +195,7 @@ class LogicalClock:
         elif isinstance(frame, ProbeReply) and state.probed_at_seconds is not None:
             sample = self._host.get_monotonic_seconds() - state.probed_at_seconds
             state.round_trip_seconds += (min(sample, MAX_ROUND_TRIP_SECONDS) - state.round_trip_seconds) / 8
-            state.min_round_trip_seconds = min(sample, state.min_round_trip_seconds)
+            self.deadlines.record_reply(peer)
             state.probed_at_seconds = None
         state.load_level = min(frame.load_level, MAX_LOAD_LEVEL)
         has_restarted = state.incarnation not in (b"", frame.incarnation)
@@ -227,6 +221,21 @@ class LogicalClock:
     def _send_probe(self, peer: int, state: PeerState) -> None:
         state.probed_at_seconds = self._host.get_monotonic_seconds()
         self._send_level(peer, state, Probe)
+        if not state.is_suspected:
+            self.deadlines.record_probe(peer)
+
+    def _request_probe(self, peer: int) -> None:
+        if self.peers[peer].probed_at_seconds is None:
+            self._send_probe(peer, self.peers[peer])
+
+    def _cancel_probe(self, peer: int, state: PeerState) -> None:
+        state.probed_at_seconds = None
+        self.deadlines.cancel_probe(peer)
+
+    def _suspect_peer(self, peer: int) -> None:
+        if self._is_active and not self.peers[peer].is_suspected:
+            self.peers[peer].is_suspected = True
+            self._on_peer_change(peer)
 
     def _schedule_check(self, delay_seconds: float) -> None:
         self._check_generation += 1
@@ -276,7 +285,6 @@ class LogicalClock:
         is_backlogged = self._is_backlogged()
         self._load_level = MAX_LOAD_LEVEL if is_backlogged else max(max(levels, default=0) - 1, 0)
         self.round_count += 1
-        self._suspicion_backoff_rounds = max(self._suspicion_backoff_rounds - SUSPICION_DECAY_PER_ROUND, 0.0)
         changed_peers = self._detect_failures(is_backlogged or levels.count(MAX_LOAD_LEVEL) > FAULT_BOUND)
         is_loaded = is_backlogged or any(levels)
         self._advance_timelines(is_backlogged, is_loaded)
@@ -304,29 +312,24 @@ class LogicalClock:
         )
 
     def _detect_failures(self, is_neighborhood_loaded: bool) -> list[int]:
-        changed_peers = []
+        changed_peers: list[int] = []
         for peer, state in list(self.peers.items()):
             if state.watched_until_round is not None and state.watched_until_round < self.round_count:
                 del self.peers[peer]
+                self.deadlines.remove_peer(peer)
             elif not state.was_heard and not state.is_down:
-                was_suspected = state.is_suspected
                 self._record_missed_round(state, is_neighborhood_loaded)
-                if state.is_down or state.is_suspected != was_suspected:
+                if state.is_down:
                     changed_peers.append(peer)
         return changed_peers
 
     def _record_missed_round(self, state: PeerState, is_neighborhood_loaded: bool) -> None:
-        """Suspicion allows for the peer's distance only, and being down also for queues."""
         is_loaded = is_neighborhood_loaded or state.load_level == MAX_LOAD_LEVEL
         state.silent_rounds += LOADED_SILENCE_WEIGHT if is_loaded and state.silent_rounds else 1.0
         state.missed_round_count += 1
         queue_rounds = int(2 * state.round_trip_seconds / self._interval_seconds)
-        distance_rounds = int(
-            min(state.min_round_trip_seconds, state.round_trip_seconds) / self._interval_seconds
-        )
         state.is_down = state.silent_rounds >= DOWN_AFTER_ROUNDS + queue_rounds
-        allowed_rounds = SUSPECTED_AFTER_ROUNDS + distance_rounds + int(self._suspicion_backoff_rounds)
-        state.is_suspected |= state.is_down or state.missed_round_count >= allowed_rounds
+        state.is_suspected |= state.is_down
 
     def _begin_round(self, is_loaded: bool) -> None:
         self._round_started_at_seconds = self._host.get_monotonic_seconds()

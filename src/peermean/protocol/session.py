@@ -129,6 +129,8 @@ class Session:
             vars(part).clear()
 
     def handle_frame(self, peer: int, frame: SessionFrame | Relayed) -> None:
+        if self.phase == "mixing":
+            self._services.clock.deadlines.expect_frames()
         broadcaster = self.context.broadcaster
         if isinstance(frame, _MESSAGE_FRAMES):
             self.dispatch(peer, decode_message(frame.body))
