@@ -12,13 +12,15 @@ fingerprint coefficient of a position that belongs to another output.
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from functools import cached_property
+from itertools import chain
 
 import numpy as np
 from numpy.typing import NDArray
 
-from peermean.crypto.expression import Coefficient, Expression, Monomial
+from peermean.crypto.expression import Expression
 from peermean.crypto.extension import EXTENSION_DEGREE, raise_extension_element
 from peermean.crypto.field import (
+    ELEMENT_SIZE,
     FieldMatrix,
     FieldVector,
     add_vectors,
@@ -154,53 +156,54 @@ class _Compiler:
         self._ones_row = self._add_public_row(np.ones(row_length, np.uint32))
 
     def add_chunk(self, block: BlockDefinition, chunk: _Chunk) -> None:
-        constraints = [self._compile_expression(constraint, chunk) for constraint in block.constraints]
+        constraints = [
+            self._compile_expression(constraint, chunk, index)
+            for index, constraint in enumerate(block.constraints, self.constraint_count)
+        ]
+        self.constraint_terms += chain.from_iterable(constraints)
+        self.constraint_count += len(constraints)
         for variable_index, constraint_index in block.derived_variables.items():
-            self.derived_terms += [(len(self.derived_rows), *term) for term in constraints[constraint_index]]
+            self.derived_terms += [
+                (len(self.derived_rows), *term[1:]) for term in constraints[constraint_index]
+            ]
             self.derived_rows.append(chunk.rows.start + variable_index)
-        for terms in constraints:
-            self._add_constraint(terms)
         is_padding = np.arange(self._row_length) >= chunk.lanes.stop - chunk.lanes.start
         for offset, expression in block.outputs:
-            terms = self._compile_expression(expression, chunk)
-            self.output_terms += [(len(self.output_offsets), *term) for term in terms]
+            terms = self._compile_expression(expression, chunk, len(self.output_offsets))
+            self.output_terms += terms
             self.output_offsets.append(offset + chunk.lanes.start)
             if is_padding[-1]:
                 padding_row = self._add_public_row(is_padding)
-                self._add_constraint([(scalar, row, padding_row) for scalar, row, _ in terms])
+                self.constraint_terms += [(self.constraint_count, *term[1:3], padding_row) for term in terms]
+                self.constraint_count += 1
 
-    def _add_constraint(self, terms: list[tuple[int, int, int]]) -> None:
-        self.constraint_terms += [(self.constraint_count, *term) for term in terms]
-        self.constraint_count += 1
+    def _compile_expression(self, expression: Expression, chunk: _Chunk, sum_index: int) -> list[_Term]:
+        terms = []
+        for monomial, coefficient in expression.terms.items():
+            rows = [chunk.rows.start + variable_index for variable_index in monomial]
+            if not isinstance(coefficient, int):
+                coefficient, public_rows = self._compile_constants(coefficient[chunk.lanes])
+                rows += public_rows
+            if not coefficient:
+                continue
+            if not rows:
+                rows.append(self._add_public_row(np.ones(chunk.lanes.stop - chunk.lanes.start, np.uint32)))
+            terms.append((sum_index, coefficient, rows[0], rows[1] if len(rows) > 1 else self._ones_row))
+        return terms
 
-    def _compile_expression(self, expression: Expression, chunk: _Chunk) -> list[tuple[int, int, int]]:
-        terms = (self._compile_term(*term, chunk) for term in expression.terms.items())
-        return [term for term in terms if term[0]]
-
-    def _compile_term(
-        self, monomial: Monomial, coefficient: Coefficient, chunk: _Chunk
-    ) -> tuple[int, int, int]:
-        """Return the scalar and the two row indexes of one term."""
-        rows = [chunk.rows.start + variable_index for variable_index in monomial]
-        if not isinstance(coefficient, int):
-            constants = coefficient[chunk.lanes]
-            if (constants == constants[0]).all():
-                coefficient = int(constants[0])
-            else:
-                # The weights of most digits differ only by a power of two, and so share a public row.
-                used_bits = int(np.bitwise_or.reduce(constants))
-                coefficient = used_bits & -used_bits
-                rows.append(self._add_public_row(constants // coefficient))
-        if coefficient and not rows:
-            rows.append(self._add_public_row(np.ones(chunk.lanes.stop - chunk.lanes.start, np.uint32)))
-        left_row, right_row, *_ = *rows, self._ones_row, self._ones_row
-        return coefficient, left_row, right_row
+    def _compile_constants(self, constants: FieldVector) -> tuple[int, list[int]]:
+        """Factor `constants` into a scalar and, unless they are all equal, one public row."""
+        if constants[1:].tobytes() == constants[:-1].tobytes():
+            return int(constants[0]), []
+        # The weights of most digits differ only by a power of two, and so share a public row.
+        used_bits = int(np.bitwise_or.reduce(constants))
+        scalar = used_bits & -used_bits
+        return scalar, [self._add_public_row(constants // scalar)]
 
     def _add_public_row(self, values: NDArray[np.uint32] | NDArray[np.bool_]) -> int:
         """Return the index of the row that holds `values` followed by zeros."""
-        row = np.zeros(self._row_length, np.uint32)
-        row[: len(values)] = values
-        return self.public_rows.setdefault(row.tobytes(), self._row_count + len(self.public_rows))
+        row = values.astype(np.uint32, copy=False).tobytes().ljust(ELEMENT_SIZE * self._row_length, b"\0")
+        return self.public_rows.setdefault(row, self._row_count + len(self.public_rows))
 
 
 @compile_kernel(INPUT_MATRIX, INTEGER, INPUT_MATRIX, INPUT_MATRIX)

@@ -7,7 +7,8 @@ does not claim.
 import numpy as np
 
 from peermean.crypto.circuit import CircuitBuilder, Witness
-from peermean.crypto.expression import Expression, Variable
+from peermean.crypto.expression import Coefficient, Expression, Monomial, Variable
+from peermean.crypto.field import MODULUS
 from peermean.statistics.spec import IntegerArray
 
 # Integers of this many bits are below the field's modulus, so field equations on them hold exactly.
@@ -25,27 +26,36 @@ class LaneBlock:
 
     def add_digits(self, count: int) -> list[Variable]:
         digits = self.block.add_variables(count)
-        negated_presence = -self.presence
         for digit in digits:
-            self.block.require_zero(digit * (digit + negated_presence))
+            # The terms of digit * (digit - presence), without the cost of the operators.
+            square, product = (digit.index, digit.index), (self.presence.index, digit.index)
+            self.block.require_zero(self._create_expression({square: 1, product: MODULUS - 1}))
         return digits
 
     def combine_digits(self, digits: list[Variable], weights: IntegerArray | None = None) -> Expression:
         """Return the sum of `digits` times `weights` (a row per digit; powers of two by default)."""
-        total = Expression(self.block.index, len(self.lanes), {})
         if weights is None:
-            return sum((digit * (1 << index) for index, digit in enumerate(digits)), total)
-        smallest, largest = weights.min(axis=1).tolist(), weights.max(axis=1).tolist()
-        for index, digit in enumerate(digits):
-            if largest[index]:
-                total += digit * (largest[index] if smallest[index] == largest[index] else weights[index])
-        return total
+            return self._create_expression(
+                {(digit.index,): pow(2, index, MODULUS) for index, digit in enumerate(digits)}
+            )
+        terms: dict[Monomial, Coefficient] = {}
+        weights = weights[: len(digits)]
+        extremes = weights.min(axis=1).tolist(), weights.max(axis=1).tolist()
+        for digit, row, smallest, largest in zip(digits, weights.astype(np.uint32), *extremes, strict=True):
+            if smallest < 0 or largest >= MODULUS:
+                raise ValueError(f"weights range from {smallest} to {largest}, expected field elements")
+            if largest:
+                terms[(digit.index,)] = largest if smallest == largest else row
+        return self._create_expression(terms)
 
     def add_alias(self, expression: Expression) -> Variable:
         """Return a new variable that is constrained to equal `expression`."""
         variable = self.block.add_variable()
         self.block.require_zero(expression - variable)
         return variable
+
+    def _create_expression(self, terms: dict[Monomial, Coefficient]) -> Expression:
+        return Expression(self.block.index, self.block.lane_count, terms)
 
 
 def assign_digits(witness: Witness, digits: list[Variable], values: IntegerArray) -> None:
