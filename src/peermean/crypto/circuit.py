@@ -80,6 +80,13 @@ class Block:
     def add_variables(self, count: int) -> list[Variable]:
         return [self.add_variable() for _ in range(count)]
 
+    def derive_variable(self, expression: Expression) -> Variable:
+        """Return a variable that the prover computes from `expression`, which has no derived variable."""
+        variable = self.add_variable()
+        self.definition.derived_variables[variable.index] = len(self.definition.constraints)
+        self.require_zero(expression - variable)
+        return variable
+
     def require_zero(self, expression: Expression) -> None:
         """Constrain `expression` to be zero on every lane."""
         if expression.block_index != self.index:
@@ -104,10 +111,7 @@ class CircuitBuilder:
             raise ValueError(f"offset is {offset}, expected at least 0")
         block = self._blocks[expression.block_index]
         if not all(len(key) == 1 and isinstance(value, int) for key, value in expression.terms.items()):
-            variable = block.add_variable()
-            block.definition.derived_variables[variable.index] = len(block.definition.constraints)
-            block.require_zero(expression - variable)
-            expression = variable
+            expression = block.derive_variable(expression)
         block.definition.outputs.append((offset, expression))
         self._output_end = max(self._output_end, offset + block.lane_count)
 

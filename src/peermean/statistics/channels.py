@@ -131,7 +131,13 @@ class Placement:
         start = 0
         for block in blocks:
             counter_indexes = np.arange(start, start + len(block.lanes)) // self._count_length
-            for index in range(counter_indexes[0], counter_indexes[-1] + 1):
-                counter = block.presence * ((counter_indexes == index) * self._multipliers[index])
-                self._builder.add_output(counter, self._count_offset + start - index * self._count_length)
+            first_index, last_index = int(counter_indexes[0]), int(counter_indexes[-1])
+            # The first counter takes the lanes that the others leave, so it needs no witness row.
+            counters: dict[int, Expression] = {first_index: block.presence}
+            for index in range(first_index + 1, last_index + 1):
+                counters[index] = block.block.derive_variable(block.presence * (counter_indexes == index))
+                counters[first_index] -= counters[index]
+            for index, counter in counters.items():
+                offset = self._count_offset + start - index * self._count_length
+                self._builder.add_output(counter * self._multipliers[index], offset)
             start += len(block.lanes)
