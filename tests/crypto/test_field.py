@@ -108,7 +108,12 @@ def test_extension_arithmetic_matches_reference():
     powers = [[1, 0, 0, 0]]
     for _ in range(99):
         powers.append(multiply_reference(powers[-1], base))
-    assert_congruent(extension.compute_extension_powers(base, 100).T, powers)
+    for count in (1, 16, 17, 32, 33, 48, 100):
+        assert_congruent(extension.compute_extension_powers(base, count).T, powers[:count])
+    largest = np.full(4, MODULUS - 1, np.uint32)
+    assert_congruent(
+        extension.multiply_extension_elements(largest, largest), multiply_reference(largest, largest)
+    )
     exponents = np.array([99, 0, 64, 1], np.uint32)
     assert_congruent(extension.raise_extension_element(base, exponents).T, [powers[i] for i in exponents])
     assert_congruent(

@@ -18,7 +18,17 @@ from peermean.crypto.modular import (
     compile_inline,
     compile_kernel,
 )
-from peermean.crypto.simd import PACK_SIZE, Words, add_words, load_pack, rotate_right, store_pack, xor_words
+from peermean.crypto.simd import (
+    PACK_SIZE,
+    Words,
+    add_words,
+    broadcast_word,
+    gather_pack,
+    load_pack,
+    rotate_right,
+    store_pack,
+    xor_words,
+)
 
 WordVector = NDArray[np.uint32]
 WordMatrix = NDArray[np.uint32]
@@ -114,10 +124,8 @@ def _hash_pack(state: WordMatrix, messages: WordMatrix, column: int, domain: int
     for start in range(0, len(messages), BLOCK_WORD_COUNT):
         end = min(start + BLOCK_WORD_COUNT, len(messages))
         for word in range(BLOCK_WORD_COUNT):
-            if start + word < end:
-                store_pack(state, (BLOCK_WORD_COUNT + word, 0), load_pack(messages, (start + word, column)))
-            else:
-                store_pack(state, (BLOCK_WORD_COUNT + word, 0), 0)
+            pack = load_pack(messages, (start + word, column)) if start + word < end else broadcast_word(0)
+            store_pack(state, (BLOCK_WORD_COUNT + word, 0), pack)
         flags = 0 if start % _CHUNK_WORD_COUNT else _CHUNK_START
         if end == len(messages) or end % _CHUNK_WORD_COUNT == 0:
             flags |= _CHUNK_END | _ROOT
@@ -141,18 +149,19 @@ def hash_columns(messages: WordMatrix, domain: int) -> WordMatrix:
 def hash_rows(prefixes: WordMatrix, suffixes: WordMatrix, domain: int) -> WordMatrix:
     """Return a row with the digest of each row of `prefixes` followed by the same row of `suffixes`."""
     (message_count, prefix_length), suffix_length = prefixes.shape, suffixes.shape[1]
+    if len(suffixes) != message_count:
+        raise ValueError("prefixes and suffixes must have the same number of rows")
     state, columns = create_state(), allocate_matrix(prefix_length + suffix_length, PACK_SIZE)
     digests = np.empty((message_count + PACK_SIZE, DIGEST_WORD_COUNT), np.uint32)
     for first in range(0, message_count, PACK_SIZE):
-        for offset in range(min(PACK_SIZE, message_count - first)):
-            for word in range(prefix_length):
-                columns[word, offset] = prefixes[first + offset, word]
-            for word in range(suffix_length):
-                columns[prefix_length + word, offset] = suffixes[first + offset, word]
+        for word in range(prefix_length):
+            store_pack(columns, (word, 0), gather_pack(prefixes, first, word))
+        for word in range(suffix_length):
+            store_pack(columns, (prefix_length + word, 0), gather_pack(suffixes, first, word))
         _hash_pack(state, columns, 0, domain)
         for offset in range(PACK_SIZE):
             for word in range(DIGEST_WORD_COUNT):
-                digests[first + offset, word] = state[word, offset]
+                digests[np.uint64(first + offset), word] = state[word, offset]
     return digests[:message_count]
 
 

@@ -18,7 +18,6 @@ from peermean.crypto.modular import (
     VECTOR,
     add_multiple,
     compile_kernel,
-    compute_inner_product,
 )
 from peermean.crypto.modular import MODULUS as MODULUS
 from peermean.crypto.simd import PACK_SIZE, load_pack, mask_words, store_words_below
@@ -80,11 +79,11 @@ def compute_inner_products(left: FieldMatrix, right: FieldMatrix) -> FieldMatrix
     """Return the matrix product of `left` and the transpose of `right`."""
     if left.shape[1] != right.shape[1]:
         raise ValueError(f"row lengths differ: {left.shape[1]} and {right.shape[1]}")
-    return _compute_inner_products(np.ascontiguousarray(left), np.ascontiguousarray(right))
+    return np.stack(list(multiply_matrices(right, left.T)), axis=1)
 
 
 def multiply_matrices(left: FieldMatrix, right: FieldMatrix) -> FieldMatrix:
-    """Return the matrix product. Faster than `compute_inner_products` if `right` has long rows."""
+    """Return the matrix product. It is vectorized along the rows of `right`."""
     if left.shape[1] != len(right):
         raise ValueError(f"left has {left.shape[1]} columns, but right has {len(right)} rows")
     return _multiply_matrices(np.ascontiguousarray(left), np.ascontiguousarray(right))
@@ -127,15 +126,6 @@ def _find_maximum(vector: FieldVector) -> np.uint32:
 @compile_kernel(VECTOR, INPUT_VECTOR, INTEGER)
 def _add_multiple(total: FieldVector, vector: FieldVector, factor: int) -> None:
     add_multiple(total, vector, factor)
-
-
-@compile_kernel(INPUT_MATRIX, INPUT_MATRIX)
-def _compute_inner_products(left: FieldMatrix, right: FieldMatrix) -> FieldMatrix:
-    products = np.empty((len(left), len(right)), np.uint32)
-    for left_index in range(len(left)):
-        for right_index in range(len(right)):
-            products[left_index, right_index] = compute_inner_product(left[left_index], right[right_index])
-    return products
 
 
 @compile_kernel(INPUT_MATRIX, INPUT_MATRIX)

@@ -124,12 +124,38 @@ deinterleave_packs = _define_permutation([*range(0, 2 * PACK_SIZE, 2), *range(1,
 
 
 @_define_intrinsic
+def broadcast_word(_typing_context: Any, word: Any) -> Any:
+    def generate_code(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        return _emit_conversion(context, builder, arguments[0], word, _PACK)
+
+    return _PACK(word), generate_code
+
+
+@_define_intrinsic
 def load_pack(_typing_context: Any, array: Any, index: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         pointer = _emit_pointer(context, builder, signature, arguments)
         return builder.load(builder.bitcast(pointer, _VECTOR.as_pointer()), align=1)
 
     return _PACK(array, index), generate_code
+
+
+@_define_intrinsic
+def gather_pack(_typing_context: Any, matrix: Any, _first_row: Any, _column: Any) -> Any:
+    """Load one column of consecutive rows. Rows past the end of `matrix` repeat its last row."""
+
+    def generate_code(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        array = context.make_array(matrix)(context, builder, arguments[0])
+        _, first_row, column = arguments
+        last_row = builder.sub(builder.extract_value(array.shape, 0), first_row.type(1))
+        pack = _VECTOR(None)
+        for offset in range(PACK_SIZE):
+            row = _emit_minimum(builder, builder.add(first_row, first_row.type(offset)), last_row)
+            word = builder.load(cgutils.get_item_pointer(context, builder, matrix, array, [row, column]))
+            pack = builder.insert_element(pack, word, _WORD(offset))
+        return pack
+
+    return _PACK(matrix, types.intp, types.intp), generate_code
 
 
 @_define_intrinsic
