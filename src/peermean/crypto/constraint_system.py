@@ -11,7 +11,6 @@ fingerprint coefficient of a position that belongs to another output.
 
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from functools import cached_property
 from itertools import chain
 
 import numpy as np
@@ -39,7 +38,7 @@ from peermean.crypto.modular import (
     multiply_montgomery,
     multiply_shoup,
 )
-from peermean.crypto.polynomials import interpolate_polynomials
+from peermean.crypto.polynomials import evaluate_polynomials, interpolate_polynomials
 from peermean.crypto.proof_parameters import ProofParameters
 from peermean.crypto.simd import PACK_SIZE, load_pack, store_pack
 
@@ -68,7 +67,7 @@ class _Chunk:
 
 
 class ConstraintSystem:
-    """The term tables and public rows of `blocks`. `digest` identifies the statement."""
+    """The term tables and public polynomials of `blocks`. `digest` identifies the statement."""
 
     def __init__(
         self, blocks: Sequence[BlockDefinition], parameters: ProofParameters, output_length: int
@@ -81,21 +80,17 @@ class ConstraintSystem:
         for chunk in self._chunks:
             compiler.add_chunk(blocks[chunk.block_index], chunk)
         self.constraint_count = compiler.constraint_count
-        self.public_rows = np.frombuffer(b"".join(compiler.public_rows), np.uint32).reshape(-1, row_length)
+        public_rows = np.frombuffer(b"".join(compiler.public_rows), np.uint32).reshape(-1, row_length)
+        self.public_polynomials = interpolate_polynomials(public_rows)
         self._output_offsets = np.array(compiler.output_offsets, np.uint32)
         self._output_terms = np.array(compiler.output_terms, np.uint32).reshape(-1, 4)
         self._constraint_terms = np.array(compiler.constraint_terms, np.uint32).reshape(-1, 4)
         self._derived_rows = compiler.derived_rows
         self._derived_terms = np.array(compiler.derived_terms, np.uint32).reshape(-1, 4)
-        tables = (self.public_rows, self._output_offsets, self._output_terms, self._constraint_terms)
+        tables = (public_rows, self._output_offsets, self._output_terms, self._constraint_terms)
         self.digest = compute_digest(
             "constraint-system", self.row_count, row_length, output_length, *map(encode_vector, tables)
         )
-
-    @cached_property
-    def public_polynomials(self) -> FieldMatrix:
-        """The coefficients of the public rows."""
-        return interpolate_polynomials(self.public_rows)
 
     def build_rows(self, block_values: Sequence[FieldMatrix]) -> FieldMatrix:
         """Split the variables of each block into witness rows, and compute the derived variables."""
@@ -103,7 +98,7 @@ class ConstraintSystem:
         for chunk in self._chunks:
             values = block_values[chunk.block_index][:, chunk.lanes]
             rows[chunk.rows, : values.shape[1]] = values
-        residuals = _evaluate_terms(self._derived_terms, len(self._derived_rows), rows, self.public_rows)
+        residuals = self._evaluate_on_slots(self._derived_terms, len(self._derived_rows), rows)
         rows[self._derived_rows] = add_vectors(rows[self._derived_rows], residuals)
         return rows
 
@@ -113,10 +108,12 @@ class ConstraintSystem:
 
     def evaluate_residuals(self, rows: FieldMatrix) -> FieldMatrix:
         """Evaluate every constraint on every slot of the witness `rows`."""
-        return self.evaluate_constraints(rows, self.public_rows)
+        return self._evaluate_on_slots(self._constraint_terms, self.constraint_count, rows)
 
     def compute_output(self, rows: FieldMatrix) -> FieldVector:
-        segments = _evaluate_terms(self._output_terms, len(self._output_offsets), rows, self.public_rows)
+        segments = _evaluate_terms(
+            self._output_terms, len(self._output_offsets), rows, np.ones_like(rows[:1])
+        )
         output = np.zeros(self.output_length + self.row_length, np.uint32)
         for offset, segment in zip(self._output_offsets.tolist(), segments, strict=True):
             positions = slice(offset, offset + self.row_length)
@@ -127,6 +124,10 @@ class ConstraintSystem:
         """Return the extension elements that combine the rows' fingerprints at `point` into the output's."""
         segment_weights = raise_extension_element(point, self._output_offsets)
         return _accumulate_row_weights(self._output_terms, segment_weights, self.row_count)
+
+    def _evaluate_on_slots(self, terms: FieldMatrix, sum_count: int, rows: FieldMatrix) -> FieldMatrix:
+        public_rows = evaluate_polynomials(self.public_polynomials, 0, self.row_length)
+        return _evaluate_terms(terms, sum_count, rows, public_rows)
 
 
 def _split_blocks(blocks: Sequence[BlockDefinition], row_length: int) -> list[_Chunk]:
