@@ -3,14 +3,14 @@
 import msgspec
 
 from peermean.crypto.hashing import compute_digest
-from peermean.crypto.signatures import verify_signature
+from peermean.crypto.signature_batches import verify_batched_signature
 from peermean.roster import FAULT_BOUND, Roster
 
 RECEIPT_THRESHOLD = 2 * FAULT_BOUND + 1
 
 
 class Receipt(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """An Ed25519 signature of the member with index `signer`."""
+    """A plain or batched Ed25519 signature of the member with index `signer`."""
 
     signer: int
     signature: bytes
@@ -69,7 +69,7 @@ def verify_receipts(
         len(signers) == threshold
         and signers.issubset(roster.neighbors[vertex])
         and all(
-            verify_signature(roster.members[receipt.signer].signing_key, statement, receipt.signature)
+            verify_batched_signature(roster.members[receipt.signer].signing_key, statement, receipt.signature)
             for receipt in receipts
         )
     )

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Any, Protocol
 import msgspec
 
 if TYPE_CHECKING:
+    from peermean.crypto.signature_batches import SignatureBatch
     from peermean.identity import Identity
     from peermean.roster import Roster
     from peermean.statistics.layout import Layout
@@ -121,6 +122,8 @@ class PeerMemory:
         """Members that answer probes but ran into a timeout. No step waits for them until they deliver."""
         self.distrusted_members: dict[int, int] = {}
         """Members whose mixing states are recomputed, with the number of sessions for which that holds."""
+        self.receipt_batches: dict[int, SignatureBatch] = {}
+        """Per neighbor, the latest batch of this member's receipts for it."""
 
     def is_unreliable(self, member: int) -> bool:
         return member in self.late_members or member in self.distrusted_members

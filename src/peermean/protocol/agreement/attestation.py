@@ -15,7 +15,7 @@ from peermean.protocol.certificates import EntryCertificate
 from peermean.protocol.step import Context, ProtocolViolationError
 from peermean.roster import FAULT_BOUND
 
-MAX_CERTIFICATE_BYTES_PER_NEIGHBOR = 128
+MAX_CERTIFICATE_BYTES_PER_NEIGHBOR = 176
 
 
 def compute_attestation(certificate: EntryCertificate | None) -> bytes:

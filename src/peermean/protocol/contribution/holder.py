@@ -11,6 +11,8 @@ from contextlib import contextmanager
 
 import msgspec
 
+from peermean.crypto.hashing import compute_digest
+from peermean.crypto.signature_batches import SignatureBatch
 from peermean.protocol.certificates import (
     Receipt,
     compute_complaint_statement,
@@ -129,10 +131,13 @@ class Holder(Step):
     def _sign_when_durable(
         self, neighbor: int, receipt_type: type[DealingReceipt | EntryReceipt], statement: bytes
     ) -> None:
-        context = self.context
-        context.call_when_durable(
-            lambda: context.send(neighbor, receipt_type(context.identity.sign(statement)))
-        )
+        """Batch the receipts for `neighbor` across sessions, because the same members verify all of them."""
+        context, batches = self.context, self.context.memory.receipt_batches
+        if neighbor not in batches or not batches[neighbor].is_open:
+            batches[neighbor] = SignatureBatch(context.identity.sign)
+        salt = compute_digest("receipt salt", context.identity.signing_seed, statement)
+        get_signature = batches[neighbor].add_digest(statement, salt)
+        context.call_when_durable(lambda: context.send(neighbor, receipt_type(get_signature())))
 
     @contextmanager
     def _complain_on_violation(self, accused: int, subject: str) -> Iterator[None]:

@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 
-from peermean.crypto.signatures import verify_signature
+from peermean.crypto.signature_batches import verify_batched_signature
 from peermean.protocol.certificates import RECEIPT_THRESHOLD, Receipt
 from peermean.protocol.step import ProtocolViolationError
 from peermean.roster import Roster
@@ -26,7 +26,7 @@ class ReceiptCollector:
     def add_signature(self, signer: int, signature: bytes) -> None:
         if self.is_complete or signer in self.receipts:
             return
-        if not verify_signature(self._roster.members[signer].signing_key, self._statement, signature):
+        if not verify_batched_signature(self._roster.members[signer].signing_key, self._statement, signature):
             raise ProtocolViolationError(f"the receipt of member {signer} is invalid")
         self.receipts[signer] = Receipt(signer, signature)
         if self.is_complete:
