@@ -9,16 +9,25 @@ from msgspec.structs import replace
 
 from peermean.protocol import gossip
 from peermean.protocol.clock import PeerState
-from peermean.protocol.frames import Direct, Gossip, GossipOffer, GossipRequest, decode_frame, encode
+from peermean.protocol.frames import (
+    Direct,
+    Gossip,
+    GossipOffer,
+    GossipRequest,
+    RelayAdvice,
+    decode_frame,
+    encode,
+)
 from peermean.protocol.outbox import Outbox
 from peermean.protocol.relay import MAX_HOPS, MAX_RELAYED_BYTES, RETENTION_ROUNDS, Relay
 from peermean.protocol.step import PeerMemory, ProtocolViolationError
 from peermean.testing.simulator import create_members
 
-IDENTITIES, ROSTER = create_members(24, 8, 0)
+MEMBER_COUNT = 200
+IDENTITIES, ROSTER = create_members(MEMBER_COUNT, 8, 0)
 SESSION_ID = bytes(32)
 NEIGHBORS = ROSTER.neighbors[0]
-DISTANT_MEMBER = min(set(range(1, 24)) - set(NEIGHBORS))
+DISTANT_MEMBER = int(ROSTER.get_distances(0).argmax())
 LARGE_BODY = encode(bytes(2 * gossip.MAX_FLOODED_BYTES))
 LARGE_DIGEST = blake3(LARGE_BODY).digest()
 
@@ -90,36 +99,47 @@ def test_outbox_withdraws_a_multicast_from_one_peer_only(member):
     assert member.outbox.list_waiting_peers() == [third]
 
 
-def test_relay_routes_around_a_down_neighbor(member):
+def trace_route(hop, frame):
+    """Return the members that `frame` passes through, from `hop` to its destination."""
+    route = [0, hop]
+    while not (receiver := RecordingMember(hop)).relay.handle_frame(route[-2], frame):
+        [(hop, frame)] = receiver.pop_frames()
+        route.append(hop)
+    assert (hop, frame.source, bytes(frame.body)) == (frame.destination, 0, encode("vote"))
+    return route[1:]
+
+
+def test_relay_covers_two_edges_per_hop(member):
+    for destination in range(1, MEMBER_COUNT):
+        member.relay.send(SESSION_ID, destination, encode("vote"))
+        assert len(trace_route(*member.pop_frames()[0])) == (ROSTER.get_distances(0)[destination] + 1) // 2
+
+
+@pytest.mark.parametrize("is_distrusted", [False, True])
+def test_relay_routes_around_an_unusable_neighbor_and_advises_the_others(member, is_distrusted):
+    member.relay.send(SESSION_ID, ROSTER.get_distances(0).tolist().index(3), encode("vote"))
+    [(first_hop, _)] = member.pop_frames()
+    if is_distrusted:
+        member.memory.distrusted_members[first_hop] = 1
+    else:
+        member.peers[first_hop].is_suspected = True
+    member.relay.handle_round()
+    member.relay.handle_round()
+    resent, *advice = member.pop_frames()
+    assert first_hop not in trace_route(*resent)
+    assert advice == [(neighbor, RelayAdvice((first_hop,))) for neighbor in NEIGHBORS]
+
+
+@pytest.mark.parametrize(("round_count", "resend_count"), [(RETENTION_ROUNDS, 1), (RETENTION_ROUNDS + 1, 0)])
+def test_relay_routes_recent_frames_again_once_on_advice(member, round_count, resend_count):
     member.relay.send(SESSION_ID, DISTANT_MEMBER, encode("vote"))
     [(first_hop, _)] = member.pop_frames()
-    member.peers[first_hop].is_down = True
-    member.relay.send(SESSION_ID, DISTANT_MEMBER, encode("vote"))
-    [(hop, frame)] = member.pop_frames()
-    assert hop != first_hop
-    while not (receiver := RecordingMember(hop)).relay.handle_frame(0, frame):
-        [(hop, frame)] = receiver.pop_frames()
-    assert (hop, frame.source, bytes(frame.body)) == (DISTANT_MEMBER, 0, encode("vote"))
-
-
-def test_relay_avoids_a_distrusted_neighbor(member):
-    member.relay.send(SESSION_ID, DISTANT_MEMBER, encode("vote"))
-    member.memory.distrusted_members[member.sent[0][0]] = 1
-    member.relay.send(SESSION_ID, DISTANT_MEMBER, encode("vote"))
-    assert member.sent[0][0] != member.sent[1][0]
-
-
-@pytest.mark.parametrize(
-    ("live_round_count", "resend_count"), [(RETENTION_ROUNDS, 1), (RETENTION_ROUNDS + 1, 0)]
-)
-def test_relay_routes_recent_frames_of_a_suspected_neighbor_again(member, live_round_count, resend_count):
-    member.relay.send(SESSION_ID, DISTANT_MEMBER, encode("vote"))
-    first_hop, frame = member.sent.pop()
-    for round_count in range(1, live_round_count + 3):
-        member.clock.round_count = round_count
-        member.peers[first_hop].is_suspected = round_count > live_round_count
-        member.relay.handle_round()
-    assert [(hop != first_hop, data) for hop, data in member.sent] == [(True, frame)] * resend_count
+    member.clock.round_count = round_count
+    member.relay.handle_round()
+    for unusable_members in [(first_hop,), (), (first_hop,)]:
+        for neighbor in NEIGHBORS:
+            member.relay.handle_advice(neighbor, RelayAdvice(unusable_members))
+    assert [first_hop in trace_route(*resent) for resent in member.pop_frames()] == [False] * resend_count
 
 
 @pytest.mark.parametrize(
@@ -148,12 +168,23 @@ def test_relay_drops_a_frame_without_remaining_hops(member):
     assert receiver.sent == []
 
 
-def test_each_member_is_sent_one_copy_of_a_large_message():
-    receivers = []
-    for member in map(RecordingMember, range(24)):
+@pytest.mark.parametrize("down_distance", [None, 1, 2])
+def test_each_member_is_sent_one_copy_of_a_large_message_in_half_the_hops(down_distance):
+    distances = ROSTER.get_distances(0).tolist()
+    down_member = down_distance and distances.index(down_distance)
+    deliveries = [(0, 0, None, None)]
+    for hop_count, index, sender, frame in deliveries:
+        if index == down_member:
+            continue
+        assert hop_count <= (distances[index] + 1) // 2 + (down_distance == 2)
+        member = RecordingMember(index)
+        if down_member in member.peers:
+            member.peers[down_member].is_suspected = True
+        assert frame is None or member.broadcaster.accept_gossip(sender, frame)
         member.broadcaster.broadcast(LARGE_BODY, origin=0)
-        receivers += [peer for peer, frame in member.pop_frames() if isinstance(frame, Gossip) and peer != 0]
-    assert sorted(receivers) == list(range(1, 24))
+        copies = [(peer, frame) for peer, frame in member.pop_frames() if isinstance(frame, Gossip)]
+        deliveries.extend((hop_count + 1, peer, index, frame) for peer, frame in copies)
+    assert sorted(index for _, index, _, _ in deliveries) == list(range(MEMBER_COUNT))
 
 
 def test_withheld_message_is_requested_from_each_offerer_until_it_arrives(member):
@@ -163,7 +194,7 @@ def test_withheld_message_is_requested_from_each_offerer_until_it_arrives(member
     for peer in offerers[:2]:
         member.timers.pop()()
         assert member.pop_frames() == [(peer, GossipRequest(SESSION_ID, LARGE_DIGEST))]
-    frame = Gossip(SESSION_ID, origin, Raw(LARGE_BODY))
+    frame = Gossip(SESSION_ID, origin, False, Raw(LARGE_BODY))
     assert [member.broadcaster.accept_gossip(peer, frame) for peer in offerers[:2]] == [True, False]
     member.timers.pop()()
     assert (member.sent, member.timers) == ([], [])
@@ -178,9 +209,11 @@ def test_repeated_request_is_served_once(member):
 
 
 def test_gossip_quota_applies_per_neighbor(member):
-    frames = [Gossip(SESSION_ID, 0, Raw(encode(number))) for number in range(gossip.MAX_DIGESTS_PER_PEER + 1)]
+    frames = [
+        Gossip(SESSION_ID, 0, False, Raw(encode(number))) for number in range(gossip.MAX_DIGESTS_PER_PEER + 1)
+    ]
     assert all(member.broadcaster.accept_gossip(NEIGHBORS[0], frame) for frame in frames[:-1])
     for peer in (NEIGHBORS[0], DISTANT_MEMBER):
-        with pytest.raises(ProtocolViolationError, match="non-neighbor or past the quota"):
+        with pytest.raises(ProtocolViolationError, match="two hops or past the quota"):
             member.broadcaster.accept_gossip(peer, frames[-1])
     assert member.broadcaster.accept_gossip(NEIGHBORS[1], frames[-1])

@@ -88,6 +88,7 @@ class Engine:
             frames.AnnouncementRequest: self._catch_up.handle_announcement_request,
             frames.AnnouncementReply: self._catch_up.handle_announcement_reply,
             frames.ForkRequest: self._catch_up.handle_fork_request,
+            frames.RelayAdvice: self._relay.handle_advice,
             frames.WitnessStore: self._witness.handle_store,
             frames.WitnessAcknowledgement: self._witness.handle_acknowledgement,
             frames.WitnessQuery: self._witness.handle_query,
@@ -336,6 +337,7 @@ class Engine:
         elif peer in self._unsynchronized_neighbors:
             self._unsynchronized_neighbors.remove(peer)
             self._witness.handle_link_restored(peer)
+            self._relay.send_advice(peer)
             self._catch_up.send_inventory(peer)
         self._pool.handle_peer_change(peer)
 

@@ -38,6 +38,8 @@ class Gossip(_Frame, tag=3, frozen=True):
 
     session_id: bytes
     origin: int
+    are_children_served: bool
+    """Whether the receiver's children in the broadcast tree need no copy from it."""
     body: msgspec.Raw
 
 
@@ -61,6 +63,12 @@ class Relayed(_Frame, tag=6, frozen=True):
     remaining_hops: int
     authenticator: bytes
     body: msgspec.Raw
+
+
+class RelayAdvice(_Frame, tag=25, frozen=True):
+    """The sender's neighbors that would not forward a `Relayed` frame."""
+
+    unusable_members: tuple[int, ...]
 
 
 class Poll(_Frame, tag=7, frozen=True):
@@ -149,6 +157,7 @@ Frame = (
     SessionFrame
     | ProbeFrame
     | Relayed
+    | RelayAdvice
     | Close
     | Finished
     | OutcomeRequest

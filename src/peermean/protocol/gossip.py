@@ -1,8 +1,10 @@
-"""Broadcast over neighbor links.
+"""Broadcast over standing links.
 
-A small message goes to every neighbor. A large one goes only to the children in the shortest-path tree from
-its origin, and the other neighbors get its digest. A member whose parent is down or slow requests the message
-from a neighbor that offered it, so each member usually receives one copy and no member can withhold it.
+A message follows the shortest-path tree from its origin, two levels per hop: a member sends it to its
+children and grandchildren, and only the latter continue. A child stands in for a grandchild that is down.
+
+All other neighbors get the message if it is small, and otherwise its digest. A member whose copy is late
+requests one from a neighbor that offered it, so no member can withhold it.
 """
 
 from collections import Counter, defaultdict
@@ -16,7 +18,10 @@ from peermean.protocol.outbox import Outbox
 from peermean.protocol.step import Context, ProtocolViolationError
 
 MAX_FLOODED_BYTES = 1024
+MAX_SHORTCUT_BYTES = 2**20
+"""Sending more than this to the grandchildren together takes longer than the hop that it saves."""
 MAX_DIGESTS_PER_PEER = 8192
+MAX_DIGESTS_PER_TWO_HOP_PEER = 256
 REQUEST_AFTER_TICKS = 1
 
 
@@ -26,6 +31,8 @@ class Broadcaster:
         self._outbox = outbox
         self._holders: defaultdict[bytes, set[int]] = defaultdict(set)
         self._seen_digests: set[bytes] = set()
+        self._digests_served_to_children: set[bytes] = set()
+        self._subtrees: dict[int, dict[int, list[int]]] = {}
         self._forwarded_frames: dict[bytes, bytes] = {}
         self._served_requests: set[tuple[int, bytes]] = set()
         self._missing: dict[bytes, tuple[int, list[int]]] = {}
@@ -38,22 +45,33 @@ class Broadcaster:
             return
         context = self._context
         self._mark_seen(digest)
-        frame = self._forwarded_frames[digest] = encode(Gossip(context.session_id, origin, msgspec.Raw(body)))
-        offer = encode(GossipOffer(context.session_id, origin, digest))
+        gossip = Gossip(context.session_id, origin, are_children_served=False, body=msgspec.Raw(body))
+        frame = self._forwarded_frames[digest] = encode(gossip)
+        subtrees, is_small = self._get_subtrees(origin), len(body) <= MAX_FLOODED_BYTES
+        are_children_served = digest in self._digests_served_to_children
+        if are_children_served:
+            subtrees = {child: members for child, members in subtrees.items() if context.is_suspected(child)}
+        grandchildren = [member for members in subtrees.values() for member in members]
+        if len(grandchildren) * len(body) <= MAX_SHORTCUT_BYTES and (grandchildren or is_small):
+            for member in grandchildren:
+                self._outbox.send_once(member, frame)
+            frame = encode(msgspec.structs.replace(gossip, are_children_served=True))
+        offer, holders = encode(GossipOffer(context.session_id, origin, digest)), self._holders[digest]
         for neighbor in context.neighbors:
-            if neighbor in self._holders[digest]:
+            if neighbor in holders:
                 # The neighbor has the message, but needs the offer again if it restarts.
                 self._outbox.retain(neighbor, Gossip, offer)
-            elif len(body) <= MAX_FLOODED_BYTES or self._find_parent(neighbor, origin) == context.own_index:
-                self._outbox.send(neighbor, Gossip, frame)
             else:
-                self._outbox.send(neighbor, Gossip, offer)
+                needs_copy = is_small or (neighbor in subtrees and not are_children_served)
+                self._outbox.send(neighbor, Gossip, frame if needs_copy else offer)
 
     def accept_gossip(self, peer: int, frame: Gossip) -> bool:
         """Return whether the message in `frame` is new."""
         digest = blake3(memoryview(frame.body)).digest()
         self._record_holder(peer, digest)
         is_new = digest not in self._seen_digests
+        if is_new and frame.are_children_served:
+            self._digests_served_to_children.add(digest)
         self._mark_seen(digest)
         return is_new
 
@@ -68,7 +86,7 @@ class Broadcaster:
             return
         parent = self._find_parent(self._context.own_index, frame.origin)
         self._missing[frame.digest] = (parent, [peer])
-        if parent == peer or self._context.is_suspected(parent):
+        if self._context.is_suspected(parent):
             self._request_message(frame.digest)
         self._schedule_request(frame.digest)
 
@@ -83,6 +101,21 @@ class Broadcaster:
             if self._context.is_suspected(expected_sender):
                 self._request_message(digest)
 
+    def _get_subtrees(self, origin: int) -> dict[int, list[int]]:
+        """Return this member's children in the tree of `origin`, each with its own children."""
+        if origin not in self._subtrees:
+            children = self._list_children(self._context.own_index, origin)
+            self._subtrees[origin] = {child: self._list_children(child, origin) for child in children}
+        return self._subtrees[origin]
+
+    def _list_children(self, member: int, origin: int) -> list[int]:
+        distances = self._context.roster.get_distances(origin).data
+        return [
+            other
+            for other in self._context.roster.neighbors[member]
+            if distances[other] > distances[member] and self._find_parent(other, origin) == member
+        ]
+
     def _find_parent(self, member: int, origin: int) -> int:
         roster = self._context.roster
         distances = roster.get_distances(origin).data
@@ -90,10 +123,18 @@ class Broadcaster:
 
     def _record_holder(self, peer: int, digest: bytes) -> None:
         if digest not in self._holders:
-            if peer not in self._context.neighbors or self._digest_counts[peer] >= MAX_DIGESTS_PER_PEER:
-                raise ProtocolViolationError("gossip from a non-neighbor or past the quota")
+            if self._digest_counts[peer] >= self._get_quota(peer):
+                raise ProtocolViolationError("gossip from beyond two hops or past the quota")
             self._digest_counts[peer] += 1
         self._holders[digest].add(peer)
+
+    def _get_quota(self, peer: int) -> int:
+        context = self._context
+        if peer in context.neighbors:
+            return MAX_DIGESTS_PER_PEER
+        return (
+            MAX_DIGESTS_PER_TWO_HOP_PEER if context.roster.get_distances(context.own_index)[peer] == 2 else 0
+        )
 
     def _mark_seen(self, digest: bytes) -> None:
         self._seen_digests.add(digest)

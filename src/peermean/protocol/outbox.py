@@ -29,6 +29,11 @@ class Outbox:
             else:
                 self._host.send_frame(peer, frame)
 
+    def send_once(self, peer: int, frame: bytes) -> None:
+        """Send `frame` if `peer` is reachable, and do not keep it."""
+        if self._is_reachable(peer):
+            self._host.send_frame(peer, frame)
+
     def retain(self, peer: int, kind: type, frame: bytes) -> None:
         """Keep `frame` for a resend without sending it now."""
         self._retained[kind].append((frame, (peer,)))

@@ -54,7 +54,7 @@ class Context(Protocol):
     def send_to_collector(self, collector: int, message: Message) -> None:
         """Deliver a small `message` that most members send to one collector, authenticated end to end.
 
-        It is relayed over neighbor links and can be lost, until the collector calls `poll_member`.
+        It is relayed over standing links and can be lost, until the collector calls `poll_member`.
         """
 
     def poll_member(self, member: int) -> None:

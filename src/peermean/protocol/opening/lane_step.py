@@ -9,7 +9,6 @@ from collections.abc import Callable
 from functools import partial
 
 from peermean.crypto.field import FieldVector
-from peermean.protocol.contribution.rounds import require_neighbor
 from peermean.protocol.contribution.scheme import get_scheme
 from peermean.protocol.manifest import Manifest
 from peermean.protocol.opening.backlog import Backlog, require_neighborhood
@@ -136,7 +135,8 @@ class LaneOpening(Step):
             self._committees[message.issuer].add_signature(sender, message.signature)
 
     def _handle_release(self, sender: int, message: LaneRelease) -> None:
-        require_neighbor(self.context, sender)
+        if self.context.roster.get_distances(self.context.own_index)[sender] > 2:
+            raise ProtocolViolationError(f"member {sender} is too distant to forward a lane release")
         if not 0 <= message.origin < self.context.roster.member_count:
             raise ProtocolViolationError(f"origin {message.origin} is not a member")
         if self._is_awaited(sender, message):
