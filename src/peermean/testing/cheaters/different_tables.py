@@ -32,12 +32,13 @@ class _Auditor(EagerAuditor):
         distances = context.roster.get_distances(context.own_index)
         distant_vertex = int((distances * self._manifest.dealer_mask).argmax())
         rows = encode_vector(self._forge_rows(candidate, distant_vertex).ravel())
-        neighbor_table = Table(
-            self._view, False, rows, self._sign_statement("table", self._view, False, rows)
-        )
+        first_rows = self._forge_rows(candidate, context.own_index)
+        # As a second attempt on the same sum, this table cannot displace the first one at any member.
+        super().publish_candidate(candidate.vector, is_direct=True)
+        neighbor_table = Table(self._view, True, rows, self._sign_statement("table", self._view, True, rows))
         for neighbor in context.neighbors:
             context.send(neighbor, neighbor_table)
-        self.publish_table(candidate, self._forge_rows(candidate, context.own_index), is_direct=False)
+        self.publish_table(candidate, first_rows, is_direct=False)
 
     def publish(self, message: Message) -> None:
         """Send directly, because the neighbors would forward neither the first table nor its certificate."""
