@@ -115,6 +115,15 @@ def test_reports_wait_only_briefly_for_neighbors_without_an_entry():
     assert len(network.start().run_to_decision(tick_limit=10).counted) == 9
 
 
+def test_member_with_too_few_live_neighbors_is_not_awaited():
+    roster, leader = Network(100).roster, Network(100).get_leader(0)
+    member = int(roster.get_distances(leader).argmax())
+    network = Network(100, absent=roster.neighbors[member][:4])
+    network.remove_entry(member)
+    network.report_ticks[member] = 10_000
+    assert len(network.start().run_to_decision(tick_limit=10).counted) == 95
+
+
 def test_two_suspicions_do_not_end_the_wait():
     network = Network()
     (slow_member,) = pick_followers(network, 1)

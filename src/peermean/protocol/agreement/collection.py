@@ -2,8 +2,9 @@
 
 1. It waits for a quorum of reports, however long that takes.
 2. It waits for each other member until it has the member's report or entry certificate, F + 1 neighbors
-   suspect the member, the member does not answer probes, or `REPORT_TIMEOUT_TICKS` have passed. After a long
-   wait for the quorum, suspicions and probes are ignored, because they date from the outage.
+   suspect the member, too few of its neighbors are unsuspected to certify it, the member does not answer
+   probes, or `REPORT_TIMEOUT_TICKS` have passed. After a long wait for the quorum, suspicions and probes are
+   ignored, because they date from the outage.
    Until `DEALING_DEADLINE_TICKS`, the timeout starts again while an awaited member says that it is still
    dealing. One neighbor that reports load makes a member's clock far slower than the coordinator's.
 3. It fetches the certificate of each used dealing that no entry certificate implies, and drops the users of
@@ -22,7 +23,7 @@ from peermean.protocol.agreement.evidence import EvidenceStore, check_evidence_s
 from peermean.protocol.agreement.messages import EvidenceRequest, ProgressQuery, ProgressReply, Report
 from peermean.protocol.certificates import Entry, Receipt, compute_complaint_statement, verify_receipts
 from peermean.protocol.manifest import AbsenceCause, Accusation, find_dealings_without_entry
-from peermean.protocol.quorum import STALL_TICKS, describe_missing_quorum
+from peermean.protocol.quorum import STALL_TICKS, compute_coverage, describe_missing_quorum
 from peermean.protocol.step import Context, Handlers, ProtocolViolationError, Step
 from peermean.roster import FAULT_BOUND
 
@@ -150,9 +151,10 @@ class ReportCollector(Step):
         if attempt.had_outage:
             missing_members: list[int] = np.flatnonzero(~self._has_reported).tolist()
             return [member for member in missing_members if member not in self._store.entries]
+        is_certifiable = compute_coverage(self.context.roster, self._has_reported | ~self._is_suspected)
         return [
             member
-            for member in np.flatnonzero(~(self._has_reported | self._is_suspected)).tolist()
+            for member in np.flatnonzero(is_certifiable & ~(self._has_reported | self._is_suspected)).tolist()
             if member not in self._store.entries
             and not (member in attempt.polled_members and self.context.is_down(member))
         ]
