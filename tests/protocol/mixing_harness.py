@@ -22,6 +22,7 @@ from peermean.protocol.mixing.messages import MESSAGE_TYPES, MixingState
 from peermean.protocol.mixing_schedule import MAX_CODE, plan_schedule
 from peermean.protocol.step import PeerMemory, ProtocolViolationError
 from peermean.roster import create_local_roster
+from peermean.testing.cheaters._states import InterceptingMixing
 
 DECODER = msgspec.msgpack.Decoder(reduce(operator.or_, MESSAGE_TYPES))
 
@@ -112,6 +113,8 @@ class MemberContext:
 class MixingNetwork:
     """One session. Pass `memories` of an earlier one to continue with what its members remember."""
 
+    context_class = MemberContext
+
     def __init__(
         self, member_count, seed=0, length=24, absent=(), mixing_classes=(), blame_classes=(), memories=None
     ):
@@ -136,7 +139,7 @@ class MixingNetwork:
         self.sent_bytes = Counter()
         self.inboxes = [[] for _ in range(member_count)]
         self.events, self.event_order = [], itertools.count()
-        self.members = [MemberContext(self, i, identity) for i, identity in enumerate(self.identities)]
+        self.members = [self.context_class(self, i, identity) for i, identity in enumerate(self.identities)]
         for member in self.members:
             self.schedule_start(member)
 
@@ -182,7 +185,7 @@ class MixingNetwork:
     def restart_member(self, index):
         self.members[index].is_running = False
         self.detected_members.discard(index)
-        self.members[index] = MemberContext(self, index, self.identities[index])
+        self.members[index] = self.context_class(self, index, self.identities[index])
         self.schedule_start(self.members[index])
         for sender, data in self.inboxes[index]:
             self.schedule_delivery(sender, index, data)
@@ -237,7 +240,7 @@ def add_bias(mixing, state, bias, position=slice(None)):
 
 def create_cheater(change_state):
     """Return a Mixing class that sends `change_state(mixing, peer, state)`."""
-    return type("Cheater", (Mixing,), {"get_outgoing_state": change_state})
+    return type("Cheater", (InterceptingMixing,), {"get_outgoing_state": change_state})
 
 
 Drifter = create_cheater(

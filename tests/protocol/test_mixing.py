@@ -107,6 +107,54 @@ def test_neighbors_do_not_wait_twice_for_a_cheater(cheater_class, session_count)
     assert all(5 not in network.members[index].mixing.streams[5].sources.values() for index in neighbors)
 
 
+def test_overloaded_member_is_trusted_again_when_it_replies():
+    class Overloaded(Staller):
+        def handle_stall_query(self, sender, query):
+            self.context.call_later(20, partial(super().handle_stall_query, sender, query))
+
+    network = MixingNetwork(MEMBER_COUNT, mixing_classes={5: Overloaded}).run_events()
+
+    assert network.list_recomputed_vertices() == [5]
+    assert not any(memory.distrusted_members for memory in network.memories)
+
+
+def test_paused_member_is_trusted_again_when_it_is_suspected():
+    network = MixingNetwork(MEMBER_COUNT)
+    network.crash_member(5, detection_ticks=40)
+    assert any(memory.distrusted_members for memory in network.run_events(39).memories)
+    assert not any(memory.distrusted_members for memory in network.run_events().memories)
+
+
+def find_distant_input(network, vertex):
+    """Return the member that recomputes `vertex`, and a neighbor of `vertex` that is not adjacent to it."""
+    _, recomputer, *others = get_sources(network, vertex)
+    return recomputer, next(index for index in others if index not in network.roster.neighbors[recomputer])
+
+
+def test_recomputation_does_not_wait_for_a_source_that_the_vertex_had_bypassed():
+    network = MixingNetwork(100)
+    recomputer, failed = find_distant_input(network, 5)
+    network.crash_member(failed, detection_ticks=5000)
+    for neighbor in network.roster.neighbors[failed]:
+        network.memories[neighbor].late_members.add(failed)
+    network.call_later(6, partial(network.crash_member, 5, detection_ticks=0))
+    network.run_events(7.1)
+
+    assert network.members[recomputer].mixing.streams[failed].sources
+    assert network.run_events().list_wrong_members() == []
+
+
+def test_false_failure_report_does_not_exclude_a_source():
+    network = MixingNetwork(100)
+    recomputer, reported = find_distant_input(network, 5)
+    network.memories[recomputer].failure_reports[5] = (reported,)
+    network.crash_member(5)
+
+    assert network.run_events().list_wrong_members() == []
+    assert network.list_recomputed_vertices() == [5]
+    assert reported in network.members[recomputer].mixing.streams[reported].sources.values()
+
+
 def test_a_request_does_not_start_a_recomputation():
     network = MixingNetwork(MEMBER_COUNT)
     network.memories[get_sources(network, 5)[-1]].distrusted_members[5] = 1

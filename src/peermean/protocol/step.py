@@ -124,6 +124,8 @@ class PeerMemory:
         """Members whose mixing states are recomputed, with the number of sessions for which that holds."""
         self.receipt_batches: dict[int, SignatureBatch] = {}
         """Per neighbor, the latest batch of this member's receipts for it."""
+        self.failure_reports: dict[int, tuple[int, ...]] = {}
+        """Per member, the `failed_sources` of the last mixing state that was accepted from it."""
 
     def is_unreliable(self, member: int) -> bool:
         return member in self.late_members or member in self.distrusted_members

@@ -93,9 +93,8 @@ class Mixing(Step):
             self._load_value(self.streams[vertex])
             self._advance_replicas()
 
-    def get_outgoing_state(self, peer: int, state: MixingState) -> MixingState | None:
-        """Return what `peer` is sent for the vertex and round of `state`, or None to send nothing."""
-        return state
+    def send_state(self, peers: list[int], state: MixingState) -> None:
+        self.context.multicast(peers, state)
 
     def handle_state(self, sender: int, state: MixingState) -> None:
         if not self.is_started:
@@ -112,6 +111,7 @@ class Mixing(Step):
         except ProtocolViolationError:
             self._fetcher.reject_source(state.vertex, sender)
             raise
+        self.context.memory.failure_reports[sender] = state.failed_sources
         self._publish_state(stream, state.round_index)
         if stream.is_awaited:
             stream.is_awaited = False
@@ -128,7 +128,7 @@ class Mixing(Step):
             return
         for round_index in sorted(stream.sources):
             if round_index >= request.first_round:
-                self._send_state(stream, round_index, [sender])
+                self._send_round(stream, round_index, [sender])
 
     def handle_stall_query(self, sender: int, query: StallQuery) -> None:
         if self._subscriptions.admit_query(sender, query):
@@ -232,10 +232,8 @@ class Mixing(Step):
         if subscribers := self._subscriptions.first_rounds.get(stream.vertex):
             peers = [peer for peer, first_round in subscribers.items() if first_round <= round_index]
             if peers:
-                self._send_state(stream, round_index, peers)
+                self._send_round(stream, round_index, peers)
 
-    def _send_state(self, stream: Stream, round_index: int, peers: list[int]) -> None:
-        state = MixingState(stream.vertex, round_index, stream.get_payload(round_index))
-        for peer in peers:
-            if (outgoing_state := self.get_outgoing_state(peer, state)) is not None:
-                self.context.send(peer, outgoing_state)
+    def _send_round(self, stream: Stream, round_index: int, peers: list[int]) -> None:
+        payload, failed_sources = stream.get_payload(round_index), self._fetcher.list_failed_sources()
+        self.send_state(peers, MixingState(stream.vertex, round_index, payload, failed_sources))

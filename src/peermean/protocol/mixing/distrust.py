@@ -29,6 +29,13 @@ def add_distrusted_members(context: Context, members: Iterable[int], session_cou
         del distrusted[member]
 
 
+def remove_distrusted_member(context: Context, member: int, max_session_count: int) -> None:
+    """Trust `member` again, unless its entry lasts longer than `max_session_count` sessions."""
+    distrusted = context.memory.distrusted_members
+    if member in distrusted and distrusted[member] <= max_session_count:
+        del distrusted[member]
+
+
 def age_distrusted_members(context: Context) -> None:
     """Count one session against every entry, and remove those that expire."""
     distrusted = context.memory.distrusted_members

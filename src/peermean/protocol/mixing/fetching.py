@@ -13,7 +13,13 @@ make all members recompute all neighbors. Two timeouts keep the reaction local:
   wait for the earliest round, so their deadline comes first, and their recomputation unblocks the others.
   Such replacements happen one at a time, at growing intervals.
 
+A member learns that a non-neighbor has failed only by asking it and waiting. Every state therefore names the
+sources that its sender has bypassed. Whoever bypasses that sender in turn subscribes to them too, since the
+report may be stale or false, but does not wait for them.
+
 A source that timed out and then falls behind its replacement is distrusted, so later sessions do not wait.
+That does not apply to one that turns out to be paused or overloaded: a stream that is forwarded for one
+distrusting neighbor takes an extra hop in every round, and the lockstep passes that delay on to everyone.
 """
 
 from collections.abc import Callable
@@ -24,8 +30,9 @@ from peermean.protocol.mixing.distrust import (
     SILENT_SESSION_COUNT,
     STALLER_SESSION_COUNT,
     add_distrusted_members,
+    remove_distrusted_member,
 )
-from peermean.protocol.mixing.messages import StallQuery, StallReply, StreamRequest
+from peermean.protocol.mixing.messages import MAX_FAILED_SOURCES, StallQuery, StallReply, StreamRequest
 from peermean.protocol.mixing.streams import Stream
 from peermean.protocol.step import Context
 
@@ -72,15 +79,17 @@ class StreamFetcher:
         self._start_recomputation = start_recomputation
         self._nonce = context.generate_random_bytes(NONCE_SIZE)
         self._fetches: dict[int, _Fetch] = {}
+        self._bypassed_sources: set[int] = set()
+        self._silent_sources: set[int] = set()
+        """The sources that this session has distrusted for not replying."""
+        self._new_waits: list[tuple[_Fetch, _Wait]] = []
         self._is_check_scheduled = False
         self._last_expired_round = -1
         self._expired_excuse_count = 0
         self._is_expiry_suspended = False
 
     def start_deadlines(self, round_count: int) -> None:
-        for round_index in range(round_count):
-            tick_count = EXCUSE_BASE_TICKS + EXCUSE_TICKS_PER_ROUND * round_index
-            self._context.call_after_idle_ticks(tick_count, partial(self._handle_deadline, round_index))
+        self._context.call_after_idle_ticks(EXCUSE_BASE_TICKS, partial(self._schedule_deadlines, round_count))
 
     def fetch_stream(self, stream: Stream, sources: list[int], is_subscribed: bool) -> None:
         """Start filling `stream`. `is_subscribed` says that the vertex sends its states without a request."""
@@ -105,8 +114,7 @@ class StreamFetcher:
         for wait in list(fetch.overdue_sources.values()):
             if stream.is_complete or stream.next_round >= wait.round_index + DISTRUSTED_LAG_ROUNDS:
                 del fetch.overdue_sources[wait.source]
-                session_count = STALLER_SESSION_COUNT if wait.is_excused else SILENT_SESSION_COUNT
-                add_distrusted_members(self._context, [wait.source], session_count)
+                self._distrust_source(wait)
 
     def reject_source(self, vertex: int, source: int) -> None:
         """Accept no further states of `vertex` from `source`."""
@@ -119,15 +127,27 @@ class StreamFetcher:
 
     def handle_stall_reply(self, sender: int, reply: StallReply) -> None:
         fetch = self._fetches.get(reply.vertex)
-        wait = fetch.wait if fetch else None
+        if fetch is None:
+            return
+        wait = fetch.wait
         if wait is not None and (sender, reply.round_index) == (wait.source, wait.round_index):
             wait.is_excused = True
+        elif sender in fetch.overdue_sources and not fetch.overdue_sources[sender].is_excused:
+            del fetch.overdue_sources[sender]
+        if sender in self._silent_sources:
+            self._restore_trust(sender)
 
     def replace_failed_sources(self) -> None:
         """Replace every source that is known to be down or late."""
         for fetch, wait in self._list_waits():
             if not self._is_responsive(wait.source):
                 self._replace_source(fetch)
+        for source in list(filter(self._context.is_suspected, self._silent_sources)):
+            self._restore_trust(source)
+
+    def list_failed_sources(self) -> tuple[int, ...]:
+        """Return the bypassed sources that this member would still not choose."""
+        return tuple(filter(self._is_failed, self._bypassed_sources))[:MAX_FAILED_SOURCES]
 
     def list_exhausted_vertices(self) -> list[int]:
         """Return the vertices that this member cannot recompute, and for which it has tried every source."""
@@ -137,6 +157,18 @@ class StreamFetcher:
             if fetch.wait is None and not fetch.stream.is_complete and vertex not in self._context.neighbors
         ]
 
+    def _distrust_source(self, wait: _Wait) -> None:
+        context, source = self._context, wait.source
+        if wait.is_excused:
+            add_distrusted_members(context, [source], STALLER_SESSION_COUNT)
+        elif not context.is_suspected(source):
+            self._silent_sources.add(source)
+            add_distrusted_members(context, [source], SILENT_SESSION_COUNT)
+
+    def _restore_trust(self, source: int) -> None:
+        self._silent_sources.remove(source)
+        remove_distrusted_member(self._context, source, SILENT_SESSION_COUNT)
+
     def _list_waits(self) -> list[tuple[_Fetch, _Wait]]:
         fetches = self._fetches.values()
         return [(fetch, fetch.wait) for fetch in fetches if fetch.wait and not fetch.stream.is_complete]
@@ -144,36 +176,53 @@ class StreamFetcher:
     def _is_responsive(self, source: int) -> bool:
         return source not in self._context.memory.late_members and not self._context.is_suspected(source)
 
+    def _is_failed(self, source: int) -> bool:
+        return source in self._context.memory.distrusted_members or not self._is_responsive(source)
+
+    def _is_reported_failed(self, source: int) -> bool:
+        reports = self._context.memory.failure_reports
+        return source not in self._context.neighbors and any(
+            source in reports.get(reporter, ()) for reporter in self._bypassed_sources
+        )
+
     def _choose_source(self, candidates: list[int]) -> int:
-        context = self._context
         for source in candidates:
-            if source == context.own_index:
+            if source == self._context.own_index or not self._is_failed(source):
                 return source
-            if source not in context.memory.distrusted_members and self._is_responsive(source):
-                return source
+            self._bypassed_sources.add(source)
         return candidates[0]
 
     def _replace_source(self, fetch: _Fetch) -> None:
-        fetch.wait = None
-        if not fetch.candidates:
-            return
-        stream, source = fetch.stream, self._choose_source(fetch.candidates)
-        fetch.candidates.remove(source)
-        if source == self._context.own_index:
-            self._start_recomputation(stream.vertex)
-            return
-        wait = fetch.wait = _Wait(source, stream.next_round)
-        self._context.call_after_ticks(
-            FIRST_STATE_TIMEOUT_TICKS, partial(self._check_first_state, fetch, wait)
-        )
-        if source not in fetch.accepted_sources:
-            fetch.accepted_sources.add(source)
-            self._context.send(source, StreamRequest(stream.vertex, stream.next_round, self._nonce))
+        context, stream = self._context, fetch.stream
+        if fetch.wait is not None:
+            self._bypassed_sources.add(fetch.wait.source)
+            fetch.wait = None
+        while fetch.candidates:
+            source = self._choose_source(fetch.candidates)
+            fetch.candidates.remove(source)
+            if source == context.own_index:
+                self._start_recomputation(stream.vertex)
+                return
+            if source not in fetch.accepted_sources:
+                fetch.accepted_sources.add(source)
+                context.send(source, StreamRequest(stream.vertex, stream.next_round, self._nonce))
+            if not (fetch.candidates and self._is_reported_failed(source)):
+                self._start_wait(fetch, source)
+                return
+            self._bypassed_sources.add(source)
 
-    def _check_first_state(self, fetch: _Fetch, wait: _Wait) -> None:
-        """Query a source that has sent nothing at all. Unlike the periodic check, this runs under load."""
-        if fetch.is_pending(wait) and not wait.is_queried:
-            self._query_source(fetch, wait)
+    def _start_wait(self, fetch: _Fetch, source: int) -> None:
+        fetch.wait = _Wait(source, fetch.stream.next_round)
+        if not self._new_waits:
+            self._context.call_after_ticks(FIRST_STATE_TIMEOUT_TICKS, self._check_first_states)
+        self._new_waits.append((fetch, fetch.wait))
+
+    def _check_first_states(self) -> None:
+        """Query the sources that have sent nothing. Unlike the periodic check, this runs under load."""
+        for fetch, wait in self._new_waits:
+            if fetch.is_pending(wait) and not wait.is_queried:
+                self._query_source(fetch, wait)
+        self._new_waits.clear()
 
     def _replace_overdue_source(self, fetch: _Fetch, wait: _Wait) -> None:
         fetch.overdue_sources[wait.source] = wait
@@ -209,6 +258,13 @@ class StreamFetcher:
 
     def _allow_expiry(self, wait: _Wait) -> None:
         wait.can_expire = True
+
+    def _schedule_deadlines(self, round_count: int) -> None:
+        self._handle_deadline(0)
+        for round_index in range(1, round_count):
+            self._context.call_after_idle_ticks(
+                EXCUSE_TICKS_PER_ROUND * round_index, partial(self._handle_deadline, round_index)
+            )
 
     def _handle_deadline(self, round_index: int) -> None:
         self._last_expired_round = max(self._last_expired_round, round_index)

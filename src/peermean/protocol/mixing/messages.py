@@ -1,8 +1,12 @@
 """Messages of mixing and blame. Tags 70 to 89."""
 
+from typing import Annotated
+
 import msgspec
 
 from peermean.protocol.step import Message
+
+MAX_FAILED_SOURCES = 8
 
 
 class MixingState(Message, tag=70, frozen=True):
@@ -11,6 +15,8 @@ class MixingState(Message, tag=70, frozen=True):
     vertex: int
     round_index: int
     payload: bytes
+    failed_sources: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_FAILED_SOURCES)] = ()
+    """Sources that the sender has had to bypass. Whoever replaces the sender need not wait for them again."""
 
 
 class StreamRequest(Message, tag=71, frozen=True):

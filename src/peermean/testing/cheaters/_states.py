@@ -7,7 +7,18 @@ from peermean.protocol.mixing.consensus import Mixing
 from peermean.protocol.mixing.messages import MixingState
 
 
-class BiasedMixing(Mixing):
+class InterceptingMixing(Mixing):
+    def get_outgoing_state(self, peer: int, state: MixingState) -> MixingState | None:
+        """Return what `peer` is sent for the vertex and round of `state`, or None to send nothing."""
+        raise NotImplementedError
+
+    def send_state(self, peers: list[int], state: MixingState) -> None:
+        for peer in peers:
+            if (outgoing_state := self.get_outgoing_state(peer, state)) is not None:
+                self.context.send(peer, outgoing_state)
+
+
+class BiasedMixing(InterceptingMixing):
     """Adds `choose_bias` to the codes at `biased_positions` of every state that it sends."""
 
     biased_positions = slice(None)
