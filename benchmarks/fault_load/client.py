@@ -129,7 +129,8 @@ class Owner:
         for state in listed:
             if state.id not in sessions:
                 self._context.add_session(state.id, await self._fetch_body("GET", f"/{state.id}/spec"))
-        missing = map(ListedSession, sessions.keys() - {state.id for state in listed})
+        expected_ids = (self._states or sessions).keys()  # The previous process may have known any session.
+        missing = map(ListedSession, expected_ids - {state.id for state in listed})
         for state in (*listed, *missing):
             # The reason for a delay changes often, so only the first one is recorded.
             key = (
