@@ -12,7 +12,7 @@ from collections.abc import Collection, Iterator
 
 from benchmarks.fault_load import record
 from benchmarks.fault_load.workload import PlannedSession, plan_sessions
-from peermean.testing.history import History, SubmissionAttempt, Violation
+from peermean.testing.history import History, Violation
 
 
 class RecordChecker:
@@ -31,7 +31,6 @@ class RecordChecker:
         self._bodies: dict[str, bytes] = {}
         self._digests: defaultdict[str, set[str]] = defaultdict(set)
         self._last_answers: dict[tuple[int, str], str | None] = {}
-        self._last_attempts: dict[int, SubmissionAttempt] = {}
         self._violations: list[Violation] = []
         for event in self.events:
             self._index_event(event)
@@ -63,7 +62,7 @@ class RecordChecker:
 
     def _record_submission(self, member: int, session_id: str, version: int) -> None:
         submission = self.sessions[session_id].get_market(version).get_submission(member)
-        self._last_attempts[member] = self.history.record_submission(member, session_id, submission)
+        self.history.record_submission(member, session_id, submission)
 
     def _replay_event(self, event: record.Event) -> None:
         history = self.history
@@ -73,8 +72,9 @@ class RecordChecker:
                 self._last_answers[member, session_id] = reason
             case record.SubmissionRequest(member, session_id, version):
                 self._record_submission(member, session_id, version)
-            case record.SubmissionReply(member, http_status, locking_id):
-                self._last_attempts[member].response = "accepted" if http_status == 200 else "rejected"
+            case record.SubmissionReply(member, session_id, http_status, locking_id):
+                attempt = history.sessions[session_id].attempts[member][-1]
+                attempt.response = "accepted" if http_status == 200 else "rejected"
                 if locking_id is not None:
                     history.record_lock_conflict(member, locking_id)
             case record.Result(member, session_id, digest):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import random
 import re
+from collections.abc import Awaitable
 from http import HTTPStatus
 
 import aiohttp
@@ -103,18 +104,16 @@ class Owner:
         interval_seconds = ORGANIZER_POLL_SECONDS if self._member == ORGANIZER else POLL_SECONDS
         while True:
             await asyncio.sleep(interval_seconds * random.uniform(0.5, 1.5))
-            try:
-                await self._poll_node()
-            except* NoAnswerError:
-                pass
+            await _attempt_request(self._poll_node())
 
     async def _poll_node(self) -> None:
         listed = await self._list_sessions()
         if self._member == ORGANIZER:
             await self._organize_sessions(listed)
-        for state in listed:
-            if state.status == "open" and not state.has_input and state.id not in self._submitted_ids:
-                await self._submit_files(state.id)
+        async with asyncio.TaskGroup() as tasks:
+            for state in listed:
+                if state.status == "open" and not state.has_input and state.id not in self._submitted_ids:
+                    tasks.create_task(_attempt_request(self._submit_files(state.id)))
         if self._member in self._context.plan.strategies:
             return
         deadline_seconds = self._context.recorder.get_seconds() + POLL_SECONDS  # Reads must not delay writes.
@@ -154,11 +153,11 @@ class Owner:
                     session.number not in listed_numbers
                     and now_seconds >= session.wave * settings.wave_seconds
                 ):
-                    tasks.create_task(self._announce_session(session))
+                    tasks.create_task(_attempt_request(self._announce_session(session)))
             for state in listed:
                 close_seconds = settings.get_close_seconds(context.sessions[state.id].wave)
                 if state.status == "open" and now_seconds >= close_seconds:
-                    tasks.create_task(self._close_session(state.id))
+                    tasks.create_task(_attempt_request(self._close_session(state.id)))
 
     async def _announce_session(self, session: PlannedSession) -> None:
         body = await self._fetch_body("POST", "", session.document)
@@ -180,7 +179,9 @@ class Owner:
         self._write_event(record.SubmissionRequest(self._member, session_id, version))
         status, body = await self._send_request("PUT", f"/{session_id}/input", content, HTTPStatus.CONFLICT)
         named_ids = set(re.findall("[0-9a-f]{64}", body.decode())) - {session_id}
-        self._write_event(record.SubmissionReply(self._member, status, min(named_ids, default=None)))
+        self._write_event(
+            record.SubmissionReply(self._member, session_id, status, min(named_ids, default=None))
+        )
 
     async def _read_answer(self, state: ListedSession) -> None:
         context, session = self._context, self._context.sessions[state.id]
@@ -194,8 +195,7 @@ class Owner:
             outcome = await self._fetch_body("GET", f"/{state.id}/outcome")
             self._write_event(record.Certificate(self._member, state.id, self._verify_outcome(outcome)))
         if self._member == session.correcting_members[0]:
-            with contextlib.suppress(NoAnswerError):
-                await self._submit_file(state.id, LATE_VERSION)
+            await _attempt_request(self._submit_file(state.id, LATE_VERSION))
         self._answered_ids.add(state.id)
 
     def _verify_outcome(self, outcome: bytes) -> str:
@@ -225,3 +225,9 @@ class Owner:
         if status != HTTPStatus.SERVICE_UNAVAILABLE:
             self._write_event(record.NodeError(self._member, f"{method} {url} returned {status}: {body!r}"))
         raise NoAnswerError(f"{method} {url} returned {status}")
+
+
+async def _attempt_request(request: Awaitable[None]) -> None:
+    """Ignore a missing answer, because the next poll shows whether the request must be repeated."""
+    with contextlib.suppress(NoAnswerError):
+        await request

@@ -58,9 +58,10 @@ class SubmissionRequest(Event):
 
 
 class SubmissionReply(Event):
-    """Answers the member's last request. `locking_id` is another session that the error message names."""
+    """`locking_id` is another session that the error message names."""
 
     member: int
+    session_id: str
     http_status: int
     locking_id: str | None
 

@@ -87,7 +87,6 @@ def _summarize_values(values: list[float]) -> list[float]:
 def _count_replies(checker: RecordChecker) -> Counter[str]:
     counters: Counter[str] = Counter()
     read_results: set[tuple[int, str]] = set()
-    submitted_kinds: dict[int, str] = {}
     for event in checker.events:
         match event:
             case record.Result(member, session_id):
@@ -97,12 +96,10 @@ def _count_replies(checker: RecordChecker) -> Counter[str]:
                 counters["certificate"] += 1
             case record.Status(status="delayed"):
                 counters["delayed"] += 1
-            case record.SubmissionRequest(member, session_id):
-                submitted_kinds[member] = checker.sessions[session_id].kind
-            case record.SubmissionReply(_, http_status, None):
+            case record.SubmissionReply(_, _, http_status, None):
                 counters[f"submission {http_status}"] += 1
-            case record.SubmissionReply(member):
-                kind = submitted_kinds[member]
+            case record.SubmissionReply(_, session_id):
+                kind = checker.sessions[session_id].kind
                 counters[f"lock on {kind if kind.startswith('repeated') else 'fresh data'}"] += 1
     return counters
 

@@ -10,13 +10,21 @@ from functools import cached_property
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from peermean.statistics.spec import SessionSpec, decode_spec
 from peermean.testing.cluster_plan import LOOPBACK_HOST, ClusterPlan, create_plan
 from peermean.testing.freight import CENTS_PER_DOLLAR, MAX_VOLUME, Market, generate_market
 
 ORGANIZER = 0
-SESSION_KINDS = {1: "linked prices", 2: "ranks", 3: "tabulated prices", 4: "prices", 24: "prices"}
+SESSION_KINDS = {
+    1: "linked prices",
+    2: "ranks",
+    3: "tabulated prices",
+    4: "prices",
+    5: "thin lanes",
+    24: "prices",
+}
 """By index in a wave. The other sessions publish only the mean."""
 LATE_VERSION = 2
 """The version of a file that is submitted after the close."""
@@ -102,6 +110,10 @@ def plan_sessions(settings: Settings) -> list[PlannedSession]:
     ) -> None:
         number = len(sessions)
         market = market or generate_market(settings.nodes, settings.lanes, generator.getrandbits(32))
+        if kind == "thin lanes":  # A large alliance otherwise has almost no withheld lane.
+            market = replace(
+                market, lane_popularity=market.lane_popularity * np.geomspace(1, 0.01, settings.lanes)
+            )
         correcting = generator.sample(members, max(round(CORRECTING_SHARE * settings.nodes), 3))
         sessions.append(
             PlannedSession(number, wave, kind, period or str(number), market, submitters, correcting)

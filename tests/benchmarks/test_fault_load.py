@@ -144,7 +144,7 @@ def test_forgotten_session_is_excused_only_by_a_disk_loss(records):
 
 def test_acknowledged_correction_after_the_result_is_reported(records):
     request = record.SubmissionRequest(0, get_organizer_result(records).session_id, 2)
-    append_events(records, request, record.SubmissionReply(0, 200, None))
+    append_events(records, request, record.SubmissionReply(0, request.session_id, 200, None))
     assert list_failed_checks(records) == ["exactness"]
 
 
@@ -152,7 +152,7 @@ def test_lock_of_a_refused_session_is_reported(records):
     statuses = select_events(records[0], record.Status)
     refused_id = next(event.session_id for event in statuses if event.status == "refused")
     request = record.SubmissionRequest(0, get_organizer_result(records).session_id, 0)
-    append_events(records, request, record.SubmissionReply(0, 409, refused_id))
+    append_events(records, request, record.SubmissionReply(0, request.session_id, 409, refused_id))
     assert list_failed_checks(records) == ["release"]
 
 
