@@ -25,6 +25,7 @@ from peermean.protocol.certificates import (
 from peermean.protocol.quorum import get_leader
 from peermean.protocol.step import PeerMemory, ProtocolViolationError
 from peermean.roster import Policy, create_local_roster
+from tests.protocol.harness_context import HarnessContext
 
 SESSION_ID = bytes(range(32))
 DETECTION_TICKS = 4
@@ -69,15 +70,11 @@ class TableContribution:
         return self.dealings.get((dealer, digest))
 
 
-class MemoryContext:
+class MemoryContext(HarnessContext):
     """One incarnation of a member. Its unsynced writes and its timers die with it."""
 
     def __init__(self, network, index):
-        self.network = network
-        self.roster = network.roster
-        self.identity = network.identities[index]
-        self.own_index = index
-        self.neighbors = self.roster.neighbors[index]
+        super().__init__(network, index, network.identities[index])
         self.session_id = SESSION_ID
         self.rotation_seed = network.rotation_seed
         self.memory = PeerMemory()
@@ -104,10 +101,6 @@ class MemoryContext:
         self.sent.append((type(message), packet))
         self.network.message_counts[type(message).__name__] += 1
         self.network.transmit(self.own_index, *packet)
-
-    def multicast(self, peers, message):
-        for peer in peers:
-            self.send(peer, message)
 
     def withdraw(self, message_type, peer=None):
         self.sent = [
@@ -151,14 +144,8 @@ class MemoryContext:
     def is_down(self, peer):
         return peer in self.network.detected_down[self.own_index]
 
-    def call_after_idle_ticks(self, tick_count, callback):
-        self.call_after_ticks(tick_count, callback)
-
     def call_after_ticks(self, tick_count, callback):
         self.network.schedule(tick_count, lambda: self.is_alive and callback())
-
-    def call_soon(self, callback):
-        self.call_after_ticks(0, callback)
 
     def store(self, key, value):
         self.unsynced[key] = value

@@ -21,6 +21,7 @@ from peermean.roster import create_local_roster
 from peermean.statistics.layout import BLINDING_GROUP, PUBLIC_GROUP, build_layout
 from peermean.statistics.spec import decode_spec
 from peermean.testing.freight import generate_market
+from tests.protocol.harness_context import HarnessContext
 
 SESSION_ID = b"s" * 32
 ROTATION_SEED = b"r" * 32
@@ -60,15 +61,11 @@ def mutate_message(value, generator):
     return (*value[:index], mutate_message(value[index], generator), *value[index + 1 :])
 
 
-class Member:
+class Member(HarnessContext):
     """The `Context` of one member, and its steps."""
 
     def __init__(self, network, index, storage):
-        self.network = network
-        self.roster = network.roster
-        self.identity = network.identities[index]
-        self.own_index = index
-        self.neighbors = self.roster.neighbors[index]
+        super().__init__(network, index, network.identities[index])
         self.session_id = SESSION_ID
         self.rotation_seed = ROTATION_SEED
         self.layout = network.layout
@@ -78,7 +75,6 @@ class Member:
         self.report_ticks = []
         self.opened_vertices = []
         self.lane_evidence = None
-        self.observations = []
         contribution_class = network.contribution_classes.get(index, contribution.Contribution)
         self.contribution = contribution_class(self, lambda: self.report_ticks.append(network.now))
         self.opening = opening.Opening(self, self.opened_vertices.append)
@@ -86,34 +82,14 @@ class Member:
         self.steps = (*self.contribution.steps, self.opening, self.lane_opening)
         self.handlers = {key: handler for step in self.steps for key, handler in step.get_handlers().items()}
 
-    def send(self, peer, message):
-        self.network.send_message(self.own_index, peer, message)
-
-    def multicast(self, peers, message):
-        for peer in peers:
-            self.send(peer, message)
-
     def withdraw(self, message_type, peer=None):
         pass
-
-    def broadcast(self, message, origin):
-        for neighbor in self.neighbors:
-            self.send(neighbor, message)
 
     def is_down(self, peer):
         return peer in self.network.down_members
 
-    def is_suspected(self, peer):
-        return self.is_down(peer)
-
-    def call_after_idle_ticks(self, tick_count, callback):
-        self.call_after_ticks(tick_count, callback)
-
     def call_after_ticks(self, tick_count, callback):
         self.network.schedule_event(tick_count, partial(self._run_callback, callback))
-
-    def call_soon(self, callback):
-        self.call_after_ticks(0, callback)
 
     def store(self, key, value):
         self.storage[key] = value
@@ -127,12 +103,6 @@ class Member:
     def call_when_witnessed(self, callback):
         if self.is_witnessed:
             self.call_after_ticks(0.5, callback)
-
-    def generate_random_bytes(self, size):
-        return self.network.random.randbytes(size)
-
-    def record_observation(self, member, description):
-        self.observations.append((member, description))
 
     def _run_callback(self, callback):
         if self.network.members[self.own_index] is self and not self.is_down(self.own_index):

@@ -23,6 +23,7 @@ from peermean.protocol.mixing_schedule import MAX_CODE, plan_schedule
 from peermean.protocol.step import PeerMemory, ProtocolViolationError
 from peermean.roster import create_local_roster
 from peermean.testing.cheaters._states import InterceptingMixing
+from tests.protocol.harness_context import HarnessContext
 
 DECODER = msgspec.msgpack.Decoder(reduce(operator.or_, MESSAGE_TYPES))
 
@@ -34,18 +35,13 @@ def create_alliance(member_count):
     return create_local_roster(identities, addresses), identities
 
 
-class MemberContext:
+class MemberContext(HarnessContext):
     def __init__(self, network, index, identity):
-        self.network = network
-        self.roster = network.roster
-        self.identity = identity
-        self.own_index = index
-        self.neighbors = network.roster.neighbors[index]
+        super().__init__(network, index, identity)
         self.session_id = self.rotation_seed = network.rotation_seed
         self.layout = SimpleNamespace(length=network.length)
         self.memory = network.memories[index]
         self.opened_vertices = set()
-        self.observations = []
         self.is_running = True
         self.mixing = network.mixing_classes.get(index, Mixing)(self, self.get_value, self.record_result)
         self.blame = network.blame_classes.get(index, Blame)(self, self.mixing)
@@ -61,13 +57,6 @@ class MemberContext:
     def record_result(self, result):
         self.network.finish_ticks[self.own_index] = self.network.now_ticks
 
-    def send(self, peer, message):
-        self.network.send_message(self.own_index, peer, message)
-
-    def multicast(self, peers, message):
-        for peer in peers:
-            self.send(peer, message)
-
     def send_to_collector(self, collector, message):
         if self.own_index in self.network.unrelayed_members:
             self.network.unrelayed_messages[self.own_index] = message
@@ -78,18 +67,8 @@ class MemberContext:
         if member in self.network.unrelayed_messages:
             self.network.send_message(member, self.own_index, self.network.unrelayed_messages.pop(member))
 
-    def broadcast(self, message, origin):
-        for neighbor in self.neighbors:
-            self.send(neighbor, message)
-
     def is_down(self, peer):
         return peer in self.network.detected_members
-
-    def is_suspected(self, peer):
-        return self.is_down(peer)
-
-    def call_after_idle_ticks(self, tick_count, callback):
-        self.call_after_ticks(tick_count, callback)
 
     def call_after_ticks(self, tick_count, callback):
         self.call_later(math.floor(tick_count) + 1, callback)
@@ -100,14 +79,8 @@ class MemberContext:
     def call_later(self, tick_count, callback):
         self.network.call_later(tick_count, lambda: self.is_running and callback())
 
-    def generate_random_bytes(self, size):
-        return self.network.random.randbytes(size)
-
     def extend_lifetime(self, tick_count):
         pass
-
-    def record_observation(self, member, description):
-        self.observations.append((member, description))
 
 
 class MixingNetwork:

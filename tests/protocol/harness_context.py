@@ -1,0 +1,38 @@
+"""The part of `Context` that the in-memory networks of the step tests share."""
+
+
+class HarnessContext:
+    """A subclass provides `is_down` and `call_after_ticks`."""
+
+    def __init__(self, network, index, identity):
+        self.network = network
+        self.roster = network.roster
+        self.identity = identity
+        self.own_index = index
+        self.neighbors = self.roster.neighbors[index]
+        self.observations = []
+
+    def send(self, peer, message):
+        self.network.send_message(self.own_index, peer, message)
+
+    def multicast(self, peers, message):
+        for peer in peers:
+            self.send(peer, message)
+
+    def broadcast(self, message, origin):
+        self.multicast(self.neighbors, message)
+
+    def is_suspected(self, peer):
+        return self.is_down(peer)
+
+    def call_after_idle_ticks(self, tick_count, callback):
+        self.call_after_ticks(tick_count, callback)
+
+    def call_soon(self, callback):
+        self.call_after_ticks(0, callback)
+
+    def generate_random_bytes(self, size):
+        return self.network.random.randbytes(size)
+
+    def record_observation(self, member, description):
+        self.observations.append((member, description))
