@@ -75,8 +75,6 @@ class SessionContext:
         self._polling_collectors: set[int] = set()
         self._polled_members: set[int] = set()
         self._deferred_callbacks: dict[object, Callback] = {}
-        self._last_sent: tuple[Message, bytes, str] | None = None
-        """A message for several peers is encoded once, and their queues share its frame."""
         self._has_ended = False
 
     def end(self) -> None:
@@ -93,14 +91,10 @@ class SessionContext:
         if self.own_index in peers:
             self.call_soon(partial(self._dispatch, self.own_index, message))
             peers = tuple(peer for peer in peers if peer != self.own_index)
-        if not peers:
-            return
-        if self._last_sent is None or self._last_sent[0] is not message:
+        if peers:
             frame = self._direct_prefix + encode(message)  # Unlike `encode`, it does not overallocate.
-            self._last_sent = (message, frame, f"bytes_{type(message).__name__}")
-        _, frame, counter_name = self._last_sent
-        self._services.counters[counter_name] += len(frame) * len(peers)
-        self.outbox.multicast(peers, type(message), frame)
+            self._services.counters[f"bytes_{type(message).__name__}"] += len(frame) * len(peers)
+            self.outbox.multicast(peers, type(message), frame)
 
     def withdraw(self, message_type: type[Message], peer: int | None = None) -> None:
         self.outbox.withdraw(message_type, peer)
