@@ -102,7 +102,7 @@ def measure_seconds_until_suspected(host):
     """Neighbor 1 falls silent while frames are expected, and answers right after it is suspected."""
     started_at = host.simulation.now_seconds
     del host.load_levels[1]
-    host.clock.deadlines.expect_frames()
+    host.clock.deadlines.expect_frames(2)
     host.simulation.run_until(lambda: host.clock.peers[1].is_suspected, step_seconds=0.002)
     host.load_levels[1] = 0
     host.deliver_reply(1, 0)
@@ -114,6 +114,19 @@ def test_silent_neighbor_is_suspected_within_one_round_while_frames_are_expected
     assert not any(state.is_suspected for state in host.clock.peers.values())
 
 
+@pytest.mark.parametrize("peer", [1, 20])
+def test_peer_is_suspected_within_one_round_of_the_last_expected_frame(host, peer):
+    host.load_levels[peer] = 0
+    host.clock.watch_peer(peer)
+    host.clock.deadlines.expect_frames(2)
+    host.run_for(0.01)
+    host.clock.record_frame(peer)
+    host.clock.deadlines.expect_frames(peer)
+    del host.load_levels[peer]
+    host.run_for(ACTIVE_INTERVAL_SECONDS)
+    assert host.clock.peers[peer].is_suspected
+
+
 def test_false_suspicions_raise_the_threshold_of_suspicion_for_a_while(host):
     durations = [measure_seconds_until_suspected(host) for _ in range(4)]
     assert durations[-1] > 3 * durations[0]
@@ -123,7 +136,7 @@ def test_false_suspicions_raise_the_threshold_of_suspicion_for_a_while(host):
 
 def test_member_that_is_cut_off_suspects_nobody(host):
     host.load_levels = {1: 0, 2: 0}
-    host.clock.deadlines.expect_frames()
+    host.clock.deadlines.expect_frames(2)
     host.run_for(2)
     assert not any(state.is_suspected for state in host.clock.peers.values())
 

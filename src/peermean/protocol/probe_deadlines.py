@@ -31,6 +31,7 @@ class _Timing:
     heard_at_seconds: float = -math.inf
     probed_at_seconds: float | None = None
     min_round_trip_seconds: float | None = None
+    is_expected: bool = False
 
 
 class ProbeDeadlines:
@@ -47,11 +48,12 @@ class ProbeDeadlines:
         self._neighbors = neighbors
         self._request_probe = request_probe
         self._on_overdue = on_overdue
-        self._timings = {neighbor: _Timing() for neighbor in neighbors}
+        self._timings = {neighbor: _Timing(is_expected=True) for neighbor in neighbors}
         self._pending_peers: set[int] = set()
         self._peak_delay_seconds = 0.0
         self._peak_at_seconds = 0.0
         self._is_silence_check_scheduled = False
+        self._needs_next_silence_check = False
         self._is_deadline_check_scheduled = False
 
     def record_frame(self, peer: int) -> None:
@@ -81,24 +83,34 @@ class ProbeDeadlines:
         self._pending_peers.discard(peer)
         del self._timings[peer]
 
-    def expect_frames(self) -> None:
-        """Note that every neighbor should send a frame soon, and probe those that do not."""
-        if not self._is_silence_check_scheduled:
-            self._is_silence_check_scheduled = True
-            now_seconds = self._host.get_unix_seconds()
-            self._host.call_later(
-                SILENCE_SECONDS + self._get_delay_seconds() / 2, lambda: self._probe_neighbors(now_seconds)
-            )
+    def expect_frames(self, sender: int) -> None:
+        """Note that `sender` and every neighbor should send a frame soon, and probe those that do not."""
+        if timing := self._timings.get(sender):
+            timing.is_expected = True
+        if self._is_silence_check_scheduled:
+            # That check misses a peer that was heard early in its interval and has been silent since.
+            self._needs_next_silence_check = True
+        else:
+            self._schedule_silence_check()
+
+    def _schedule_silence_check(self) -> None:
+        self._is_silence_check_scheduled, self._needs_next_silence_check = True, False
+        now_seconds = self._host.get_unix_seconds()
+        self._host.call_later(
+            SILENCE_SECONDS + self._get_delay_seconds() / 2, lambda: self._probe_silent_peers(now_seconds)
+        )
 
     def _get_delay_seconds(self) -> float:
         age_seconds = abs(self._host.get_unix_seconds() - self._peak_at_seconds)
         return self._peak_delay_seconds * math.exp2(-age_seconds / DELAY_HALF_LIFE_SECONDS)
 
-    def _probe_neighbors(self, silent_since_seconds: float) -> None:
+    def _probe_silent_peers(self, silent_since_seconds: float) -> None:
         self._is_silence_check_scheduled = False
-        for neighbor in self._neighbors:
-            if self._timings[neighbor].heard_at_seconds <= silent_since_seconds:
-                self._request_probe(neighbor)
+        for peer, timing in self._timings.items():
+            if timing.is_expected and timing.heard_at_seconds <= silent_since_seconds:
+                self._request_probe(peer)
+        if self._needs_next_silence_check:
+            self._schedule_silence_check()
 
     def _compute_deadlines(self) -> dict[int, float]:
         allowance_seconds = MARGIN_SECONDS + DELAY_FACTOR * self._get_delay_seconds()

@@ -130,7 +130,7 @@ class Session:
 
     def handle_frame(self, peer: int, frame: SessionFrame | Relayed) -> None:
         if self.phase == "mixing":
-            self._services.clock.deadlines.expect_frames()
+            self._services.clock.deadlines.expect_frames(peer)
         broadcaster = self.context.broadcaster
         if isinstance(frame, _MESSAGE_FRAMES):
             self.dispatch(peer, decode_message(frame.body))
