@@ -1,4 +1,5 @@
 import io
+import socket
 from pathlib import Path
 
 import httpx
@@ -228,3 +229,20 @@ def test_every_operation_answers_as_the_openapi_description_says(clients, http, 
             failure = http.request(method, path.format(id="00"), **arguments)
             assert failure.status_code == 404
             validate(failure.json(), operation["responses"]["default"]["content"])
+
+
+def test_slow_upload_does_not_replace_a_later_acknowledged_one(cluster, clients):
+    session_id = clients[0].create_session(create_spec("overtaken"))
+    node, body = cluster.nodes[0], b"lane,cost\nCHI-ATL,4111\n"
+    url = httpx.URL(node.api_url)
+    head = (
+        f"PUT /v1/sessions/{session_id}/input HTTP/1.1\r\nHost: node\r\nExpect: 100-continue\r\n"
+        f"Authorization: Bearer {node.token}\r\nContent-Length: {len(body)}\r\n\r\n"
+    )
+    with socket.create_connection((url.host, url.port), TIMEOUT_SECONDS) as connection:
+        connection.sendall(head.encode())
+        assert connection.recv(4096).startswith(b"HTTP/1.1 100")
+        clients[0].submit_file(session_id, b"lane,cost\nCHI-ATL,4222\n")
+        connection.sendall(body)
+        assert connection.recv(4096).startswith(b"HTTP/1.1 409")
+    assert [lane.cost for lane in clients[0].get_input(session_id)] == [4222]

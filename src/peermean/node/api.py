@@ -1,6 +1,7 @@
 """The HTTP API through which a node serves its owner. `node/openapi.py` describes each route."""
 
 import asyncio
+import itertools
 from http import HTTPStatus
 from typing import TypeVar
 
@@ -55,6 +56,7 @@ class _Handlers:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._sessions = node.sessions
+        self._request_numbers = itertools.count(1)
 
     async def get_health(self, request: web.Request) -> web.Response:
         health = self._node.get_health()
@@ -112,14 +114,18 @@ class _Handlers:
         return _encode_response(await asyncio.to_thread(preview_submission, data, spec, options))
 
     async def submit_input(self, request: web.Request) -> web.Response:
+        request_number = next(self._request_numbers)
         allow_repeat = _parse_query(request, SubmissionQuery).allow_repeat
         options = parse_read_options({**request.query, "allow_repeat": None})
         data = await self._read_body(request)
         session_id = request.match_info["id"]
         if request.content_type == SUBMISSION_MEDIA_TYPE:
-            receipt = await self._sessions.submit_input(session_id, _decode_submission(data), allow_repeat)
+            submission = _decode_submission(data)
+            receipt = await self._sessions.submit_input(session_id, submission, allow_repeat, request_number)
         else:
-            receipt = await self._sessions.submit_file(session_id, data, options, allow_repeat)
+            receipt = await self._sessions.submit_file(
+                session_id, data, options, allow_repeat, request_number
+            )
         return _encode_response(receipt)
 
     async def get_input(self, request: web.Request) -> web.Response:

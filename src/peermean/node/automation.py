@@ -97,4 +97,5 @@ class Automation:
         if abs(time.time() - file.stat().st_mtime) < MIN_FILE_AGE_SECONDS:
             return
         options = parse_read_options(source.read_options)
-        await self._sessions.submit_file(session.id, data, options, allow_repeat=False)
+        # The owner's requests are numbered from 1, so one that arrives during parsing takes precedence.
+        await self._sessions.submit_file(session.id, data, options, allow_repeat=False, request_number=0)

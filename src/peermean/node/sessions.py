@@ -32,6 +32,7 @@ class SessionService:
         self._engines = engines
         self._store = store
         self._status_events: dict[str, asyncio.Event] = {}
+        self._applied_request_numbers: dict[bytes, int] = {}
         engines.status_listeners.append(self._handle_status_change)
 
     async def announce_session(self, spec: SessionSpec) -> str:
@@ -46,20 +47,27 @@ class SessionService:
         return await self._wait_for_acknowledgement(future)
 
     async def submit_file(
-        self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool
+        self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool, request_number: int
     ) -> SubmissionReceipt:
         """Parse `data` and submit it. Only a small, plain file is parsed on the event loop."""
         spec = self.get_spec(session_id)
         submission = read_plain_submission(data, spec, options) if len(data) < MAX_INLINE_FILE_BYTES else None
         submission = submission or await asyncio.to_thread(read_submission, data, spec, options)
-        return await self.submit_input(session_id, submission, allow_repeat)
+        return await self.submit_input(session_id, submission, allow_repeat, request_number)
 
     async def submit_input(
-        self, session_id: str, submission: Submission, allow_repeat: bool
+        self, session_id: str, submission: Submission, allow_repeat: bool, request_number: int
     ) -> SubmissionReceipt:
-        """Make `submission` this member's input, in place of any earlier one."""
+        """Make `submission` this member's input, in place of one with a lower `request_number`.
+
+        Requests are numbered on arrival, because reading and parsing their bodies can end in any order.
+        """
         self._check_storage()
-        self._find_version(session_id).engine.submit_input(session_id, submission, allow_repeat)
+        engine, key = self._find_version(session_id).engine, bytes.fromhex(session_id)
+        if request_number < self._applied_request_numbers.get(key, 0):
+            raise ConflictError(f"a later request has already submitted an input to session {session_id}")
+        engine.submit_input(session_id, submission, allow_repeat)
+        self._applied_request_numbers[key] = request_number
         await self._wait_until_durable()
         return SubmissionReceipt(session_id, int(submission.present.sum()))
 
