@@ -79,7 +79,8 @@ from peermean.statistics.submission import Submission
 OFFER_TIMEOUT_TICKS = 6
 CHALLENGE_TIMEOUT_TICKS = 12
 CERTIFICATE_TIMEOUT_TICKS = 18
-ISOLATION_CHECK_TICKS = 12
+ISOLATION_CHECK_TICKS = 2
+"""Until an isolated member abstains, its neighbors wait for it, and the coordinator for them."""
 ENTRY_TIMEOUT_TICKS = 60
 
 
