@@ -22,7 +22,9 @@ class LaneSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=False
 class Catalog(Sequence[LaneSpec]):
     """`encoded_names` is a MessagePack array. `scaled_bounds` is `bounds` times `scale`."""
 
-    def __init__(self, encoded_names: bytes, scaled_bounds: NDArray[Any], scale: int = 1) -> None:
+    def __init__(
+        self, encoded_names: bytes | memoryview, scaled_bounds: NDArray[Any], scale: int = 1
+    ) -> None:
         self._encoded_names = encoded_names
         self._scaled_bounds = scaled_bounds
         self._scale = scale

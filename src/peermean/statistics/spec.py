@@ -139,11 +139,13 @@ class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
 
 
 class _EncodedSpec(Struct, array_like=True, forbid_unknown_fields=True):
+    """The columns are decoded as views, so a running session shares them with its announcement."""
+
     version: int
     parameters: SessionSpec
-    encoded_names: bytes
+    encoded_names: memoryview
     bound_type: Literal["<i4", "<i8"]
-    bounds: bytes
+    bounds: memoryview
 
 
 _encoder = msgspec.msgpack.Encoder(order="deterministic")
@@ -178,7 +180,8 @@ def encode_spec(spec: SessionSpec) -> bytes:
         _encoder.encode(msgspec.structs.replace(spec, lanes=())), type=SessionSpec
     )
     bound_type: Literal["<i4", "<i8"] = "<i4" if (np.abs(spec.bounds) < 2**31).all() else "<i8"
-    encoded_names, bounds = _encoder.encode(spec.lane_names), spec.bounds.astype(bound_type).tobytes()
+    encoded_names = memoryview(_encoder.encode(spec.lane_names))
+    bounds = memoryview(spec.bounds.astype(bound_type).tobytes())
     return _encoder.encode(_EncodedSpec(ENCODING_VERSION, parameters, encoded_names, bound_type, bounds))
 
 
