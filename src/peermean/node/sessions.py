@@ -6,7 +6,7 @@ from typing import TypeVar
 
 import msgspec
 
-from peermean.errors import ForbiddenError, NotFoundError, UnavailableError
+from peermean.errors import ConflictError, ForbiddenError, NotFoundError, UnavailableError
 from peermean.files.options import ReadOptions
 from peermean.files.plain import read_plain_submission
 from peermean.files.submissions import read_submission
