@@ -90,6 +90,12 @@ def test_stalling_auditor_is_replaced():
     assert [type(message) for message in messages] == [Table]
 
 
+def test_silent_auditor_is_replaced_before_the_takeover_timeout(monkeypatch):
+    monkeypatch.setattr("peermean.protocol.audit.auditor.TAKEOVER_TICKS", 100_000)
+    _, messages = run_auditor_attack("withhold", Candidate)
+    assert not messages
+
+
 def test_equivocating_auditor_gets_no_certificate():
     _, messages = run_auditor_attack("equivocating-auditor", Candidate | AuditCertificate)
     assert [type(message) for message in messages] == [Candidate, Candidate]

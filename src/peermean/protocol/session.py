@@ -93,8 +93,8 @@ class Session:
         self.opening = self.opening_class(context, self._handle_value)
         self.mixing = self.mixing_class(context, self.opening.get_value, self._handle_mixing_result)
         self.blame = self.blame_class(context, self.mixing)
-        self.auditor = self.auditor_class(context, self.blame.start_trace)
         self.participant = self.participant_class(context, self.opening, self._handle_certified_sum)
+        self.auditor = self.auditor_class(context, self.blame.start_trace, self.participant.has_attempts)
         self.lane_opening = self.lane_opening_class(context, self._handle_lane_evidence)
         self._steps: list[Step] = []
         self._handlers: defaultdict[type[Message], list[Callable[[int, Any], None]]] = defaultdict(list)

@@ -43,6 +43,8 @@ from peermean.roster import FAULT_BOUND
 
 TAKEOVER_TICKS = 16
 """Per earlier auditor, counted from this member's own mixing result."""
+CANDIDATE_TIMEOUT_TICKS = 3
+"""The same while no auditor has started. It also runs under load, since a second audit is harmless."""
 MIXING_TIMEOUT_TICKS = 140
 WATCHING_RANK_COUNT = 4
 ROW_CHECK_TICKS = 2
@@ -54,11 +56,15 @@ class Auditor(Step):
     """Every dealer has a rank in the rotation of auditors, and starts if the lower ranks do not finish."""
 
     def __init__(
-        self, context: Context, on_direct_sum: Callable[[Mapping[int, FieldVector], FieldVector], None]
+        self,
+        context: Context,
+        on_direct_sum: Callable[[Mapping[int, FieldVector], FieldVector], None],
+        has_any_started: Callable[[], bool],
     ) -> None:
         super().__init__(context)
         self.collector = VoteCollector(context, AUDIT_ROLE)
         self._on_direct_sum = on_direct_sum
+        self._has_any_started = has_any_started
         self._manifest: Manifest
         self._fetcher: ValueFetcher | None = None
         self._view: int | None = None
@@ -97,6 +103,9 @@ class Auditor(Step):
         self._mixing_result = result
         self.handle_peer_change()
         self.context.call_after_idle_ticks(TAKEOVER_TICKS, partial(self._advance_rotation, 1))
+        if self._predecessors:
+            timeout_ticks = CANDIDATE_TIMEOUT_TICKS * len(self._predecessors)
+            self.context.call_after_ticks(timeout_ticks, self._handle_candidate_timeout)
 
     def handle_peer_change(self) -> None:
         if self._view is not None and not self._has_started:
@@ -128,6 +137,10 @@ class Auditor(Step):
             self._begin_audit()
         else:
             self.context.call_after_idle_ticks(TAKEOVER_TICKS, partial(self._advance_rotation, rank + 1))
+
+    def _handle_candidate_timeout(self) -> None:
+        if not self._has_started and not self._has_any_started():
+            self._begin_audit()
 
     def _sign_statement(self, kind: str, *parts: object) -> bytes:
         return self.context.identity.sign(compute_auditor_statement(self.context.session_id, kind, *parts))

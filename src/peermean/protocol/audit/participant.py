@@ -86,6 +86,9 @@ class AuditParticipant(Step):
     def start(self, manifest: Manifest) -> None:
         self._manifest = manifest
 
+    def has_attempts(self) -> bool:
+        return bool(self._attempts or self._direct_sum_views)
+
     def handle_value(self, vertex: int) -> None:
         for waiter in self._value_waiters.pop(vertex, []):
             waiter()
