@@ -43,9 +43,6 @@ class LoadedContext(MemberContext):
     def call_after_idle_ticks(self, tick_count, callback):
         self.call_later(tick_count * IDLE_TICK_SECONDS, callback)
 
-    def get_idle_ticks(self):
-        return self.network.now_ticks / IDLE_TICK_SECONDS
-
 
 class LoadedNetwork(MixingNetwork):
     context_class = LoadedContext
@@ -116,7 +113,7 @@ def main():
     parser.add_argument("--paused-at-start", type=int, default=20)
     parser.add_argument("--withholders", type=int, default=3)
     parser.add_argument("--pause-rate", type=float, default=2.9, help="new pauses per second")
-    parser.add_argument("--dial-seconds", type=float, default=0.4, help="to open a link to a non-neighbor")
+    parser.add_argument("--dial-seconds", type=float, default=0.0, help="to open a link to a non-neighbor")
     parser.add_argument("--runs", type=int, default=15)
     parser.add_argument("--processes", type=int, default=5)
     options = parser.parse_args()

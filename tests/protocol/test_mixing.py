@@ -118,7 +118,7 @@ def test_overloaded_member_is_trusted_again_when_it_replies():
     assert not any(memory.distrusted_members for memory in network.memories)
 
 
-def test_paused_member_is_trusted_again_when_it_is_suspected():
+def test_paused_member_is_trusted_again_when_it_is_marked_down():
     network = MixingNetwork(MEMBER_COUNT)
     network.crash_member(5, detection_ticks=40)
     assert any(memory.distrusted_members for memory in network.run_events(39).memories)

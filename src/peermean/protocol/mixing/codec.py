@@ -30,7 +30,8 @@ def get_payload_limit(length: int) -> int:
 
 
 def encode_codes(codes: Codes) -> bytes:
-    return _compressor.compress(codes.data)
+    # The copy frees a buffer that is as large as the uncompressed codes.
+    return memoryview(_compressor.compress(codes.data)).tobytes()
 
 
 def decode_codes(payload: bytes, length: int, band: int) -> Codes:

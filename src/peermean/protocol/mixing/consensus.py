@@ -40,6 +40,9 @@ class _Replica:
 
     output: Stream
     inputs: list[Stream]
+    missing_vertices: set[int]
+    """The vertices whose state of `round_index` is needed and not held."""
+    round_index: int = 0
     recurrence: Recurrence | None = None
 
 
@@ -61,6 +64,7 @@ class Mixing(Step):
         self._get_value = get_value
         self._on_result = on_result
         self._replicas: dict[int, _Replica] = {}
+        self._ready_replicas: list[_Replica] = []
         self._fetcher = StreamFetcher(context, self._schedule_recomputation)
         self._subscriptions = Subscriptions(context)
         self._early_states: defaultdict[int, dict[int, MixingState]] = defaultdict(dict)
@@ -113,8 +117,7 @@ class Mixing(Step):
             raise
         self.context.memory.failure_reports[sender] = state.failed_sources
         self._publish_state(stream, state.round_index)
-        if stream.is_awaited:
-            stream.is_awaited = False
+        if self._ready_replicas:
             self._advance_replicas()
 
     def handle_stream_request(self, sender: int, request: StreamRequest) -> None:
@@ -191,34 +194,36 @@ class Mixing(Step):
 
     def _start_replica(self, vertex: int) -> None:
         inputs = [self._open_stream(neighbor) for neighbor in self._list_dealer_neighbors(vertex)]
-        self._replicas[vertex] = _Replica(self._open_stream(vertex), inputs)
+        output = self._open_stream(vertex)
+        missing_vertices = {stream.vertex for stream in (output, *inputs) if stream.value is None}
+        replica = self._replicas[vertex] = _Replica(output, inputs, missing_vertices)
+        if not missing_vertices:
+            self._ready_replicas.append(replica)
         self._advance_replicas()
 
     def _advance_replicas(self) -> None:
         """Run every round whose inputs are held. One replica's output can be another's input."""
-        while any(self._advance_replica(replica) for replica in list(self._replicas.values())):
-            pass
+        while self._ready_replicas:
+            self._advance_replica(self._ready_replicas.pop())
 
-    def _advance_replica(self, replica: _Replica) -> bool:
-        """Run the next round of `replica` if possible, and return whether it ran."""
+    def _advance_replica(self, replica: _Replica) -> None:
         output, recurrence = replica.output, replica.recurrence
         if recurrence is None:
-            if output.value is None:
-                output.is_awaited = True
-                return False
+            assert output.value is not None
             recurrence = replica.recurrence = Recurrence(self.manifest.schedule, output.value)
-        round_index = recurrence.round_index
-        for stream in replica.inputs:
-            if round_index not in stream.sources:
-                stream.is_awaited = True
-                return False
-        recurrence.advance_round([stream.get_codes(round_index) for stream in replica.inputs])
+        recurrence.advance_round([stream.get_codes(replica.round_index) for stream in replica.inputs])
         if recurrence.is_finished:
             self._finish_replica(output.vertex, recurrence)
-        elif recurrence.round_index not in output.sources:
-            output.add_codes(recurrence.round_index, recurrence.codes, self.context.own_index)
-            self._publish_state(output, recurrence.round_index)
-        return True
+            return
+        round_index = replica.round_index = recurrence.round_index
+        replica.missing_vertices = {
+            stream.vertex for stream in replica.inputs if round_index not in stream.sources
+        }
+        if not replica.missing_vertices:
+            self._ready_replicas.append(replica)
+        if round_index not in output.sources:
+            output.add_codes(round_index, recurrence.codes, self.context.own_index)
+            self._publish_state(output, round_index)
 
     def _finish_replica(self, vertex: int, recurrence: Recurrence) -> None:
         del self._replicas[vertex]
@@ -227,7 +232,12 @@ class Mixing(Step):
             self._on_result(self.result)
 
     def _publish_state(self, stream: Stream, round_index: int) -> None:
-        """Pass a state that was just added to `stream` on to its subscribers."""
+        """Pass a state that was just added to `stream` on to the replicas and to its subscribers."""
+        for replica in self._replicas.values():
+            if replica.round_index == round_index and stream.vertex in replica.missing_vertices:
+                replica.missing_vertices.remove(stream.vertex)
+                if not replica.missing_vertices:
+                    self._ready_replicas.append(replica)
         self._fetcher.record_state(stream, stream.sources[round_index])
         if subscribers := self._subscriptions.first_rounds.get(stream.vertex):
             peers = [peer for peer, first_round in subscribers.items() if first_round <= round_index]

@@ -8,7 +8,8 @@ traffic.
 Rounds run in lockstep, so one stalled vertex blocks everyone within a few rounds, and a plain timeout would
 make all members recompute all neighbors. Two timeouts keep the reaction local:
 
-- A member queries an idle source, and replaces it quickly only if it does not reply. Honest sources reply.
+- A member queries an idle source that owes the earliest missing round, and replaces it quickly only if it
+  does not reply. Honest sources reply.
 - A reply excuses the source until a deadline that grows with the round. The neighbors of a stalled vertex
   wait for the earliest round, so their deadline comes first, and their recomputation unblocks the others.
   Such replacements happen one at a time, at growing intervals.
@@ -142,7 +143,7 @@ class StreamFetcher:
         for fetch, wait in self._list_waits():
             if not self._is_responsive(wait.source):
                 self._replace_source(fetch)
-        for source in list(filter(self._context.is_suspected, self._silent_sources)):
+        for source in list(filter(self._context.is_down, self._silent_sources)):
             self._restore_trust(source)
 
     def list_failed_sources(self) -> tuple[int, ...]:
@@ -236,11 +237,15 @@ class StreamFetcher:
     def _check_progress(self) -> None:
         self._is_check_scheduled = False
         self.replace_failed_sources()
-        for fetch, wait in self._list_waits():
-            self._schedule_check()
+        waits = self._list_waits()
+        if not waits:
+            return
+        self._schedule_check()
+        earliest_round = min(fetch.stream.next_round for fetch, _ in waits)
+        for fetch, wait in waits:
             if not fetch.is_pending(wait):
                 fetch.wait = _Wait(wait.source, fetch.stream.next_round)
-            elif not wait.is_queried:
+            elif not wait.is_queried and wait.round_index == earliest_round:
                 self._query_source(fetch, wait)
         self._expire_excuse()
 

@@ -9,9 +9,6 @@ from peermean.protocol.mixing.recurrence import Codes, split_value
 from peermean.protocol.mixing_schedule import Schedule
 from peermean.protocol.step import Context, ProtocolViolationError
 
-_DECODED_ROUND_COUNT = 2
-"""In lockstep, a neighbor is at most one round ahead, so two decoded rounds avoid decoding twice."""
-
 
 def list_sources(context: Context, dealer_mask: NDArray[np.bool_], vertex: int) -> list[int]:
     """Return `vertex`, then its neighbors in this session's order, dealers first. All members agree on it."""
@@ -34,12 +31,11 @@ class Stream:
         """The first missing round. A member that learns the value in the opening does not fetch round 0."""
         self.last_round = schedule.round_count - 1
         self.value: FieldVector | None = None
-        self.is_awaited = False
-        """Whether a replica is blocked on this stream. A state of any other stream cannot unblock one."""
         self._schedule = schedule
         self._length = length
         self._payloads: dict[int, bytes] = {}
         self._decoded: dict[int, Codes] = {}
+        """Received states until their first use."""
 
     @property
     def is_complete(self) -> bool:
@@ -49,11 +45,8 @@ class Stream:
         self.value = value
         self._mark_held(0, source)
 
-    def add_codes(self, round_index: int, codes: Codes, source: int, payload: bytes | None = None) -> None:
-        self._payloads[round_index] = payload or encode_codes(codes)
-        if len(self._decoded) == _DECODED_ROUND_COUNT:
-            del self._decoded[next(iter(self._decoded))]
-        self._decoded[round_index] = codes
+    def add_codes(self, round_index: int, codes: Codes, source: int) -> None:
+        self._payloads[round_index] = encode_codes(codes)
         self._mark_held(round_index, source)
 
     def add_payload(self, round_index: int, payload: bytes, source: int) -> None:
@@ -61,7 +54,11 @@ class Stream:
         if not 0 <= round_index <= self.last_round:
             raise ProtocolViolationError(f"mixing state for round {round_index}, which is not scheduled")
         if round_index > 0:
-            self.add_codes(round_index, self._decode_payload(round_index, payload), source, payload)
+            self._decoded[round_index] = decode_codes(
+                payload, self._length, self._schedule.bands[round_index]
+            )
+            self._payloads[round_index] = payload
+            self._mark_held(round_index, source)
             return
         try:
             self.add_value(decode_vector(payload, self._length), source)
@@ -76,11 +73,9 @@ class Stream:
     def get_codes(self, round_index: int) -> Codes:
         if round_index == 0 and self.value is not None:
             return split_value(self.value)
-        codes = self._decoded.get(round_index)
-        return self._decode_payload(round_index, self._payloads[round_index]) if codes is None else codes
-
-    def _decode_payload(self, round_index: int, payload: bytes) -> Codes:
-        return decode_codes(payload, self._length, self._schedule.bands[round_index])
+        if round_index in self._decoded:
+            return self._decoded.pop(round_index)
+        return decode_codes(self._payloads[round_index], self._length, self._schedule.bands[round_index])
 
     def _mark_held(self, round_index: int, source: int) -> None:
         self.sources[round_index] = source
