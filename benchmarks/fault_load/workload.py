@@ -48,9 +48,12 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     fault_seconds: float = 20.0
     mass_faults: tuple[str, ...] = ("pause-tenth", "pause-half", "kill-fifth", "kill-all")
 
-    def create_plan(self) -> ClusterPlan:
+    def count_cheaters(self) -> Counter[str]:
         cheater_count = math.ceil(self.cheater_share * self.nodes)
-        cheaters = dict(Counter(itertools.islice(itertools.cycle(self.strategies), cheater_count)))
+        return Counter(itertools.islice(itertools.cycle(self.strategies), cheater_count))
+
+    def create_plan(self) -> ClusterPlan:
+        cheaters = dict(self.count_cheaters())
         return create_plan(
             self.nodes, self.degree, cheaters, self.seed, self.hosts, first_port=self.first_port
         )
@@ -99,6 +102,8 @@ def plan_sessions(settings: Settings) -> list[PlannedSession]:
     generator = random.Random(f"sessions {settings.seed}")
     members = range(settings.nodes)
     all_members = frozenset(members)
+    # A max-input cheater is counted without a submission.
+    insufficient_count = max(INSUFFICIENT_INPUT_COUNT - settings.count_cheaters()["max-input"], 0)
     sessions: list[PlannedSession] = []
 
     def add_session(
@@ -125,7 +130,7 @@ def plan_sessions(settings: Settings) -> list[PlannedSession]:
         original = next(session for session in sessions if session.wave >= wave - 1)
         add_session(wave, "repeated period", period=original.period)
         add_session(wave, "repeated data", market=original.market)
-        submitters = frozenset(generator.sample(members, INSUFFICIENT_INPUT_COUNT))
+        submitters = frozenset(generator.sample(members, insufficient_count))
         add_session(wave, "too few inputs", submitters=submitters)
     return sessions
 
