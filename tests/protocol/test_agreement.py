@@ -124,6 +124,16 @@ def test_member_with_too_few_live_neighbors_is_not_awaited():
     assert len(network.start().run_to_decision(tick_limit=10).counted) == 95
 
 
+def test_member_that_resumes_during_the_dealings_is_not_awaited():
+    network = Network()
+    (member,) = pick_followers(network, 1)
+    network.remove_entry(member)
+    network.report_ticks = dict.fromkeys(network.members, 20)
+    network.start().crash(member)
+    network.schedule(19, network.restart, member)
+    assert list(network.run_to_decision(tick_limit=30).get_exclusions()) == [member]
+
+
 def test_two_suspicions_do_not_end_the_wait():
     network = Network()
     (slow_member,) = pick_followers(network, 1)

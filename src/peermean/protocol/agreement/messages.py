@@ -76,7 +76,7 @@ class Report(Message, tag=49, frozen=True):
     evidence: Evidence
     """What the member has of the certificates of `suspects`."""
     suspects: tuple[int, ...]
-    """The neighbors that it sees as down, late or cheating."""
+    """The neighbors that it has seen as down, late or cheating."""
     complaints: tuple[tuple[int, Receipt], ...]
     """Its signed complaints, each with the accused neighbor."""
 

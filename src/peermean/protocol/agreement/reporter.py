@@ -1,6 +1,8 @@
 """A member's report to the coordinator of the current view, sent again whenever there is more to report.
 
 The first report waits up to one refresh interval for the neighbors' certificates, in order to attest them.
+A neighbor stays a suspect if it was down at any time in the view. Otherwise the coordinator would wait for
+each member that resumes and starts dealing, and in a large roster there is always another.
 """
 
 from peermean.protocol.agreement.attestation import compute_attestation
@@ -46,17 +48,17 @@ class Reporter(Step):
 
     def send_report(self) -> None:
         """Send the report if this member is ready and the leader does not have it in this form."""
-        if self._leader is None or not self._is_ready:
+        if self._leader is None:
+            return
+        context, contribution = self.context, self._contribution
+        self._suspects.update(filter(context.is_down, context.neighbors))
+        if not self._is_ready:
             return
         if not self._is_refresh_scheduled:
             self._is_refresh_scheduled = True
             self.context.call_after_ticks(REFRESH_INTERVAL_TICKS, self._refresh_report)
-        context, contribution = self.context, self._contribution
-        # Suspects only accumulate during a view, so a flapping neighbor causes one more report at most.
         self._suspects.update(
-            filter(context.is_down, context.neighbors),
-            context.memory.late_members.intersection(context.neighbors),
-            contribution.complaints,
+            context.memory.late_members.intersection(context.neighbors), contribution.complaints
         )
         certified = set(filter(contribution.get_entry_certificate, context.neighbors))
         awaited_count = len(context.neighbors) - len(certified | self._suspects)
