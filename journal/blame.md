@@ -9,7 +9,7 @@ session, and everyone downstream of it has also sent wrong states, in good faith
 ## Decision
 
 Positions of the recurrence are independent and its arithmetic is exact. The auditor floods all values at up to 4 wrong
-positions (16 KB at 1,000 members), and each member replays the whole graph on them (1.3 ms) and reports its first wrong
+positions (16 KB at 1,000 members), and each member replays the whole graph on them and reports its first wrong
 inputs. An accused member that reports no earlier wrong input is a root. States are ordered by round and then by source,
 so that forwarded and recomputed states need no special case.
 
@@ -39,8 +39,9 @@ In the test harness:
 | A lie to one neighbor | 30 | 1 of 2 | 1, that neighbor |
 | A lie and a false accusation | 30 | 1 of 2 | 1, the accused |
 
-With 31 distrusted members among 200, a session took the same 18 ticks as without, and about 30% more bytes. Distrust is
-that cheap, so it lasts 500 sessions and needs no proof.
+With 31 distrusted members among 200, a session took as long as without, and about 30% more bytes. Distrust is
+that cheap, so it lasts 500 sessions and needs no proof. This holds when all neighbors share it, as they do after a
+verdict; [mixing.md](mixing.md#distrust-of-honest-members) has the cost of one-sided distrust.
 
 ## Limits
 

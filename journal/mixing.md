@@ -2,7 +2,7 @@
 
 ## Problem
 
-Mixing sends a vector to 8 neighbors in each of about 35 rounds. With 4,000 elements as int64 that is 9 MB per
+Plain mixing sends a vector to 8 neighbors in each of about 35 rounds. With 4,000 elements as int64 that is 9 MB per
 member, against a budget of 1.9 MB for the whole session. The sum must still be exact, a discarded state must be
 replaceable, and blame must be able to repeat a few positions without the others.
 
@@ -21,9 +21,24 @@ Rejected on paper:
 - Quantizing the estimate and applying momentum afterwards rounds differently at the two ends of an edge.
 - A second-order predictor would gain about 0.1 bit per code: successive changes have a correlation of only -0.37.
 
+## Limbs
+
+A round gains at most 1.4 bits on this graph. The exact sum needs the 31 bits of a value, and 12 more for 1,000 members
+and the margin. Splitting each value into limbs that are mixed side by side divides only the first part.
+
+| Limbs, 1,000 members | Rounds | Sent per dealer | Duration in the [pause model](#pauses) |
+|---|---|---|---|
+| 1, with the earlier margin | 36 | 688 KB | |
+| **2** | **22** | **804 KB** | 10.1 s |
+| 3 | 18 | 971 KB | 8.5 s |
+| 4 | 16 | 1,140 KB | |
+
+By the variance model, the new margin accounts for about 3 of the 14 rounds. A third limb would shorten mixing by another
+16%, but the streams are retained, so its 21% more bytes are also 21% more memory.
+
 ## Resolution of the codes
 
-`python benchmarks/mixing_codes.py`, 1,000 members. The deviation is that of a typical code. Fixed widths were not run
+`python benchmarks/mixing_codes.py`, 1,000 members, measured with one limb. The deviation is that of a typical code. Fixed widths were not run
 end to end: their column is 8 x 4,000 x width x (rounds - 1), for the width that holds about 4 deviations or more.
 
 | Deviation | Scheduled rounds | First exact round | Entropy coded, measured | Fixed width, computed |
@@ -40,7 +55,8 @@ end to end: their column is 8 x 4,000 x width x (rounds - 1), for the width that
 The first guess was that 4-bit codes would halve the bytes of 8-bit codes. They do not: their rounding noise is as large
 as the next round's signal, so the rounds grow almost as fast as the width shrinks. Bytes are flat from deviation 2 to 6.
 Deviation 6 costs 54 KB more than the minimum (1.1 ms at 20 ns a byte) and saves 6 rounds, which are 1 ms of mixing CPU,
-48 frames and 6 hops of latency.
+48 frames and 6 hops of latency. With two limbs, deviations 3, 4, 6, 8 and 12 take 25, 23, 22, 21 and 21 rounds, and 725,
+742, 804, 835 and 926 KB. Codes are now clipped to 8 bits, which is 21 deviations, so the 16-bit wire format is gone.
 
 | Coder, 4,000 codes of deviation 6 | Bits per code | Encode | Decode |
 |---|---|---|---|
@@ -55,24 +71,30 @@ At deviation 2, the default level 1 found accidental matches and was worse: 3.42
 ## Margin
 
 The planner propagates the variance of each eigenmode, rounding noise included. The scale follows the average mode, and
-the band and round count follow the worst one, with 7 deviations. That bounds every vertex of every graph with the same
-spectral interval, including one that lost most of its neighbors. Under a Gaussian approximation of the errors, a member
-misses the sum with probability at most 2.6e-12 per element.
+the band follows the worst one, up to 127. The round count allows 7 deviations for a vertex with 1.7 times the average error.
 
-| Members, share absent | Scheduled rounds | First exact round | Sent per dealer | Peak code / band |
-|---|---|---|---|---|
-| 9 (complete graph) | 17 | 17 | 297 KB | 0.42 |
-| 24, 10% | 29 | 27 | 465 KB | 0.36 |
-| 100 | 29 | 27 | 549 KB | 0.28 |
-| 1,000 | 36 | 33 | 688 KB | 0.28 |
-| 1,000, 5% | 36 | 34 | 650 KB | 0.30 |
-| 1,000, 15% | 40 | 37 | 648 KB | 0.30 |
-| 4,000 | 38 | 35 | 719 KB | 0.30 |
-| 4,000, 15% | 52 | 47 | 823 KB | 0.32 |
+At first the round count followed the worst mode, which bounds every vertex of every graph. That mode has 4 to 5 times the
+average error and cost 2 to 5 rounds, although a miss matters only at the auditor and then costs one direct sum.
+With the exact eigenvectors of 1,140 random graphs (10 to 1,000 members, up to 13% absent), the worst vertex now has 5.3
+deviations. Under a Gaussian approximation, a member misses a sum of 4,000 elements with probability 1e-6 in the worst
+group (16 members, 13% absent), and below 1e-13 from 100 members on.
 
-The worst-mode bound costs 2 to 5 rounds. A schedule fitted to the actual graph by simulation might recover two; it was
-not tried. The scales travel in the manifest, because deriving them takes 1.1 ms per member. The spectrum takes 6 ms at
-1,000 vertices and 19 ms at 4,000.
+| Members, share absent | Rounds, one limb | Rounds | First exact round | Sent per dealer | Peak code / band |
+|---|---|---|---|---|---|
+| 9 (complete graph) | 17 | 10 | 9 | 330 KB | 0.42 |
+| 24, 10% | 29 | 16 | 16 | 460 KB | 0.38 |
+| 100 | 29 | 17 | 17 | 610 KB | 0.29 |
+| 1,000 | 36 | 22 | 21 | 804 KB | 0.30 |
+| 1,000, 5% | 36 | 23 | 22 | 803 KB | 0.33 |
+| 1,000, 15% | 40 | 25 | 24 | 788 KB | 0.40 |
+| 4,000 | 38 | 24 | 23 | 877 KB | 0.31 |
+| 4,000, 15% | 52 | 32 | 31 | 990 KB | 0.51 |
+
+- The coefficients cover a spectrum that is 3% wider at each end. The top modes amplify rounding noise, and padding saves
+  0.4 rounds; at the bottom it helps the vertices with few neighbors. Ignoring the lowest tenth costs 2 to 3 rounds.
+- Coarsening the scale until the worst mode fits 8 bits failed: typical codes shrank to a deviation of 3, and 1,000 members needed 26 rounds.
+
+The scales travel in the manifest, because deriving them takes about 1 ms per member.
 
 ## CPU
 
@@ -82,8 +104,66 @@ not tried. The scales travel in the manifest, because deriving them takes 1.1 ms
 | Multiplication by an integer reciprocal, which vectorizes | 0.59 ms |
 | Also, neighbors added in a kernel | 0.27 ms |
 
-The whole step, without framing and transport, took 5.4 to 6.0 ms per member for 29 rounds under load. Decompression is
-the largest part, and most of the rest is Python per message.
+The whole step without framing and transport: one member, 40 interleaved sessions, 2,750 elements, three alternating runs.
+
+| Version | ms per session | Retained | Peak |
+|---|---|---|---|
+| One limb, 37 rounds | 5.1, 6.8, 7.4 | 712 KB | 765 KB |
+| Two limbs, 23 rounds, one multicast per state, 3 timers instead of 46 | 3.7, 4.4, 5.0 | 851 KB | 963 KB |
+| Replicas track their missing inputs; decoded states and compression buffers are freed | 4.3, 4.0, 3.9 | 696 KB | 843 KB |
+
+The CPU gain of the last row is within the noise here; six other pairs gave 9% on average. Zstandard is now about half of the time.
+
+## Pauses
+
+A stall spreads one hop per round, so the rest of the graph runs only 3 or 4 rounds ahead of it. At 2.9 new pauses a second,
+the critical path meets the next pause within those rounds, and mixing takes about `rounds / 3.5` stalls. It also selects
+the longest ones. With 5% paused, 30% of the vertices have a failed neighbor, which the recomputing member had to detect by
+itself after the first failure. For a withholder, which answers probes, that took 8 more ticks.
+
+Each state now names the sources that its sender has bypassed, and members keep the latest report across sessions. A
+reported source is still subscribed to, so a stale or false report costs traffic and excludes nobody.
+
+`python -m benchmarks.mixing_pauses` runs the real step on a model of the loaded network: 1,000 members, hops of 20 to 200 ms,
+suspicion after 0.5 to 0.8 s, 20 members paused at the start and 3 withholders. Its first row matches the 20 to 28 s and the
+110 recomputations of the real burst. Without faults it takes 4.4 s for two limbs.
+
+| Version, 15 seeds | Mean | Range | Recomputations |
+|---|---|---|---|
+| One limb, 0.4 s to dial a two-hop member | 27.2 s | 18.0 to 34.7 | 98 |
+| Two limbs | 14.7 s | 8.8 to 19.4 | 60 |
+| Also failure reports | 12.7 s | 9.3 to 18.2 | 54 |
+| Standing links to two-hop members, no reports | 14.6 s | 9.8 to 23.3 | 64 |
+| **Both** | **10.1 s** | 7.9 to 15.3 | 48 |
+
+The spread between seeds hides the gain of standing links alone.
+
+In the full simulator, the failure detector missed most pauses on a fast network: the stall reached everyone within one
+silence interval, in which the paused member had still been heard. It now checks once more after the last frame, and also
+probes two-hop sources. Seconds of mixing with 60 members, three sessions each:
+
+| Round trip | No pause | One pause, before | After | Two adjacent pauses, before | After |
+|---|---|---|---|---|---|
+| 1 ms | 0.01 | 0.33, 0.26, 0.26 | 0.15, 0.08, 0.08 | 0.50, 0.50, 0.50 | 0.22, 0.15, 0.15 |
+| 80 ms | 1.1 | 1.40, 1.39, 1.44 | 1.32, 1.31, 1.50 | 1.76, 1.72, 1.76 | 1.61, 1.79, 1.73 |
+
+Three hops follow a suspicion: the request, the backlog and the recomputed state. Rejected on paper:
+
+- **Checkpoints.** A neighbor's potential and its running sum determine the state, but take about 60 KB. The average backlog is 47 KB.
+- **Sending the backlog unasked** saves at most one hop, and turns each false suspicion into 1.7 MB during a burst.
+- **Cutting a failed vertex's edges** instead of recomputing it. The auditor would need the flows on every cut edge, and blame could no longer replay.
+
+## Distrust of honest members
+
+Consecutive bursts became slower. The suspected cause is that a paused or overloaded member missed the reply timeout and
+was distrusted for 50 sessions. If only some neighbors distrust it, they receive its stream through another neighbor: two
+rounds then take three hops on that edge, and the lockstep passes this pace on to everyone. Two bursts of 40 local nodes
+produced no such distrust, so the cause is not confirmed.
+
+A silent source is now spared if it is suspected, and trusted again if it replies late or is marked down. A cheater can use
+that to cause one reply timeout in every session, which is less than it gains by delivering just before each deadline.
+Conversely, distrust of a withholder used to expire in the middle of a series of bursts, so that 40 sessions waited for it
+at once. It is now renewed for as long as the member sends nothing.
 
 ## Recomputation and timeouts
 
@@ -96,7 +176,7 @@ One stall blocks everyone within a few rounds. A source that answers a query is 
 16 + 3 x round. The stalled vertex's neighbors wait for the earliest round and act first. A depth counter in the reply was
 rejected, because a staller would claim the maximum and make all deadlines equal again.
 
-200 members in the test harness, hops of 0.05 to 0.5 ticks. Stallers and withholders stop at round 10; only stallers
+200 members in the test harness, with one limb and hops of 0.05 to 0.5 ticks. Stallers and withholders stop at round 10; only stallers
 answer queries. Every run was exact.
 
 | Fault | Ticks in sessions 1, 2, 3 | Recomputations in session 1 (of honest, live vertices) |
@@ -111,13 +191,13 @@ answer queries. Every run was exact.
 | 31 stallers | 237, 111, 116 | 121 (66), of 1,352 possible |
 
 Many stallers stay expensive in later sessions, probably because only the members that timed out remember them and the
-sources rotate. A member that delivers just before each deadline is never distrusted, and can stretch mixing to about
-125 ticks.
+sources rotate. A member that delivers just before each deadline is never distrusted, and can stretch mixing to
+16 + 3 x rounds ticks.
 
 Two mistakes showed only in the full simulator, with 24 members:
 
 - Ticks were counted with a repeating one-tick timer, which the clock rounds up to three. A staller then outlasted the
-  auditor's timeout and caused a direct sum in every session. Each deadline is now its own timer.
+  auditor's timeout and caused a direct sum in every session. Each deadline is now its own timer, set when the first one expires.
 - A withholder was marked late, and its next contribution cleared the mark, so mixing took 1.4 s in every session. A
   source that times out and falls behind its replacement is now distrusted: 0.8 s once, then the normal 0.12 s.
 

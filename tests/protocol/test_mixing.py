@@ -125,6 +125,16 @@ def test_paused_member_is_trusted_again_when_it_is_marked_down():
     assert not any(memory.distrusted_members for memory in network.run_events().memories)
 
 
+def test_distrust_is_renewed_only_for_a_neighbor_that_still_sends_nothing():
+    network = MixingNetwork(MEMBER_COUNT, mixing_classes={5: create_cheater(lambda *_: None)})
+    observer = network.roster.neighbors[5][0]
+    honest = next(index for index in network.roster.neighbors[observer] if index != 5)
+    network.memories[observer].distrusted_members.update({5: 1, honest: 1})
+    network.run_events()
+
+    assert network.memories[observer].distrusted_members == {5: SILENT_SESSION_COUNT, honest: 1}
+
+
 def find_distant_input(network, vertex):
     """Return the member that recomputes `vertex`, and a neighbor of `vertex` that is not adjacent to it."""
     _, recomputer, *others = get_sources(network, vertex)

@@ -26,7 +26,10 @@ from peermean.protocol.step import ProtocolViolationError
 from peermean.roster import Roster
 
 LIMB_COUNT = 2
-"""Limbs per field element. A higher value saves rounds and adds bytes: see journal/mixing.md."""
+"""Limbs per field element. A higher value saves rounds and adds bytes: see journal/mixing.md.
+
+The kernels of `recurrence` are compiled with it, so delete numba's cache after a change.
+"""
 LIMB_BASE = math.ceil(math.pow(MODULUS, 1 / LIMB_COUNT))
 FRACTION_BITS = 26
 DAMPING_BITS = 8

@@ -104,7 +104,7 @@ class Mixing(Step):
         if not self.is_started:
             self._keep_early_state(sender, state)
             return
-        if not self._fetcher.is_accepted(state.vertex, sender):
+        if not self._fetcher.admit_state(state.vertex, sender):
             return
         stream = self.streams[state.vertex]
         if state.round_index in stream.sources or (state.round_index == 0 and self._is_opened(state.vertex)):
@@ -229,6 +229,7 @@ class Mixing(Step):
         del self._replicas[vertex]
         if vertex == self.context.own_index:
             self.result = recurrence.compute_sum(int(self.manifest.dealer_mask.sum()))
+            self._fetcher.renew_distrust()
             self._on_result(self.result)
 
     def _publish_state(self, stream: Stream, round_index: int) -> None:

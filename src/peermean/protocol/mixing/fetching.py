@@ -83,6 +83,8 @@ class StreamFetcher:
         self._bypassed_sources: set[int] = set()
         self._silent_sources: set[int] = set()
         """The sources that this session has distrusted for not replying."""
+        self._unheard_neighbors: set[int] = set()
+        """The distrusted neighbors that owe states and have sent none."""
         self._new_waits: list[tuple[_Fetch, _Wait]] = []
         self._is_check_scheduled = False
         self._last_expired_round = -1
@@ -97,12 +99,16 @@ class StreamFetcher:
         own_index = self._context.own_index
         candidates = sources[: sources.index(own_index) + 1] if own_index in sources else sources
         fetch = self._fetches[stream.vertex] = _Fetch(stream, candidates)
-        if is_subscribed and stream.vertex not in self._context.memory.distrusted_members:
+        if is_subscribed and stream.vertex in self._context.memory.distrusted_members:
+            self._unheard_neighbors.add(stream.vertex)
+        elif is_subscribed:
             fetch.accepted_sources.add(stream.vertex)
         self._replace_source(fetch)
         self._schedule_check()
 
-    def is_accepted(self, vertex: int, source: int) -> bool:
+    def admit_state(self, vertex: int, source: int) -> bool:
+        """Note that `source` has sent a state of `vertex`, and return whether it is accepted."""
+        self._unheard_neighbors.discard(source)
         fetch = self._fetches.get(vertex)
         return fetch is not None and source in fetch.accepted_sources
 
@@ -116,6 +122,11 @@ class StreamFetcher:
             if stream.is_complete or stream.next_round >= wait.round_index + DISTRUSTED_LAG_ROUNDS:
                 del fetch.overdue_sources[wait.source]
                 self._distrust_source(wait)
+
+    def renew_distrust(self) -> None:
+        """Keep distrusting the neighbors that answer probes and have still sent no state."""
+        neighbors = [peer for peer in self._unheard_neighbors if not self._context.is_suspected(peer)]
+        add_distrusted_members(self._context, neighbors, SILENT_SESSION_COUNT)
 
     def reject_source(self, vertex: int, source: int) -> None:
         """Accept no further states of `vertex` from `source`."""
