@@ -112,7 +112,7 @@ The whole step without framing and transport: one member, 40 interleaved session
 | Two limbs, 23 rounds, one multicast per state, 3 timers instead of 46 | 3.7, 4.4, 5.0 | 851 KB | 963 KB |
 | Replicas track their missing inputs; decoded states and compression buffers are freed | 4.3, 4.0, 3.9 | 696 KB | 843 KB |
 
-The CPU gain of the last row is within the noise here; six other pairs gave 9% on average. Zstandard is now about half of the time.
+The CPU gain of the last row is within the noise here; six other pairs gave 10% on average. Zstandard is now about half of the time.
 
 ## Pauses
 

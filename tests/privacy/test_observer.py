@@ -60,7 +60,7 @@ def test_mixing_states_follow_from_the_opened_secrets_so_they_add_nothing_to_the
         values[member] = combine_vectors([1 if manifest.entry_mask[member] else -1] * len(secrets), secrets)
     history = replay_columns(manifest.schedule, recording.roster.neighbor_array, manifest.dealer_mask, values)
     states = {
-        message
+        MixingState(message.vertex, message.round_index, message.payload)
         for messages in recording.messages.values()
         for message in messages
         if isinstance(message, MixingState) and message.round_index > 0
