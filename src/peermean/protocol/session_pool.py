@@ -158,6 +158,8 @@ class SessionPool:
 
     def _end_session(self, session: Session) -> None:
         del self.sessions[session.record.session_id]
+        if session in self._awaiting_storage_check:
+            self._awaiting_storage_check.remove(session)
         self._registry.save_record(session.record)  # It may have gained observations.
         self._inboxes.pop(session.context.priority, None)
         session.end()
