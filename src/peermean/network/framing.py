@@ -42,11 +42,11 @@ class FrameDecoder:
 
     def decode_frames(self, *chunks: bytes) -> list[tuple[int, bytes]]:
         """Return the type and payload of each frame that `chunks` complete."""
-        if len(self._buffer) + sum(map(len, chunks)) < self._required_size:
+        if self._buffer and len(self._buffer) + sum(map(len, chunks)) < self._required_size:
             for chunk in chunks:
                 self._buffer += chunk
             return []
-        data = b"".join((self._buffer, *chunks))
+        data = b"".join((self._buffer, *chunks) if self._buffer else chunks)
         self._buffer.clear()
         frames = []
         offset, size = 0, len(data)

@@ -104,10 +104,9 @@ class Link(asyncio.Protocol):
         self._counters.bytes_received += len(data)
         try:
             records: list[bytes] = []
-            view = memoryview(data)
             for offset in range(0, len(data) or 1, MAX_ENCRYPTED_RECORD_SIZE):
                 end = offset + MAX_ENCRYPTED_RECORD_SIZE
-                self._incoming.write(view[offset:end])
+                self._incoming.write(data[offset:end])
                 if not self.is_established:
                     self._continue_handshake()
                 if self.is_established and not self._is_aborted:
@@ -115,7 +114,7 @@ class Link(asyncio.Protocol):
                     self._decrypt_records(records, MAX_ENCRYPTED_RECORD_SIZE if end < len(data) else 1)
             self._deliver_frames(records)
         except (ssl.SSLError, FramingError) as error:
-            self._write_ciphertext([self._outgoing.read()])  # The TLS alert tells the peer why.
+            self._write_ciphertext(self._outgoing.read())  # The TLS alert tells the peer why.
             self.abort(str(error))
 
     def pause_writing(self) -> None:
@@ -165,7 +164,7 @@ class Link(asyncio.Protocol):
             self.is_established = self.is_writable = not self._is_aborted
             if self.is_established:
                 self.owner.handle_handshake(self)
-        self._write_ciphertext([self._outgoing.read()])
+        self._write_ciphertext(self._outgoing.read())
 
     def _decrypt_records(self, records: list[bytes], min_pending_size: int) -> None:
         try:
@@ -194,20 +193,19 @@ class Link(asyncio.Protocol):
                 self._socket.close()
 
     def _write_plaintext(self, plaintext: bytes) -> None:
-        records, view = [], memoryview(plaintext)
+        records = []
         try:
             for offset in range(0, len(plaintext), MAX_RECORD_SIZE):
-                self.tls.write(view[offset : offset + MAX_RECORD_SIZE])
+                self.tls.write(plaintext[offset : offset + MAX_RECORD_SIZE])
                 records.append(self._outgoing.read())
         except ssl.SSLError as error:
             self.abort(str(error))
-        self._write_ciphertext(records)
+        self._write_ciphertext(b"".join(records))
 
-    def _write_ciphertext(self, records: list[bytes]) -> None:
-        size = sum(map(len, records))
-        if size and self._socket is not None and not self._socket.is_closing():
-            self._counters.bytes_sent += size
-            self._socket.writelines(records)
+    def _write_ciphertext(self, ciphertext: bytes) -> None:
+        if ciphertext and self._socket is not None and not self._socket.is_closing():
+            self._counters.bytes_sent += len(ciphertext)
+            self._socket.write(ciphertext)
 
 
 def _enable_keepalive(connection: socket.socket, timeout_seconds: int) -> None:
