@@ -65,3 +65,48 @@ saved the same memory as `remove_catalog` with three times the code, and was rem
 Not built: large values in files beside the database would avoid the second write at checkpoints, but need a
 second `fsync` per commit and end the single-file backup. Committing on the event loop would avoid the thread
 handoff, but a stalled disk would then make the node look down.
+
+## Batches, inboxes and freeing by reference counts
+
+A `SIGPROF` sampler inside each node, weighted by thread time, put the frame path, the schedulers, the clock and the
+collector at 36 of 129 ms per session (40 nodes on 4 cores, 16 sessions, 5% paused, Python 3.11).
+
+The rows below alternate old and new three times on Python 3.14, on 4 cores of a busy host. "Burst" is
+`python -m benchmarks.burst --nodes 12 --runs 40 --cheater-share 0 --paused-share 0`.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| Frames travel in batches, and TLS data passes record by record | Burst, sampled ms per session in the modules above | 17.7, 16.6, 17.4 | 14.4, 14.2, 14.9 |
+| | Burst, peak MB | 116, 126, 100 | 93, 107, 95 |
+| | KiB per link end after a 128 KB frame | 114 | 62 |
+| | Textbook baseline, 12 nodes, ms per session | 76, 90, 86 | 87, 92, 85 |
+| One job delivers up to 16 frames of a session | Warm loop, µs from the engine to the handler | 2.7, 3.0, 3.4 | 2.3, 2.6, 2.7 |
+| The outbox keeps a multicast as one entry | Warm loop, µs per recipient | 4.3, 4.3, 4.6 | 0.6, 0.7, 0.8 |
+| The last two together | Burst, sampled ms per session | 14.4, 14.2, 14.9 | 15.5, 14.7, 14.8 |
+| An ended session empties its steps, and full collections wait for an idle node | Burst, ms per session in collections and session ends, until the last result | 0.62, 0.61, 0.96 | 0.13, 0.23, 0.17 |
+| | Burst, peak MB | 115, 104, 99 | 96, 104, 99 |
+
+The goal was half the cost, and the gain is about a sixth. The inbox and the outbox gain in a loop, but nothing that a
+burst shows. The wrong guess was that calls per frame dominate. Afterwards, with 60 nodes on 4 cores, 40 sessions and
+5% paused, these modules took 23 of 86 ms, and the peak was 70 MB:
+
+| Part | ms per session |
+|---|---|
+| Socket writes and reads | 4.1 |
+| Event loop, slices and sleeps | 3.0 |
+| TLS | 2.4 |
+| Framing and decoding | 2.8 |
+| Per-round work over all sessions | 0.9 |
+| Constructing and freeing a session | 0.7 |
+| Peer changes over all steps | 0.2 |
+
+Much of this is per write, not per frame. A node makes about 40 writes per session in a burst, and over 270 for a
+session alone, of which 61 carry only a probe, its reply or a load report.
+
+Not built:
+
+- **One decoding pass for a whole batch.** A relay forwards bodies that it does not decode. One nested close to the
+  recursion limit could make the next hop drop an honest batch. Frames are therefore opaque strings in their batch.
+- **Short session handles.** An organizer could find collisions among 8-byte prefixes, and 16 bytes save 0.5% of the traffic.
+- **Returning the heap to the kernel.** After a burst, `malloc` held 86 MB and used 43 MB. Trimming would not lower the
+  peak, and the next burst would fault the pages in again.

@@ -39,6 +39,11 @@ What matters more than the layer is coalescing. Frames of one loop iteration sha
 takes a 200 B frame from 16.7 to 2.3 us and a 4 KB frame from 19.9 to 7.2 us. Without any, 400 frames of 4 KB cost 8 ms.
 In a profile of that case, the socket write is the largest item at 7 us and OpenSSL takes 4 us.
 
+Coalescing has since moved into `node/batches.py`, and data passes through the memory buffers one record at a time, which
+takes a link end from 114 to 62 KiB ([speed-runtime.md](speed-runtime.md)). A lone 200 B frame seemed to suffer in three runs
+(18 to 21 us before, 22 to 25 after). Five more runs could not tell them apart: 16 to 25 before, 16 to 26 after, and 18 to 23
+with the present slices in place of memory views.
+
 ## The handshake
 
 The first version cost 7 to 13 ms per handshake. The assumed cause was certificate parsing in OpenSSL 3.0. Timing each
@@ -66,8 +71,27 @@ Python can only request a client certificate that it also validates against a tr
   dialed, which the addresses mostly reveal anyway.
 
 Certificates are a fixed template around the signing key. With free-form certificates a member could copy another member's
-subject and shadow it in the trust store. Session resumption was not built: it helps only a second connection, and links
-stay open for 120 s of idleness instead.
+subject and shadow it in the trust store.
+
+### Resumption and ciphers
+
+`python -m benchmarks.alternatives.tls_resumption`: both ends in memory, three alternating runs. A resumed session still
+yields the peer's certificate, so both ends check the roster pin on every connection.
+
+| | Python 3.11, OpenSSL 3.0.19, ms | Python 3.14, OpenSSL 3.6.5, ms | Bytes on 3.14 |
+|---|---|---|---|
+| P-256, full (chosen) | 1.80 to 1.81 | 1.26 to 1.29 | 1,751 |
+| P-256, resumed | 1.76 to 1.77 | 0.79 to 0.82 | 1,848 |
+| X25519, full | 1.55 to 1.56 | 1.15 to 1.18 | 1,454 |
+| X25519, resumed | 1.50 to 1.53 | 0.72 to 0.73 | 1,781 |
+
+Resumption saves at most 0.5 ms and no round trip, and only on a second connection between the same two processes. Links
+within two hops are permanent, so those are rare. It is not used.
+
+AES-128-GCM encrypts 8.7 GB/s and the default AES-256-GCM 7.1 GB/s (`openssl speed`, OpenSSL 3.6.5, 16 KB records). The
+difference is 0.1 ms per session, and the `ssl` module cannot select TLS 1.3 cipher suites.
+
+### Probes
 
 Refusing unknown keys at the ClientHello had one flaw: `doctor` could not tell a node with the wrong key from a node with a
 stale roster, since neither showed a certificate. A probe therefore gets to see the certificate, and is refused afterwards.
