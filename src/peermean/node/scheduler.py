@@ -13,7 +13,7 @@ from typing import Protocol, TypeVarTuple
 
 MIN_SLICE_SECONDS = 0.004
 CYCLE_SECONDS_PER_SESSION = 0.005
-MAX_CYCLE_SECONDS = 0.15
+MAX_CYCLE_SECONDS = 0.06
 CONTENTION_WINDOW_SECONDS = 0.1
 """The contention is averaged over about this much processor time."""
 FULL_CYCLE_CONTENTION = 0.7
