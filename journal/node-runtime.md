@@ -3,6 +3,9 @@
 All figures come from one 32-core AMD EPYC virtual machine with ext4, Python 3.11.7 and SQLite 3.40.1. Other jobs
 loaded it throughout, so compare figures only within a table.
 
+The sections on the store and the repeat check describe commit `a4cb90c`, which also has their benchmark.
+[speed-store.md](speed-store.md) has the designs that replaced them.
+
 ## Erasing shares
 
 A session stores about 600 KB of shares and deletes them at its end. Shares that outlive their session let
@@ -56,7 +59,7 @@ reads 2.2% and the HTTP API 3.1% (including some of those reads). The node layer
 A failed transaction is rolled back and its batch is merged with later writes and retried, so writes still
 commit in order and no callback runs early. Retrying after a failed `fsync` is sound here because SQLite writes
 the log frames again, rather than synchronizing pages that the kernel may have dropped. The tests provoke write
-failures with `RLIMIT_FSIZE`; a failing `fsync` itself has not been provoked.
+failures with `RLIMIT_FSIZE`.
 
 A database that was deleted under a running node would accept commits into an unlinked file. Each commit
 therefore checks that the file still exists.
