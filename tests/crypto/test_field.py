@@ -148,6 +148,8 @@ def test_transforms_match_horner_evaluation(coefficient_count):
     assert np.array_equal(interpolated, np.pad(coefficients, ((0, 0), (0, 1024 - coefficient_count))))
     samples = (16 * np.arange(48) + np.random.default_rng(0).integers(0, 16, 48)).astype(np.uint32)
     assert_congruent(polynomials.evaluate_samples(coefficients, 1024, samples, 4), expected[:, samples])
+    runs = expected.reshape(3, -1, 8)[:, samples // 8].reshape(3, -1)
+    assert_congruent(polynomials.evaluate_samples(coefficients, 1024, samples, 4, 3), runs)
 
 
 def test_points_are_distinct_and_start_with_subgroups():
@@ -181,9 +183,9 @@ def test_find_stream_block_matches_library(start, count):
 
 
 def test_merkle_paths_bind_index_and_height():
-    levels = merkle.build_levels(merkle.hash_leaves(draw_elements(1, 10, 256)), 3)
+    levels = merkle.build_levels(merkle.hash_leaves(draw_elements(1, 10, 256)), 0, 3)
     indexes = (8 * np.arange(32) + np.arange(32) % 8).astype(np.uint32)
-    leaves, paths = levels[0].take(indexes, axis=1), merkle.get_paths(levels[:-1], indexes)
+    leaves, paths = levels[0].take(indexes, axis=1), np.concatenate(merkle.get_paths(levels[:-1], indexes))
     assert np.array_equal(merkle.compute_roots(leaves, indexes, paths), levels[-1])
     assert (merkle.compute_roots(leaves, indexes ^ 2, paths) != levels[-1]).all()
     assert (merkle.hash_leaves(np.vstack((levels[0][:, ::2], levels[0][:, 1::2]))) != levels[1]).all()

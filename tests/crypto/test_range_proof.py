@@ -231,9 +231,10 @@ def test_opened_values_and_response_have_full_rank():
     openings, masks = [], []
     for index in range(parameters.dimension + 1):
         prover = Prover(circuit, circuit.create_witness(), index.to_bytes(32))
-        opened, unopened = (prover._open_columns(queries + offset)[0] for offset in (0, 1))
+        polynomials = prover._build_polynomials(circuit.build_rows(circuit.create_witness()))
+        opened, unopened = (prover._open_columns(polynomials, queries + offset)[0] for offset in (0, 1))
         openings.append([*opened[0], *opened[-1], *unopened[:, 0]])
-        masks.append(prover._polynomials[-1])
+        masks.append(polynomials[-1])
     assert compute_rank(openings) == 2 * parameters.query_count + parameters.row_count
     assert compute_rank(masks) == parameters.dimension
     points = get_points(parameters.domain_start + parameters.column_count)
@@ -247,4 +248,4 @@ def test_proof_size_and_retained_memory_at_2000_lanes():
     prover = Prover(circuit, witness, RANDOM_SEED)
     retained_bytes, _ = tracemalloc.get_traced_memory()
     tracemalloc.stop()
-    assert prover.output.nbytes < retained_bytes < 2_400_000
+    assert prover.output.nbytes < retained_bytes < 105_000

@@ -19,24 +19,22 @@ def hash_leaves(columns: WordMatrix) -> WordMatrix:
     return hash_columns(columns, 0)
 
 
-def build_levels(leaves: WordMatrix, depth: int) -> list[WordMatrix]:
-    """Return the levels of heights 0 to `depth`; the last holds the roots."""
-    levels = [leaves]
-    for height in range(1, depth + 1):
-        levels.append(hash_columns(_pair_siblings(levels[-1]), height))
+def build_levels(nodes: WordMatrix, first_height: int, last_height: int) -> list[WordMatrix]:
+    """Return the levels from `nodes`, which have `first_height`, to `last_height` inclusive."""
+    levels = [nodes]
+    for height in range(first_height, last_height):
+        levels.append(hash_columns(_pair_siblings(levels[-1]), height + 1))
     return levels
 
 
-def get_paths(levels: Sequence[WordMatrix], indexes: WordVector) -> WordMatrix:
-    """Return a column for each of the leaves `indexes`, with the sibling on its path in each of `levels`."""
-    return np.concatenate(
-        [level.take((indexes >> height) ^ 1, axis=1) for height, level in enumerate(levels)]
-    )
+def get_paths(levels: Sequence[WordMatrix], indexes: WordVector) -> list[WordMatrix]:
+    """Return, for each of `levels`, the siblings on the paths from nodes `indexes` of the first level."""
+    return [level.take((indexes >> height) ^ 1, axis=1) for height, level in enumerate(levels)]
 
 
 @compile_kernel(INPUT_MATRIX, INPUT_VECTOR, INPUT_MATRIX)
 def compute_roots(leaves: WordMatrix, indexes: WordVector, paths: WordMatrix) -> WordMatrix:
-    """Return the root that each leaf leads to; `paths` is the result of `get_paths`."""
+    """Return the root that each leaf leads to; `paths` is the concatenated result of `get_paths`."""
     nodes = leaves.copy()
     children = allocate_matrix(2 * DIGEST_WORD_COUNT, len(indexes))
     for height in range(len(paths) // DIGEST_WORD_COUNT):

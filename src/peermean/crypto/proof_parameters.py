@@ -56,8 +56,8 @@ class ProofParameters(NamedTuple):
 
     @property
     def interpolation_size(self) -> int:
-        """The number of leading columns from which the prover interpolates the quotient."""
-        return max(1 << (self.dimension - 1).bit_length(), self.batch_size)
+        """The number of leading columns from which the prover interpolates the response."""
+        return 1 << (self.dimension - 1).bit_length()
 
     @property
     def batch_size(self) -> int:
@@ -66,8 +66,8 @@ class ProofParameters(NamedTuple):
 
     @property
     def domain_start(self) -> int:
-        """The point index of column 0: past the slots, and the start of a coset of `interpolation_size`."""
-        return self.interpolation_size
+        """The point index of column 0: past the slots, and the start of a coset of either size."""
+        return max(self.interpolation_size, self.batch_size)
 
     @property
     def proof_size(self) -> int:

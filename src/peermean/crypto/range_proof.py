@@ -57,13 +57,16 @@ from peermean.crypto.proof_encoding import Proof, decode_proof, encode_proof
 from peermean.crypto.proof_parameters import ProofParameters
 from peermean.crypto.proof_transcript import Transcript, compute_commitment
 
+# The prover keeps the Merkle levels from this height on, and recomputes lower ones around each query.
+_RETAINED_HEIGHT = 3
+
 
 class Prover:
     """Commits to `witness`, and proves it under one challenge.
 
     `random_seed` must be secret, and used for one witness only. An invalid witness raises no error; its
-    proof is rejected. The prover holds all codewords and Merkle levels, 2.3 MB at 2,000 lanes, so
-    release it as soon as the proof exists.
+    proof is rejected. Between the commitment and the proof, the prover keeps the packed witness and the
+    upper Merkle levels, and derives everything else again from the seed.
     """
 
     def __init__(self, circuit: Circuit, witness: Witness, random_seed: bytes) -> None:
@@ -73,9 +76,8 @@ class Prover:
         self._challenge_seed: bytes | None = None
         rows = self._build_rows(witness)
         self.output = circuit.constraint_system.compute_output(rows)
-        self._polynomials = self._build_polynomials(rows)
-        self._column_batches, leaves = self._encode_polynomials()
-        *self._levels, roots = build_levels(leaves, self._parameters.tree_depth)
+        self._packed_rows = _PackedRows(rows)
+        *self._upper_levels, roots = self._build_upper_levels(self._build_polynomials(rows))
         self.commitment = compute_commitment(circuit, roots)
 
     def prove(self, challenge_seed: bytes) -> bytes:
@@ -85,10 +87,11 @@ class Prover:
         self._challenge_seed = challenge_seed
         fingerprint = self._circuit.create_challenge(challenge_seed).compute_fingerprint(self.output)
         transcript = Transcript(self._circuit, self.commitment, challenge_seed, fingerprint)
-        test_fingerprint, response = self._compute_response(transcript, self._polynomials)
+        polynomials = self._build_polynomials(self._packed_rows.unpack())
+        test_fingerprint, response = self._compute_response(transcript, polynomials)
         transcript.absorb_response(response)
         nonce = self._find_nonce(transcript)
-        opening = self._open_columns(transcript.draw_queries(nonce))
+        opening = self._open_columns(polynomials, transcript.draw_queries(nonce))
         return encode_proof(Proof(test_fingerprint, response, *opening, np.array([nonce], np.uint32)))
 
     def _build_rows(self, witness: Witness) -> FieldMatrix:
@@ -108,17 +111,15 @@ class Prover:
         coefficients[:, :cofactor_length] = subtract_vectors(coefficients[:, :cofactor_length], cofactors)
         return polynomials
 
-    def _encode_polynomials(self) -> tuple[list[FieldMatrix], WordMatrix]:
-        """Return the batches of columns and the leaves. Each batch is hashed while it is in the cache."""
-        batches, leaves = [], []
-        for index in range(self._parameters.column_count // self._parameters.batch_size):
-            batches.append(self._evaluate_batch(self._polynomials, index))
-            leaves.append(hash_leaves(batches[-1]))
-        return batches, np.concatenate(leaves, axis=1)
-
-    def _evaluate_batch(self, polynomials: FieldMatrix, index: int) -> FieldMatrix:
-        size = self._parameters.batch_size
-        return evaluate_polynomials(polynomials, self._parameters.domain_start + index * size, size)
+    def _build_upper_levels(self, polynomials: FieldMatrix) -> list[WordMatrix]:
+        """Return the levels from `_RETAINED_HEIGHT` on. Each batch of columns fits the processor's cache."""
+        parameters = self._parameters
+        batches = []
+        for start in range(0, parameters.column_count, parameters.batch_size):
+            start += parameters.domain_start
+            leaves = hash_leaves(evaluate_polynomials(polynomials, start, parameters.batch_size))
+            batches.append(build_levels(leaves, 0, _RETAINED_HEIGHT)[-1])
+        return build_levels(np.concatenate(batches, axis=1), _RETAINED_HEIGHT, parameters.tree_depth)
 
     def _compute_response(
         self, transcript: Transcript, polynomials: FieldMatrix
@@ -126,38 +127,60 @@ class Prover:
         """Return the slot fingerprint of the test polynomial, and the response."""
         rows, mask = polynomials[:-EXTENSION_DEGREE], polynomials[-EXTENSION_DEGREE:]
         masked_rows = add_vectors(mask, multiply_matrices(transcript.row_weights, rows))
-        test = add_vectors(masked_rows, self._interpolate_quotient(transcript))
+        test = add_vectors(masked_rows, self._interpolate_quotient(transcript, rows))
         test_fingerprint = transcript.compute_slot_fingerprint(test)
         output_factor = transcript.draw_output_factor(test_fingerprint)
         output_weights = scale_extension_vector(transcript.output_weights, output_factor)
         return test_fingerprint, add_vectors(test, multiply_matrices(output_weights, rows))
 
-    def _interpolate_quotient(self, transcript: Transcript) -> FieldMatrix:
-        parameters, public_polynomials = self._parameters, self._circuit.constraint_system.public_polynomials
-        batches = []
-        for index, start in enumerate(range(0, parameters.interpolation_size, parameters.batch_size)):
-            indexes = np.arange(start, start + parameters.batch_size, dtype=np.uint32)
-            columns = self._column_batches[index][:-EXTENSION_DEGREE]
-            public_columns = self._evaluate_batch(public_polynomials, index)
-            batches.append(_evaluate_quotient(self._circuit, transcript, indexes, columns, public_columns))
-        coefficients = interpolate_polynomials(np.concatenate(batches, axis=1), parameters.domain_start)
-        return coefficients[:, : parameters.dimension]
+    def _interpolate_quotient(self, transcript: Transcript, polynomials: FieldMatrix) -> FieldMatrix:
+        start, size = self._parameters.domain_start, self._parameters.interpolation_size
+        batch_size = min(self._parameters.batch_size, size)
+        public_polynomials = self._circuit.constraint_system.public_polynomials
+        batches = [
+            _evaluate_quotient(
+                self._circuit,
+                transcript,
+                np.arange(offset, offset + batch_size, dtype=np.uint32),
+                evaluate_polynomials(polynomials, start + offset, batch_size),
+                evaluate_polynomials(public_polynomials, start + offset, batch_size),
+            )
+            for offset in range(0, size, batch_size)
+        ]
+        return interpolate_polynomials(np.concatenate(batches, axis=1), start)[
+            :, : self._parameters.dimension
+        ]
 
     def _find_nonce(self, transcript: Transcript) -> int:
         return transcript.find_nonce()
 
-    def _open_columns(self, queries: WordVector) -> tuple[FieldMatrix, WordMatrix]:
+    def _open_columns(self, polynomials: FieldMatrix, queries: WordVector) -> tuple[FieldMatrix, WordMatrix]:
         """Return the witness rows of the columns `queries`, and their authentication paths."""
-        batch_queries = (queries % self._parameters.batch_size).reshape(len(self._column_batches), -1)
-        columns = [
-            batch[:-EXTENSION_DEGREE].take(indexes, axis=1)
-            for batch, indexes in zip(self._column_batches, batch_queries, strict=True)
-        ]
-        return np.concatenate(columns, axis=1), get_paths(self._levels, queries)
+        subtree_size = 1 << _RETAINED_HEIGHT
+        columns = _evaluate_at_queries(self._parameters, polynomials, queries, _RETAINED_HEIGHT)
+        indexes = np.arange(0, columns.shape[1], subtree_size, dtype=np.uint32) + queries % subtree_size
+        paths = get_paths(build_levels(hash_leaves(columns), 0, _RETAINED_HEIGHT - 1), indexes)
+        paths += get_paths(self._upper_levels, queries // subtree_size)
+        return columns[:-EXTENSION_DEGREE].take(indexes, axis=1), np.concatenate(paths)
 
     def _draw_matrix(self, purpose: str, row_count: int, column_count: int) -> FieldMatrix:
         seed = compute_digest("range-proof/randomness", self._random_seed, purpose)
         return expand_seed(seed, row_count * column_count).reshape(row_count, column_count)
+
+
+class _PackedRows:
+    """A matrix whose rows of zeros and ones take one bit per element."""
+
+    def __init__(self, rows: FieldMatrix) -> None:
+        self._is_binary = rows.max(axis=1) <= 1
+        self._binary_rows = np.packbits(rows[self._is_binary].astype(np.uint8), axis=1)
+        self._other_rows = rows[~self._is_binary]
+
+    def unpack(self) -> FieldMatrix:
+        rows = np.empty((len(self._is_binary), self._other_rows.shape[1]), np.uint32)
+        rows[self._is_binary] = np.unpackbits(self._binary_rows, axis=1)
+        rows[~self._is_binary] = self._other_rows
+        return rows
 
 
 class Verifier:
@@ -241,9 +264,10 @@ def _evaluate_quotient(
 
 
 def _evaluate_at_queries(
-    parameters: ProofParameters, polynomials: FieldMatrix, queries: WordVector
+    parameters: ProofParameters, polynomials: FieldMatrix, queries: WordVector, height: int = 0
 ) -> FieldMatrix:
-    return evaluate_samples(polynomials, parameters.domain_start, queries, parameters.tree_depth)
+    """Evaluate on the columns of each subtree of `height` that contains one of `queries`."""
+    return evaluate_samples(polynomials, parameters.domain_start, queries, parameters.tree_depth, height)
 
 
 @lru_cache(maxsize=8)
