@@ -7,6 +7,8 @@ had 5.0 ms, 1.2 ms and 118 KB, so a cost of 22.8 ms, half of it bytes.
 Times are medians from `python -m benchmarks.range_proof` on one core of a shared AMD EPYC, with glibc's mmap and trim thresholds at 4 and
 8 MB. Under load from other programs the same runs took two to three times as long. Sizes are exact.
 
+The sections up to "Explicit SIMD" describe the first implementation; that section has the changes since.
+
 ## Result
 
 | Design | Prove ms | Verify ms | KB | Cost ms | Cost at 20,000 lanes |
@@ -81,3 +83,45 @@ whole-matrix temporaries made transposes and constraint evaluation half of the p
   This is the next thing to try if bytes matter more.
 - **The Johnson bound** would need about 70 queries instead of 113. In a 124-bit field its error term does not reach 100 bits without more grinding,
   and the commitment would bind a list of vectors instead of one.
+
+## Explicit SIMD
+
+In the burst, verification took 12% of the interpreter time and proving 6%. Timers around these functions in real nodes showed a third cost: each session has its own
+catalog, so every node builds and compiles a circuit for it. Thread CPU in ms per node and session; 12 nodes on 3 cores, 41 sessions, three alternating runs:
+
+| | Before | After |
+|---|---|---|
+| Five verifications | 4.65, 4.53, 4.58 | 2.25, 2.89, 2.97 |
+| Compile and commit | 4.19, 3.90, 3.80 | 3.12, 3.30, 3.64 |
+| Prove | 3.59, 3.30, 3.23 | 2.24, 2.36, 2.62 |
+| Two layouts (includes about 0.3 ms saved outside the circuit) | 4.24, 4.32, 4.17 | 3.04, 2.95, 3.16 |
+| Total | 16.7, 16.0, 15.8 | 10.6, 11.5, 12.4 |
+
+The aim was half, and it was missed. Other programs loaded the host, so identical runs differed by up to 80%. The changes, on the freight circuit for 1,000 members:
+
+| Change | Effect alone |
+|---|---|
+| A 16-word vector type; constant-geometry transforms on rows; BLAKE3 in registers instead of BLAKE2s in memory; no transposes | Commit 1.81 to 1.32 ms, prove 2.43 to 1.63, verify 0.72 to 0.45 (timed with the next two) |
+| One more random coefficient per row instead of salts | 1.8 KB |
+| The verifier solves for the mask's values instead of receiving them | 1.8 KB |
+| Public rows that differ by a power of two are shared | 37 rows to 20. Each costs a verifier 4.4 to 7.7 us |
+| A block's first counter is the presence minus the other counters | 2 witness rows (0.9 KB) and 2 public rows |
+| Digit constraints are built as terms, without expression operators | Layout 2.2 to 1.35 ms, compilation 1.2 to 0.83 ms |
+| Public rows are kept only as coefficients | 74 KB per session; with the fewer rows, 303 KB became 74 KB |
+| `expand_seed` as one kernel with a compressing store | 8.2 to 4.7 us for 2,765 elements |
+| Extension elements as tuples instead of arrays | 257 powers: 3.3-4.6 to 1.5-2.2 us |
+| Short inner products as a transposed matrix product | 2,000 groups: 52-73 to 20-27 us |
+| `hash_rows` gathers into registers | 2,000 groups: 42-55 to 29-39 us |
+
+The proof went from 66.6 to 61.7 KB. The tests also pass with kernels compiled for AVX2 and for SSE2 (`NUMBA_CPU_NAME`); those timings were too noisy to compare.
+
+**Wrong guess.** I estimated 0.55 ms for a commitment, from four vector instructions per cycle. A butterfly on 16 words compiles to 18 arithmetic instructions, but takes 2.9 ns
+on this host at best, and a compression of 16 blocks 150 ns. Transforms and hashes alone take 0.8 ms, so only fewer rows would help further.
+
+**Rejected:**
+
+- **Retaining the codewords** (commit "Retain the prover's codewords instead of recomputing them"). A node commits and proves in one job, so only one prover exists at a time. Proving fell
+  from 2.1-2.2 to 1.4-1.5 ms, but committing rose from 3.0-3.1 to 3.3-3.6 ms. That is 0.2 to 0.5 ms for 2.3 MB, which grows with the circuit.
+- **`np.unpackbits` to assign digits.** No gain.
+- **A sumcheck with radix-4 digits**, estimated again: an exact maximum needs two more binary digits, so 52 KB. It would nearly halve the commitment, but add ten rounds to every
+  verification. Not built.

@@ -87,7 +87,7 @@ class ProofParameters(NamedTuple):
         return min(query_bits, combination_bits, fingerprint_bits)
 
     def estimate_cost(self) -> float:
-        """Estimate the nanoseconds to prove once, and to send and verify the proof 5 times."""
+        """Estimate the nanoseconds to prove once, and to send the proof 5 times."""
         column_cost = _CODEWORD_ELEMENT_COST * (self.row_count + EXTENSION_DEGREE) + _LEAF_COST
         prover_cost = self.column_count * column_cost + _GRINDING_TRIAL_COST * 2**self.grinding_bits
         return float(prover_cost + _VERIFIER_COUNT * _BYTE_COST * self.proof_size)
