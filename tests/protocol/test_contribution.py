@@ -14,6 +14,7 @@ from peermean.protocol.certificates import compute_complaint_statement, verify_r
 from peermean.protocol.contribution.builder import DealingBuilder, derive_seeds
 from peermean.protocol.contribution.dealer import OFFER_TIMEOUT_TICKS, Dealer
 from peermean.protocol.contribution.encryption import SEED_ROLE, SHARES_ROLE, decrypt_payload, encrypt_payload
+from peermean.protocol.contribution.entry_sender import ESCALATION_TICKS
 from peermean.protocol.contribution.messages import (
     Abstention,
     Dealing,
@@ -239,6 +240,25 @@ def test_entry_goes_to_more_neighbors_if_verifiers_do_not_sign():
     )
     network.run_contribution()
     assert len(network.get_entries()) == 16
+
+
+def test_suspected_verifier_is_replaced_before_the_timeout():
+    network = Network()
+    member, suspects = network.members[0], set()
+    member.is_suspected = suspects.__contains__
+
+    def drop_first_request(sender, peer, message):
+        if sender != 0 or not isinstance(message, EntryRequest) or suspects:
+            return message
+        suspects.add(peer)
+        member.call_soon(member.contribution.dealer.handle_peer_change)
+        return None
+
+    network.rewrite = drop_first_request
+    network.run_contribution(tick_count=ESCALATION_TICKS)
+    assert 0 in network.get_entries()
+    delivered_count = [sender for sender, _, _ in network.get_sent_messages(EntryRequest)].count(0)
+    assert delivered_count == 5
 
 
 def test_neighbor_signs_an_entry_only_once_it_holds_the_dealing():

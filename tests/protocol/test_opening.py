@@ -17,6 +17,7 @@ from peermean.protocol.contribution.messages import Dealing, DealingReceipt, Ent
 from peermean.protocol.contribution.records import HeldMasks, load_record
 from peermean.protocol.opening import LaneEvidence, apply_lane_evidence, verify_opening_evidence
 from peermean.protocol.opening.backlog import MAX_MESSAGES_PER_SENDER
+from peermean.protocol.opening.lane_committee import ISSUER_TIMEOUT_TICKS
 from peermean.protocol.opening.messages import (
     LaneAttestation,
     LaneRelease,
@@ -24,6 +25,7 @@ from peermean.protocol.opening.messages import (
     ShareRequest,
     VertexShares,
 )
+from peermean.protocol.opening.step import HOLDER_TIMEOUT_TICKS
 from peermean.protocol.step import ProtocolViolationError
 from peermean.statistics.submission import Submission
 from tests.protocol.contribution_harness import (
@@ -107,6 +109,29 @@ def test_member_with_a_lost_disk_recovers_all_nine_values():
     network.restart_member(network.manifest.lane_mask_issuers[0], keep_storage=False)
     run_openings(network)
     assert network.violations == []
+
+
+def test_recovery_with_two_silent_holders_needs_no_timeout():
+    network = create_finalized_network()
+    holders = network.roster.neighbors[0]
+    network.crash_member(0)
+    network.rewrite = lambda sender, peer, message: None if sender in holders[:2] else message
+    for member in network.get_live_members():
+        member.opening.start(network.manifest)
+    network.run_ticks(HOLDER_TIMEOUT_TICKS / 2)
+    assert all(0 in network.members[holder].opened_vertices for holder in holders[2:])
+
+
+def test_suspected_issuer_is_replaced_before_the_timeout():
+    network = create_finalized_network()
+    network.run_opening()
+    issuer = network.manifest.lane_mask_issuers[0]
+    members = [member for member in network.members if member.own_index != issuer]
+    for member in members:
+        member.is_suspected = lambda peer: peer == issuer
+        member.lane_opening.start(network.manifest, network.masked_sum)
+    network.run_ticks(ISSUER_TIMEOUT_TICKS)
+    assert all(member.lane_evidence is not None for member in members)
 
 
 def test_three_holders_suffice_and_fewer_delay_the_opening():

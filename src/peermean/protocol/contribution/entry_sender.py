@@ -1,7 +1,7 @@
 """Gets a member's entry certified with as few copies of the proof as possible.
 
 The request goes to the 2F + 1 neighbors whose dealing receipts came first. It goes to one more for each of
-them that is down, and to all others after a timeout.
+them that is suspected, and to all others after a timeout.
 """
 
 from collections.abc import Callable, Iterable
@@ -48,14 +48,12 @@ class EntrySender:
         self._context.withdraw(EntryRequest)
 
     def add_verifiers(self) -> None:
-        """Send the request to further neighbors until 2F + 1 verifiers have signed or are responsive."""
+        """Send the request to further neighbors until 2F + 1 verifiers have signed or are likely to."""
         if self._request is None:
             return
-        usable = [
-            neighbor
-            for neighbor in self._candidates
-            if neighbor in self._collector.receipts or is_responsive(self._context, neighbor)
-        ]
+        context, signers = self._context, self._collector.receipts
+        usable = [peer for peer in self._candidates if peer in signers or is_responsive(context, peer)]
+        usable.sort(key=lambda peer: peer not in signers and context.is_suspected(peer))
         self._send_request(usable[:RECEIPT_THRESHOLD])
 
     def add_signature(self, signer: int, signature: bytes) -> None:

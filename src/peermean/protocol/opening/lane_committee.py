@@ -69,7 +69,7 @@ class CommitteeMember:
         self._payload = b""
 
     def check_issuer(self) -> None:
-        if not self._is_issuer and not is_responsive(self._context, self._issuer):
+        if self._context.is_suspected(self._issuer) or not is_responsive(self._context, self._issuer):
             self.start_recovery()
 
     def start_recovery(self) -> None:

@@ -25,6 +25,8 @@ from peermean.protocol.step import Context, Handlers, ProtocolViolationError, St
 
 DEALER_TIMEOUT_TICKS = 4
 HOLDER_TIMEOUT_TICKS = 3
+SPARE_HOLDER_COUNT = 2
+"""Further holders asked at once. Most are not neighbors, so this member does not know which are down."""
 RESPONSE_LIMIT = 8
 """Responses per requester and vertex. A requester asks again after each restart."""
 
@@ -156,8 +158,8 @@ class Opening(Step):
         context, recovery = self.context, self._recoveries[vertex]
         holders = [holder for holder in context.roster.neighbors[vertex] if holder != context.own_index]
         if not recovery.is_escalated:
-            needed_count = SHARE_THRESHOLD - (vertex != context.own_index)
-            holders = list(islice((peer for peer in holders if is_responsive(context, peer)), needed_count))
+            holder_count = SHARE_THRESHOLD + SPARE_HOLDER_COUNT - (vertex != context.own_index)
+            holders = list(islice((peer for peer in holders if is_responsive(context, peer)), holder_count))
         for peer in (vertex, *holders):
             if peer != context.own_index and peer not in recovery.asked:
                 recovery.asked.add(peer)
