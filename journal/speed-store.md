@@ -50,7 +50,8 @@ What failed:
   | `POSIX_FADV_DONTNEED` | 0.84, 0.69, 0.74 | 0.77, 0.96, 0.80 | 0.59, 0.50, 0.49 |
   | `O_DIRECT` | 0.48, 0.47, 0.45 | 0.33, 0.22, 0.29 | 0.53, 0.54, 0.58 |
 
-  New pages may cost more on a virtual machine that has never touched its memory. That was not measured.
+  In the store itself, dropping writes over 40 KB from the cache gained nothing either: with 32 stores and 960 MB of new pages, a session took
+  2.9, 1.3 and 1.6 ms against 1.8, 2.1 and 1.3 ms. New pages may cost more on a virtual machine that has never touched its memory.
 
 ## The specification
 
