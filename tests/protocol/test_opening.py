@@ -25,7 +25,7 @@ from peermean.protocol.opening.messages import (
     ShareRequest,
     VertexShares,
 )
-from peermean.protocol.opening.step import HOLDER_TIMEOUT_TICKS
+from peermean.protocol.opening.step import DEALER_TIMEOUT_TICKS, HOLDER_TIMEOUT_TICKS
 from peermean.protocol.step import ProtocolViolationError
 from peermean.statistics.submission import Submission
 from tests.protocol.contribution_harness import (
@@ -120,6 +120,22 @@ def test_recovery_with_two_silent_holders_needs_no_timeout():
         member.opening.start(network.manifest)
     network.run_ticks(HOLDER_TIMEOUT_TICKS / 2)
     assert all(0 in network.members[holder].opened_vertices for holder in holders[2:])
+
+
+def test_withheld_opening_costs_a_timeout_only_in_the_first_session():
+    first, second, third = (create_finalized_network(seed=seed) for seed in range(3))
+    holders = first.roster.neighbors[0]
+    for holder in holders:
+        third.members[holder].memory = second.members[holder].memory = first.members[holder].memory
+    first.rewrite = second.rewrite = lambda sender, peer, message: None if sender == 0 else message
+    for network, is_recovered_early in ((first, False), (second, True)):
+        for member in network.members:
+            member.opening.start(network.manifest)
+        network.run_ticks(DEALER_TIMEOUT_TICKS / 2)
+        assert {0 in network.members[holder].opened_vertices for holder in holders} == {is_recovered_early}
+        network.run_ticks()
+    third.run_opening()
+    assert not any(member.memory.late_openers for member in third.members)
 
 
 def test_suspected_issuer_is_replaced_before_the_timeout():

@@ -122,6 +122,8 @@ class PeerMemory:
         """Members that answer probes but ran into a timeout. No step waits for them until they deliver."""
         self.distrusted_members: dict[int, int] = {}
         """Members whose mixing states are recomputed, with the number of sessions for which that holds."""
+        self.late_openers: set[int] = set()
+        """Neighbors whose opening timed out. Their values are recovered at once until they send one again."""
         self.receipt_batches: dict[int, SignatureBatch] = {}
         """Per neighbor, the latest batch of this member's receipts for it."""
         self.failure_reports: dict[int, tuple[int, ...]] = {}

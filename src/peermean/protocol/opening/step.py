@@ -102,7 +102,9 @@ class Opening(Step):
     def _is_opening_expected(self, vertex: int) -> bool:
         context = self.context
         is_doubtful = context.is_suspected(vertex) or vertex in context.memory.distrusted_members
-        return is_responsive(context, vertex) and not is_doubtful
+        return (
+            is_responsive(context, vertex) and not is_doubtful and vertex not in context.memory.late_openers
+        )
 
     def _assemble_values(self) -> None:
         for vertex in (self.context.own_index, *self.context.neighbors):
@@ -135,6 +137,7 @@ class Opening(Step):
             self._on_value(vertex)
 
     def _handle_dealer_timeout(self) -> None:
+        self.context.memory.late_openers.update(self._assemblers.keys() & self.context.neighbors)
         for vertex in list(self._assemblers):
             self._start_recovery(vertex)
 
@@ -168,6 +171,8 @@ class Opening(Step):
     def _handle_shares(self, sender: int, message: VertexShares) -> None:
         vertex = message.vertex
         require_neighborhood(self.context, vertex, sender)
+        if sender == vertex:
+            self.context.memory.late_openers.discard(vertex)
         if self._backlog is not None:
             self._backlog.add_message(sender, message)
             return
