@@ -100,7 +100,7 @@ def main() -> None:
             asyncio.run(measure_runs(options, plan, cluster))
         finally:
             cluster.stop()
-            for node in cluster.nodes:
+            for node in filter(lambda node: node.log_file.exists(), cluster.nodes):
                 errors = [
                     line for line in node.log_file.read_text().splitlines() if '"error"' in line.lower()
                 ]

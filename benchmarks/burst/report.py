@@ -34,6 +34,9 @@ def build_report(host_figures: list[dict[str, Any]], node_count: int) -> dict[st
         "latency_seconds": dict(zip(("p50", "p99", "max"), percentiles, strict=True)),
         "refused_sessions": len(refusals),
         "live_counted_share": round(add_sessions("counted_live_count") / add_sessions("live_count"), 5),
+        "live_exclusions": Counter(
+            reason for parts in sessions for part in parts for reason in part["live_exclusions"]
+        ),
         "megabytes_sent": round(counters["peermean_peer_bytes_sent_total"] / pair_count / 1e6, 3),
         "cpu_milliseconds": get_milliseconds("cpu_seconds"),
         "cpu_milliseconds_after_close": get_milliseconds("cpu_seconds_after_close"),

@@ -181,9 +181,11 @@ class Run:
         )
         bodies = {body for _, body in responses}
         counted: set[int] = set()
+        exclusions: dict[str, str] = {}
         for body in bodies:
             result = json.loads(body)
             counted.update(map(self._plan.roster.get_index, result["counted"]))
+            exclusions = result["excluded"]
             if number % len(self._plan.hosts) == self._options.host_index:
                 check_result(self._plan, session, result)
         live_submitters = session.submitters.intersection(live_nodes)
@@ -195,6 +197,9 @@ class Run:
             ),
             "live_count": len(live_submitters),
             "counted_live_count": len(live_submitters & counted),
+            "live_exclusions": [
+                exclusions.get(self._plan.get_name(index), "refused") for index in live_submitters - counted
+            ],
         }
 
 
