@@ -9,7 +9,7 @@ from peermean.errors import ConflictError
 from peermean.node import database as database_module
 from peermean.node import store_format
 from peermean.node.database import DATABASE_FILE_NAME, Database, back_up_database, quarantine_database
-from peermean.node.store_format import CorruptionError
+from peermean.node.store_format import PAGE_SIZE, CorruptionError
 
 SECTOR_SIZE = 512
 
@@ -89,7 +89,9 @@ def test_pages_of_deleted_values_are_reused(tmp_path):
         assert database.path.stat().st_size < 2 * (100 * 12_000 + 3 * 100_000)
 
 
-@pytest.mark.parametrize("damaged_text", [b"peermean store", b"in the snapshot", b"in a record"])
+@pytest.mark.parametrize(
+    "damaged_text", [b"peermean store", b"in the snapshot", b"in a record", b"in the last record"]
+)
 def test_damage_is_found_on_opening_and_can_be_quarantined(tmp_path, damaged_text):
     with closing(Database(tmp_path)) as database:
         for value in (b"in the snapshot", b"in a record", b"in the last record"):
@@ -99,6 +101,27 @@ def test_damage_is_found_on_opening_and_can_be_quarantined(tmp_path, damaged_tex
         Database(tmp_path)
     assert (quarantine_database(tmp_path) / DATABASE_FILE_NAME).exists()
     assert read_values(tmp_path) == {}
+
+
+def test_zeroed_page_of_confirmed_records_is_not_taken_for_the_end_of_the_log(tmp_path):
+    with closing(Database(tmp_path)) as database:
+        for index in range(15):
+            commit_values(database, {"key": b"revision %d" % index + bytes(400)})
+    content = bytearray(database.path.read_bytes())
+    offset = content.index(b"revision 14") // PAGE_SIZE * PAGE_SIZE
+    content[offset : offset + PAGE_SIZE] = bytes(PAGE_SIZE)
+    with pytest.raises(CorruptionError):
+        Database(write_image(tmp_path, content))
+
+
+def test_damaged_value_of_the_last_commit_does_not_restore_the_replaced_value(tmp_path):
+    with closing(Database(tmp_path)) as database:
+        commit_values(database, {"submission": b"replaced"})
+        commit_values(database, {"submission": bytes(3000)})
+    content = bytearray(database.path.read_bytes())
+    content[-PAGE_SIZE] ^= 1
+    with pytest.raises(CorruptionError):
+        read_values(write_image(tmp_path, content))
 
 
 @pytest.mark.parametrize("size", [0, 5000, 20_000])
@@ -136,6 +159,25 @@ def test_backup_is_one_committed_state_although_pages_are_reused_during_it(tmp_p
         back_up_database(tmp_path / "state", tmp_path / DATABASE_FILE_NAME)
     assert read_values(tmp_path) == expected
     assert (tmp_path / DATABASE_FILE_NAME).stat().st_mode & 0o077 == 0
+
+
+def test_backup_includes_every_commit_that_preceded_it(tmp_path, monkeypatch):
+    pending = [{"shares": None}, {"other shares": bytes(5000)}]
+    read_data = os.pread
+
+    def read_data_and_commit(*arguments):
+        data = read_data(*arguments)
+        while pending and b"corrected" in data:
+            commit_values(database, pending.pop(0))
+        return data
+
+    with closing(Database(tmp_path / "state")) as database, monkeypatch.context() as patch:
+        commit_values(database, {"submission": b"replaced"})
+        commit_values(database, {"submission": b"corrected", "shares": bytes(5000)})
+        patch.setattr(os, "pread", read_data_and_commit)
+        back_up_database(tmp_path / "state", tmp_path / DATABASE_FILE_NAME)
+    assert not pending
+    assert read_values(tmp_path)["submission"] == b"corrected"
 
 
 def test_backup_of_a_damaged_store_fails_without_output(tmp_path):

@@ -13,7 +13,7 @@ from peermean.node import database as database_module
 from peermean.node import store as store_module
 from peermean.node.database import DATABASE_FILE_NAME, Database
 from peermean.node.store import NEW_MEMBER_KEY, Store, initialize_state_directory
-from peermean.node.store_format import CorruptionError, read_header, read_index
+from peermean.node.store_format import CorruptionError, encode_empty_file, read_header, read_index
 
 
 @contextlib.asynccontextmanager
@@ -257,22 +257,29 @@ def test_damaged_value_is_reported_and_stops_commits(tmp_path):
 
     async def run():
         async with open_store(tmp_path, reported.append) as store:
+            store.write("committing", b"value")
+            committing_future = create_durable_future(store)
+            await asyncio.sleep(0)
             with pytest.raises(CorruptionError, match="'key' fails its integrity check"):
                 store.read("key")
             store.write("other", b"value")
             future = create_durable_future(store)
+        assert not committing_future.done()
         assert not future.done()
 
     asyncio.run(run())
     assert len(reported) == 1
 
 
-def test_removed_database_is_not_acknowledged(tmp_path):
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_removed_database_is_not_acknowledged(tmp_path, is_replaced):
     reported = []
 
     async def run():
         async with open_store(tmp_path, reported.append) as store:
             (tmp_path / DATABASE_FILE_NAME).unlink()
+            if is_replaced:
+                (tmp_path / DATABASE_FILE_NAME).write_bytes(encode_empty_file())
             store.write("key", b"value")
             future = create_durable_future(store)
             await wait_until(lambda: reported)

@@ -12,10 +12,13 @@ from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
+import msgspec
+
 from peermean.documents import create_directory, sync_directory, write_file_atomically
 from peermean.errors import ConflictError
 from peermean.node.store_format import (
     CIPHER_KEY_SIZE,
+    HEADER_EXTENT,
     MARKER_SIZE,
     MAX_INLINE_SIZE,
     PAGE_SIZE,
@@ -31,6 +34,7 @@ from peermean.node.store_format import (
     encode_header,
     encode_record,
     encrypt_value,
+    list_unconfirmed_extents,
     read_header,
     read_index,
     read_value,
@@ -97,15 +101,15 @@ class Database:
                 write_file_atomically(self.path, encode_empty_file(), 0o600)
             self._descriptor = os.open(self.path, os.O_RDWR)
             resources.callback(os.close, self._descriptor)
-            # What a killed process or a restore has left in the page cache must not be lost once it is read.
-            _sync_data(self._descriptor)
+            self._file_status = os.fstat(self._descriptor)
+            _persist_cached_writes(self._descriptor)
             sync_directory(directory)
             self._header = read_header(self._descriptor)
             self._index = read_index(self._descriptor, self._header)
             self._resources = resources.pop_all()
         locations = [entry for entry in self._index.values() if isinstance(entry, ValueLocation)]
         logs = self._header.log, self._header.spare_log
-        self._allocator = _PageAllocator([Extent(0, PAGE_SIZE), *logs, *locations])
+        self._allocator = _PageAllocator([HEADER_EXTENT, *logs, *locations])
         self._used_log_size = self._header.log.size
         """The log counts as full, so the first transaction replaces it, with any torn record."""
         self._write_groups: list[list[_Write]] = []
@@ -132,6 +136,7 @@ class Database:
         else:
             self._write_groups = [[*writes, (log.offset + self._used_log_size, record)]]
             self._used_log_size += len(record)
+        self._header = msgspec.structs.replace(self._header, durable_log_size=self._used_log_size)
         # Freed last, because the previous state must survive a crash during this transaction.
         for entry in replaced_entries:
             if isinstance(entry, ValueLocation):
@@ -145,17 +150,24 @@ class Database:
         with _translate_errors():
             while self._write_groups:
                 for offset, data in self._write_groups[0]:
-                    while data:
-                        written_size = os.pwrite(self._descriptor, data, offset)
-                        offset, data = offset + written_size, data[written_size:]
+                    _write_data(self._descriptor, offset, data)
                 _sync_data(self._descriptor)
                 del self._write_groups[0]
-            if not self.path.exists():
-                raise CorruptionError(f"{self.path} has been removed")
+            # The next commit synchronizes this write. Until then, the previous `durable_log_size` is valid.
+            _write_data(self._descriptor, 0, encode_header(self._header))
+            if not self._is_file_linked():
+                raise CorruptionError(f"{self.path} has been removed or replaced")
 
     def close(self) -> None:
         """Discard a staged transaction and release the directory."""
         self._resources.close()
+
+    def _is_file_linked(self) -> bool:
+        """Return whether `path` still names the open file."""
+        try:
+            return os.path.samestat(self.path.stat(), self._file_status)
+        except (FileNotFoundError, NotADirectoryError):
+            return False
 
     def _encode_values(self, values: Mapping[str, bytes | None]) -> tuple[Changes, list[_Write]]:
         """Return the entries of `values`, and one write for each run of adjacent large values."""
@@ -198,6 +210,23 @@ class Database:
             [(old_log.offset, bytes(self._used_log_size))],
         ]
         self._used_log_size = len(snapshot)
+
+
+def _write_data(descriptor: int, offset: int, data: bytes | memoryview) -> None:
+    while data:
+        written_size = os.pwrite(descriptor, data, offset)
+        offset, data = offset + written_size, data[written_size:]
+
+
+def _persist_cached_writes(descriptor: int) -> None:
+    """Make durable what an earlier process or a restore has left in the page cache.
+
+    After a failed `fdatasync`, Linux keeps the unwritten pages readable but marks them as clean. Only
+    another write makes the next `fdatasync` include them.
+    """
+    for extent in list_unconfirmed_extents(descriptor, read_header(descriptor)):
+        _write_data(descriptor, extent.offset, os.pread(descriptor, extent.size, extent.offset))
+    _sync_data(descriptor)
 
 
 def _lock_directory(directory: Path, resources: ExitStack) -> None:

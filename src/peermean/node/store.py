@@ -6,7 +6,7 @@ event loop callbacks, so the writes of one callback are atomic. A checkpoint fol
 CHECKPOINT_DELAY_SECONDS. It commits the writes that nobody waits for, and erases deleted values.
 
 After a failed commit, nothing is acknowledged and `error` is set until a retry of the same writes succeeds.
-Corruption is final: `on_corruption` is called and the store commits nothing more.
+Corruption is final: `on_corruption` is called and the store commits and acknowledges nothing more.
 """
 
 import asyncio
@@ -173,6 +173,8 @@ class Store:
             self.error = None
         self._loop.call_soon(self._start_commit)
         for callback in batch.callbacks:
+            if self._is_stopped:
+                return  # A read has found corruption, so this batch will be discarded with the file.
             try:
                 callback()
             except Exception:

@@ -55,6 +55,8 @@ class Header(msgspec.Struct, frozen=True, array_like=True):
     log: Extent
     spare_log: Extent
     """The previous log. It stays allocated until the next checkpoint has overwritten it again."""
+    durable_log_size: int = 0
+    """A lower bound, written after each synchronization. An invalid record below it is damaged, not torn."""
 
 
 class ValueLocation(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -68,6 +70,8 @@ class ValueLocation(msgspec.Struct, frozen=True, array_like=True, gc=False):
 Entry: TypeAlias = bytes | ValueLocation
 Changes: TypeAlias = dict[str, Entry | None]
 """None deletes a key."""
+
+HEADER_EXTENT = Extent(0, PAGE_SIZE)
 
 _encoder = msgspec.msgpack.Encoder()
 _changes_decoder = msgspec.msgpack.Decoder(Changes)
@@ -117,23 +121,38 @@ def read_header(descriptor: int) -> Header:
 
 def read_index(descriptor: int, header: Header) -> dict[str, Entry]:
     """Replay the log, without its last transaction if a crash left that one incomplete."""
-    transactions = _read_log(descriptor, header)
-    if len(transactions) > 1 and not _has_all_values(descriptor, transactions[-1]):
+    log = os.pread(descriptor, header.log.size, header.log.offset)
+    transactions, end = _decode_log(log, 0, header.marker)
+    # A record is written once the previous one is durable, so a crash can tear only the last.
+    has_later_record = log.find(header.marker, end + 1) >= 0
+    if not transactions or len(log) < header.log.size or end < header.durable_log_size or has_later_record:
+        raise CorruptionError(f"the log is damaged after {len(transactions)} records")
+    may_be_torn = len(transactions) > 1 and end > header.durable_log_size
+    if may_be_torn and not _has_all_values(descriptor, transactions[-1]):
         transactions.pop()
     entries = {key: entry for changes in transactions for key, entry in changes.items()}
     return {key: entry for key, entry in entries.items() if entry is not None}
 
 
-def _read_log(descriptor: int, header: Header) -> list[Changes]:
+def list_unconfirmed_extents(descriptor: int, header: Header) -> list[Extent | ValueLocation]:
+    """Return the ranges that the last transaction needs, unless `header` shows that it is durable."""
     log = os.pread(descriptor, header.log.size, header.log.offset)
-    transactions, offset = [], 0
-    while (payload := _decode_record(log, offset, header.marker)) is not None:
+    transactions, _ = _decode_log(log, header.durable_log_size, header.marker)
+    if not transactions:
+        return []
+    # The values of a snapshot are durable before the header refers to it.
+    is_snapshot = header.durable_log_size == 0 and len(transactions) == 1
+    entries = () if is_snapshot else transactions[-1].values()
+    return [HEADER_EXTENT, header.log, *(entry for entry in entries if isinstance(entry, ValueLocation))]
+
+
+def _decode_log(log: bytes, offset: int, marker: bytes) -> tuple[list[Changes], int]:
+    """Return the consecutive valid records from `offset`, and the offset of their end."""
+    transactions = []
+    while (payload := _decode_record(log, offset, marker)) is not None:
         transactions.append(_changes_decoder.decode(payload))
         offset += _RECORD_PREFIX.size + len(payload)
-    # A record is written once the previous one is durable, so a crash can tear only the last.
-    if not transactions or len(log) < header.log.size or log.find(header.marker, offset + 1) >= 0:
-        raise CorruptionError(f"the log is damaged after {len(transactions)} records")
-    return transactions
+    return transactions, offset
 
 
 def _decode_record(data: bytes, offset: int, expected_marker: bytes) -> bytes | None:
