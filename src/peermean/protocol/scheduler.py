@@ -1,4 +1,4 @@
-"""The order of work: the oldest session first, and each session's jobs in arrival order."""
+"""The order of work: the oldest group of sessions first, and each group's jobs in arrival order."""
 
 import heapq
 from collections import deque

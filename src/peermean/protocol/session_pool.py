@@ -26,6 +26,8 @@ MAX_QUEUED_BYTES_PER_PEER = 64 * 2**20
 QUEUED_FRAME_OVERHEAD_BYTES = 512
 MAX_REMEMBERED_SESSIONS_PER_PEER = 1024
 MAX_FRAMES_PER_JOB = 16
+SESSIONS_PER_PRIORITY = 8
+"""They advance together, and so share commits, packets and signatures (journal/speed-contribution.md)."""
 
 _Inbox = deque[tuple[int, SessionFrame | Relayed, int]]
 """Sender, frame, and the size that is charged to the sender's quota."""
@@ -48,7 +50,7 @@ class SessionPool:
         self._on_finished = on_finished
         self._own_index = services.roster.get_index(services.identity.name)
         self._neighbors = services.roster.neighbors[self._own_index]
-        self._priorities = itertools.count()
+        self._priorities = (number // SESSIONS_PER_PRIORITY for number in itertools.count())
         self._waiting: dict[bytes, SessionRecord] = {}
         self._awaiting_storage_check: list[Session] = []
         self._queued_bytes: defaultdict[int, int] = defaultdict(int)
