@@ -7,18 +7,8 @@ from contextlib import AbstractContextManager
 from peermean.cli.common import escape_text
 from peermean.client import Client, WaitTimeoutError
 from peermean.node.documents import SessionInfo
+from peermean.protocol.status import PHASES
 
-PHASES = (
-    "submission",
-    "queued",
-    "contribution",
-    "agreement",
-    "mixing",
-    "audit",
-    "lanes",
-    "prices",
-    "finished",
-)
 _REFRESH_SECONDS = 0.25
 
 

@@ -6,6 +6,18 @@ import msgspec
 
 Status = Literal["open", "running", "delayed", "refused", "done"]
 FINAL_STATUSES = ("done", "refused")
+PHASES = (
+    "submission",
+    "queued",
+    "contribution",
+    "agreement",
+    "mixing",
+    "audit",
+    "lanes",
+    "prices",
+    "finished",
+)
+"""The values of `SessionStatus.phase`, in order. A session may skip some."""
 
 
 class Observation(msgspec.Struct, frozen=True):

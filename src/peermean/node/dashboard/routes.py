@@ -5,9 +5,12 @@ and no CORS header, so another site can neither make an authenticated request no
 security policy forbids outside resources, framing and the insertion of strings as HTML.
 """
 
+import json
 from pathlib import Path
 
 from aiohttp import web
+
+from peermean.protocol.status import PHASES
 
 STATIC_DIRECTORY = Path(__file__).parent / "static"
 STATIC_PREFIX = "/dashboard/"
@@ -26,12 +29,17 @@ SECURITY_HEADERS = {
 
 def mount_dashboard(application: web.Application) -> None:
     application.router.add_get("/", _get_index)
+    application.router.add_get(f"{STATIC_PREFIX}phases.js", _get_phases_module)
     application.router.add_static(STATIC_PREFIX, STATIC_DIRECTORY)
     application.on_response_prepare.append(_add_security_headers)
 
 
 async def _get_index(request: web.Request) -> web.FileResponse:
     return web.FileResponse(STATIC_DIRECTORY / "index.html")
+
+
+async def _get_phases_module(request: web.Request) -> web.Response:
+    return web.Response(text=f"export const PHASES = {json.dumps(PHASES)};\n", content_type="text/javascript")
 
 
 async def _add_security_headers(request: web.Request, response: web.StreamResponse) -> None:
