@@ -110,3 +110,12 @@ Not built:
 - **Short session handles.** An organizer could find collisions among 8-byte prefixes, and 16 bytes save 0.5% of the traffic.
 - **Returning the heap to the kernel.** After a burst, `malloc` held 86 MB and used 43 MB. Trimming would not lower the
   peak, and the next burst would fault the pages in again.
+
+Allocator settings, with 16 nodes and three consecutive bursts, alternated three times. Neither is used. Only the first
+burst touches much new memory, and the peak levels off: 77 to 81 MB in the first burst, and 84 to 85 MB in the third.
+
+| Per session | Page faults, first burst | Later bursts | System ms, first burst | Later bursts |
+|---|---|---|---|---|
+| Present settings | 384 to 414 | 5 to 67 | 5.8 to 6.0 | 3.8 to 4.8 |
+| The heap is never trimmed | 367 to 408 | 23 to 60 | 5.5 to 6.9 | 3.9 to 4.9 |
+| The same with huge pages (`glibc.malloc.hugetlb=1`) | 108 to 118 | 6 to 16 | 9.1 to 10.4 | 4.0 to 4.8 |
