@@ -28,7 +28,7 @@ every session, with up to a quarter of them Byzantine. The whole session has abo
 
 CPU time with 1,000 members of degree 8, 50 of them absent, in the in-memory network of
 `tests/protocol/agreement_harness.py` (no TLS, relaying or disk; the cache of BLS verdicts cleared before each message).
-One run on a busy 32-core AMD EPYC host.
+One run on a busy 32-core AMD EPYC host, before the changes in [speed-agreement.md](speed-agreement.md).
 
 | | CPU |
 |---|---|

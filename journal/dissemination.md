@@ -7,13 +7,15 @@ direct links, 40 sessions have 80 leaders, each with 1,000 TLS handshakes of 2.2
 
 ## Decisions
 
-- **Broadcast** runs over neighbor links. Messages up to 1 KB are flooded. Larger ones follow the shortest-path tree from
+- **Broadcast** runs over standing links. Messages up to 1 KB are flooded. Larger ones follow the shortest-path tree from
   their origin, and the other neighbors get the digest, so a member receives one copy and no parent can withhold it.
   Flooding the manifest would have cost 7 x 39 KB per node.
 - **Collection** is relayed hop by hop toward the leader, with a pairwise MAC. Relays do not aggregate: BLS aggregates with
   overlapping signers cannot be merged, and a lying aggregator would void its whole subtree. A relay that drops a message
   costs a timeout, after which the leader polls the missing members over direct links. The measurement against direct links is in
   [speed.md](speed.md).
+- **Both cover two edges per hop,** since members keep links to their neighbors' neighbors. [speed-agreement.md](speed-agreement.md)
+  has the gain.
 - **Announcements form a numbered log per organizer.** The same pull serves new sessions and a member with an empty disk. The
   coordinator order derives from the number and not from the specification, so an organizer cannot search for a favorable one,
   except by announcing public dummy sessions.
@@ -23,5 +25,5 @@ direct links, 40 sessions have 80 leaders, each with 1,000 TLS handshakes of 2.2
 
 ## The audit needs no view change
 
-Only the true sum can be certified, so several auditors may run at once. The next one starts when the earlier ones are down or
-16 idle ticks late, and members answer all of them. A direct-sum audit skips the row reports, because the auditor has every value.
+Only the true sum can be certified, so several auditors may run at once. The next one starts when the earlier ones are down,
+have sent no candidate for 3 ticks, or are 16 idle ticks late. Members answer all of them. A direct-sum audit skips the row reports, because the auditor has every value.

@@ -23,7 +23,38 @@ without a clock: all up to that number.
 - **Members that lose their disks together wait for each other forever,** since none can vouch for the others. A neighbor now answers
   "I lost my records". If too few others remain, the member catches up on announcements and abstains in all of them.
 
+## Prepare votes without a witness round
+
+At first every vote waited for its own record: a local commit, a hop, the neighbors' commits and a hop back. Now a member
+*reserves* a view on entering it, and the reservation is witnessed while the leader collects reports. The reservation of
+view 0 shares the dealing's record.
+
+Take any disk that passes the check at start. Its counter is at least the last witnessed one, and writes commit in order, so
+it holds every witnessed reservation and lock, or later ones. A disk that fails the check never votes in the session.
+
+| Rule | Why it holds after a restart |
+|---|---|
+| One prepare vote per view | A vote leaves only after its view's reservation is witnessed. A new process treats the stored view as spent, and can only repeat a vote that it finds stored |
+| No commit vote after a prepare vote in a later view | The stored view is at least that of every prepare vote sent, and a new process casts no commit vote below it |
+| No prepare vote against the lock of a commit vote | A commit vote still waits until its lock is witnessed. A lock that is lost had no commit vote |
+
+The price is that a restarted member has no prepare vote in its current view. It moves to the next view when the proposal
+arrives, and if many have restarted, the others follow them without a timeout.
+
+Two ways to drop the commit vote's round as well failed on paper:
+
+- **Treating a witnessed prepare vote as a lock.** If all members restart after voting for a manifest that cannot be
+  certified, they stay locked on it.
+- **Asking the neighbors for their locks at start.** They can lock after answering, by which time the member has voted in a
+  later view.
+
+## Pipelined records
+
+With one record in flight, a commit vote in a burst first waited for another session's record. Each local commit now sends
+its own, and an acknowledgement covers all lower counters. A disk can then be several counters ahead of the witnesses. Every
+start therefore raises the counter by 10^6, and has that witnessed before it records any action.
+
 ## Cost
 
-Three witnessed batches per session (start, prepare, commit), each a round trip and a commit at every neighbor. A single session makes about 31
-commits per node; in a burst they merge into 7 to 8 per session.
+Two witnessed records per session, each a round trip and a commit at every neighbor. Only that of the commit vote is on the
+critical path.
