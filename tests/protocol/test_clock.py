@@ -85,6 +85,19 @@ def test_false_load_report_delays_an_idle_timeout_only_until_the_credit_is_spent
     assert expired == ["ticks", "idle ticks"]
 
 
+def test_stalled_clock_stops_passing_on_a_load_level(host):
+    def query_level():
+        host.clock.handle_probe(1, Probe(b"first", 0))
+        return host.clock.peers[1].reported_load_level
+
+    host.load_levels[2] = MAX_LOAD_LEVEL
+    host.run_for(1)
+    assert query_level() == MAX_LOAD_LEVEL - 1
+    host.load_levels = dict.fromkeys(NEIGHBORS[:4], 0)
+    host.run_for(0.7)
+    assert query_level() == 0
+
+
 def test_toggling_a_false_load_report_does_not_restore_the_credit(host):
     host.load_levels[1] = MAX_LOAD_LEVEL
     host.run_for(12)

@@ -30,6 +30,8 @@ STALLED_ROUND_SECONDS = 3.0
 REPROBE_SECONDS = 1.0
 BACKLOG_SECONDS = 0.06
 MAX_LOAD_LEVEL = 3
+LOAD_LEVEL_LIFETIME_SECONDS = 0.2
+"""In a stalled round. A stale level would freeze the timeouts of the neighbors that wait for this member."""
 TICKS_PER_ROUND = 1.5
 TICKS_PER_LOADED_ROUND = 0.5
 IDLE_TICKS_PER_LOADED_ROUND = 0.04
@@ -215,7 +217,8 @@ class LogicalClock:
         return self._was_starved or self._get_backlog_seconds() > BACKLOG_SECONDS
 
     def _send_level(self, peer: int, state: PeerState, frame_type: type[ProbeFrame]) -> None:
-        state.reported_load_level = MAX_LOAD_LEVEL if self._is_backlogged() else self._load_level
+        round_level = self._load_level if self._get_wait_seconds() < LOAD_LEVEL_LIFETIME_SECONDS else 0
+        state.reported_load_level = MAX_LOAD_LEVEL if self._is_backlogged() else round_level
         self._host.send_frame(peer, encode(frame_type(self._incarnation, state.reported_load_level)))
 
     def _send_probe(self, peer: int, state: PeerState) -> None:
