@@ -80,6 +80,18 @@ def test_first_transaction_completes_an_interrupted_erasure(tmp_path, monkeypatc
         assert b"secret" not in database.path.read_bytes()
 
 
+def test_snapshot_of_an_interrupted_checkpoint_into_a_larger_log_is_erased(tmp_path, monkeypatch):
+    with closing(Database(tmp_path)) as database, monkeypatch.context() as patch:
+        commit_values(database, {"seed": b"secret"})
+        commit_values(database, {}, is_checkpoint=True)
+        images = record_synchronized_images(patch, database.path)
+        commit_values(database, {str(index): bytes(100) for index in range(1000)}, is_checkpoint=True)
+    for image in images:
+        with closing(Database(write_image(tmp_path, image))) as database:
+            commit_values(database, {"seed": None}, is_checkpoint=True)
+            assert b"secret" not in database.path.read_bytes()
+
+
 def test_pages_of_deleted_values_are_reused(tmp_path):
     with closing(Database(tmp_path)) as database:
         for index in range(100):

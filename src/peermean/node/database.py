@@ -197,19 +197,27 @@ class Database:
         marker = os.urandom(MARKER_SIZE)
         snapshot = encode_record(marker, self._index)
         required_size = len(snapshot) + max(len(snapshot) // 4, MIN_FREE_LOG_BYTES)
+        if self._header.spare_log.size < required_size:
+            self._replace_spare_log(required_size + len(snapshot) // 2)
         old_log, new_log = self._header.log, self._header.spare_log
-        if new_log.size < required_size:
-            # A crash may have interrupted the previous checkpoint before it overwrote this extent.
-            writes.append((new_log.offset, bytes(new_log.size)))
-            new_log = self._allocator.allocate_extent(required_size + len(snapshot) // 2)
-            self._allocator.free_extent(self._header.spare_log)
         self._header = Header(marker, new_log, old_log)
-        self._write_groups = [
+        self._write_groups += [
             [*writes, (new_log.offset, snapshot.ljust(new_log.size, b"\0"))],
             [(0, encode_header(self._header))],
             [(old_log.offset, bytes(self._used_log_size))],
         ]
         self._used_log_size = len(snapshot)
+
+    def _replace_spare_log(self, size: int) -> None:
+        """Record a new extent in the header before it gets a snapshot, so that a restart can erase it."""
+        old_extent = self._header.spare_log
+        self._header = msgspec.structs.replace(self._header, spare_log=self._allocator.allocate_extent(size))
+        self._allocator.free_extent(old_extent)
+        # A crash may have interrupted the previous checkpoint before it overwrote `old_extent`.
+        self._write_groups += [
+            [(old_extent.offset, bytes(old_extent.size))],
+            [(0, encode_header(self._header))],
+        ]
 
 
 def _write_data(descriptor: int, offset: int, data: bytes | memoryview) -> None:
