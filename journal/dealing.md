@@ -30,23 +30,50 @@ built and measured.
   manifest is final.
 - **Dealing to only 5 holders first** would need 22 vectors. It was not built: an honest member's shares would be
   unreachable with 2 cheaters and 1 paused holder, and each slow holder would add a round.
+- **One mask per edge** instead of two would need 26 vectors. It was rejected: a member's other neighbors can open
+  the masks that it issued, so one hidden link would protect it only where it is the user.
 
 ## Entries
 
 - The proof (about 95 KB) goes to the 5 neighbors whose dealing receipts came first, and to the others after 4 ticks
-  or when one is down: 507 KB instead of 810 KB.
-- An entry verifier checks each used mask against a 360-byte excerpt instead of a 4.5 KB header.
-- It does not check the used dealings' certificates, which would be 200 signatures per member, about 10 ms at the
+  or when one is suspected: 507 KB instead of 810 KB.
+- An entry verifier checks each used mask against a 420-byte excerpt instead of a 4.5 KB header. The excerpt lists
+  every user's binding, so it takes one hash and is the same for all neighbors.
+- Only a holder of the dealing signs its entry. The request therefore needs neither the header nor the dealing's
+  certificate. The cost: a neighbor that lost its disk during the session cannot verify the entry.
+- A verifier does not check the used dealings' certificates, which would be 200 signatures per member, about 10 ms at the
   48 us that one takes. The manifest's voters check every dealing in it anyway.
 
 ## Opening
 
 A holder already has one share of the masked input, so the dealer sends it the two seeded shares instead of the
 vector. Only the 2 seeded holders need the vector: 23 KB per member instead of about 90 KB. If the dealer is down, a
-neighbor asks those two holders first, and all 7 only after 3 ticks or a useless answer.
+neighbor asks those two holders and two spare ones first, and all 7 only after 3 ticks or a useless answer.
 
 The dealer's own opening is treated as one more share, at the secret's point, with the same hash and fingerprint
 checks. One code path therefore covers the dealer's opening, recovery and third-party evidence.
+
+## Reactions to a pause
+
+Virtual seconds from the pause to the end of the step, with 200 simulated members and three seeds. Each row is
+one change.
+
+| Paused | Change | 1 ms round trips | 80 ms round trips |
+|---|---|---|---|
+| A dealer and its first holder, at the opening | Ask two spare holders | 0.46 become 0.12 | 0.67 to 0.69 become 0.39 to 0.44 |
+| A lane-mask issuer | Recover on suspicion | 0.44 become 0.30 | 0.74 to 0.77 become 0.44 to 0.50 |
+| An entry verifier | Replace it on suspicion | 0.36 become 0.34 | 0.47 to 0.53 become 0.45 to 0.49 |
+
+The last row gains little on an idle network. It is meant for load, which stretches the timeout fivefold; that
+was not measured. A member also remembers whose opening timed out, and recovers that value at once in later
+sessions. At 1,000 nodes a withheld opening had cost up to 4 s in every session. The simulator showed the delay
+only in the first session, so this gain is unmeasured too.
+
+- **Joining a recovery when asked for shares** was built and removed. One request caused 10 responses instead of 1,
+  and false suspicions are common under load.
+- **Ending a round on suspicion** was rejected. A slow member that all neighbors suspect would lose every mask and be
+  excluded. A fresh pause thus still delays its neighbors until it counts as down. Without fresh pauses, contribution waits
+  for no timeout: it ends after 0.01 s, or 0.67 s with 80 ms round trips.
 
 ## Lane masks
 
@@ -76,7 +103,7 @@ Sharing the weights costs no soundness, because each group is compared separatel
 The second is within the noise of a whole session. End-to-end timings on the shared host varied by 1.8x between
 identical runs, so they could not separate any of these changes.
 
-## Totals
+## Totals of the first version
 
 1,000 members in one process on the tests' in-memory network, 2,000 freight lanes, no faults, three runs. The
 members share one cache of signature verdicts there, which hides about 80 verifications (4 ms) per member. TLS and
