@@ -14,6 +14,7 @@ from peermean.protocol.frames import (
     Gossip,
     GossipOffer,
     GossipRequest,
+    LazyFrame,
     RelayAdvice,
     decode_frame,
     encode,
@@ -28,7 +29,8 @@ IDENTITIES, ROSTER = create_members(MEMBER_COUNT, 8, 0)
 SESSION_ID = bytes(32)
 NEIGHBORS = ROSTER.neighbors[0]
 DISTANT_MEMBER = int(ROSTER.get_distances(0).argmax())
-LARGE_BODY = encode(bytes(2 * gossip.MAX_FLOODED_BYTES))
+LARGE_MESSAGE = bytes(2 * gossip.MAX_FLOODED_BYTES)
+LARGE_BODY = encode(LARGE_MESSAGE)
 LARGE_DIGEST = blake3(LARGE_BODY).digest()
 
 
@@ -85,6 +87,17 @@ def test_outbox_resends_retained_but_not_withdrawn_frames(member):
     member.outbox.rewind(peer)
     member.outbox.flush(peer)
     assert [frame for _, frame in member.sent] == [b"withdrawn", b"sent", b"retained", b"sent"]
+
+
+@pytest.mark.parametrize("size", [1, 5000])
+def test_outbox_resends_a_lazy_frame_with_the_same_encoding(member, size):
+    peer, expected = NEIGHBORS[0], b"prefix" + encode(bytes(size))
+    frames = []
+    member.send_frame = lambda _peer, frame: frames.append(frame)
+    assert member.outbox.multicast((peer,), Direct, LazyFrame(b"prefix", bytes(size))) == len(expected)
+    member.outbox.rewind(peer)
+    member.outbox.flush(peer)
+    assert frames == [expected, expected]
 
 
 def test_outbox_withdraws_a_multicast_from_one_peer_only(member):
@@ -181,7 +194,7 @@ def test_each_member_is_sent_one_copy_of_a_large_message_in_half_the_hops(down_d
         if down_member in member.peers:
             member.peers[down_member].is_suspected = True
         assert frame is None or member.broadcaster.accept_gossip(sender, frame)
-        member.broadcaster.broadcast(LARGE_BODY, origin=0)
+        member.broadcaster.broadcast(LARGE_MESSAGE, origin=0)
         copies = [(peer, frame) for peer, frame in member.pop_frames() if isinstance(frame, Gossip)]
         deliveries.extend((hop_count + 1, peer, index, frame) for peer, frame in copies)
     assert sorted(index for _, index, _, _ in deliveries) == list(range(MEMBER_COUNT))
@@ -201,7 +214,7 @@ def test_withheld_message_is_requested_from_each_offerer_until_it_arrives(member
 
 
 def test_repeated_request_is_served_once(member):
-    member.broadcaster.broadcast(LARGE_BODY, origin=0)
+    member.broadcaster.broadcast(LARGE_MESSAGE, origin=0)
     member.pop_frames()
     for _ in range(3):
         member.broadcaster.handle_request(NEIGHBORS[0], GossipRequest(SESSION_ID, LARGE_DIGEST))

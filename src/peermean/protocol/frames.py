@@ -181,6 +181,21 @@ def encode_direct_prefix(session_id: bytes) -> bytes:
     return encode(Direct(session_id, msgspec.Raw(b"\0")))[:-1]
 
 
+def encode_gossip_prefix(session_id: bytes, origin: int, are_children_served: bool) -> bytes:
+    """Return the bytes that precede the body in an encoded `Gossip` frame."""
+    return encode(Gossip(session_id, origin, are_children_served, msgspec.Raw(b"\0")))[:-1]
+
+
+class LazyFrame(msgspec.Struct, frozen=True, gc=False):
+    """A frame that is encoded on each use, so that it shares the fields of the immutable `message`."""
+
+    prefix: bytes
+    message: object
+
+    def __bytes__(self) -> bytes:
+        return self.prefix + encode(self.message)
+
+
 def decode_frame(data: bytes) -> Frame:
     try:
         return _frame_decoder.decode(data)

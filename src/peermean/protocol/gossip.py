@@ -10,10 +10,16 @@ requests one from a neighbor that offered it, so no member can withhold it.
 from collections import Counter, defaultdict
 from functools import partial
 
-import msgspec
 from blake3 import blake3
 
-from peermean.protocol.frames import Gossip, GossipOffer, GossipRequest, encode
+from peermean.protocol.frames import (
+    Gossip,
+    GossipOffer,
+    GossipRequest,
+    LazyFrame,
+    encode,
+    encode_gossip_prefix,
+)
 from peermean.protocol.outbox import Outbox
 from peermean.protocol.step import Context, ProtocolViolationError
 
@@ -33,37 +39,43 @@ class Broadcaster:
         self._seen_digests: set[bytes] = set()
         self._digests_served_to_children: set[bytes] = set()
         self._subtrees: dict[int, dict[int, list[int]]] = {}
-        self._forwarded_frames: dict[bytes, bytes] = {}
+        self._forwarded_frames: dict[bytes, LazyFrame] = {}
         self._served_requests: set[tuple[int, bytes]] = set()
         self._missing: dict[bytes, tuple[int, list[int]]] = {}
         """Per offered digest: the peer that is expected to send it, and the other peers that offered it."""
         self._digest_counts: Counter[int] = Counter()
 
-    def broadcast(self, body: bytes, origin: int) -> None:
+    def broadcast(self, message: object, origin: int) -> None:
+        body = encode(message)
         digest = blake3(body).digest()
         if digest in self._forwarded_frames:
             return
         context = self._context
         self._mark_seen(digest)
-        gossip = Gossip(context.session_id, origin, are_children_served=False, body=msgspec.Raw(body))
-        frame = self._forwarded_frames[digest] = encode(gossip)
+        prefix = encode_gossip_prefix(context.session_id, origin, are_children_served=False)
+        self._forwarded_frames[digest] = LazyFrame(prefix, message)
         subtrees, is_small = self._get_subtrees(origin), len(body) <= MAX_FLOODED_BYTES
         are_children_served = digest in self._digests_served_to_children
         if are_children_served:
             subtrees = {child: members for child, members in subtrees.items() if context.is_suspected(child)}
         grandchildren = [member for members in subtrees.values() for member in members]
         if len(grandchildren) * len(body) <= MAX_SHORTCUT_BYTES and (grandchildren or is_small):
+            frame = prefix + body
             for member in grandchildren:
                 self._outbox.send_once(member, frame)
-            frame = encode(msgspec.structs.replace(gossip, are_children_served=True))
+            prefix = encode_gossip_prefix(context.session_id, origin, are_children_served=True)
         offer, holders = encode(GossipOffer(context.session_id, origin, digest)), self._holders[digest]
+        receivers = []
         for neighbor in context.neighbors:
             if neighbor in holders:
                 # The neighbor has the message, but needs the offer again if it restarts.
                 self._outbox.retain(neighbor, Gossip, offer)
+            elif is_small or (neighbor in subtrees and not are_children_served):
+                receivers.append(neighbor)
             else:
-                needs_copy = is_small or (neighbor in subtrees and not are_children_served)
-                self._outbox.send(neighbor, Gossip, frame if needs_copy else offer)
+                self._outbox.send(neighbor, Gossip, offer)
+        if receivers:
+            self._outbox.multicast(tuple(receivers), Gossip, LazyFrame(prefix, message))
 
     def accept_gossip(self, peer: int, frame: Gossip) -> bool:
         """Return whether the message in `frame` is new."""

@@ -2,9 +2,13 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
+from typing import SupportsBytes
 
 from peermean.protocol.clock import LogicalClock
 from peermean.protocol.host import Host
+
+MAX_ENCODED_BYTES = 1024
+"""Up to this size, a `LazyFrame` is retained in encoded form, which is smaller than its objects."""
 
 
 class Outbox:
@@ -13,21 +17,26 @@ class Outbox:
     def __init__(self, host: Host, clock: LogicalClock) -> None:
         self._host = host
         self._clock = clock
-        self._retained: defaultdict[type, list[tuple[bytes, tuple[int, ...]]]] = defaultdict(list)
+        self._retained: defaultdict[type, list[tuple[SupportsBytes, tuple[int, ...]]]] = defaultdict(list)
         """Per kind, each frame with its recipients."""
-        self._unsent: dict[int, list[tuple[type, bytes]]] = {}
+        self._unsent: dict[int, list[tuple[type, SupportsBytes]]] = {}
 
-    def send(self, peer: int, kind: type, frame: bytes) -> None:
+    def send(self, peer: int, kind: type, frame: SupportsBytes) -> None:
         self.multicast((peer,), kind, frame)
 
-    def multicast(self, peers: tuple[int, ...], kind: type, frame: bytes) -> None:
+    def multicast(self, peers: tuple[int, ...], kind: type, frame: SupportsBytes) -> int:
+        """Send and retain `frame`, and return its encoded size."""
+        data = bytes(frame)
+        if len(data) <= MAX_ENCODED_BYTES:
+            frame = data
         self._retained[kind].append((frame, peers))
         for peer in peers:
             if peer in self._unsent or not self._is_reachable(peer):
                 self._unsent.setdefault(peer, []).append((kind, frame))
                 self.flush(peer)
             else:
-                self._host.send_frame(peer, frame)
+                self._host.send_frame(peer, data)
+        return len(data)
 
     def send_once(self, peer: int, frame: bytes) -> None:
         """Send `frame` if `peer` is reachable, and do not keep it."""
@@ -41,7 +50,7 @@ class Outbox:
     def flush(self, peer: int) -> None:
         if peer in self._unsent and self._is_reachable(peer):
             for _, frame in self._unsent.pop(peer):
-                self._host.send_frame(peer, frame)
+                self._host.send_frame(peer, bytes(frame))
 
     def rewind(self, peer: int) -> None:
         """Mark every frame for `peer` as unsent."""
@@ -65,7 +74,7 @@ class Outbox:
         state = self._clock.peers.get(peer)
         return state is None or (state.is_connected and not state.is_down)
 
-    def _set_unsent(self, peer: int, items: Iterable[tuple[type, bytes]]) -> None:
+    def _set_unsent(self, peer: int, items: Iterable[tuple[type, SupportsBytes]]) -> None:
         self._unsent[peer] = list(items)
         if not self._unsent[peer]:
             del self._unsent[peer]

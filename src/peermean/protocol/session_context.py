@@ -7,7 +7,7 @@ from functools import partial
 
 from peermean.identity import Identity
 from peermean.protocol.clock import LogicalClock, PeerState
-from peermean.protocol.frames import Poll, encode, encode_direct_prefix
+from peermean.protocol.frames import LazyFrame, Poll, encode, encode_direct_prefix
 from peermean.protocol.gossip import Broadcaster
 from peermean.protocol.host import Host
 from peermean.protocol.outbox import Outbox
@@ -92,9 +92,8 @@ class SessionContext:
             self.call_soon(partial(self._dispatch, self.own_index, message))
             peers = tuple(peer for peer in peers if peer != self.own_index)
         if peers:
-            frame = self._direct_prefix + encode(message)  # Unlike `encode`, it does not overallocate.
-            self._services.counters[f"bytes_{type(message).__name__}"] += len(frame) * len(peers)
-            self.outbox.multicast(peers, type(message), frame)
+            size = self.outbox.multicast(peers, type(message), LazyFrame(self._direct_prefix, message))
+            self._services.counters[f"bytes_{type(message).__name__}"] += size * len(peers)
 
     def withdraw(self, message_type: type[Message], peer: int | None = None) -> None:
         self.outbox.withdraw(message_type, peer)
@@ -124,7 +123,7 @@ class SessionContext:
             self.send(collector, message)
 
     def broadcast(self, message: Message, origin: int) -> None:
-        self.broadcaster.broadcast(encode(message), origin)
+        self.broadcaster.broadcast(message, origin)
 
     def is_down(self, peer: int) -> bool:
         return peer != self.own_index and self._watch_peer(peer).is_down
