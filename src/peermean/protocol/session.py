@@ -226,7 +226,9 @@ class Session:
         self._enter_phase("lanes")
         self._outcome.certified_sum, self._masked_sum = certified, masked_sum
         mixing_result = self.mixing.result
-        if mixing_result is not None and not np.array_equal(mixing_result, masked_sum):
+        if mixing_result is not None and np.array_equal(mixing_result, masked_sum):
+            self.context.call_soon(self.mixing.stop)  # After any accusation that `blame` has queued.
+        elif mixing_result is not None:
             self._services.counters["wrong_mixing_results"] += 1
         self.auditor.stop()
         self.blame.handle_certified_sum(masked_sum)

@@ -61,6 +61,7 @@ class Mixing(Step):
         """The candidate sum. It stays None on a member that is not a dealer."""
         self.streams: dict[int, Stream] = {}
         self.recomputed_vertices: list[int] = []
+        self._is_stopped = False
         self._get_value = get_value
         self._on_result = on_result
         self._replicas: dict[int, _Replica] = {}
@@ -90,6 +91,14 @@ class Mixing(Step):
             if manifest.dealer_mask[vertex]:
                 self._open_stream(vertex)
         self._handle_early_states()
+
+    def stop(self) -> None:
+        """Free every state, once `result` is certified. Slower members receive the certified sum instead."""
+        self._is_stopped = True
+        self._fetcher.cancel_fetches()
+        self._replicas.clear()
+        self.streams.clear()
+        self.context.withdraw(MixingState)
 
     def handle_value(self, vertex: int) -> None:
         """Continue after `get_value` has started to return the value of `vertex`."""
@@ -121,7 +130,7 @@ class Mixing(Step):
             self._advance_replicas()
 
     def handle_stream_request(self, sender: int, request: StreamRequest) -> None:
-        if not self._subscriptions.admit_request(sender, request) or not self.is_started:
+        if not self._subscriptions.admit_request(sender, request) or not self.is_started or self._is_stopped:
             return
         if not self.manifest.dealer_mask[request.vertex]:
             raise ProtocolViolationError(f"stream request for member {request.vertex}, who is not a dealer")
@@ -193,6 +202,8 @@ class Mixing(Step):
         self.context.call_soon(partial(self._start_replica, vertex))
 
     def _start_replica(self, vertex: int) -> None:
+        if self._is_stopped:
+            return
         inputs = [self._open_stream(neighbor) for neighbor in self._list_dealer_neighbors(vertex)]
         output = self._open_stream(vertex)
         missing_vertices = {stream.vertex for stream in (output, *inputs) if stream.value is None}

@@ -106,6 +106,11 @@ class StreamFetcher:
         self._replace_source(fetch)
         self._schedule_check()
 
+    def cancel_fetches(self) -> None:
+        for fetch in self._fetches.values():
+            fetch.wait = None
+        self._fetches.clear()
+
     def admit_state(self, vertex: int, source: int) -> bool:
         """Note that `source` has sent a state of `vertex`, and return whether it is accepted."""
         self._unheard_neighbors.discard(source)
