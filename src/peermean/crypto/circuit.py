@@ -168,6 +168,10 @@ class Circuit:
         """The circuit with the same output positions, all of them zero except for the blinding."""
         return Circuit((), self.output_length - BLINDING_LENGTH)
 
+    def release_constraints(self) -> None:
+        """Free the compiled form. Afterwards no proof of this circuit can be created or verified."""
+        vars(self).pop("constraint_system", None)
+
     def create_challenge(self, seed: bytes) -> Challenge:
         return Challenge(seed, self.output_length)
 

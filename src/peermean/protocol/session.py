@@ -200,6 +200,7 @@ class Session:
         self._manifest = manifest
         self._outcome = Outcome(self.context.roster.roster_id, self._announcement, decision)
         self.contribution.stop()
+        self.context.layout.circuit.release_constraints()
         if manifest.refusal is not None:
             self._finish_session()
             return

@@ -101,9 +101,9 @@ class Placement:
     ) -> None:
         self._builder = builder
         self._radix = member_count + 1
-        self._lanes = np.concatenate([block.lanes for block in blocks])
+        self._block_lanes = [block.lanes for block in blocks]
         self._multipliers = compute_counter_multipliers(member_count)
-        self._count_length = -(-len(self._lanes) // len(self._multipliers))
+        self._count_length = -(-sum(map(len, self._block_lanes)) // len(self._multipliers))
         *leading, last = sorted(channels, key=lambda channel: channel.length == len(channel.block.lanes))
         end = 0
         for channel in leading:
@@ -116,8 +116,9 @@ class Placement:
         """Return the number of contributors on each lane, in catalog order."""
         elements = total[self._count_offset : self._count_offset + self._count_length]
         counters = elements // np.array(self._multipliers)[:, np.newaxis] % self._radix
-        counts = np.empty(len(self._lanes), np.int64)
-        counts[self._lanes] = counters.ravel()[: len(counts)]
+        lanes = np.concatenate(self._block_lanes)
+        counts = np.empty(len(lanes), np.int64)
+        counts[lanes] = counters.ravel()[: len(counts)]
         return counts
 
     def _add_channel(self, channel: Channel, offset: int) -> int:

@@ -79,19 +79,25 @@ class BoundedInteger:
 
     def __init__(self, block: LaneBlock, maximums: IntegerArray) -> None:
         self.maximums = maximums
-        self._binary_sums = (1 << np.maximum(compute_bit_lengths(maximums) - 1, 0)) - 1
+        self._binary_digit_counts = np.maximum(compute_bit_lengths(maximums) - 1, 0).astype(np.int8)
         self.digits = block.add_digits(max(int(maximums.max()).bit_length(), 1))
 
     def compute_weights(self) -> IntegerArray:
         """Return the weight of each digit (row) on each lane (column)."""
-        weights: IntegerArray = self._binary_sums & (1 << np.arange(len(self.digits)))[:, np.newaxis]
-        weights[-1] = self.maximums - self._binary_sums
+        binary_sums = self._compute_binary_sums()
+        weights: IntegerArray = binary_sums & (1 << np.arange(len(self.digits)))[:, np.newaxis]
+        weights[-1] = self.maximums - binary_sums
         return weights
 
     def assign_value(self, witness: Witness, values: IntegerArray) -> None:
-        last_digit = values > self._binary_sums
-        assign_digits(witness, self.digits[:-1], values - last_digit * (self.maximums - self._binary_sums))
+        binary_sums = self._compute_binary_sums()
+        last_digit = values > binary_sums
+        assign_digits(witness, self.digits[:-1], values - last_digit * (self.maximums - binary_sums))
         witness[self.digits[-1]] = last_digit
+
+    def _compute_binary_sums(self) -> IntegerArray:
+        """Return the total weight of all digits but the last, on each lane."""
+        return (1 << self._binary_digit_counts.astype(np.int64)) - 1
 
 
 class Product:
