@@ -1,14 +1,27 @@
-"""When the garbage collector runs (journal/speed-runtime.md).
+"""The settings of the allocator and the garbage collector (journal/speed-memory.md, speed-runtime.md).
 
 An ended session breaks its own reference cycles, and hardly anything else is cyclic. Collections traverse the
 running sessions in vain, so they are rare, and preferably run while the node is idle.
 """
 
+import ctypes
 import gc
+import platform
 
 YOUNG_GENERATION_THRESHOLD = 200_000
 MAX_SESSIONS_PER_COLLECTION = 256
 """Bounds the cyclic garbage of a node that is never idle."""
+
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
+_MALLOC_OPTIONS = {_M_TRIM_THRESHOLD: 8 << 20, _M_MMAP_THRESHOLD: 4 << 20, _M_ARENA_MAX: 1}
+_glibc = ctypes.CDLL(None) if platform.libc_ver()[0] == "glibc" else None
+
+
+def configure_allocator() -> None:
+    """Make all threads share one heap, which reuses message buffers instead of mapping each one."""
+    if _glibc is not None:
+        for option, value in _MALLOC_OPTIONS.items():
+            _glibc.mallopt(option, value)
 
 
 def configure_garbage_collector() -> None:

@@ -20,7 +20,7 @@ from peermean.node.api import create_application
 from peermean.node.config import NodeConfig
 from peermean.node.database import Database, quarantine_database
 from peermean.node.logs import configure_logging
-from peermean.node.memory import configure_garbage_collector
+from peermean.node.memory import configure_allocator, configure_garbage_collector
 from peermean.node.node import MAINTENANCE_INTERVAL_SECONDS, Node
 from peermean.node.roster_watcher import RosterWatcher
 from peermean.node.store_format import CorruptionError, StorageError
@@ -41,6 +41,7 @@ def run_node(
     roster_watcher.refresh()
     if not roster_watcher.rosters:
         raise InvalidInputError(f"roster_directory {config.roster_directory} holds no valid roster")
+    configure_allocator()
     configure_garbage_collector()
     try:
         uvloop.run(_Supervisor(config, identity, roster_watcher, engine_class).run())

@@ -39,11 +39,8 @@ LAUNCHER_ENVIRONMENT = {
     "OPENBLAS_NUM_THREADS": "1",
     "OMP_NUM_THREADS": "1",
     "NUMBA_NUM_THREADS": "1",
-    "MALLOC_ARENA_MAX": "1",
-    "MALLOC_MMAP_THRESHOLD_": str(4 << 20),
-    "MALLOC_TRIM_THRESHOLD_": str(8 << 20),
 }
-"""One thread per node, and an allocator that reuses message buffers instead of mapping each one afresh."""
+"""One compute thread per node."""
 
 
 def create_cluster(directory: Path, plan: ClusterPlan, host_index: int = 0) -> "Cluster":
