@@ -40,3 +40,14 @@ def test_ended_session_is_freed_without_a_collection():
     session.wait_for_result(range(9))
     simulation.run_until(lambda: simulation.nodes[0].engine.running_session_count == 0)
     assert context() is None
+
+
+def test_finished_session_holds_no_mixing_states_or_constraints():
+    simulation = Simulation(9, seed=1)
+    freight = FreightSession(simulation)
+    freight.close()
+    session = simulation.nodes[0].engine._pool.sessions[bytes.fromhex(freight.id)]
+    simulation.run_until(lambda: session.phase == "finished")
+    assert session.mixing.result is not None
+    assert not session.mixing.streams
+    assert "constraint_system" not in vars(session.context.layout.circuit)

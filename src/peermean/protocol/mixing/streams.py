@@ -9,6 +9,9 @@ from peermean.protocol.mixing.recurrence import Codes, split_value
 from peermean.protocol.mixing_schedule import Schedule
 from peermean.protocol.step import Context, ProtocolViolationError
 
+MAX_DECODED_STATES = 2
+"""Per stream. In lockstep a neighbor is at most one round ahead; only catching up decodes a state twice."""
+
 
 def list_sources(context: Context, dealer_mask: NDArray[np.bool_], vertex: int) -> list[int]:
     """Return `vertex`, then its neighbors in this session's order, dealers first. All members agree on it."""
@@ -54,9 +57,9 @@ class Stream:
         if not 0 <= round_index <= self.last_round:
             raise ProtocolViolationError(f"mixing state for round {round_index}, which is not scheduled")
         if round_index > 0:
-            self._decoded[round_index] = decode_codes(
-                payload, self._length, self._schedule.bands[round_index]
-            )
+            codes = decode_codes(payload, self._length, self._schedule.bands[round_index])
+            if len(self._decoded) < MAX_DECODED_STATES:
+                self._decoded[round_index] = codes
             self._payloads[round_index] = payload
             self._mark_held(round_index, source)
             return
