@@ -35,7 +35,7 @@ Of what remains, `fdatasync` takes 37%, `pwrite` 11% and AES-GCM 3%.
 
 The price is a file format of our own. `tests/node/test_database.py` keeps a random subset of the sectors written before each
 `fdatasync`, and expects the state before or after the transaction. The format assumes that a sector is written atomically.
-After a crash, damage to the end of the log looks like a torn write; the rollback check against the neighbors is the defense there.
+The complete SQLite store is in commit `a4cb90c`.
 
 What failed:
 
@@ -52,6 +52,32 @@ What failed:
 
   In the store itself, dropping writes over 40 KB from the cache gained nothing either: with 32 stores and 960 MB of new pages, a session took
   2.9, 1.3 and 1.6 ms against 1.8, 2.1 and 1.3 ms. New pages may cost more on a virtual machine that has never touched its memory.
+
+## Defects of the first version
+
+The first crash test never continued after a crash. `tests/node/test_database_crashes.py` keeps one file through short writes, a full disk,
+failed synchronizations, kills and power losses, also during recovery, and inspects the simulated device for deleted values.
+It reproduces the first two defects below, and passes 300 seeds of 300 restarts with the fixes. The others have their own tests.
+
+| Defect | Fix |
+|---|---|
+| After a failed `fdatasync`, Linux keeps the unwritten pages readable but clean. A restarted process built on them, and a later power loss corrupted the store | Opening rewrites the last transaction unless it is known to be durable |
+| A crash while the log grew left a snapshot, with its cipher keys, in free pages | The header records the new extent first. Growth takes two more synchronizations |
+| Damage to the log's last page, or to a value of the last commit, looked like a torn write, so replaced values returned. A backup could miss the last commit in the same way | After each synchronization, the header records the durable size of the log |
+| Writes were acknowledged to a file that had been replaced, or found corrupt during their commit | Compare inodes, and run no callback after corruption |
+
+The header write has no synchronization of its own. It raises the CPU per session in `store_designs` from 2.39, 2.98 and 2.57 ms to 2.60, 3.08 and
+2.84 ms, and the write calls from 18 to 27. One case remains: a power loss drops that write, and the disk also damages that same commit.
+The rollback check against the neighbors then protects votes, but a submission in that commit is lost without an error.
+
+With synthetic sessions of realistic value sizes, and the shares of the last 40 kept (one run):
+
+| Sessions | File, MB | Live values, MB | Opening, ms | Checkpoint on the event loop, ms | Checkpoint on the writer thread, ms |
+|---|---|---|---|---|---|
+| 1,000 | 150 | 136 | 21 | 3 | 5 |
+| 4,000 | 509 | 460 | 63 | 10 | 36 |
+
+A backup of the larger file took 12 s, while it received five sessions a second.
 
 ## The specification
 
