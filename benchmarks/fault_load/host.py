@@ -108,6 +108,7 @@ class NodeDriver:
         self._node.send_signal(signal.SIGSTOP)
         await asyncio.sleep(10 * PROCESS_POLL_SECONDS)  # A write in progress ends before the copy.
         shutil.rmtree(self._backup_directory, ignore_errors=True)
+        Path(self._node.state_directory).mkdir(0o700, exist_ok=True)  # It may have just been lost.
         await asyncio.to_thread(
             shutil.copytree, self._node.state_directory, self._backup_directory, copy_function=_copy_durably
         )
