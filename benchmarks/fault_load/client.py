@@ -72,7 +72,8 @@ class HostContext:
             record.compute_result_digest(body),
             self._result_digests.setdefault(session_id, set()),
         )
-        distance = (self.sessions[session_id].number - self._host_index) % len(self.plan.hosts)
+        first_holder = RESULT_BODY_COPIES * self.sessions[session_id].number
+        distance = (self._host_index - first_holder) % len(self.plan.hosts)
         if digest not in digests and (digests or distance < RESULT_BODY_COPIES):
             self.recorder.write_event(record.ResultBody(body.decode()))
         digests.add(digest)
