@@ -1,0 +1,50 @@
+# Checking the promises under the burst load
+
+A model that wrote none of the product listed the documented promises and compared them with what the fault load checked.
+
+## Problem
+
+| Gap | Consequence |
+|---|---|
+| Single sessions of 200 lanes, means only | No burst; prices and ranks were compared only between nodes |
+| On several hosts, no process was paused or killed by itself, and no disk was old | Those faults had run only on one host |
+| One client read from every node, and kept each submission as dense arrays | 129 sessions on 1,000 nodes would take 4 GB, and about 25 GB of results through one process |
+| An interval only had to contain the honest mean | The whole range passed, and `influence` was unchecked |
+| A withheld lane was checked only for `mean` | A leaked bound or price passed |
+| A disk lost at any later time excused a missing submission | Durability was not checked on those members |
+| The HTTP load never repeated a period or data | Its differencing check could not fail |
+| Faults were counted wherever they fell | A run whose faults hit an idle network looked the same |
+
+## Design
+
+| Choice | Alternative | Why |
+|---|---|---|
+| A client on each host follows the clock, and the check is offline | Barriers, as in the burst benchmark | A partition or a lost host would stop all others. The checks need only each member's own order |
+| Each event is flushed to a gzip stream outside the nodes' disks | Write the record at the end | A power loss kills the client too, and the last acknowledgements matter most. An event takes about 20 bytes |
+| Files are regenerated from the seed; results are digests, with the body on two hosts | Record all content | A compressed body takes about 55 KB |
+| Requests have no timeout | 10 s, as before | A paused node executes an abandoned request later, so the record would not have the true order |
+| Prices come from bisection on the submitted rows and on one multiplier per constraint | The product's solver | It shares no code with what it checks. The two differed by at most 6e-10 on 57 generated problems |
+
+The record of one synthetic wave of 1,000 members takes 10 s and 600 MB to check. The client of 24 nodes uses 0.2 cores while it verifies
+one outcome in 6; at 1,000 nodes it verifies one in 40.
+
+As a control, one run had three planted bugs: acknowledging before the commit, no check for repeated data, and no release of locks. It gave
+16 `durability`, 72 `differencing` and 5 `release` violations.
+
+## Findings
+
+| Finding | Found by | Outcome |
+|---|---|---|
+| An upload that its client had abandoned replaced a later, acknowledged correction | Reading the code, then a script. The load abandons no request | Submissions apply in the order of their arrival |
+| A session that ended before a restarted node had checked its disk raised an exception in that check | The `error` check, twice in 108 sessions | Such a session is no longer started |
+| After a lost disk, an open session that precedes a joined one accepts no input | A simulator scenario | A documented limit |
+| The fallback reason for `delayed` names no member | Reading the code | Documented |
+| Fresh data that shares very few lanes with an earlier file can count as a repeat | 3 of 12,000 generated submissions with 2,000 lanes | Unchanged; the report counts them |
+
+## Wrong guesses
+
+- Sequential submissions each waited for a commit. Under load, up to 18 of 24 members missed the close of a wave's last sessions.
+- A session with 4 submissions was not refused, because a `max-input` cheater is counted without one.
+- With 1,000 members, only 1 to 4 of 2,000 lanes are thin before `max-input` cheaters claim them. One session now has hundreds.
+- Killing all nodes during contribution refuses most of a wave. That is correct, but leaves no result to check, so a large run needs its
+  mass faults later.
