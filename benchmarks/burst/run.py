@@ -22,6 +22,7 @@ PAUSE_LEAD_SECONDS = 6.0
 """The pauses start this long before the first close."""
 SUBMISSION_LEAD_SECONDS = 15.0
 FAILURE_SECONDS = 60.0
+CONCURRENT_SUMMARIES = 4
 
 
 class Run:
@@ -66,9 +67,10 @@ class Run:
         counters.subtract(counters_before)
         await self._rendezvous.gather()
         figures = {"counters": counters, "memory_samples": self._memory_samples, **cpu_figures}
-        return figures | {
-            "sessions": [await self._summarize(number) for number in range(len(self._sessions))]
-        }
+        numbers, summaries = range(len(self._sessions)), []
+        for first in numbers[::CONCURRENT_SUMMARIES]:
+            summaries += await asyncio.gather(*map(self._summarize, numbers[first:][:CONCURRENT_SUMMARIES]))
+        return figures | {"sessions": summaries}
 
     async def _announce(self, session: BenchmarkSession) -> None:
         if 0 in self._requests.nodes:

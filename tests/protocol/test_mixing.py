@@ -165,6 +165,16 @@ def test_false_failure_report_does_not_exclude_a_source():
     assert reported in network.members[recomputer].mixing.streams[reported].sources.values()
 
 
+def test_vertex_whose_opening_timed_out_is_recomputed_without_a_timeout():
+    network = MixingNetwork(MEMBER_COUNT)
+    network.crash_member(5, detection_ticks=5000)
+    for neighbor in network.roster.neighbors[5]:
+        network.memories[neighbor].late_openers.add(5)
+
+    assert network.run_events(2).list_recomputed_vertices() == [5]
+    assert network.run_events().list_wrong_members() == []
+
+
 def test_a_request_does_not_start_a_recomputation():
     network = MixingNetwork(MEMBER_COUNT)
     network.memories[get_sources(network, 5)[-1]].distrusted_members[5] = 1

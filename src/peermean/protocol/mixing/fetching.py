@@ -191,7 +191,9 @@ class StreamFetcher:
         return [(fetch, fetch.wait) for fetch in fetches if fetch.wait and not fetch.stream.is_complete]
 
     def _is_responsive(self, source: int) -> bool:
-        return source not in self._context.memory.late_members and not self._context.is_suspected(source)
+        memory = self._context.memory
+        is_late = source in memory.late_members or source in memory.late_openers
+        return not is_late and not self._context.is_suspected(source)
 
     def _is_failed(self, source: int) -> bool:
         return source in self._context.memory.distrusted_members or not self._is_responsive(source)
