@@ -123,7 +123,7 @@ class PeerMemory:
         self.distrusted_members: dict[int, int] = {}
         """Members whose mixing states are recomputed, with the number of sessions for which that holds."""
         self.late_openers: set[int] = set()
-        """Neighbors whose opening timed out. Neither opening nor mixing waits for them until they send one."""
+        """Neighbors whose opening timed out. Opening and mixing bypass them until they send one."""
         self.receipt_batches: dict[int, SignatureBatch] = {}
         """Per neighbor, the latest batch of this member's receipts for it."""
         self.failure_reports: dict[int, tuple[int, ...]] = {}
