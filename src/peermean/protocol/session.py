@@ -84,6 +84,7 @@ class Session:
         self._services = services
         self._announcement = announcement
         self._on_outcome = on_outcome
+        _ = layout.circuit.constraint_system  # Compiled at once, because that frees most of the layout.
         rotation_seed = announcement.compute_rotation_seed(services.roster)
         context = self.context = self.context_class(
             services, record, layout, rotation_seed, priority, self.dispatch
