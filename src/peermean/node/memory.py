@@ -31,7 +31,7 @@ def configure_garbage_collector() -> None:
 
 
 class SessionReclaimer:
-    """Frees the reference cycles that ended sessions may have left."""
+    """Frees the reference cycles that ended sessions may have left, and unmaps the pages of an idle node."""
 
     def __init__(self) -> None:
         self._reclaimed_count = 0
@@ -42,3 +42,5 @@ class SessionReclaimer:
         if pending_count >= (MAX_SESSIONS_PER_COLLECTION if running_count else 1):
             self._reclaimed_count = ended_count
             gc.collect()
+            if _glibc is not None and not running_count:
+                _glibc.malloc_trim(0)
