@@ -40,6 +40,8 @@ class Progress(msgspec.Struct, array_like=True):
     counter: int = 0
     joined_sequences: dict[int, int] = {}
     forgotten_sequences: dict[int, int] = {}
+    action_counter: int = 0
+    """`counter` at the last action. Unwitnessed starts can raise `counter` on a disk that lacks actions."""
 
 
 class _SignedProgress(msgspec.Struct, array_like=True):
@@ -175,17 +177,23 @@ class Witness:
         progress = self._progress
         reported = [answer for answer in self._answers.values() if answer is not None]
         highest_counter = max((answer.counter for answer in reported), default=0)
-        is_behind = not self._has_own_record or highest_counter > progress.counter
+        highest_action_counter = max((answer.action_counter for answer in reported), default=0)
+        is_behind = (
+            not self._has_own_record
+            or highest_counter > progress.counter
+            or highest_action_counter > progress.action_counter
+        )
         if is_behind or unverified_sequences is not None:
             for sequences in [unverified_sequences or {}, *(answer.joined_sequences for answer in reported)]:
                 _merge_sequences(progress.forgotten_sequences, sequences)
                 _merge_sequences(progress.joined_sequences, sequences)
         progress.counter = max(progress.counter, highest_counter) + RESTART_COUNTER_STEP
+        progress.action_counter = max(progress.action_counter, highest_action_counter)
         if is_behind and self._has_own_record:
             self._host.delete_prefix(_PEERS_PREFIX)  # The records of the neighbors are as old as the disk.
             self._peer_records.clear()
         self.is_ready = True
-        self._record_action(self._record_startup_actions)
+        self._advance_counter(self._record_startup_actions)
         self._on_ready()
 
     def _record_startup_actions(self) -> None:
@@ -194,9 +202,13 @@ class Witness:
             self._record_action(action)
 
     def _record_action(self, action: Callback) -> None:
+        self._progress.action_counter = self._progress.counter + 1
+        self._advance_counter(action)
+
+    def _advance_counter(self, on_witnessed: Callback) -> None:
         progress = self._progress
         progress.counter += 1
-        self._recorded_actions.append((progress.counter, action))
+        self._recorded_actions.append((progress.counter, on_witnessed))
         self._host.write(_OWN_KEY, encode(progress))
         self._scheduler.call_when_durable(partial(self._handle_durable_counter, progress.counter))
 
@@ -206,8 +218,9 @@ class Witness:
         self._durable_counter = counter
 
     def _send_record(self) -> None:
-        self._sent_counter = self._durable_counter
-        progress = msgspec.structs.replace(self._progress, counter=self._sent_counter)
+        counter = self._sent_counter = self._durable_counter
+        action_counter = min(counter, self._progress.action_counter)
+        progress = msgspec.structs.replace(self._progress, counter=counter, action_counter=action_counter)
         signed = _SignedProgress(progress, self._identity.sign(self._compute_statement(progress)))
         frame = self._store_frame = encode(WitnessStore(progress.counter, encode(signed)))
         for neighbor in self._neighbors:
