@@ -213,6 +213,21 @@ def test_withheld_message_is_requested_from_each_offerer_until_it_arrives(member
     assert (member.sent, member.timers) == ([], [])
 
 
+def test_repeated_offers_do_not_postpone_the_request_to_another_offerer(member):
+    origin, cheater, honest = NEIGHBORS[:3]
+    for peer in [cheater] * 100 + [honest]:
+        member.broadcaster.handle_offer(peer, GossipOffer(SESSION_ID, origin, LARGE_DIGEST))
+    for _ in range(2):
+        member.timers.pop()()
+    assert [peer for peer, _ in member.pop_frames()] == [cheater, honest]
+
+
+def test_offer_from_a_non_neighbor_is_rejected(member):
+    offer = GossipOffer(SESSION_ID, NEIGHBORS[0], LARGE_DIGEST)
+    with pytest.raises(ProtocolViolationError, match="not a neighbor"):
+        member.broadcaster.handle_offer(ROSTER.get_distances(0).tolist().index(2), offer)
+
+
 def test_repeated_request_is_served_once(member):
     member.broadcaster.broadcast(LARGE_MESSAGE, origin=0)
     member.pop_frames()

@@ -88,13 +88,17 @@ class Broadcaster:
         return is_new
 
     def handle_offer(self, peer: int, frame: GossipOffer) -> None:
+        if peer not in self._context.neighbors:
+            raise ProtocolViolationError(f"member {peer} sent a gossip offer but is not a neighbor")
         if not 0 <= frame.origin < self._context.roster.member_count or len(frame.digest) != 32:
             raise ProtocolViolationError("gossip offer with an invalid origin or digest")
         self._record_holder(peer, frame.digest)
         if frame.digest in self._seen_digests:
             return
         if frame.digest in self._missing:
-            self._missing[frame.digest][1].append(peer)
+            offerers = self._missing[frame.digest][1]
+            if peer not in offerers:
+                offerers.append(peer)
             return
         parent = self._find_parent(self._context.own_index, frame.origin)
         self._missing[frame.digest] = (parent, [peer])
