@@ -193,9 +193,30 @@ def test_shares_open_an_item_whose_own_hash_is_false():
 
     network.rewrite = send_committed_vector
     network.members[0].opening.start(network.manifest)
+    network.run_ticks()  # The false vector reaches every holder before any true share does.
     network.down_members.add(0)
     run_openings(network)
-    assert {text for _, _, text in network.violations} == {"share 0 of item 0 does not match its fingerprint"}
+    expected = [(0, "sent an invalid opening: share 0 of item 0 does not match its fingerprint")]
+    for member in network.members[1:]:
+        assert member.observations == (expected if 0 in member.neighbors else [])
+    assert network.violations == []
+
+
+def test_padded_evidence_is_rejected():
+    network = create_finalized_network()
+    network.run_opening()
+    evidence = network.members[0].opening.get_evidence(0)
+    assert verify_evidence(network, 0, evidence) is not None
+    message = msgspec.msgpack.decode(evidence, type=VertexShares)
+    (dealing,) = message.dealings
+    unused_share = replace(dealing.shares[0], payload=bytes(1000))
+    for padded in (
+        replace(message, dealings=(replace(dealing, shares=(*dealing.shares, unused_share)),)),
+        replace(message, dealings=(dealing, dealing)),
+        replace(message, disclosed_seeds=(bytes(1000),)),
+        [*msgspec.msgpack.decode(evidence), bytes(1000)],
+    ):
+        assert verify_evidence(network, 0, msgspec.msgpack.encode(padded)) is None
 
 
 def test_both_dealings_of_an_equivocating_issuer_cancel():

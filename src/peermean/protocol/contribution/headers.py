@@ -74,7 +74,7 @@ def _validate_header(header: DealingHeader, degree: int) -> None:
     commitment = header.commitment
     point_count = degree + 1
     item_count = point_count + bool(commitment.lane_roots)
-    digests = [header.lane_table_digest, *commitment.lane_roots]
+    digests = [header.lane_table_digest, commitment.proof_commitment, *commitment.lane_roots]
     for mask in filter(None, commitment.received_masks):
         digests += (mask.issuer_commitment, mask.seed_hash)
     if not (

@@ -167,7 +167,10 @@ class VertexAssembler:
 def verify_opening_evidence(
     roster: Roster, session_id: bytes, layout: Layout, manifest: Manifest, vertex: int, evidence: bytes
 ) -> FieldVector | None:
-    """Return the value of `vertex` that `evidence` proves, or None if it is invalid or incomplete."""
+    """Return the value of `vertex` that `evidence` proves, or None if it is invalid or incomplete.
+
+    Evidence with any unused part is invalid. Padding could make a certificate exceed the frame size limit.
+    """
     if not 0 <= vertex < roster.member_count:
         return None
     assembler = VertexAssembler(Scheme(roster, session_id, layout), manifest, vertex)
@@ -175,4 +178,4 @@ def verify_opening_evidence(
         assembler.add_shares(_evidence_decoder.decode(evidence))
     except (msgspec.DecodeError, ProtocolViolationError):
         return None
-    return assembler.compute_value()
+    return assembler.compute_value() if assembler.export_evidence() == evidence else None
