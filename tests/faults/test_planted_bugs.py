@@ -8,9 +8,11 @@ import pytest
 
 from peermean.protocol.agreement.consensus import Consensus
 from peermean.protocol.agreement.decision import compute_value_digest, compute_vote_statement
-from peermean.protocol.agreement.messages import Phase
+from peermean.protocol.agreement.messages import Phase, Proposal
 from peermean.protocol.catch_up import CatchUp
+from peermean.protocol.frames import Direct, decode_frame
 from peermean.protocol.quorum import send_vote
+from peermean.protocol.session import decode_message
 from peermean.protocol.submissions import SubmissionStore
 from peermean.protocol.witness import Witness
 from peermean.testing.cheaters import get_engine_class
@@ -51,9 +53,20 @@ def test_double_vote_is_detected(monkeypatch, has_bug):
     leader, strategy = get_first_leader(get_roster(MEMBER_COUNT), "manifest"), "equivocating-coordinator"
     simulation = Simulation(MEMBER_COUNT, seed=1, cheaters={leader: get_engine_class(strategy)})
     history = create_history(simulation, {leader: strategy})
+    voter, proposal_frames = history.honest_members[0], set()
+
+    def copy_proposal_to_voter(source, _destination, data):
+        frame = decode_frame(data)
+        is_proposal = isinstance(frame, Direct) and isinstance(decode_message(frame.body), Proposal)
+        if source == leader and is_proposal and data not in proposal_frames:
+            proposal_frames.add(data)
+            simulation.transmit(leader, voter, data)
+
+    simulation.frame_listeners.append(copy_proposal_to_voter)
     session = FreightSession(simulation, dense=True)
     session.close()
     simulation.wait_until_final(session.id, history.honest_members)
+    assert len(proposal_frames) == 2
     descriptions = {violation.description.partition(" sent ")[2] for violation in history.find_violations()}
     assert descriptions == (
         {"two values as its prepare vote on the manifest in view 0"} if has_bug else set()

@@ -6,6 +6,7 @@ import pytest
 
 from peermean.protocol.clock import (
     ACTIVE_INTERVAL_SECONDS,
+    DOWN_AFTER_ROUNDS,
     MAX_LOAD_LEVEL,
     STALLED_ROUND_SECONDS,
     LogicalClock,
@@ -141,10 +142,22 @@ def test_peer_is_suspected_within_one_round_of_the_last_expected_frame(host, pee
 
 
 def test_false_suspicions_raise_the_threshold_of_suspicion_for_a_while(host):
-    durations = [measure_seconds_until_suspected(host) for _ in range(4)]
-    assert durations[-1] > 3 * durations[0]
+    durations = [measure_seconds_until_suspected(host) for _ in range(12)]
+    assert durations[3] > 3 * durations[0]
+    queue_seconds = 2 * host.clock.peers[1].round_trip_seconds
+    assert max(durations) < (DOWN_AFTER_ROUNDS + 1) * ACTIVE_INTERVAL_SECONDS + queue_seconds
     host.run_for(30)
     assert measure_seconds_until_suspected(host) == pytest.approx(durations[0], abs=0.025)
+
+
+def test_repeatedly_silent_neighbor_is_suspected_within_three_rounds(host):
+    state = host.clock.peers[1]
+    for _ in range(12):
+        del host.load_levels[1]
+        host.simulation.run_until(lambda: state.is_suspected, step_seconds=0.01)
+        assert state.missed_round_count <= 3
+        host.load_levels[1] = 0
+        host.clock.record_frame(1)
 
 
 def test_member_that_is_cut_off_suspects_nobody(host):

@@ -68,7 +68,7 @@ class FrameFuzzer:
         session = FreightSession(simulation, 1, **self._session_fields)
         self._session_id = bytes.fromhex(session.id)
         for _ in range(100):
-            self._inject_frame()
+            self._inject_at_random_member()
         session.close()
         honest_members = [member for member in range(MEMBER_COUNT) if member not in self._senders]
         result = session.wait_for_result(honest_members, timeout_seconds=300)
@@ -80,19 +80,32 @@ class FrameFuzzer:
         frame = msgspec.msgpack.decode(data)
         kind = (frame[0], frame[-1][0]) if frame[0] in _ENVELOPE_TAGS else (frame[0],)
         self._corpus[kind].append(frame)
-        if self._session_id and self._random.random() < self._injection_rate:
-            self.simulation.call_later(0, self._inject_frame)
+        if self._session_id:
+            if self._random.random() < self._injection_rate:
+                self.simulation.call_later(0, self._inject_at_random_member)
+            self.simulation.call_later(0, lambda: self._inject_in_uncovered_phase(source))
 
-    def _inject_frame(self) -> None:
+    def _get_phase(self, member: int) -> str:
+        return self.simulation.nodes[member].engine.get_status(self._session_id.hex()).phase
+
+    def _inject_in_uncovered_phase(self, receiver: int) -> None:
+        """Cover the phase of `receiver`, even if it is too short for a random injection to hit it."""
+        if self._get_phase(receiver) not in self.phase_counts:
+            self._inject_frame(next(sender for sender in self._senders if sender != receiver), receiver)
+
+    def _inject_at_random_member(self) -> None:
         sender = self._random.choice(self._senders)
         receiver = self._random.choice([member for member in range(MEMBER_COUNT) if member != sender])
+        self._inject_frame(sender, receiver)
+
+    def _inject_frame(self, sender: int, receiver: int) -> None:
         node = self.simulation.nodes[receiver]
         frame = self._mutate_frame() if self._random.random() < 0.6 else self._generate_frame()
         data = msgspec.msgpack.encode(frame)
         if self._random.random() < 0.05:
             index = self._random.randrange(len(data))
             data = data[:index] + self._random.randbytes(self._random.randrange(3)) + data[index + 1 :]
-        self.phase_counts[node.engine.get_status(self._session_id.hex()).phase] += 1
+        self.phase_counts[self._get_phase(receiver)] += 1
         self._is_injecting = True  # Replies trigger no injections, so the run is finite.
         node.execute(node.host, lambda: node.engine.receive_frames(sender, [data]))
         self._is_injecting = False
