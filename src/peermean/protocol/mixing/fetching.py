@@ -84,7 +84,7 @@ class StreamFetcher:
         self._silent_sources: set[int] = set()
         """The sources that this session has distrusted for not replying."""
         self._unheard_neighbors: set[int] = set()
-        """The distrusted neighbors that owe states and have sent none."""
+        """The neighbors that owe states and have sent none."""
         self._new_waits: list[tuple[_Fetch, _Wait]] = []
         self._is_check_scheduled = False
         self._last_expired_round = -1
@@ -99,10 +99,10 @@ class StreamFetcher:
         own_index = self._context.own_index
         candidates = sources[: sources.index(own_index) + 1] if own_index in sources else sources
         fetch = self._fetches[stream.vertex] = _Fetch(stream, candidates)
-        if is_subscribed and stream.vertex in self._context.memory.distrusted_members:
+        if is_subscribed:
             self._unheard_neighbors.add(stream.vertex)
-        elif is_subscribed:
-            fetch.accepted_sources.add(stream.vertex)
+            if stream.vertex not in self._context.memory.distrusted_members:
+                fetch.accepted_sources.add(stream.vertex)
         self._replace_source(fetch)
         self._schedule_check()
 
@@ -129,8 +129,10 @@ class StreamFetcher:
                 self._distrust_source(wait)
 
     def renew_distrust(self) -> None:
-        """Keep distrusting the neighbors that answer probes and have still sent no state."""
-        neighbors = [peer for peer in self._unheard_neighbors if not self._context.is_suspected(peer)]
+        """Distrust the distrusted and late-opening neighbors that answer probes and have sent no state."""
+        memory = self._context.memory
+        bypassed = self._unheard_neighbors & (memory.distrusted_members.keys() | memory.late_openers)
+        neighbors = [peer for peer in bypassed if not self._context.is_suspected(peer)]
         add_distrusted_members(self._context, neighbors, SILENT_SESSION_COUNT)
 
     def reject_source(self, vertex: int, source: int) -> None:
