@@ -96,6 +96,8 @@ class EngineGroup:
 
     def release_drained_versions(self) -> None:
         """Disconnect the members that only superseded versions without running sessions need."""
+        if self._is_key_rotation_pending():
+            return  # After the restart with the new keys, `_check_previous_storage` needs these links.
         for version in self.versions:
             if version is self.current or version.is_drained or not version.engine.is_ready:
                 continue
@@ -114,6 +116,12 @@ class EngineGroup:
         """Return the current or retired keys with which `roster` lists this member."""
         index = roster.find_index(self._identity.name)
         return None if index is None else self._identity.find_identity(roster.members[index].signing_key)
+
+    def _is_key_rotation_pending(self) -> bool:
+        """Return whether the newest roster lists this member with keys that the node has not loaded."""
+        if self.latest_roster is None or self.current is not None:
+            return False
+        return self.latest_roster.find_index(self._identity.name) is not None
 
     def _create_host(self, roster: Roster) -> NodeHost:
         batcher = self._batchers.setdefault(roster.roster_id, Batcher(roster, self.transport.send_frames))
