@@ -17,6 +17,8 @@ from peermean.alliance.member_directory import MemberDirectory
 from peermean.cli.common import ExitCode
 from peermean.identity import Identity
 from peermean.node.config import load_config, save_config
+from peermean.node.database import Database
+from peermean.protocol.witness import GENESIS_RECORDS
 from tests.cli.test_session_commands import run_command
 from tests.node.support import TIMEOUT_SECONDS, finish_session, open_session, run_cluster, wait_until
 
@@ -55,8 +57,12 @@ def kill_nodes(nodes):
 
 def test_stalled_network_recovers_after_suspension_and_members_return(tmp_path):
     with run_cluster(tmp_path, node_count=18) as cluster:
-        live_nodes, silent_nodes = cluster.nodes[:12], cluster.nodes[12:]
-        silent_names = [node.name for node in silent_nodes]
+        # The graph depends on the ports. The quorum is 12, and a member with 4 live neighbors cannot vote.
+        neighbor_names = cluster.nodes[0].neighbors
+        other_names = [node.name for node in cluster.nodes[1:] if node.name not in neighbor_names]
+        silent_names = [*neighbor_names[:4], *other_names[:2]]
+        silent_nodes = [node for node in cluster.nodes if node.name in silent_names]
+        live_nodes = [node for node in cluster.nodes if node.name not in silent_names]
         clients = [node.create_client() for node in live_nodes]
         kill_nodes(silent_nodes)
         session_id, _ = open_session(clients, seed=1)
@@ -88,6 +94,19 @@ def test_open_session_survives_key_rotation_and_address_change(tmp_path):
         assert clients[3].wait_for_result(first_result.id, TIMEOUT_SECONDS) == first_result
         assert rotated.name in finish_session(clients, *running_session).counted
         assert len(finish_session(clients, *open_session(clients, seed=3)).counted) == 12
+
+
+def test_key_rotation_without_an_open_session_is_not_treated_as_a_lost_disk(tmp_path):
+    with run_cluster(tmp_path) as cluster:
+        rotated = cluster.nodes[3]
+        changes = RosterChanges(updated=[open_directory(rotated).rotate_key()])
+        install_roster([rotated], adopt_changes(cluster.nodes, changes))
+        wait_for_version(cluster.nodes, 2)
+        clients = [node.create_client() for node in cluster.nodes]
+        assert rotated.name in finish_session(clients, *open_session(clients, seed=1)).counted
+    with contextlib.closing(Database(Path(rotated.state_directory))) as database:
+        for genesis_key in GENESIS_RECORDS:
+            assert sum(key.endswith(genesis_key) for key in database.list_keys()) == 2
 
 
 @contextlib.contextmanager

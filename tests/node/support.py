@@ -37,9 +37,10 @@ def wait_until(predicate):
 
 def open_session(clients, seed):
     """Announce a session with its own topic and data, and submit every member's file."""
-    market = generate_market(len(clients), 20, seed)
+    indexes = [int(client.get_node().name[-4:]) for client in clients]
+    market = generate_market(max(indexes) + 1, 20, seed)
     session_id = clients[0].create_session(market.get_spec_document(f"topic-{seed}", "2027-01"))
-    for index, client in enumerate(clients):
+    for index, client in zip(indexes, clients, strict=True):
         client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
         client.submit_file(session_id, market.get_csv(index))
     return session_id, market
