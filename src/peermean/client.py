@@ -71,8 +71,10 @@ class WaitTimeoutError(PeermeanError, TimeoutError):
     `session` is its last state, or None if the node did not answer or does not know it.
     """
 
-    def __init__(self, message: str, session: SessionInfo | None) -> None:
-        super().__init__(message)
+    def __init__(
+        self, session_id: str, timeout_seconds: float, state: str, session: SessionInfo | None
+    ) -> None:
+        super().__init__(f"timed out after {timeout_seconds:g} s waiting for session {session_id}: {state}")
         self.session = session
 
 
@@ -241,7 +243,7 @@ class Client:
                 session, state = None, str(error)
                 time.sleep(_RETRY_INTERVAL_SECONDS)
             if time.monotonic() >= deadline:
-                raise WaitTimeoutError(f"session {session_id} after {timeout_seconds:g} s: {state}", session)
+                raise WaitTimeoutError(session_id, timeout_seconds, state, session)
 
     def _get_document(self, path: str, document_type: type[T], **query: float) -> T:
         return msgspec.json.decode(self._request_bytes("GET", path, query=query), type=document_type)

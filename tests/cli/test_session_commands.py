@@ -63,6 +63,7 @@ def test_backup_of_a_running_node_is_a_store(tmp_path):
     with contextlib.closing(Database(tmp_path)) as database:
         assert any(key.endswith(STARTED_KEY) for key in database.list_keys())
     assert "exists" in run_command("node", "backup", DATABASE_FILE_NAME, expected_code=ExitCode.CONFLICT)
+    run_command("node", "backup", "missing/backup.db", expected_code=ExitCode.INVALID_INPUT)
 
 
 def test_session_from_announcement_to_verified_export(cluster, tmp_path):

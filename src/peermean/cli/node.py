@@ -15,7 +15,7 @@ from peermean.cli.common import (
     print_table,
 )
 from peermean.client import Client
-from peermean.errors import ConflictError, UnavailableError
+from peermean.errors import ConflictError, InvalidInputError, UnavailableError
 from peermean.node.config import load_config
 from peermean.node.openapi import build_openapi_document
 
@@ -90,6 +90,8 @@ def back_up_store(
     state_directory = load_config(config_file).state_directory
     if output_file.exists():
         raise ConflictError(f"{output_file} already exists")
+    if not output_file.parent.is_dir():
+        raise InvalidInputError(f"cannot write {output_file}: {output_file.parent} is not a directory")
     try:
         back_up_database(state_directory, output_file)
     except StorageError as error:

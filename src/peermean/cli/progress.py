@@ -1,6 +1,5 @@
 """Progress displays. They write to stderr, and animate only on a terminal."""
 
-import math
 import time
 from contextlib import AbstractContextManager
 
@@ -36,7 +35,7 @@ def watch_session(client: Client, session_id: str, timeout_seconds: float | None
         TimeElapsedColumn(),
         TextColumn("{task.description}", markup=False),
     )
-    deadline = time.monotonic() + (math.inf if timeout_seconds is None else timeout_seconds)
+    start_seconds = time.monotonic()
     previous_state = None
     with Progress(*columns, console=console, transient=True, disable=not console.is_terminal) as progress:
         task = progress.add_task("", total=len(PHASES) - 1)
@@ -46,8 +45,8 @@ def watch_session(client: Client, session_id: str, timeout_seconds: float | None
             except WaitTimeoutError as error:
                 session = error.session
             state = describe_state(session) if session else "waiting for the node"
-            if time.monotonic() >= deadline:
-                raise WaitTimeoutError(f"session {session_id} after {timeout_seconds:g} s: {state}", session)
+            if timeout_seconds is not None and time.monotonic() - start_seconds >= timeout_seconds:
+                raise WaitTimeoutError(session_id, timeout_seconds, state, session)
             completed = PHASES.index(session.phase) if session and session.phase in PHASES else None
             progress.update(task, description=state, completed=completed)
             if state != previous_state and not console.is_terminal:

@@ -148,7 +148,9 @@ def submit_file(
     if as_json:
         print_json(receipt)
     else:
-        print(f"Submitted {receipt.lane_count} lanes to session {session_id[:SHORT_ID_LENGTH]}")
+        print(
+            f"Submitted {_format_count(receipt.lane_count, 'lane')} to session {session_id[:SHORT_ID_LENGTH]}"
+        )
 
 
 @app.command("close")
@@ -199,10 +201,15 @@ def _print_session(session: SessionInfo, as_json: bool) -> None:
     print(escape_text("\n".join(lines)))
 
 
+def _format_count(count: int, noun: str) -> str:
+    return f"{count} {noun}{'' if count == 1 else 's'}"
+
+
 def _print_preview(preview: SubmissionPreview) -> None:
     print_table(("lane", "cost", "volume"), ((lane.lane, lane.cost, lane.volume) for lane in preview.lanes))
     print(
-        f"\nDry run: {len(preview.lanes)} lanes from {preview.row_count} rows "
+        f"\nDry run: {_format_count(len(preview.lanes), 'lane')} "
+        f"from {_format_count(preview.row_count, 'row')} "
         f"({preview.skipped_row_count} skipped, {preview.merged_row_count} merged, "
         f"{preview.rounded_value_count} rounded). Nothing was submitted."
     )

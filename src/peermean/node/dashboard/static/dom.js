@@ -92,6 +92,10 @@ export function createNumberFormatter(decimals, options = {}) {
 export const formatInteger = createNumberFormatter(0);
 export const formatPercent = createNumberFormatter(1, { style: "percent", signDisplay: "exceptZero" });
 
+export function formatCount(count, noun) {
+  return `${formatInteger(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
 export function formatTime(unixSeconds) {
   return new Date(unixSeconds * 1000).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
 }

@@ -1,7 +1,14 @@
 // The view of the neighbors' health, and of the members that were absent or accused in recent sessions.
 
 import { requestJson } from "./api.js";
-import { createAsyncContainer, createBadge, createCard, createElement, createNote } from "./dom.js";
+import {
+  createAsyncContainer,
+  createBadge,
+  createCard,
+  createElement,
+  createNote,
+  formatCount,
+} from "./dom.js";
 import { PagedTable } from "./table.js";
 
 const HEALTH_DESCRIPTIONS = {
@@ -33,7 +40,7 @@ const REPORT_COLUMNS = [
 
 async function createReport() {
   const report = await requestJson("/report");
-  const scope = `in the last ${report.session_count} finished sessions`;
+  const scope = `in the last ${formatCount(report.session_count, "finished session")}`;
   if (report.members.length === 0) return createNote(`No member was absent or accused ${scope}.`);
   return [
     createNote(`Members that were absent or accused ${scope}. Absentees use up the privacy margin.`),

@@ -8,6 +8,7 @@ import {
   createElement,
   createNumberFormatter,
   createToolbar,
+  formatCount,
   formatIdentifier,
   formatInteger,
   formatPercent,
@@ -114,7 +115,7 @@ function createSummary(result, rows, statistic, memberName) {
     createTile(
       `Your costs against the ${statistic.replaceAll("_", " ")}`,
       formatPercent(computeMedian(deviations)),
-      `median difference over ${formatInteger(deviations.length)} lanes`,
+      `median difference over ${formatCount(deviations.length, "lane")}`,
     ),
   ];
 }

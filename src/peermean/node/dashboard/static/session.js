@@ -7,8 +7,8 @@ import {
   createElement,
   createMessage,
   createNote,
+  formatCount,
   formatIdentifier,
-  formatInteger,
   formatTime,
   replaceChildren,
 } from "./dom.js";
@@ -58,7 +58,7 @@ async function createBody(session, getState, onSubmit) {
   const deadline = spec.closes_at
     ? `closes ${formatTime(spec.closes_at)}`
     : "open until the organizer closes it";
-  const summary = createNote(`${formatInteger(spec.lanes.length)} lanes; ${deadline}.`);
+  const summary = createNote(`${formatCount(spec.lanes.length, "lane")}; ${deadline}.`);
   return [summary, await createUploadCard(session, spec, getState().node.is_organizer, onSubmit)];
 }
 

@@ -11,6 +11,7 @@ import {
   createNumberFormatter,
   createToolbar,
   formatIdentifier,
+  formatCount,
   formatInteger,
 } from "./dom.js";
 import { PagedTable } from "./table.js";
@@ -74,15 +75,10 @@ async function createOptionsForm() {
 }
 
 function describePreview(preview) {
-  const counts = [
-    preview.row_count,
-    preview.skipped_row_count,
-    preview.merged_row_count,
-    preview.rounded_value_count,
-  ];
-  const [rows, skipped, merged, rounded] = counts.map(formatInteger);
+  const counts = [preview.skipped_row_count, preview.merged_row_count, preview.rounded_value_count];
+  const [skipped, merged, rounded] = counts.map(formatInteger);
   return (
-    `Dry run: ${formatInteger(preview.lanes.length)} lanes from ${rows} rows ` +
+    `Dry run: ${formatCount(preview.lanes.length, "lane")} from ${formatCount(preview.row_count, "row")} ` +
     `(${skipped} skipped, ${merged} merged, ${rounded} rounded). Nothing was submitted.`
   );
 }
@@ -136,7 +132,8 @@ export async function createUploadCard(session, spec, isOrganizer, onSubmit) {
         throw error;
       },
     );
-    output.replaceChildren(createMessage("success", `Submitted ${formatInteger(receipt.lane_count)} lanes.`));
+    const message = `Submitted ${formatCount(receipt.lane_count, "lane")}.`;
+    output.replaceChildren(createMessage("success", message));
     onSubmit();
   }
 
