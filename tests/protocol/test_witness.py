@@ -1,8 +1,15 @@
-"""The disk check at start, when a member's disks come from diverging histories."""
+"""A member neither deals nor votes twice, whichever of its disks it restarts with."""
 
 import pytest
 
-from peermean.testing.cheaters.trials import get_first_leader
+from peermean.protocol.agreement.messages import Proposal
+from peermean.protocol.agreement.voter import Voter
+from peermean.protocol.frames import Direct, Gossip, GossipOffer, decode_frame
+from peermean.protocol.quorum import Vote
+from peermean.protocol.session import decode_message
+from peermean.protocol.witness import Witness
+from peermean.testing.cheaters import get_engine_class
+from peermean.testing.cheaters.trials import get_first_leader, get_roster
 from peermean.testing.frame_recorder import FrameRecorder
 from peermean.testing.history import History
 from peermean.testing.scenario import FreightSession
@@ -59,3 +66,52 @@ def test_current_disk_passes_the_check_after_unwitnessed_starts():
     simulation.restart(MEMBER)
     simulation.run_for(1)
     assert simulation.nodes[MEMBER].engine.is_storage_intact
+
+
+def remove_restart_checks(monkeypatch):
+    initialize_voter = Voter.__init__
+
+    def ignore_reservation(voter, *arguments):
+        initialize_voter(voter, *arguments)
+        voter._spent_view = -1
+
+    monkeypatch.setattr(Voter, "__init__", ignore_reservation)
+    monkeypatch.setattr(Witness, "may_have_forgotten", lambda *_: False)
+
+
+@pytest.mark.parametrize("has_bug", [False, True])
+@pytest.mark.parametrize("disk_name", ["current", "old", "empty"])
+def test_crash_right_after_a_prepare_vote_causes_no_second_vote(monkeypatch, disk_name, has_bug):
+    if has_bug:
+        remove_restart_checks(monkeypatch)
+    leader = get_first_leader(get_roster(MEMBER_COUNT), "manifest")
+    cheaters = {leader: get_engine_class("equivocating-coordinator")}
+    simulation = Simulation(MEMBER_COUNT, seed=1, cheaters=cheaters)
+    node, transmit = simulation.nodes[max(simulation.roster.neighbors[leader])], simulation.transmit
+    proposal_frames, vote_digests = set(), set()
+
+    def withhold_proposals(source, destination, data):
+        frame = decode_frame(data)
+        message = decode_message(frame.body) if isinstance(frame, Direct) else None
+        if isinstance(message, Vote) and source == node.index:
+            vote_digests.add(message.digest)
+        if isinstance(message, Proposal):
+            proposal_frames.add(data)
+        elif not isinstance(frame, Gossip | GossipOffer):
+            transmit(source, destination, data)
+
+    simulation.transmit = withhold_proposals
+    session = FreightSession(simulation, dense=True)
+    disks = {"current": node.disk, "old": dict(node.disk), "empty": {}}
+    session.close()
+    simulation.run_until(lambda: proposal_frames)
+    first_proposal, second_proposal = sorted(proposal_frames)
+    transmit(leader, node.index, first_proposal)
+    simulation.run_until(lambda: vote_digests, step_seconds=0.00001)
+    simulation.crash(node.index)
+    node.disk = disks[disk_name]
+    simulation.restart(node.index)
+    simulation.run_until(lambda: node.engine.running_session_count, step_seconds=0.001)
+    transmit(leader, node.index, second_proposal)
+    simulation.run_for(0.5)
+    assert len(vote_digests) == 1 + has_bug
