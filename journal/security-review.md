@@ -68,3 +68,44 @@ Each of these mutations of the product was run against the 20 simulated tests:
 | Withheld lanes are opened, but not reported | 1 |
 | Finding 1 reverted | 1 |
 | Finding 2 reverted | 3 |
+
+## Second review: the speed changes
+
+Another model review, of the commits from a4cb90c to 5eb103b, by a model that wrote none of them. No change lets two cheaters per
+neighborhood alter a sum or learn an input. The SIMD transforms were again left to their reference tests.
+
+| | Severity | Finding | Fix | Test in `tests/protocol/` |
+|---|---|---|---|---|
+| 10 | Medium | Each start raises the disk's counter before it is witnessed. A node crashed in two starts, dealt from a restored backup, and returned to the first disk, which passed the check. It dealt twice in the simulator, and votes rest on the same check | The check also compares the counter of the last action | `test_witness.py` |
+| 11 | Medium | Every gossip offer queued one request of a tick, also a repeated offer or one from a non-neighbor. A cheating parent could withhold a broadcast for as long as it liked | One queued offer per neighbor | `test_delivery.py` |
+| 12 | Medium | Opening evidence could be padded, and an auditor copies volunteered evidence into its certificate. Uncovered cheaters could push that past the frame limit under every auditor. Only the acceptance of padding is tested | Evidence must equal its re-encoding | `test_opening.py` |
+| 13 | Low | A header's proof commitment had no size limit, which allowed the same padding | It must be one digest | `test_contribution.py` |
+
+| Change | Why it holds |
+|---|---|
+| Prepare votes without a witness round | See [rollback.md](rollback.md). A voter that crashes right after its vote and then gets a second proposal stays silent on a current, old or empty disk. Without the restart checks it votes twice on each |
+| Attested certificates | An attestation hashes the receipts too, and each neighbor attests once. The largest valid certificate has about 1,300 of the allowed 1,408 bytes |
+| Batched receipts | Nodes are keyed hashes and statements are not, so neither can pose as the other. A path has at most 4 siblings, and shows of other sessions only salted hashes and their rough number |
+| Entry requests without a header, and stored shares | The holder compares the digest with that of the dealing that it verified, and opens from its store only if the manifest lists that digest |
+| No leaf salts | Given a proof, each unopened column is uniform in at least 5 elements. The columns are correlated, which the union bound over n covers |
+| Solved mask values | The solution is unique and is hashed into the leaf, so the same proofs pass |
+| Unchecked kernels | Proofs, shares, tables, salts and codes are decoded to lengths from the layout. Query indexes come from the transcript |
+| Two limbs | With 16,384 members, the largest roster, the state stays below 2^42 and sums of uniform, zero and maximal values are exact after 26 rounds |
+| Failure reports, relay advice and early suspicion | They select only sources and routes. The audit checks the sum, and a MAC each relayed frame |
+
+### Changes to tests
+
+- `different-tables` now sends its second table as a second attempt. If votes omit the table's digest, it still gets a false sum certified
+  and its test fails. It no longer sends two tables for one attempt.
+- `test_clock.py` had lost its upper bound of three rounds on suspicion. That bound is back with its original stimulus, and holds. A peer
+  that answers every probe late is suspected after up to 0.66 s in 12 repetitions, which now has a bound too.
+- Three tests relied on the order of random events: the planted double vote, the opening with a false hash, and the fuzzer's
+  coverage of phases. Each now constructs its precondition.
+
+### Not fixed
+
+Both come from reading the code, and cost only time.
+
+- Gossip marks a message as seen before a step accepts it. A cheater within two hops that has filled its quota of early messages can
+  make a lagging member drop one. That member then fetches the outcome from a neighbor.
+- Relayed and large frames run before the other work of all sessions, and no peer is limited in rate.
