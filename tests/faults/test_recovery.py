@@ -39,6 +39,19 @@ def test_acknowledged_submissions_survive_a_crash_of_every_member():
     assert session.list_counted(session.wait_for_result(MEMBERS)) == list(MEMBERS)
 
 
+def test_resumed_member_learns_a_missed_announcement_before_the_next_periodic_inventory():
+    simulation = Simulation(len(MEMBERS), seed=1)
+    simulation.run_for(1)
+    simulation.pause(5)
+    earlier_session = FreightSession(simulation, dense=True)
+    earlier_session.close()
+    earlier_session.wait_for_result(simulation.list_live_members())
+    missed_session = FreightSession(simulation, 1, dense=True)
+    simulation.resume(5)
+    simulation.run_for(0.5)
+    assert get_status(simulation, 5, missed_session).status == "open"
+
+
 def test_session_without_a_quorum_is_delayed_with_names_and_resumes():
     simulation = Simulation(len(MEMBERS), seed=2)
     session = FreightSession(simulation, dense=True)

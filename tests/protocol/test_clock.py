@@ -65,6 +65,12 @@ def test_two_silent_neighbors_are_marked_down_and_do_not_slow_the_clock(host):
     assert [peer for peer in NEIGHBORS if host.clock.is_unreachable(peer)] == [2]
 
 
+def test_four_neighbors_that_fall_silent_together_stall_only_one_round(host):
+    host.load_levels = dict.fromkeys(NEIGHBORS[4:], 0)
+    host.run_for(1.5 * STALLED_ROUND_SECONDS)
+    assert [peer for peer in NEIGHBORS if host.clock.peers[peer].is_down] == [1, 2, 3, 4]
+
+
 def test_two_neighbors_cannot_advance_the_clock(host):
     host.load_levels = {1: 0, 2: 0}
     host.run_for(0.5)

@@ -52,6 +52,8 @@ class PeerState:
     silent_rounds: float = 0.0
     """Weighted by load."""
     missed_round_count: int = 0
+    has_stalled_round: bool = False
+    """Whether a round has waited `STALLED_ROUND_SECONDS` for it in vain. Later rounds do not."""
     was_heard: bool = False
     is_suspected: bool = False
     is_down: bool = False
@@ -173,7 +175,7 @@ class LogicalClock:
         state.is_suspected = False
         if state.was_heard:
             return
-        state.was_heard = True
+        state.was_heard, state.has_stalled_round = True, False
         state.silent_rounds = state.missed_round_count = 0
         if state.is_down or not state.is_connected:
             state.is_down = False
@@ -269,7 +271,7 @@ class LogicalClock:
         states = self._neighbor_states.values()
         wait_seconds = self._get_wait_seconds()
         if wait_seconds < STALLED_ROUND_SECONDS:
-            up_count = sum(not state.is_down for state in states)
+            up_count = sum(not state.is_down and not state.has_stalled_round for state in states)
             required_count = max(FAULT_BOUND + 1, min(RECEIPT_THRESHOLD, up_count - 1))
         else:
             required_count = FAULT_BOUND + 1 if wait_seconds < 5 * STALLED_ROUND_SECONDS else 0
@@ -330,6 +332,7 @@ class LogicalClock:
         is_loaded = is_neighborhood_loaded or state.load_level == MAX_LOAD_LEVEL
         state.silent_rounds += LOADED_SILENCE_WEIGHT if is_loaded and state.silent_rounds else 1.0
         state.missed_round_count += 1
+        state.has_stalled_round |= self._last_wait_seconds >= STALLED_ROUND_SECONDS
         queue_rounds = int(2 * state.round_trip_seconds / self._interval_seconds)
         state.is_down = state.silent_rounds >= DOWN_AFTER_ROUNDS + queue_rounds
         state.is_suspected |= state.is_down

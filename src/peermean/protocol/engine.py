@@ -334,6 +334,8 @@ class Engine:
         state = self._clock.peers[peer]
         if state.is_suspected:
             self.counters["peers_marked_down" if state.is_down else "peers_suspected"] += 1
+            if state.is_down and peer in self._neighbors:
+                self._unsynchronized_neighbors.add(peer)  # It gets no inventories until it returns.
         elif peer in self._unsynchronized_neighbors:
             self._unsynchronized_neighbors.remove(peer)
             self._witness.handle_link_restored(peer)
