@@ -20,7 +20,8 @@ import uvloop
 from benchmarks.textbook.node import Measurement, TextbookNode
 from benchmarks.textbook.protocol import ROUND_COUNT, MaskGenerator, update_state
 from peermean.network.limits import reserve_descriptors
-from peermean.testing.cluster import LAUNCHER_ENVIRONMENT
+from peermean.node.memory import configure_allocator
+from peermean.testing.cluster import LAUNCHER_ENVIRONMENT, disable_wakeup_preemption
 from peermean.testing.cluster_plan import LOOPBACK_HOST, ClusterPlan, create_plan
 from peermean.testing.freight import CENTS_PER_DOLLAR, Market, generate_market
 
@@ -66,6 +67,8 @@ def run_nodes(arguments: argparse.Namespace, plan: ClusterPlan, markets: list[Ma
     reserve_descriptors(3 * len(indexes))
     compile_kernels(plan.degree)
     plan.roster.get_distances(0)  # Builds the roster once, for all nodes.
+    configure_allocator()
+    disable_wakeup_preemption()
     gc.freeze()
     context = multiprocessing.get_context("fork")
     pending = {}

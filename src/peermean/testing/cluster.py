@@ -39,8 +39,16 @@ LAUNCHER_ENVIRONMENT = {
     "OPENBLAS_NUM_THREADS": "1",
     "OMP_NUM_THREADS": "1",
     "NUMBA_NUM_THREADS": "1",
+    "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1",
 }
-"""One compute thread per node."""
+"""One compute thread per node, and huge pages for its heap, which save page faults (journal/speed.md)."""
+
+
+def disable_wakeup_preemption() -> None:
+    """Let this process and its children, which share processors, finish a slice before the next one runs."""
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError):
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
 
 
 def create_cluster(directory: Path, plan: ClusterPlan, host_index: int = 0) -> "Cluster":

@@ -24,6 +24,7 @@ from peermean.node.config import load_config
 from peermean.node.roster_watcher import RosterWatcher
 from peermean.node.runtime import run_node
 from peermean.protocol.engine import Engine
+from peermean.testing.cluster import disable_wakeup_preemption
 from peermean.testing.cluster_nodes import ClusterNode, load_nodes
 
 PRELOADED_MODULES = (
@@ -51,6 +52,7 @@ def launch_nodes(directory: Path, names: set[str]) -> None:
     rosters.refresh()
     for roster in rosters.rosters:
         _ = roster.vote_keys
+    disable_wakeup_preemption()
     gc.collect()
     gc.freeze()  # The collector would otherwise write to every shared object.
     pids = {node.name: _fork_node(node, engine_classes[node.cheater], rosters) for node in nodes}
