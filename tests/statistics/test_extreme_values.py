@@ -13,7 +13,8 @@ MAX_COST = 2**44
 MAX_VOLUME = 10**7
 
 
-@pytest.mark.filterwarnings("error")
+# The garbage collector may finalize the sockets of earlier tests during this one.
+@pytest.mark.filterwarnings("error", "ignore::ResourceWarning")
 @pytest.mark.parametrize("cost", [-MAX_COST, 12_345, MAX_COST])
 def test_statistics_of_identical_extreme_submissions(cost):
     statistics = ("mean", "weighted_mean", "median")
