@@ -41,9 +41,8 @@ def test_acknowledged_submissions_survive_a_crash_of_every_member():
 
 def test_resumed_member_learns_a_missed_announcement_before_the_next_periodic_inventory():
     simulation = Simulation(len(MEMBERS), seed=1)
-    simulation.run_for(1)
-    simulation.pause(5)
     earlier_session = FreightSession(simulation, dense=True)
+    simulation.pause(5)
     earlier_session.close()
     earlier_session.wait_for_result(simulation.list_live_members())
     missed_session = FreightSession(simulation, 1, dense=True)
