@@ -55,6 +55,25 @@ def kill_nodes(nodes):
     wait_until(lambda: all(node.get_running_pid() is None for node in nodes))
 
 
+@contextlib.contextmanager
+def run_node(node):
+    """Run the stopped `node` as a child process, without waiting for it to be ready."""
+    with subprocess.Popen([*COMMAND, "node", "run", "--config", node.config_file]) as process:
+        try:
+            with node.create_client() as client:
+                wait_until(client.get_node)
+            yield
+        finally:
+            process.kill()
+
+
+def assert_genesis_records(node, version_count):
+    """Assert that the stopped `node` has started `version_count` roster versions with an intact disk."""
+    with contextlib.closing(Database(Path(node.state_directory))) as database:
+        for genesis_key in GENESIS_RECORDS:
+            assert sum(key.endswith(genesis_key) for key in database.list_keys()) == version_count
+
+
 def test_stalled_network_recovers_after_suspension_and_members_return(tmp_path):
     with run_cluster(tmp_path, node_count=18) as cluster:
         # The graph depends on the ports. The quorum is 12, and a member with 4 live neighbors cannot vote.
@@ -104,9 +123,26 @@ def test_key_rotation_without_an_open_session_is_not_treated_as_a_lost_disk(tmp_
         wait_for_version(cluster.nodes, 2)
         clients = [node.create_client() for node in cluster.nodes]
         assert rotated.name in finish_session(clients, *open_session(clients, seed=1)).counted
-    with contextlib.closing(Database(Path(rotated.state_directory))) as database:
-        for genesis_key in GENESIS_RECORDS:
-            assert sum(key.endswith(genesis_key) for key in database.list_keys()) == 2
+    assert_genesis_records(rotated, version_count=2)
+
+
+def test_restart_during_a_suspension_is_not_treated_as_a_lost_disk(tmp_path):
+    with run_cluster(tmp_path, node_count=12) as cluster:
+        suspended = cluster.nodes[3]
+        others = [node for node in cluster.nodes if node is not suspended]
+        seed_signers = [name for name in others[0].neighbors if name != suspended.name][:3]
+        install_roster(others, adopt_changes(others, RosterChanges(suspended=[suspended.name]), seed_signers))
+        wait_for_version(others, 2)
+        with suspended.create_client() as client:
+            wait_until(lambda: not client.get_node().ready)
+        suspended.send_signal(signal.SIGTERM)
+        wait_until(lambda: suspended.get_running_pid() is None)
+        with run_node(suspended):
+            install_roster(others, adopt_changes(others, RosterChanges(reinstated=[suspended.name])))
+            wait_for_version(cluster.nodes, 3)
+            clients = [node.create_client() for node in cluster.nodes]
+            assert suspended.name in finish_session(clients, *open_session(clients, seed=1)).counted
+    assert_genesis_records(suspended, version_count=2)
 
 
 @contextlib.contextmanager
@@ -117,13 +153,8 @@ def run_with_own_rosters(node):
     config = load_config(config_file)
     roster_directory = shutil.copytree(config.roster_directory, config_file.with_name("own-rosters"))
     save_config(replace(config, roster_directory=roster_directory), config_file)
-    with subprocess.Popen([*COMMAND, "node", "run", "--config", config_file]) as process:
-        try:
-            with node.create_client() as client:
-                wait_until(client.get_node)
-            yield
-        finally:
-            process.kill()
+    with run_node(node):
+        yield
 
 
 def run_doctor(node, expected_code=ExitCode.SUCCESS):

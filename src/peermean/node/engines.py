@@ -13,6 +13,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from peermean.identity import Identity
+from peermean.member import Member
 from peermean.network.transport import Transport
 from peermean.node.batches import Batch, Batcher, decode_batch, get_roster_tag
 from peermean.node.host import NodeHost
@@ -84,7 +85,7 @@ class EngineGroup:
                 continue
             if (identity := self._find_identity(roster)) is not None:
                 is_unused = not self._has_started(roster) and (
-                    is_new_member or (not is_disk_lost and await self._check_previous_storage())
+                    is_new_member or (not is_disk_lost and await self._check_previous_storage(roster))
                 )
                 self._start_version(roster, identity, needs_genesis=is_unused)
             else:
@@ -96,8 +97,6 @@ class EngineGroup:
 
     def release_drained_versions(self) -> None:
         """Disconnect the members that only superseded versions without running sessions need."""
-        if self._is_key_rotation_pending():
-            return  # After the restart with the new keys, `_check_previous_storage` needs these links.
         for version in self.versions:
             if version is self.current or version.is_drained or not version.engine.is_ready:
                 continue
@@ -117,12 +116,6 @@ class EngineGroup:
         index = roster.find_index(self._identity.name)
         return None if index is None else self._identity.find_identity(roster.members[index].signing_key)
 
-    def _is_key_rotation_pending(self) -> bool:
-        """Return whether the newest roster lists this member with keys that the node has not loaded."""
-        if self.latest_roster is None or self.current is not None:
-            return False
-        return self.latest_roster.find_index(self._identity.name) is not None
-
     def _create_host(self, roster: Roster) -> NodeHost:
         batcher = self._batchers.setdefault(roster.roster_id, Batcher(roster, self.transport.send_frames))
         return NodeHost(roster, self._store, self.scheduler, batcher.send_frame)
@@ -134,11 +127,14 @@ class EngineGroup:
     def _has_started(self, roster: Roster) -> bool:
         return self._create_host(roster).read(STARTED_KEY) is not None
 
-    async def _check_previous_storage(self) -> bool:
-        """Return whether the disk is known to be current, so that it would show a use of the next version."""
+    async def _check_previous_storage(self, next_roster: Roster) -> bool:
+        """Return whether the disk is known to be current, so that it would show a use of `next_roster`."""
         if not self.versions:
             return False
         engine = self.versions[-1].engine
+        if self.versions[-1].is_drained and not engine.is_ready:
+            # After a restart during a suspension or a key rotation, no version admits the witnesses.
+            self._update_members(extra_members=next_roster.members)
         for _ in range(round(STORAGE_CHECK_TIMEOUT_SECONDS / _POLL_INTERVAL_SECONDS)):
             if engine.is_ready:
                 return engine.is_storage_intact
@@ -171,7 +167,7 @@ class EngineGroup:
         for version in self.versions:
             version.engine.accepts_announcements = False
 
-    def _update_members(self) -> None:
+    def _update_members(self, extra_members: Sequence[Member] = ()) -> None:
         active = [version for version in self.versions if not version.is_drained]
         members = [member for version in active for member in version.roster.members]
         neighbor_names: set[str] = set()
@@ -180,7 +176,9 @@ class EngineGroup:
             for neighbor in roster.neighbors[roster.get_index(self._identity.name)]:
                 neighbor_names.add(roster.members[neighbor].name)
                 two_hop_names.update(roster.members[other].name for other in roster.neighbors[neighbor])
-        self.transport.set_members(members, neighbor_names, self.latest_roster, two_hop_names)
+        self.transport.set_members(
+            [*members, *extra_members], neighbor_names, self.latest_roster, two_hop_names
+        )
 
     def _receive_batch(self, name: str, data: bytes) -> None:
         try:
