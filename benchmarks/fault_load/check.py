@@ -3,7 +3,7 @@
 | Check | Violation |
 |---|---|
 | `certificate` | A member's outcome does not verify, or certifies another answer than the member gave |
-| `error` | An honest node exits, logs an error, or answers with an undocumented HTTP status |
+| `error` | A node exits, hangs, logs an error, or answers with an undocumented HTTP status |
 | `coverage` | The record lacks a host, a session or the body of a result, or no session has a result |
 """
 
@@ -90,7 +90,7 @@ class RecordChecker:
                 if answer != self._last_answers[member, session_id]:
                     description = f"the outcome of member {member} gives {answer!r}, which is not its answer"
                     self._violations.append(Violation("certificate", session_id, description))
-            case record.NodeError(member, description) if member not in self.plan.strategies:
+            case record.NodeError(member, description):
                 self._violations.append(Violation("error", "", f"member {member}: {description}"))
 
     def _check_coverage(self) -> Iterator[Violation]:

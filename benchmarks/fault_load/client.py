@@ -101,6 +101,9 @@ class Owner:
             len(self._context.planned_sessions), len(self._context.sessions)
         )
 
+    def forget_answers(self) -> None:
+        self._answered_ids.clear()
+
     async def poll_continuously(self) -> None:
         interval_seconds = ORGANIZER_POLL_SECONDS if self._member == ORGANIZER else POLL_SECONDS
         while True:

@@ -6,6 +6,7 @@ import math
 import os
 import shutil
 import signal
+from collections.abc import Collection
 from pathlib import Path
 
 import aiohttp
@@ -79,11 +80,16 @@ class NodeDriver:
     def has_all_answers(self) -> bool:
         return self._member in self._context.plan.strategies or self._owner.has_all_answers
 
+    def forget_answers(self) -> None:
+        self._owner.forget_answers()
+
     def stop_owner(self) -> None:
         self._poller.cancel()
 
     def record_errors(self) -> None:
         self._check_process()
+        if not self.has_all_answers:
+            self._recorder.write_event(record.NodeError(self._member, "answers are missing at the timeout"))
         lines = self._node.log_file.read_text(errors="replace").splitlines()
         for line in [line for line in lines if '"level": "error"' in line][:MAX_LOG_ERRORS_PER_NODE]:
             self._recorder.write_event(record.NodeError(self._member, line))
@@ -137,7 +143,7 @@ class NodeDriver:
 async def run_host(
     cluster: Cluster, start: record.Start, record_directory: Path, timeout_seconds: float
 ) -> None:
-    """Record until every honest node has every answer, or until `timeout_seconds` after the last fault."""
+    """Read each honest node's answers, then all again. Stop `timeout_seconds` after the last fault."""
     settings, plan = start.settings, start.settings.create_plan()
     nodes = dict(zip(plan.get_indexes(start.host_index), cluster.nodes, strict=True))
     faults, launcher = plan_faults(settings, plan), Launcher(cluster)
@@ -154,14 +160,22 @@ async def run_host(
                         driver.apply_faults([item for item in faults if item.member == member])
                     )
             deadline_seconds = get_faults_end_seconds(settings) + timeout_seconds
-            while recorder.get_seconds() < deadline_seconds:
-                if all(driver.has_all_answers for driver in drivers.values()):
-                    break
-                await asyncio.sleep(10 * PROCESS_POLL_SECONDS)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(deadline_seconds - recorder.get_seconds()):
+                    await _wait_for_answers(drivers.values())
+                    recorder.write_event(record.FinalRead())
+                    for driver in drivers.values():
+                        driver.forget_answers()
+                    await _wait_for_answers(drivers.values())
             for driver in drivers.values():
                 driver.stop_owner()
                 driver.record_errors()
         recorder.write_event(record.End())
+
+
+async def _wait_for_answers(drivers: Collection[NodeDriver]) -> None:
+    while not all(driver.has_all_answers for driver in drivers):
+        await asyncio.sleep(10 * PROCESS_POLL_SECONDS)
 
 
 def _copy_durably(source: str, destination: str) -> None:

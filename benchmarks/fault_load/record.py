@@ -28,6 +28,10 @@ class Start(Event):
     start_unix_seconds: float
 
 
+class FinalRead(Event):
+    """The host's clients begin to read every answer again."""
+
+
 class End(Event):
     """The host's nodes have given every answer, or the timeout has passed."""
 
@@ -94,7 +98,7 @@ class DiskLoss(Event):
 
 
 class NodeError(Event):
-    """An undocumented HTTP status, an exit without a fault, or an error in the log."""
+    """An undocumented HTTP status, an exit without a fault, an error in the log, or an incomplete read."""
 
     member: int
     description: str
@@ -102,6 +106,7 @@ class NodeError(Event):
 
 _DECODER = msgspec.json.Decoder(
     Start
+    | FinalRead
     | End
     | Announced
     | Closed

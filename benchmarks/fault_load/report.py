@@ -87,8 +87,13 @@ def _summarize_values(values: list[float]) -> list[float]:
 def _count_replies(checker: RecordChecker) -> Counter[str]:
     counters: Counter[str] = Counter()
     read_results: set[tuple[int, str]] = set()
+    is_final_read = False
     for event in checker.events:
         match event:
+            case record.Start() | record.FinalRead():
+                is_final_read = isinstance(event, record.FinalRead)
+            case record.Result() if is_final_read:
+                counters["result in the final read"] += 1
             case record.Result(member, session_id):
                 counters["result after a restart" if (member, session_id) in read_results else "result"] += 1
                 read_results.add((member, session_id))

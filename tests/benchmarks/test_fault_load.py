@@ -118,6 +118,16 @@ def test_run_passes_and_reports_what_it_exercised(records):
         assert report["lanes"][name]
 
 
+def test_final_read_covers_every_result_on_every_member(records):
+    for events in records.values():
+        index = events.index(select_events(events, record.FinalRead)[-1])
+        earlier_reads, final_reads = (
+            {(event.member, event.session_id) for event in select_events(part, record.Result)}
+            for part in (events[:index], events[index:])
+        )
+        assert final_reads == earlier_reads != set()
+
+
 def test_wrong_mean_on_every_member_is_reported(records):
     events, digests = records[0] + records[1], {}
     for event in select_events(events, record.ResultBody):
@@ -160,6 +170,12 @@ def test_invalid_certificate_and_node_error_are_reported(records):
     select_events(records[0], record.Certificate)[0].answer = "invalid outcome"
     append_events(records, record.NodeError(0, "the process exited without a fault"))
     assert list_failed_checks(records) == ["certificate", "error"]
+
+
+def test_error_of_a_cheater_is_reported(records):
+    [cheater] = RecordChecker(records).plan.strategies
+    append_events(records, record.NodeError(cheater, "the process exited without a fault"))
+    assert list_failed_checks(records) == ["error"]
 
 
 def test_missing_or_incomplete_record_is_reported_unless_its_host_was_lost(records):

@@ -13,6 +13,8 @@ Failure = tuple[str, str]
 """The name of a check, and a description."""
 ROUNDING_TOLERANCE = 1e-11
 """Relative to the magnitude of a lane's range."""
+MEAN_BOUND_TOLERANCE = 1e-12
+"""Relative to the honest members' mean."""
 SOLVER_TOLERANCE = 1e-6
 """Relative to the price."""
 
@@ -48,7 +50,8 @@ class PublishedLanes:
         for name, expected, is_required in self._list_statistics(honest_rows):
             prefix = "" if name == "mean" else f"{name}_"
             lower, upper = self._get_column(f"{prefix}lower"), self._get_column(f"{prefix}upper")
-            is_inside = (lower - self._margins <= expected) & (expected <= upper + self._margins)
+            margins = MEAN_BOUND_TOLERANCE * np.abs(expected) if name == "mean" else self._margins
+            is_inside = (lower - margins <= expected) & (expected <= upper + margins)
             description = f"the honest {name} is outside the stated interval"
             yield from self._report_lanes("bound", description, is_required & ~is_inside)
         if "mean" in self._spec.statistics:
