@@ -41,6 +41,29 @@ As a control, one run had three planted bugs: acknowledging before the commit, n
 | The fallback reason for `delayed` names no member | Reading the code | Documented |
 | Fresh data that shares very few lanes with an earlier file can count as a repeat | 3 of 12,000 generated submissions with 2,000 lanes | Unchanged; the report counts them |
 
+## The run on 1,000 nodes
+
+A second model ran the check ([figures](../docs/reliability.md#real-processes)). It found no violation, but 61 of 129 sessions were refused.
+
+- Four had too few inputs by design. The other 57 reported 139 to 392 absent members, beyond the 12% that the privacy rule tolerates.
+- The first wave took 41 to 90 s, and so still ran when the second one closed. A fifth of the nodes were killed 13 s later, and all 43 sessions
+  were refused. Most report about 238 absent members; 256 had restarted or were cheaters without a valid input.
+- The killed nodes restarted 20 s before the first refusal, but a member never deals twice. Resuming from a stored dealing might save
+  such sessions, and was not tried.
+- The record does not show why the first wave was slow. With 160 simulated members and one session, a result follows within 0.7 s of the end of a
+  mass pause during mixing. The remaining traffic doubles if half are paused and grows 3.6 times if a fifth are, which suggests overload.
+
+The same model compared the check with the continuous load that it replaced:
+
+| Weaker than before | Now |
+|---|---|
+| A result was read once per process, so a later change or hang passed | Every answer is read again at the end |
+| Errors of cheaters' processes were ignored | They count |
+| The margin on the mean's interval was 1e-11 of the range's magnitude | 1e-12 of the mean |
+| With the default times, no mass fault hits an open session | A second documented setting has overlapping waves |
+
+The run on 1,000 nodes preceded the final read.
+
 ## Wrong guesses
 
 - Sequential submissions each waited for a commit. Under load, up to 18 of 24 members missed the close of a wave's last sessions.
