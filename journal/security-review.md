@@ -108,4 +108,4 @@ Both come from reading the code, and cost only time.
 
 - Gossip marks a message as seen before a step accepts it. A cheater within two hops that has filled its quota of early messages can
   make a lagging member drop one. That member then fetches the outcome from a neighbor.
-- Relayed and large frames run before the other work of all sessions, and no peer is limited in rate.
+- Relayed frames run before the other work of all sessions, and no peer is limited in rate.

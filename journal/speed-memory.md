@@ -40,3 +40,8 @@ Only test clusters used to get the allocator's settings, through the environment
 
 40 MB would leave 250 KB per session. The mixing states alone take more; forwarding and blame need them until the sum is certified.
 Untried: keeping only their hashes and fetching them again for blame, and writing them to disk, which would move them to the page cache.
+
+## The dealing limit at 1,000 nodes
+
+The limit of 8 uncertified dealings (`91eb37b`) was removed again. On 32 machines, two consecutive bursts took 30.6 and 31.6 s and 84 and 90 MB with it, and
+26.9 s twice and 78 and 89 MB without. That is one run each, and the first run on fresh machines is usually slower, but the memory gain did not appear.

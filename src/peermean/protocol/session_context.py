@@ -81,7 +81,6 @@ class SessionContext:
         """Cancel every callback and erase what the session stored."""
         self._has_ended = True
         self._deferred_callbacks.clear()
-        self.memory.dealing_window.release_slot(self.session_id)
         self._services.host.delete_prefix(self._scratch_prefix)
 
     def send(self, peer: int, message: Message) -> None:

@@ -19,11 +19,7 @@ from peermean.statistics.spec import decode_encoded_spec
 MAX_RUNNING_SESSIONS = 64
 SLOT_SECONDS = 120.0
 """A session that stays in one phase for this long no longer counts toward `MAX_RUNNING_SESSIONS`."""
-COLLECTOR_PRIORITY = -2
-"""Every member waits for a collector, so its reports and votes precede older sessions' work."""
-LARGE_FRAME_PRIORITY = -1
-MIN_LARGE_FRAME_BYTES = 2**15
-"""Handling a dealing or a proof frees it here, and its receipt frees it at the sender."""
+COLLECTOR_PRIORITY = -1
 LINGER_TICKS = 3
 """How long a finished session keeps serving, so that slower neighbors need not fetch the whole outcome."""
 MAX_QUEUED_BYTES_PER_PEER = 64 * 2**20
@@ -75,10 +71,8 @@ class SessionPool:
         if session is not None and self._queued_bytes[sender] < MAX_QUEUED_BYTES_PER_PEER:
             size += QUEUED_FRAME_OVERHEAD_BYTES
             self._queued_bytes[sender] += size
-            if type(frame) is Relayed:
-                priority = COLLECTOR_PRIORITY
-            else:
-                priority = session.context.priority if size < MIN_LARGE_FRAME_BYTES else LARGE_FRAME_PRIORITY
+            # Every member waits for a collector, so its reports and votes precede older sessions' work.
+            priority = COLLECTOR_PRIORITY if type(frame) is Relayed else session.context.priority
             inbox = self._inboxes.get(priority)
             if not inbox or len(inbox) == MAX_FRAMES_PER_JOB:
                 inbox = self._inboxes[priority] = deque()

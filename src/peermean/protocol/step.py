@@ -5,8 +5,6 @@ from typing import TYPE_CHECKING, Any, Protocol
 
 import msgspec
 
-from peermean.protocol.dealing_window import DealingWindow
-
 if TYPE_CHECKING:
     from peermean.crypto.signature_batches import SignatureBatch
     from peermean.identity import Identity
@@ -130,7 +128,6 @@ class PeerMemory:
         """Per neighbor, the latest batch of this member's receipts for it."""
         self.failure_reports: dict[int, tuple[int, ...]] = {}
         """Per member, the `failed_sources` of the last mixing state that was accepted from it."""
-        self.dealing_window = DealingWindow()
 
     def is_unreliable(self, member: int) -> bool:
         return member in self.late_members or member in self.distrusted_members

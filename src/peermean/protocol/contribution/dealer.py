@@ -79,8 +79,6 @@ from peermean.statistics.submission import Submission
 OFFER_TIMEOUT_TICKS = 6
 CHALLENGE_TIMEOUT_TICKS = 12
 CERTIFICATE_TIMEOUT_TICKS = 18
-WINDOW_TIMEOUT_TICKS = 2
-"""Bounds the wait for the `DealingWindow`, well within the margin between the two timeouts above."""
 ISOLATION_CHECK_TICKS = 2
 """Until an isolated member abstains, its neighbors wait for it, and the coordinator for them."""
 ENTRY_TIMEOUT_TICKS = 60
@@ -166,7 +164,6 @@ class Dealer(Step):
 
     def stop(self) -> None:
         self._is_stopped = True
-        self._release_window_slot()
         for protocol_round in self._rounds:
             protocol_round.cancel()
         if self._entry_sender is not None:
@@ -232,18 +229,8 @@ class Dealer(Step):
             context.send(neighbor, MaskChallenge(None if offer is None else challenge_seed))
         self._proof = prover.prove(challenge_seed)
         self._run_when_witnessed(
-            lambda: self._challenge_round.begin(lambda: self._queue_dealing(builder, commitment))
+            lambda: self._challenge_round.begin(lambda: self._distribute_dealing(builder, commitment))
         )
-
-    def _queue_dealing(self, builder: DealingBuilder, commitment: Commitment) -> None:
-        self.context.call_after_idle_ticks(WINDOW_TIMEOUT_TICKS, self._release_window_slot)
-        self.context.memory.dealing_window.request_slot(
-            self.context.session_id,
-            lambda: self._schedule_job(lambda: self._distribute_dealing(builder, commitment)),
-        )
-
-    def _release_window_slot(self) -> None:
-        self.context.memory.dealing_window.release_slot(self.context.session_id)
 
     def _distribute_dealing(self, builder: DealingBuilder, commitment: Commitment) -> None:
         context = self.context
@@ -264,7 +251,6 @@ class Dealer(Step):
             self.send_dealing(neighbor, complete)
 
     def _certify_dealing(self, dealing: PublicDealing, receipts: tuple[Receipt, ...]) -> None:
-        self._release_window_slot()
         certificate = DealingCertificate(dealing.dealer, dealing.digest, receipts)
         self._directory.add_dealing_certificate(dealing.dealer, certificate)
         self.send_dealing_certificate(dealing, certificate)
