@@ -14,8 +14,9 @@ from benchmarks.alternatives.clipped_mean import estimate_with_fixed_bands, esti
 from peermean.crypto.field import combine_vectors, sum_vectors
 from peermean.crypto.range_proof import Prover, verify_proof
 from peermean.statistics.layout import build_layout
-from peermean.statistics.spec import Constraint, Objective, decode_spec, validate_spec
+from peermean.statistics.spec import Constraint, Objective, decode_spec
 from peermean.statistics.submission import create_extreme_submission
+from peermean.statistics.validation import validate_spec
 from peermean.testing.freight import MAX_VOLUME, generate_market
 from tests.statistics.support import compute_vector, get_column, open_groups
 

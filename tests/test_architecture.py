@@ -1,4 +1,4 @@
-"""Imports point downward in the package table of docs/contributing.md, and form no cycle in `protocol`."""
+"""Imports point downward in the package table of docs/contributing.md, and form no cycle in any package."""
 
 import ast
 import re
@@ -6,7 +6,13 @@ from collections import defaultdict
 from graphlib import TopologicalSorter
 from pathlib import Path
 
+import pytest
+
 REPOSITORY = Path(__file__).parent.parent
+PACKAGES = sorted(
+    ".".join(path.parent.relative_to(REPOSITORY / "src").parts)
+    for path in REPOSITORY.glob("src/**/__init__.py")
+)
 
 
 def collect_imports(package):
@@ -36,6 +42,11 @@ def test_imports_point_downward_in_the_package_table():
     assert upward_imports == []
 
 
-def test_protocol_has_no_import_cycle():
+@pytest.mark.parametrize("package", PACKAGES)
+def test_package_has_no_import_cycle(package):
+    TopologicalSorter(collect_imports(package)).prepare()
+
+
+def test_protocol_steps_lie_between_the_manifest_and_the_engine():
     order = list(TopologicalSorter(collect_imports("peermean.protocol")).static_order())
     assert order.index("manifest") < order.index("mixing") < order.index("engine")

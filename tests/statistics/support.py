@@ -7,8 +7,9 @@ import numpy as np
 from peermean.crypto.field import add_vectors, expand_seed, sum_vectors
 from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.layout import PUBLIC_GROUP, Layout, build_layout
-from peermean.statistics.spec import SessionSpec, validate_spec
+from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission, validate_submission
+from peermean.statistics.validation import validate_spec
 
 
 @dataclass

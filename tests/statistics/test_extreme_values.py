@@ -6,7 +6,7 @@ import pytest
 from peermean.crypto.field import MODULUS
 from peermean.member import MAX_MEMBER_COUNT
 from peermean.statistics.layout import build_layout
-from peermean.statistics.spec import validate_spec
+from peermean.statistics.validation import validate_spec
 from tests.statistics.support import compute_vector, create_spec, create_submissions, open_groups
 
 MAX_COST = 2**44

@@ -6,8 +6,9 @@ from scipy import optimize
 
 from peermean.errors import InvalidInputError
 from peermean.statistics.curves import tabulate_curves
-from peermean.statistics.spec import Constraint, Coupling, Objective, validate_spec
+from peermean.statistics.spec import Constraint, Coupling, Objective
 from peermean.statistics.submission import create_extreme_submission
+from peermean.statistics.validation import validate_spec
 from tests.statistics.support import (
     aggregate_submissions,
     create_spec,

@@ -2,7 +2,7 @@ import pytest
 
 from peermean.errors import InvalidInputError
 from peermean.statistics.ranges import propose_ranges
-from peermean.statistics.spec import validate_spec
+from peermean.statistics.validation import validate_spec
 from tests.statistics.support import create_spec
 
 

@@ -7,15 +7,8 @@ from hypothesis import strategies as st
 
 from peermean.errors import InvalidInputError, LimitExceededError
 from peermean.statistics.layout import build_layout
-from peermean.statistics.spec import (
-    Constraint,
-    Objective,
-    decode_encoded_spec,
-    decode_spec,
-    encode_spec,
-    validate_spec,
-    verify_encoded_spec,
-)
+from peermean.statistics.spec import Constraint, Objective, decode_encoded_spec, decode_spec, encode_spec
+from peermean.statistics.validation import validate_spec, verify_encoded_spec
 from tests.statistics.support import create_spec
 
 LANES = [{"lane": "CHI-ATL", "min": 400, "max": 6000}, {"lane": "ATL-CHI", "min": -0.07, "max": 1.1}]

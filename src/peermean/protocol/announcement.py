@@ -8,7 +8,8 @@ from peermean.errors import PeermeanError
 from peermean.identity import Identity
 from peermean.protocol.step import ProtocolViolationError
 from peermean.roster import Roster
-from peermean.statistics.spec import SessionSpec, verify_encoded_spec
+from peermean.statistics.spec import SessionSpec
+from peermean.statistics.validation import verify_encoded_spec
 
 PROTOCOL_VERSION = 1
 

@@ -27,8 +27,9 @@ from peermean.protocol.step import PeerMemory, ProtocolViolationError
 from peermean.protocol.submissions import SubmissionStore
 from peermean.protocol.witness import Witness
 from peermean.roster import Roster
-from peermean.statistics.spec import SessionSpec, encode_spec, validate_spec
+from peermean.statistics.spec import SessionSpec, encode_spec
 from peermean.statistics.submission import Submission, validate_submission
+from peermean.statistics.validation import validate_spec
 
 STORAGE_CHECK_ROUNDS = 4
 """How long the disk check waits for neighbors that still have their records."""

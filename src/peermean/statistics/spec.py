@@ -166,13 +166,6 @@ def decode_spec(json_bytes: bytes | str) -> SessionSpec:
         raise InvalidInputError(f"invalid session: {error}{_describe_lane(document, error)}") from error
 
 
-def validate_spec(spec: SessionSpec, member_count: int) -> None:
-    """Raise InvalidInputError or LimitExceededError unless `member_count` members can run `spec`."""
-    from peermean.statistics.validation import check_spec  # That module imports this one.
-
-    check_spec(spec, member_count)
-
-
 def encode_spec(spec: SessionSpec) -> bytes:
     """Return the canonical encoding: equal specifications give equal bytes."""
     # The round trip turns an integer in a float field into a float.
@@ -186,25 +179,13 @@ def encode_spec(spec: SessionSpec) -> bytes:
 
 
 def decode_encoded_spec(data: bytes) -> SessionSpec:
-    """Invert `encode_spec`, without any work per lane. `data` from a peer needs `verify_encoded_spec`."""
+    """Invert `encode_spec`, with no work per lane. Use `validation.verify_encoded_spec` on a peer's data."""
     encoded = _decoder.decode(data)
     if not 0 <= encoded.parameters.decimals <= 18:
         raise ValueError(f"decimals {encoded.parameters.decimals} is out of range")
     bounds = np.frombuffer(encoded.bounds, encoded.bound_type).reshape(2, -1)
     catalog = Catalog(encoded.encoded_names, bounds, encoded.parameters.scale)
     return msgspec.structs.replace(encoded.parameters, lanes=catalog)
-
-
-def verify_encoded_spec(data: bytes, member_count: int) -> SessionSpec:
-    """Decode `data` and apply `validate_spec`. Raise ValueError if it is malformed or not canonical."""
-    try:
-        spec = decode_encoded_spec(data)
-        validate_spec(spec, member_count)
-    except (msgspec.DecodeError, RecursionError) as error:
-        raise ValueError(f"malformed session encoding: {error}") from error
-    if encode_spec(spec) != data:
-        raise ValueError(f"the session encoding is not canonical for version {ENCODING_VERSION}")
-    return spec
 
 
 def _parse_time(text: str) -> float:

@@ -3,13 +3,21 @@
 import math
 from collections import Counter
 
+import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
 from peermean.errors import InvalidInputError, LimitExceededError
 from peermean.statistics.constraints import PriceConstraints
 from peermean.statistics.ranks import list_edge_elements
-from peermean.statistics.spec import STATISTIC_NAMES, Objective, SessionSpec
+from peermean.statistics.spec import (
+    ENCODING_VERSION,
+    STATISTIC_NAMES,
+    Objective,
+    SessionSpec,
+    decode_encoded_spec,
+    encode_spec,
+)
 
 MAX_LANE_COUNT = 50_000
 MAX_NAME_LENGTH = 200
@@ -25,7 +33,7 @@ MAX_TERM_COUNT = 100_000
 MAX_COEFFICIENT = 1e6
 
 
-def check_spec(spec: SessionSpec, member_count: int) -> None:
+def validate_spec(spec: SessionSpec, member_count: int) -> None:
     """Raise InvalidInputError or LimitExceededError at the first rule that `spec` violates."""
     if member_count > MAX_MEMBER_COUNT:
         raise LimitExceededError(f"{member_count} members exceed the limit of {MAX_MEMBER_COUNT}")
@@ -43,6 +51,18 @@ def check_spec(spec: SessionSpec, member_count: int) -> None:
         _check_exposure(spec, spec.objective)
         _check_feasibility(spec)
     _check_group_count(spec, member_count)
+
+
+def verify_encoded_spec(data: bytes, member_count: int) -> SessionSpec:
+    """Decode `data` and apply `validate_spec`. Raise ValueError if it is malformed or not canonical."""
+    try:
+        spec = decode_encoded_spec(data)
+        validate_spec(spec, member_count)
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise ValueError(f"malformed session encoding: {error}") from error
+    if encode_spec(spec) != data:
+        raise ValueError(f"the session encoding is not canonical for version {ENCODING_VERSION}")
+    return spec
 
 
 def _check_name(field: str, name: str) -> None:
