@@ -3,7 +3,7 @@
 from peermean.protocol.agreement.messages import Certificate, Phase, Proposal, Report
 from peermean.protocol.audit.messages import AuditCertificate, Candidate, Table
 from peermean.protocol.frames import Probe, ProbeReply, decode_frame
-from peermean.protocol.manifest import decode_manifest
+from peermean.protocol.manifest_encoding import decode_manifest
 from peermean.protocol.mixing.messages import StallReply
 from peermean.protocol.quorum import decode_bitmap
 from peermean.roster import FAULT_BOUND

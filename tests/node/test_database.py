@@ -6,9 +6,10 @@ from contextlib import closing
 import pytest
 
 from peermean.errors import ConflictError
+from peermean.node import backup, store_format
 from peermean.node import database as database_module
-from peermean.node import store_format
-from peermean.node.database import DATABASE_FILE_NAME, Database, back_up_database, quarantine_database
+from peermean.node.backup import back_up_database
+from peermean.node.database import DATABASE_FILE_NAME, Database, quarantine_database
 from peermean.node.store_format import PAGE_SIZE, CorruptionError
 
 SECTOR_SIZE = 512
@@ -167,7 +168,7 @@ def test_backup_is_one_committed_state_although_pages_are_reused_during_it(tmp_p
     with closing(Database(tmp_path / "state")) as database, monkeypatch.context() as patch:
         commit_values(database, initial | {"deleted after its copy": os.urandom(5000)})
         pending[0]["deleted after its copy"] = None
-        patch.setattr(database_module, "read_value", read_value_and_commit)
+        patch.setattr(backup, "read_value", read_value_and_commit)
         back_up_database(tmp_path / "state", tmp_path / DATABASE_FILE_NAME)
     assert read_values(tmp_path) == expected
     assert (tmp_path / DATABASE_FILE_NAME).stat().st_mode & 0o077 == 0

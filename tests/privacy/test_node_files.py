@@ -11,7 +11,8 @@ import pytest
 
 from peermean.crypto.field import encode_vector
 from peermean.errors import InvalidInputError
-from peermean.node.database import DATABASE_FILE_NAME, Database, back_up_database
+from peermean.node.backup import back_up_database
+from peermean.node.database import DATABASE_FILE_NAME, Database
 from peermean.statistics.layout import build_layout
 from peermean.statistics.submission import Submission
 from tests.node.support import NODE_COUNT, TIMEOUT_SECONDS, run_cluster, wait_until

@@ -21,9 +21,9 @@ from peermean.protocol.manifest import (
     Refusal,
     RefusalCause,
     build_manifest,
-    encode_manifest,
     get_lane_mask_candidates,
 )
+from peermean.protocol.manifest_encoding import encode_manifest
 from peermean.protocol.mixing_schedule import plan_schedule
 from peermean.protocol.quorum import QuorumCertificate, encode_bitmap
 from peermean.protocol.views import SkipNotice, ViewNotice

@@ -10,15 +10,8 @@ import pytest
 from peermean.graph import generate_graph, place_cheaters
 from peermean.protocol.agreement.planning import plan_manifest
 from peermean.protocol.agreement.privacy import prune_entries, satisfies_privacy_rule
-from peermean.protocol.manifest import (
-    AbsenceCause,
-    Accusation,
-    Refusal,
-    RefusalCause,
-    build_manifest,
-    decode_manifest,
-    encode_manifest,
-)
+from peermean.protocol.manifest import AbsenceCause, Accusation, Refusal, RefusalCause, build_manifest
+from peermean.protocol.manifest_encoding import decode_manifest, encode_manifest
 from peermean.protocol.quorum import encode_bitmap
 from peermean.protocol.step import ProtocolViolationError
 from tests.protocol.agreement_harness import create_entry, create_members, get_dealing_digest

@@ -84,7 +84,7 @@ def back_up_store(
     config_file: ConfigOption = DEFAULT_CONFIG_FILE,
 ) -> None:
     """Copy the store, also while the node runs. The copy is as confidential as your costs."""
-    from peermean.node.database import back_up_database
+    from peermean.node.backup import back_up_database
     from peermean.node.store_format import StorageError
 
     state_directory = load_config(config_file).state_directory

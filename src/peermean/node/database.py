@@ -7,9 +7,8 @@ what has been deleted. `store_format` describes the file.
 
 import fcntl
 import os
-import tempfile
 from collections.abc import Iterator, Mapping
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import msgspec
@@ -25,7 +24,6 @@ from peermean.node.store_format import (
     TAG_SIZE,
     Changes,
     CorruptionError,
-    Entry,
     Extent,
     Header,
     StorageError,
@@ -43,7 +41,6 @@ from peermean.node.store_format import (
 
 DATABASE_FILE_NAME = "store.db"
 MIN_FREE_LOG_BYTES = 200_000
-MAX_BACKUP_ATTEMPTS = 20
 
 _Write = tuple[int, bytes | memoryview]
 """An offset in the file, and the data for it."""
@@ -52,7 +49,7 @@ _sync_data = getattr(os, "fdatasync", os.fsync)  # macOS has no fdatasync.
 
 
 @contextmanager
-def _translate_errors() -> Iterator[None]:
+def translate_os_errors() -> Iterator[None]:
     try:
         yield
     except OSError as error:
@@ -94,7 +91,7 @@ class Database:
 
     def __init__(self, directory: Path) -> None:
         self.path = directory / DATABASE_FILE_NAME
-        with _translate_errors(), ExitStack() as resources:
+        with translate_os_errors(), ExitStack() as resources:
             create_directory(directory, 0o700)
             _lock_directory(directory, resources)
             if not self.path.exists():
@@ -119,7 +116,7 @@ class Database:
         entry = self._index.get(key)
         if not isinstance(entry, ValueLocation):
             return entry
-        with _translate_errors():
+        with translate_os_errors():
             return read_value(self._descriptor, key, entry)
 
     def list_keys(self) -> list[str]:
@@ -147,7 +144,7 @@ class Database:
 
         A call after a failure repeats the writes, because a failed `fdatasync` may have discarded them.
         """
-        with _translate_errors():
+        with translate_os_errors():
             while self._write_groups:
                 for offset, data in self._write_groups[0]:
                     _write_data(self._descriptor, offset, data)
@@ -249,43 +246,8 @@ def _lock_directory(directory: Path, resources: ExitStack) -> None:
 def quarantine_database(directory: Path) -> Path:
     """Move a corrupt database into a subdirectory, replacing an earlier one, and return that subdirectory."""
     destination = directory / "corrupt"
-    with _translate_errors():
+    with translate_os_errors():
         destination.mkdir(mode=0o700, parents=True, exist_ok=True)
         if (directory / DATABASE_FILE_NAME).exists():
             (directory / DATABASE_FILE_NAME).replace(destination / DATABASE_FILE_NAME)
     return destination
-
-
-def back_up_database(directory: Path, output_file: Path) -> None:
-    """Copy one committed state of the database in `directory`, which a running node may be changing."""
-    with (
-        _translate_errors(),
-        (directory / DATABASE_FILE_NAME).open("rb") as source,
-        tempfile.TemporaryDirectory(dir=output_file.parent) as temporary_directory,
-        closing(Database(Path(temporary_directory))) as copy,
-    ):
-        copied_entries: dict[str, Entry] = {}
-        for attempt_count in range(1, MAX_BACKUP_ATTEMPTS + 1):
-            try:
-                _copy_changes(source.fileno(), copy, copied_entries)
-                break
-            except CorruptionError:
-                # The node may have reused pages since the attempt read the index.
-                if attempt_count == MAX_BACKUP_ATTEMPTS:
-                    raise
-        copy.path.replace(output_file)
-        sync_directory(output_file.parent)
-
-
-def _copy_changes(descriptor: int, copy: Database, copied_entries: dict[str, Entry]) -> None:
-    """Make `copy` equal to the database in `descriptor`. It already has the values of `copied_entries`."""
-    index = read_index(descriptor, read_header(descriptor))
-    # The newest values come first, because they are the most likely to be deleted soon.
-    for key, entry in reversed(index.items()):
-        if isinstance(entry, ValueLocation) and copied_entries.get(key) != entry:
-            copy.stage({key: read_value(descriptor, key, entry)})
-            copy.commit()
-            copied_entries[key] = entry
-    inline_values = {key: entry for key, entry in index.items() if isinstance(entry, bytes)}
-    copy.stage(dict.fromkeys(copied_entries.keys() - index.keys()) | inline_values, is_checkpoint=True)
-    copy.commit()

@@ -10,7 +10,8 @@ from peermean.protocol.agreement import Decision, verify_commit, verify_decision
 from peermean.protocol.announcement import Announcement, verify_announcement
 from peermean.protocol.audit.checks import verify_certified_sum
 from peermean.protocol.audit.messages import CertifiedSum
-from peermean.protocol.manifest import Manifest, decode_manifest
+from peermean.protocol.manifest import Manifest
+from peermean.protocol.manifest_encoding import decode_manifest
 from peermean.protocol.opening import LaneEvidence, apply_lane_evidence, verify_lane_evidence
 from peermean.protocol.prices import PRICES_ROLE
 from peermean.protocol.step import ProtocolViolationError

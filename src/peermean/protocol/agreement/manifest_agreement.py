@@ -23,7 +23,8 @@ from peermean.protocol.agreement.validation import (
     verify_accusations,
 )
 from peermean.protocol.certificates import Entry
-from peermean.protocol.manifest import Accusation, Manifest, decode_manifest, encode_manifest
+from peermean.protocol.manifest import Accusation, Manifest
+from peermean.protocol.manifest_encoding import decode_manifest, encode_manifest
 from peermean.protocol.quorum import MemberMask, QuorumCertificate
 from peermean.protocol.step import Callback, Context, ProtocolViolationError, Step
 from peermean.roster import Roster

@@ -9,7 +9,8 @@ proposals reports the coordinator.
 from peermean.protocol.agreement.messages import Proposal
 from peermean.protocol.agreement.proposer import Proposer
 from peermean.protocol.engine import Engine
-from peermean.protocol.manifest import Manifest, encode_manifest
+from peermean.protocol.manifest import Manifest
+from peermean.protocol.manifest_encoding import encode_manifest
 from peermean.protocol.session import Session
 from peermean.testing.cheaters._leadership import choose_victim, create_agreement_class, omit_entries
 

@@ -5,7 +5,8 @@ Defense: members vote for a refusal only after `FIRST_REFUSAL_VIEW` coordinators
 
 from peermean.protocol.agreement import ManifestAgreement
 from peermean.protocol.engine import Engine
-from peermean.protocol.manifest import Manifest, ManifestColumns, Refusal, RefusalCause, encode_manifest
+from peermean.protocol.manifest import Manifest, ManifestColumns, Refusal, RefusalCause
+from peermean.protocol.manifest_encoding import encode_manifest
 from peermean.protocol.session import Session
 
 
