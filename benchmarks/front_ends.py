@@ -18,7 +18,7 @@ from peermean.testing.cluster import Cluster, create_cluster
 from peermean.testing.cluster_plan import create_plan
 from peermean.testing.freight import generate_market
 
-NODE_COUNT = 10
+MEMBER_COUNT = 10
 LANE_COUNTS = (20, 20_000)
 REPEAT_COUNT = 7
 
@@ -30,7 +30,7 @@ def print_medians(label: str, operations: dict[str, Callable[[], object]]) -> No
 
 
 def measure_front_ends(cluster: Cluster, lane_count: int) -> None:
-    market = generate_market(NODE_COUNT, lane_count, seed=lane_count, dense=True)
+    market = generate_market(MEMBER_COUNT, lane_count, seed=lane_count, dense=True)
     clients = [node.create_client() for node in cluster.nodes]
     node, client = cluster.nodes[0], clients[0]
     session_id = client.create_session(market.get_spec_document("front ends", str(lane_count)))
@@ -73,7 +73,7 @@ def measure_front_ends(cluster: Cluster, lane_count: int) -> None:
 
 def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
-        cluster = create_cluster(Path(directory), create_plan(NODE_COUNT, seed=1))
+        cluster = create_cluster(Path(directory), create_plan(MEMBER_COUNT, seed=1))
         try:
             cluster.start()
             for lane_count in LANE_COUNTS:

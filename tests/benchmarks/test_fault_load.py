@@ -19,7 +19,7 @@ from peermean.testing.cluster import create_cluster
 from peermean.testing.cluster_plan import LOOPBACK_HOST, PORTS_PER_NODE, ClusterPlan, allocate_ports
 from tests.node.support import TIMEOUT_SECONDS
 
-NODE_COUNT = 12
+MEMBER_COUNT = 12
 FAULTS = [
     faults.Fault(0.0, 600.0, 2, "backup"),
     faults.Fault(1.0, 6.0, 2, "old-disk"),
@@ -61,9 +61,9 @@ async def run_with_power_loss(clusters, settings, directory):
 def original_records(tmp_path_factory):
     directory = tmp_path_factory.mktemp("fault-load")
     settings = Settings(
-        nodes=NODE_COUNT,
+        nodes=MEMBER_COUNT,
         hosts=(LOOPBACK_HOST, LOOPBACK_HOST),
-        first_port=allocate_ports(PORTS_PER_NODE * NODE_COUNT),
+        first_port=allocate_ports(PORTS_PER_NODE * MEMBER_COUNT),
         strategies=("max-input",),
         lanes=12,
         sessions=5,

@@ -9,12 +9,12 @@ from peermean.testing.cluster import create_cluster
 from peermean.testing.cluster_plan import create_plan
 from peermean.testing.freight import generate_market
 
-NODE_COUNT = 10
+MEMBER_COUNT = 10
 TIMEOUT_SECONDS = 120
 
 
 @contextlib.contextmanager
-def run_cluster(directory, prepare=lambda cluster: None, node_count=NODE_COUNT, cheaters=None):
+def run_cluster(directory, prepare=lambda cluster: None, node_count=MEMBER_COUNT, cheaters=None):
     cluster = create_cluster(directory, create_plan(node_count, cheaters=cheaters, seed=1))
     prepare(cluster)
     try:

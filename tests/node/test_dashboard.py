@@ -12,7 +12,7 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from peermean.testing.freight import generate_market
-from tests.node.support import NODE_COUNT, TIMEOUT_SECONDS, finish_session, open_session, run_cluster
+from tests.node.support import MEMBER_COUNT, TIMEOUT_SECONDS, finish_session, open_session, run_cluster
 
 CHROMIUM_PATH = shutil.which("chromium")
 MARKUP_LANE = "<b>CHI</b>-ATL"
@@ -192,7 +192,7 @@ def test_refused_session_shows_its_reason(page, clients):
 
 
 def test_large_result_renders_one_page_and_can_be_searched_and_sorted(page, clients):
-    market = generate_market(NODE_COUNT, 20_000, seed=1)
+    market = generate_market(MEMBER_COUNT, 20_000, seed=1)
     session_id = clients[0].create_session(market.get_spec_document("large", "2027-01"))
     for index, client in enumerate(clients):
         client.wait_for_announcement(session_id, TIMEOUT_SECONDS)

@@ -15,12 +15,12 @@ from peermean.node.backup import back_up_database
 from peermean.node.database import DATABASE_FILE_NAME, Database
 from peermean.statistics.layout import build_layout
 from peermean.statistics.submission import Submission
-from tests.node.support import NODE_COUNT, TIMEOUT_SECONDS, run_cluster, wait_until
+from tests.node.support import MEMBER_COUNT, TIMEOUT_SECONDS, run_cluster, wait_until
 
 LANE_COUNT = 4
 MAX_COST = 10**11
 # Costs of 43 bits, so that no encoding of one occurs in random bytes by chance.
-COSTS_IN_CENTS = np.random.default_rng(1).integers(50 * MAX_COST, 100 * MAX_COST, (NODE_COUNT, LANE_COUNT))
+COSTS_IN_CENTS = np.random.default_rng(1).integers(50 * MAX_COST, 100 * MAX_COST, (MEMBER_COUNT, LANE_COUNT))
 REJECTED_COST = "987654321012.34"
 
 
@@ -35,7 +35,7 @@ def list_encodings(spec, costs):
         encodings += [str(cents).encode(), str(cents // 100).encode()]
         encodings += [struct.pack(f"{order}q", cents) for order in "<>"]
         encodings += [struct.pack(f"{order}d", value) for order in "<>" for value in (cents, cents / 100)]
-    layout = build_layout(spec, NODE_COUNT, 5)
+    layout = build_layout(spec, MEMBER_COUNT, 5)
     witness = layout.build_witness(Submission(np.ones(LANE_COUNT, np.bool_), costs, None), b"")
     elements = layout.circuit.compute_output(witness)[layout.position_groups >= 0]
     return encodings + [encode_vector(pair) for pair in elements.reshape(-1, 2)]
@@ -71,7 +71,7 @@ def test_costs_occur_only_in_the_state_directory_of_their_owner(tmp_path):
         # Shares are erased when a session ends, so the stores are also read while it runs.
         wait_until(read_stores)
         for client in clients:
-            assert len(client.wait_for_result(session_id, TIMEOUT_SECONDS).counted) == NODE_COUNT
+            assert len(client.wait_for_result(session_id, TIMEOUT_SECONDS).counted) == MEMBER_COUNT
         read_stores()
         spec = clients[0].get_spec(session_id)
         metrics = b"".join(

@@ -161,7 +161,7 @@ def test_repeatedly_silent_neighbor_is_suspected_within_three_rounds(host):
     for _ in range(12):
         del host.load_levels[1]
         host.simulation.run_until(lambda: state.is_suspected, step_seconds=0.01)
-        assert state.missed_round_count <= 3
+        assert state.silent_rounds <= 3  # Without load, each round has weight 1.
         host.load_levels[1] = 0
         host.clock.record_frame(1)
 

@@ -15,7 +15,7 @@ from peermean.protocol.contribution.builder import DealingBuilder, derive_seeds
 from peermean.protocol.contribution.dealer import OFFER_TIMEOUT_TICKS, Dealer
 from peermean.protocol.contribution.encryption import SEED_ROLE, SHARES_ROLE, decrypt_payload, encrypt_payload
 from peermean.protocol.contribution.entry_sender import ESCALATION_TICKS
-from peermean.protocol.contribution.headers import digest_header
+from peermean.protocol.contribution.headers import compute_header_digests
 from peermean.protocol.contribution.messages import (
     Abstention,
     Dealing,
@@ -221,7 +221,7 @@ def test_header_with_a_padded_proof_commitment_is_rejected():
     header = load_record(network.members[0], 0, OwnDealing).header
     padded_header = replace(header, commitment=replace(header.commitment, proof_commitment=bytes(33)))
     with pytest.raises(ProtocolViolationError, match="does not fit degree 8"):
-        digest_header(SESSION_ID, 0, padded_header, 8)
+        compute_header_digests(SESSION_ID, 0, padded_header, 8)
 
 
 def test_user_discloses_a_seed_that_differs_from_the_dealt_mask():

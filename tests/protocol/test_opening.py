@@ -12,7 +12,7 @@ from peermean.crypto.field import MODULUS
 from peermean.protocol.certificates import compute_dealing_statement
 from peermean.protocol.contribution.builder import DealingBuilder
 from peermean.protocol.contribution.dealer import Dealer
-from peermean.protocol.contribution.headers import digest_header
+from peermean.protocol.contribution.headers import compute_header_digests
 from peermean.protocol.contribution.messages import Dealing, DealingReceipt, EntryReceipt
 from peermean.protocol.contribution.records import HeldMasks, load_record
 from peermean.protocol.opening import LaneEvidence, apply_lane_evidence, verify_opening_evidence
@@ -231,7 +231,7 @@ def test_both_dealings_of_an_equivocating_issuer_cancel():
             network.send_message(0, peer, message)
         elif peer in colluders and isinstance(message, Dealing):
             statement = compute_dealing_statement(
-                SESSION_ID, 0, digest_header(SESSION_ID, 0, message.header, 8).dealing_digest
+                SESSION_ID, 0, compute_header_digests(SESSION_ID, 0, message.header, 8).dealing_digest
             )
             receipt = DealingReceipt(network.identities[peer].sign(statement))
             instance.call_soon(lambda: instance.handlers[DealingReceipt](peer, receipt))

@@ -1,6 +1,6 @@
 """The logical clock and the failure detector.
 
-No timeout is a number of seconds. The clock advances in probe rounds: after an interval it probes the peers
+Steps count timeouts in ticks. The clock advances in probe rounds: after an interval it probes the peers
 that have been silent, and the round ends once most neighbors have been heard. So it follows the round-trip
 time, and stands still while this member is paused or cut off. F neighbors can neither stop it nor speed it
 up. A link that carries other frames needs no probes. `probe_deadlines` suspects a peer before it is down.
@@ -51,7 +51,6 @@ WATCH_ROUNDS = 10
 class PeerState:
     silent_rounds: float = 0.0
     """Weighted by load."""
-    missed_round_count: int = 0
     has_stalled_round: bool = False
     """Whether a round has waited `STALLED_ROUND_SECONDS` for it in vain. Later rounds do not."""
     was_heard: bool = False
@@ -152,9 +151,7 @@ class LogicalClock:
         """Return the state of `peer`, and keep it current for the next `WATCH_ROUNDS` rounds."""
         state = self.peers.get(peer)
         if state is None:
-            state = self.peers[peer] = PeerState(
-                -CONNECT_ALLOWANCE_ROUNDS, -CONNECT_ALLOWANCE_ROUNDS, is_connected=True
-            )
+            state = self.peers[peer] = PeerState(silent_rounds=-CONNECT_ALLOWANCE_ROUNDS, is_connected=True)
             self._send_probe(peer, state)
         if peer not in self._neighbor_states:
             state.watched_until_round = self.round_count + WATCH_ROUNDS
@@ -176,7 +173,7 @@ class LogicalClock:
         if state.was_heard:
             return
         state.was_heard, state.has_stalled_round = True, False
-        state.silent_rounds = state.missed_round_count = 0
+        state.silent_rounds = 0
         if state.is_down or not state.is_connected:
             state.is_down = False
             state.is_connected = True
@@ -331,7 +328,6 @@ class LogicalClock:
     def _record_missed_round(self, state: PeerState, is_neighborhood_loaded: bool) -> None:
         is_loaded = is_neighborhood_loaded or state.load_level == MAX_LOAD_LEVEL
         state.silent_rounds += LOADED_SILENCE_WEIGHT if is_loaded and state.silent_rounds else 1.0
-        state.missed_round_count += 1
         state.has_stalled_round |= self._last_wait_seconds >= STALLED_ROUND_SECONDS
         queue_rounds = int(2 * state.round_trip_seconds / self._interval_seconds)
         state.is_down = state.silent_rounds >= DOWN_AFTER_ROUNDS + queue_rounds

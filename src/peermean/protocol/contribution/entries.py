@@ -14,11 +14,7 @@ from peermean.crypto.fingerprint import FINGERPRINT_LENGTH
 from peermean.crypto.range_proof import verify_proof
 from peermean.protocol.certificates import Entry
 from peermean.protocol.contribution.headers import compute_dealing_digest
-from peermean.protocol.contribution.items import (
-    SEED_SIZE,
-    decode_peer_vector,
-    get_secret_rows,
-)
+from peermean.protocol.contribution.items import SEED_SIZE, decode_peer_vector, get_secret_rows
 from peermean.protocol.contribution.messages import EntryRequest, Excerpt
 from peermean.protocol.contribution.scheme import PublicDealing
 from peermean.protocol.step import ProtocolViolationError

@@ -10,11 +10,7 @@ of the header. Every digest covers the session and the dealer.
 
 from peermean.crypto.field import encode_vector
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
-from peermean.protocol.contribution.items import (
-    SEED_SIZE,
-    decode_table,
-    get_secret_rows,
-)
+from peermean.protocol.contribution.items import SEED_SIZE, decode_table, get_secret_rows
 from peermean.protocol.contribution.messages import Commitment, DealingHeader, Excerpt, Record
 from peermean.protocol.step import ProtocolViolationError
 
@@ -56,7 +52,9 @@ def compute_dealing_digest(
     return compute_digest("dealing", session_id, dealer, issuer_commitment, excerpt)
 
 
-def digest_header(session_id: bytes, dealer: int, header: DealingHeader, degree: int) -> HeaderDigests:
+def compute_header_digests(
+    session_id: bytes, dealer: int, header: DealingHeader, degree: int
+) -> HeaderDigests:
     """Raise ProtocolViolationError unless every field of `header` has the size that `degree` determines."""
     _validate_header(header, degree)
     commitment = header.commitment

@@ -14,8 +14,8 @@ from peermean.crypto.field import FieldMatrix, FieldVector
 from peermean.crypto.fingerprint import FINGERPRINT_LENGTH, Challenge, compute_paired_fingerprints
 from peermean.protocol.contribution.headers import (
     HeaderDigests,
+    compute_header_digests,
     compute_lane_table_digest,
-    digest_header,
 )
 from peermean.protocol.contribution.items import (
     FIRST_MASK_ITEM,
@@ -90,7 +90,7 @@ class PublicDealing:
         self, scheme: Scheme, dealer: int, header: DealingHeader, digests: HeaderDigests | None = None
     ) -> None:
         """Validate `header`, unless its `digests` are known from an earlier validation."""
-        self.digests = digests or digest_header(scheme.session_id, dealer, header, scheme.degree)
+        self.digests = digests or compute_header_digests(scheme.session_id, dealer, header, scheme.degree)
         self.digest = self.digests.dealing_digest
         self.challenge_seed = self.digests.challenge_seed
         self.scheme = scheme
