@@ -2,8 +2,8 @@
 
 Flower is not a dependency of peermean, so this runs in its own virtual environment:
 
-    python3 -m venv /tmp/flower && /tmp/flower/bin/pip install flwr==1.42.0 msgspec
-    PYTHONPATH=src /tmp/flower/bin/python benchmarks/flower_secagg.py --members 1000
+    python3 -m venv build/flower && build/flower/bin/pip install flwr==1.42.0 msgspec
+    PYTHONPATH=src build/flower/bin/python benchmarks/flower_secagg.py --members 1000
 
 Flower's own server workflow and client mod run in one process and exchange serialized protobuf messages.
 There are no sockets, TLS or storage, which favors Flower. SecAgg+ checks no inputs and trusts its server to

@@ -35,7 +35,7 @@ built and measured.
 
 ## Entries
 
-- The proof (about 95 KB) goes to the 5 neighbors whose dealing receipts came first, and to the others after 4 ticks
+- The proof (about 95 KB at the time) goes to the 5 neighbors whose dealing receipts came first, and to the others after 4 ticks
   or when one is suspected: 507 KB instead of 810 KB.
 - An entry verifier checks each used mask against a 420-byte excerpt instead of a 4.5 KB header. The excerpt lists
   every user's binding, so it takes one hash and is the same for all neighbors.

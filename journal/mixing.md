@@ -203,5 +203,5 @@ Two mistakes showed only in the full simulator, with 24 members:
 
 ## Memory
 
-A member keeps its neighbors' compressed streams until the session ends, about 0.7 MB. A recomputation needs them from
+A member keeps its neighbors' compressed streams until its result is certified or the session ends, about 0.7 MB. A recomputation needs them from
 round 1, and blame needs positions that are known only after the audit.

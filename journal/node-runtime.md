@@ -92,7 +92,8 @@ A node needs 177 ms of CPU to become ready. Idle, it has 15.9 MB of proportional
 per second. Stopping all of them took 2.7 s.
 
 Raising glibc's mmap and trim thresholds to 4 and 8 MiB gained nothing measurable: with 12 nodes and 8 sessions,
-116, 109 and 110 ms per node and session against 120, 103 and 111 ms without. Only the launcher sets them.
+116, 109 and 110 ms per node and session against 120, 103 and 111 ms without. Every node now sets them
+([speed-memory.md](speed-memory.md)).
 
 **Liveness of a pid.** A recorded pid can be a zombie or belong to another process, and a recorded start time
 shifts when the clock is set. Instead each node inherits a lock on its pid file, which ends exactly when the
@@ -107,9 +108,13 @@ locked file moves round-robin through 10000 to 32767 and skips bound ports.
 One engine per version keeps roster changes out of the protocol. Two details were needed:
 
 - Members install a version at different times, so early frames for it are dropped. The transport reports no loss
-  for them. When the version starts, each such sender gets an empty frame, which it treats as a link loss.
+  for them. When the version starts, each such sender gets an empty batch, which it treats as a link loss.
 - An empty namespace looks the same for a new version as for a lost disk. A version gets the records of a fresh
   store only if the previous version's engine has found the disk intact, or if `init` marked the store as new.
+
+That check needs links to the previous version's neighbors. A member that restarted during a suspension or a key rotation had
+already released them, so it waited 20 s and treated its disk as lost. Keeping the links through a rotation fixed only that case.
+The node now admits the next version's members during the check.
 
 A superseded version keeps its engine, so that members with a lost disk can fetch its results. Its probes go on
 too, so the idle cost grows with the number of installed versions.

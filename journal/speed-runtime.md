@@ -109,9 +109,9 @@ Not built:
   recursion limit could make the next hop drop an honest batch. Frames are therefore opaque strings in their batch.
 - **Short session handles.** An organizer could find collisions among 8-byte prefixes, and 16 bytes save 0.5% of the traffic.
 - **Returning the heap to the kernel.** After a burst, `malloc` held 86 MB and used 43 MB. Trimming would not lower the
-  peak, and the next burst would fault the pages in again.
+  peak, and the next burst would fault the pages in again. It was added later for idle nodes ([speed-memory.md](speed-memory.md)).
 
-Allocator settings, with 16 nodes and three consecutive bursts, alternated three times. Neither is used. Only the first
+Allocator settings, with 16 nodes and three consecutive bursts, alternated three times. Test clusters later adopted huge pages. Only the first
 burst touches much new memory, and the peak levels off: 77 to 81 MB in the first burst, and 84 to 85 MB in the third.
 
 | Per session | Page faults, first burst | Later bursts | System ms, first burst | Later bursts |

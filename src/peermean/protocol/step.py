@@ -61,7 +61,7 @@ class Context(Protocol):
         """Make `member` use a direct link for its past and future `send_to_collector` calls to this one."""
 
     def broadcast(self, message: Message, origin: int) -> None:
-        """Flood `message`, along the shortest paths from member `origin` if it is large.
+        """Forward `message` to all members, along the shortest-path tree from member `origin`.
 
         The originator calls this, and so does each handler that has validated a received copy. The caller's
         own handler is not invoked. A handler's `sender` is the last hop, so the message authenticates itself.
@@ -115,7 +115,7 @@ class Context(Protocol):
 
 
 class PeerMemory:
-    """What this member remembers about others across sessions. It affects speed, never results."""
+    """The state that all sessions of this member share. It affects speed, never results."""
 
     def __init__(self) -> None:
         self.late_members: set[int] = set()
@@ -144,7 +144,7 @@ class Step:
         raise NotImplementedError
 
     def handle_peer_change(self) -> None:
-        """React to a change of `Context.is_down` for some peer."""
+        """React to a change of `Context.is_down`, or a new suspicion, for some peer."""
 
     def describe_delay(self) -> str | None:
         """Return what this step lacks, naming the members, if it cannot progress until they return."""
