@@ -86,7 +86,9 @@ def test_stalled_network_recovers_after_suspension_and_members_return(tmp_path):
         kill_nodes(silent_nodes)
         session_id, _ = open_session(clients, seed=1)
         clients[0].close_session(session_id)
-        wait_until(lambda: clients[0].get_session(session_id).status in ("delayed", "refused"))
+        wait_until(
+            lambda: all(client.get_session(session_id).status in ("delayed", "refused") for client in clients)
+        )
 
         live_neighbors = [name for name in live_nodes[0].neighbors if name not in silent_names]
         roster = adopt_changes(live_nodes, RosterChanges(suspended=silent_names), live_neighbors[:3])
