@@ -92,6 +92,20 @@ def test_lie_to_one_neighbor_makes_both_suspects():
     assert collect_distrusted(network) == {5, victim}
 
 
+def test_member_whose_accusation_is_missing_is_not_blamed_for_an_earlier_lie():
+    class SilentAccuser(Blame):
+        def find_wrong_states(self, positions, columns):
+            return []
+
+    silent_members = create_alliance(MEMBER_COUNT)[0].neighbors[5][:4]
+    network, fallbacks = run_sessions(
+        2, mixing_classes={5: Drifter}, blame_classes=dict.fromkeys(silent_members, SilentAccuser)
+    )
+
+    assert fallbacks == [True, False]
+    assert collect_distrusted(network) == {5}
+
+
 def test_false_accusation_does_not_excuse_a_liar():
     network, fallbacks = run_sessions(
         2, mixing_classes={5: create_round_liar(6)}, blame_classes={5: FalseAccuser}

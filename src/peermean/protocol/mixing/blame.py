@@ -135,7 +135,8 @@ class Blame(Step):
 
     def choose_suspects(self) -> list[int]:
         """Return the members that this auditor's verdict names."""
-        return list_suspects(self.context.roster, self._find_disputes())[: get_distrust_limit(self.context)]
+        disputes = find_root_disputes(self.context, self._mixing.manifest.dealer_mask, self._accusations)
+        return list_suspects(self.context.roster, disputes)[: get_distrust_limit(self.context)]
 
     @cached_property
     def _auditors(self) -> set[int]:
@@ -182,14 +183,11 @@ class Blame(Step):
         ):
             self.context.send_to_collector(trace.auditor, Accusation(tuple(wrong_states[:FAULT_BOUND])))
 
-    def _find_disputes(self) -> dict[int, set[int]]:
-        return find_root_disputes(self.context, self._mixing.manifest.dealer_mask, self._accusations)
-
     def _poll_accused_members(self) -> None:
         """Fetch accusations that were lost on the way, because each one can clear its sender."""
-        for accused in self._find_disputes():
-            if accused not in self._accusations and accused != self.context.own_index:
-                self.context.poll_member(accused)
+        accused = {origin.source for report in self._accusations.values() for origin in report.wrong_states}
+        for member in sorted(accused - self._accusations.keys() - {self.context.own_index}):
+            self.context.poll_member(member)
         self.context.call_after_ticks(COLLECTION_TICKS, self._send_verdict)
 
     def _send_verdict(self) -> None:

@@ -5,6 +5,8 @@ member sends a wrong state only after it has received an earlier one, which it r
 target reported nothing earlier is a root dispute, and the accused or the accuser is Byzantine. If F + 1
 accusers are in one neighborhood, it is the accused. Otherwise both are suspects, since a liar could excuse
 itself with a false accusation.
+
+A paused or overloaded member reports nothing. It is no root if an earlier root's error can have reached it.
 """
 
 from collections import defaultdict
@@ -44,15 +46,24 @@ def find_root_disputes(
 ) -> dict[int, set[int]]:
     """Return the accusers of each member that sent a wrong state before it received one, earliest first."""
     ordered = sorted(
-        (get_state_order(context, dealer_mask, origin), accuser, origin.source)
+        (get_state_order(context, dealer_mask, origin), accuser, origin.source, origin.vertex)
         for accuser, accusation in accusations.items()
         for origin in accusation.wrong_states
     )
-    first_wrong_inputs = {accuser: order for order, accuser, _ in reversed(ordered)}
+    first_wrong_inputs = {accuser: order for order, accuser, *_ in reversed(ordered)}
     disputes = defaultdict(set)
-    for order, accuser, accused in ordered:
-        if first_wrong_inputs.get(accused, order) >= order:
+    root_orders: dict[int, tuple[int, int]] = {}
+    for order, accuser, accused, vertex in ordered:
+        if accused in first_wrong_inputs:
+            is_root = first_wrong_inputs[accused] >= order
+        else:
+            is_root = not any(
+                root_order < order and context.roster.get_distances(root)[vertex] <= order[0] - root_order[0]
+                for root, root_order in root_orders.items()
+            )
+        if is_root:
             disputes[accused].add(accuser)
+            root_orders.setdefault(vertex, order)
     return dict(disputes)
 
 

@@ -7,7 +7,8 @@ from collections.abc import Iterable
 
 from peermean.protocol.step import Context
 
-LIAR_SESSION_COUNT = 500
+LIAR_SESSION_COUNT = 10_000
+"""Long, because every session that is running when it expires needs the direct sum."""
 STALLER_SESSION_COUNT = 50
 SILENT_SESSION_COUNT = 50
 """Short, because an honest member under overload can be silent too."""
