@@ -23,7 +23,7 @@ Start-up took 44 s. Most of that CPU was failure detection; see [clock.md](clock
 ## `baseline` against `8de2f6b`
 
 `python -m benchmarks.burst --nodes 200 --cheater-share 0 --runs 1,20`, alternately three times each on an otherwise idle 32-core machine.
-`all-promises` is 13 commits later, with small fixes and reorganizations, and was not timed separately.
+`all-promises` is 13 commits later, with small fixes and reorganizations.
 
 | | `baseline` | `8de2f6b` |
 |---|---|---|
@@ -33,3 +33,18 @@ Start-up took 44 s. Most of that CPU was failure detection; see [clock.md](clock
 | 20 sessions: peak memory per node, MB | 81, 80, 80 | 56, 58, 58 |
 | One session: p99, s | 3.3, 1.8, 1.9 | 2.2, 1.7, 3.3 |
 | One session: CPU per node, ms | 448, 284, 300 | 249, 221, 263 |
+
+## Both against `4877dab`
+
+`python -m benchmarks.burst --cheater-share 0 --runs 1,40` with seeds 31 to 33, alternately on the same 32 machines of 8 cores, all with Python 3.14. `baseline` has no cheater strategies.
+`4877dab` includes its launcher's huge pages and batch scheduling.
+
+| | `baseline` | `all-promises` | `4877dab` |
+|---|---|---|---|
+| 40 sessions: p99, s | 63.1, 63.8, 65.7 | 34.6, 49.6, 39.1 | 21.5, 23.6, 21.1 |
+| CPU per node and session, ms | 261, 265, 271 | 138, 150, 139 | 88, 91, 88 |
+| MB per node and session | 1.86, 1.89, 1.88 | 1.68, 1.75, 1.70 | 1.64, 1.64, 1.64 |
+| Peak memory per node, MB | 171, 172, 172 | 116, 117, 117 | 72, 70, 73 |
+| One session: p99, s | 8.6, 4.1, 3.8 | 4.7, 5.7, 3.9 | 2.5, 2.4, 2.4 |
+
+On one idle 32-core machine with Python 3.11, `--nodes 200 --runs 1,20` took 30.4, 31.6 and 26.1 s on `baseline`, and 10.3, 12.0 and 11.0 s on `4877dab`.

@@ -40,8 +40,17 @@ In the test harness:
 | A lie and a false accusation | 30 | 1 of 2 | 1, the accused |
 
 With 31 distrusted members among 200, a session took as long as without, and about 30% more bytes. Distrust is
-that cheap, so it lasts 500 sessions and needs no proof. This holds when all neighbors share it, as they do after a
+that cheap, so it needs no proof. This holds when all neighbors share it, as they do after a
 verdict; [mixing.md](mixing.md#distrust-of-honest-members) has the cost of one-sided distrust.
+
+## Missing accusations
+
+Distrust at first lasted 500 sessions. In a 10-minute run on 1,000 nodes it expired under load, about 38 sessions needed the direct sum, and the network never recovered:
+share recoveries and mixing bytes stayed high. The likely cause was that paused members send no accusation, so each looked like a root, and each verdict named more honest members.
+
+A member without an accusation is now no root if an earlier root's error can have reached it, by distance and round. With 300 members, 2 liars and 30 missing accusations,
+a verdict named 18 or 19 members before, and 2 now. Distrust lasts 10,000 sessions. The repeated run started with the liars unknown, so that it met the same event under load:
+about 24 sessions needed the direct sum, and no backlog remained.
 
 ## Limits
 

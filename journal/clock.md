@@ -35,3 +35,14 @@ of 1,000 when a burst starts, so a timeout estimated from past round trips is wr
    quarter round to the member's threshold, which decays. That overload was not reproduced afterwards, so the gain is unmeasured.
 5. A timer set in a callback waited one extra round, so a self-rearming 1-tick timer fired every 3 ticks. Deadlines
    now count from the elapsed share of the round.
+
+## Probe deadlines
+
+The critical path of mixing meets a new pause every 3 to 4 hops, so its time is about the rounds divided by 3.5, times the stall per pause. Suspicion after two missed
+rounds took 300 to 500 ms by construction, and the failover then dialed 7 members. Now a silent neighbor is probed after 20 ms while frames are expected, and is suspected when the
+probe is overdue against the recent queueing delay. That replaces the backoff of item 4. Links to two-hop members are permanent.
+
+In traces of 1,000 nodes, the median time from a neighbor's last frame to its suspicion was 0.11 s in a single session and 0.2 to 0.33 s in a burst. Neither change was timed alone
+end to end. A half-life of 0.7 s instead of 2 s for the delay gave more suspicions and no gain.
+
+Four neighbors that fell silent together stalled three rounds for 3 s each, and every running session waited 8 s for that member. A neighbor now stalls only one round.

@@ -1,7 +1,7 @@
 # The 40-session burst
 
-Target: p99 of 15 s with 1,000 nodes on 256 cores, 3.8 MB and half the textbook's CPU per node and session. The bytes are met. Latency and CPU are not;
-[docs/performance.md](../docs/performance.md) has the current figures. This entry has the way there. All runs used 128 virtual machines with 2 cores
+Target: p99 of 15 s with 1,000 nodes on 256 cores, 3.8 MB and half the textbook's CPU per node and session. Bytes and CPU are met. Latency is not;
+[docs/performance.md](../docs/performance.md) has the current figures. This entry has the way there. Up to "Second round", all runs used 128 virtual machines with 2 cores
 each, whose traffic passes through user-space tunnels. Unless a row says otherwise it is one run, and identical runs differed by up to 15%.
 
 ## Roofline
@@ -74,9 +74,64 @@ A fixed cycle would add 15 s to a burst on members that have a machine each. Its
   Mixing stays the default as a requirement of the product. Even the direct sum is far from 15 s here.
 - **Admitting 16 sessions at a time** instead of 64, at 1,000 nodes: 97 MB per node, but p99 79 s instead of 67 s. Each wave pays the whole chain of hops. Rejected, because p99 is the goal.
 
-## What is left
+## What was left after the first round
 
 1. **The slowest machine sets the pace.** Every member must be counted and mixing is in lockstep. The busiest machine used 102 s of CPU in a 67 s burst and the least busy 31 s.
 2. **Waiting costs CPU.** Probes and per-round work take about 25 ms a second per node, so every saving of time is also one of CPU, and the reverse.
 3. **Pauses accumulate.** At 2.9 new pauses a second, a session that mixes for 20 s recomputes 110 vertices, each from round 0.
 4. Untried: one kernel call for the same round of all sessions; a layout cached per catalog; shares in an append-only file instead of SQLite; aggregated receipts, which would spare the coordinator 5,000 signature checks; fewer rounds on a structured graph.
+
+## Second round
+
+All runs have 1,000 nodes on 32 machines of 8 cores. Rows are cumulative single runs, each on new machines, whose speed varies by up to 20%. The linked entries
+measure each change alone.
+
+| Change | p99, s | Process CPU, ms | Machine CPU, ms | Memory, MB |
+|---|---|---|---|---|
+| No code change: 8-core machines and Python 3.14, not separated | 42.3 | 147 | 172 | 122 |
+| 22 mixing rounds ([mixing](mixing.md)), a log store ([store](speed-store.md)), frame batches ([runtime](speed-runtime.md)), SIMD proofs ([proof](range-proof.md)), attestations ([agreement](speed-agreement.md)), probe deadlines and two-hop links ([clock](clock.md)) | 33.3 | 110 | 134 | 104 |
+| Failure reports in states, two edges per hop, cycles of 50 ms; huge pages | 24.0 | 99 | 119 | 94 |
+| Batched receipts, 8 sessions per priority ([contribution](speed-contribution.md)), earlier freeing ([memory](speed-memory.md)); no huge pages | 24.9 | 106 | 124 | 81 |
+| Huge pages, `SCHED_BATCH`, and the fixes under "Sustained load" | 21.8 | 91 | 108 | 75 |
+
+So a large part of the fall from 58 s is the set-up: larger machines even out the load, and the interpreter is faster. [baseline.md](baseline.md) compares the code alone.
+
+| Setting, one run each on the same machines | p99, s | Machine CPU, ms | Decision |
+|---|---|---|---|
+| Cycles of 50 ms, then 20 ms | 24.2, 29.0 | 117, 142 | 60 ms. Shorter cycles cost more CPU than their hops save |
+| Default, then faster failure detection under load | 24.0, 24.2 | 119, 117 | Rejected: no gain, and live members were excluded |
+| Default, then `nice 15` | 23.8, 24.3 | 118, 120 | Rejected. Wrong guess: the tunnels already had priority |
+| Default, then one core per node (125 nodes, different machines) | 19.3, 20.9 | 92, 97 | Rejected |
+| Default, then huge pages and dropping written pages, then also `SCHED_BATCH` | 24.9, 23.8, 22.5 | 124, 113, 112 | Test clusters and the textbook baseline get the first and third. Dropping pages makes recoveries read the disk |
+
+These differences are near the noise: a later run without huge pages took 22.1 s.
+
+### Roofline and profile
+
+The roofline above, with the new unit costs: 5 ms for proofs, 10 for dealing and opening, 3 for Ed25519, 6 for BLS, 4 for mixing, 4 for frames, 3 for the store, and 9 for the
+input, layout, manifest and audit. That is an estimate of 44 ms. Tunnels and kernel threads add a measured 26 ms, so 70 ms, or 11 s, bounds this design on these machines. The burst is at twice that.
+
+Of a machine's busy time, the interpreter takes 28%, the kernel on behalf of nodes 20% (half of it zeroing new pages), tunnels 11%, BLS 7%, `libc` 6%, Ed25519 5% and numpy 4%. Contribution
+saturates the cores for 11 s. The last proposals follow 3 to 7 s later, held up by the slowest machines and by neighbors of new pauses. Mixing then takes 5 s, of which plain hops are 1.3 s.
+
+Untried: one multi-pairing for the certificates of several sessions (pairings are 8% of a node's time), one kernel call for a round of all sessions, and three limbs on real machines.
+By estimate they would not reach 15 s together. Fewer masks or holders would weaken a promise.
+
+### Alternatives at full size
+
+Without cheaters, on the same machines, one cluster start each:
+
+| Design | Single session p99, s | Burst p99, s | Burst CPU, ms | Burst MB | 4,000 nodes: p99, s; CPU, ms |
+|---|---|---|---|---|---|
+| Mixing, relayed votes (default) | 2.6, 2.7, 2.3 | 21.2 | 90 | 1.63 | 14.1, 8.8; 547, 360 |
+| Mixing, direct votes | 5.7, 4.6, 4.8 | 43.5 | 126 | 1.88 | 25.2, 34.3; 768, 829 |
+| Direct sum, relayed votes | 2.8, 2.7, 3.0 | 22.1 | 81 | 1.15 | Not run |
+
+Relaying halves the latency. The direct sum saves a tenth of the CPU and 30% of the bytes, but no longer any time.
+
+### Sustained load
+
+Runs at 1.33 sessions a second found two faults that no burst showed:
+
+- A resumed member got no inventory until the periodic one, so it joined new sessions up to 27 s late while its neighbors waited. Sending one at once raised the counted share of 60 sessions from 99.67% to 99.98%.
+- The first 10-minute run held a median of 9 to 14 s for 500 sessions, then its backlog grew to 120 s and memory to 168 MB. The distrust of the liars had expired; [blame.md](blame.md) has the fix.
