@@ -64,6 +64,25 @@ The same model compared the check with the continuous load that it replaced:
 
 The run on 1,000 nodes preceded the final read.
 
+## The run of commit e447915
+
+A third model repeated the check. Its run on 1,000 nodes was interrupted and left no record, so it ran 100 nodes on one host.
+
+- Five sessions were refused for too few inputs, by design. One was refused with 23 members absent; 20 nodes were killed 1 s after its close.
+- The first wave had its answers before half of the nodes were paused, so that fault hit no running session. Both mass kills did.
+- As a control, one mean was changed by one unit in the last place in a copy of the record. In one reply, that gave an `agreement` and an `exactness`
+  violation. In all replies, it gave one `exactness` and 4 `certificate` violations.
+- No answers are read from cheaters' processes, so the check misses one that hangs.
+
+## Older runs on several machines
+
+These runs used the load of commit a4cb90c, which announced single sessions continuously:
+
+| Nodes and machines | Faults | Sessions done | Refused | Results compared | Violations |
+|---|---|---|---|---|---|
+| 80 on 8, with 3 cheaters | 50:50 and one-way partitions, two power losses, a disk at 60 IOPS, 80 ms round trips with 1% loss, a destroyed machine | 77 | 0 | 9,523 | 0 |
+| 1,000 on 126, with 10 cheaters | A paused machine, three power losses (one with lost disks, one of the organizer), 8 machines cut off | 36 | 0 | 53,087 | 0 |
+
 ## Wrong guesses
 
 - Sequential submissions each waited for a commit. Under load, up to 18 of 24 members missed the close of a wave's last sessions.
