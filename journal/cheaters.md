@@ -131,6 +131,11 @@ contribution timeouts can hold a neighbor for about 24 s, which is past the 230 
 `lying-recomputation` was meant to force recomputations with such states, and its test found none. The audit kept the results
 exact.
 
+## At 1,000 members
+
+On `e447915`, `maximal --members 1000 --seeds 1 --sessions 2` gave 47 exact sessions and 7 refused ones in the simulator, and none wrong. No honest member was named or omitted.
+A maximal coalition of that size forces a refusal when its members are excluded, because it exceeds the tolerated absence. At 100 members, all 162 sessions were again exact.
+
 ## Wrong guesses
 
 - `influence` does not add up: 4 `max-input` members moved a mean by 940, and 4 times the influence was 817. It is the effect of
