@@ -76,6 +76,16 @@ A third model repeated the check. Its run on 1,000 nodes was interrupted and lef
 
 ## Older runs on several machines
 
+Commit 9c9998f ran on 32 virtual machines of 8 cores, with `--nodes 1000 --seed 29 --waves 3 --open-seconds 25 --wave-seconds 60 --fault-seconds 24
+--mass-faults pause-half,kill-fifth,kill-all`. The check compared 115,653 results and 5,534 certificates, and found no violation. Every honest
+node had every answer 36 s after the last fault. Besides the faults below, there were 564 pauses, 60 kills, 30 old disks and 30 empty disks.
+
+| Wave | Faults, in seconds after its close | Done | Refused | Median seconds to the first answer |
+|---|---|---|---|---|
+| 1 | A power loss (-19), half paused (15), a one-way partition (23), a power loss (31) | 41 | 2 | 62 |
+| 2 | The organizer's power loss (9), a fifth killed (13), 12% cut off (22) | 0 | 43, with 14 to 25% absent | 50 |
+| 3 | A 50:50 partition (12), all killed (18), a power loss (30) | 27 | 16, with 15 to 39% absent | 57 |
+
 These runs used the load of commit a4cb90c, which announced single sessions continuously:
 
 | Nodes and machines | Faults | Sessions done | Refused | Results compared | Violations |
