@@ -66,7 +66,10 @@ The run on 1,000 nodes preceded the final read.
 
 ## The run of commit e447915
 
-A third model repeated the check. Its run on 1,000 nodes was interrupted and left no record, so it ran 100 nodes on one host.
+Two further models repeated the check. The run on 1,000 nodes is in [reliability.md](../docs/reliability.md). It has no violation, but falls short of the plan that every wave
+has results: the third was refused whole, with 35 to 97% absent. It used 7 cores per machine instead of 8, so contribution probably lasted into the partition. It was not repeated.
+
+An earlier attempt was interrupted after 40 s and left no record. A run of 100 nodes on one host gave 123 done sessions, 33,279 compared results and no violation:
 
 - Five sessions were refused for too few inputs, by design. One was refused with 23 members absent; 20 nodes were killed 1 s after its close.
 - The first wave had its answers before half of the nodes were paused, so that fault hit no running session. Both mass kills did.
