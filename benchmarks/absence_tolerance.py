@@ -8,9 +8,10 @@ import time
 
 import numpy as np
 
-from peermean.graph import generate_graph, place_cheaters
-from peermean.protocol.agreement.privacy import REQUIRED_CONNECTIVITY, prune_entries
-from peermean.protocol.spectrum import compute_spectrum
+from peermean.membership.graph import generate_graph
+from peermean.protocol.manifest.privacy_rule import REQUIRED_CONNECTIVITY, prune_entries
+from peermean.protocol.manifest.spectrum import compute_spectrum
+from peermean.testing.placement import place_cheaters
 
 ABSENT_SHARES = (0.05, 0.08, 0.10, 0.12, 0.14, 0.16, 0.18, 0.20, 0.22, 0.24, 0.26, 0.28, 0.30, 0.32, 0.34)
 

@@ -28,11 +28,11 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from peermean.client import WaitTimeoutError
-from peermean.graph import place_cheaters
 from peermean.testing.cheaters import STRATEGIES, trials
 from peermean.testing.cluster import create_cluster
 from peermean.testing.cluster_plan import create_plan
 from peermean.testing.freight import generate_market
+from peermean.testing.placement import place_cheaters
 
 MIXED = "mixed"
 FAULTY_SHARE = 0.05

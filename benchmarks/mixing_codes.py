@@ -6,10 +6,10 @@ from types import SimpleNamespace
 import numpy as np
 
 from peermean.crypto.field import MODULUS
-from peermean.graph import generate_graph
-from peermean.protocol import mixing_schedule as planning
-from peermean.protocol.mixing.codec import encode_codes
-from peermean.protocol.mixing.recurrence import Recurrence
+from peermean.membership.graph import generate_graph
+from peermean.protocol.manifest import mixing_schedule as planning
+from peermean.protocol.phases.mixing.codec import encode_codes
+from peermean.protocol.phases.mixing.recurrence import Recurrence
 
 CODE_DEVIATIONS = (2, 3, 4, 5, 6, 8, 12)
 

@@ -49,4 +49,4 @@ def test_package_has_no_import_cycle(package):
 
 def test_protocol_steps_lie_between_the_manifest_and_the_engine():
     order = list(TopologicalSorter(collect_imports("peermean.protocol")).static_order())
-    assert order.index("manifest") < order.index("mixing") < order.index("engine")
+    assert order.index("manifest") < order.index("phases") < order.index("engine")

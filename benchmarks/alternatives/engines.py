@@ -4,11 +4,11 @@
         python -m benchmarks.burst --cheater-share 0
 """
 
-from peermean.protocol.audit.auditor import Auditor
-from peermean.protocol.engine import Engine
-from peermean.protocol.mixing.consensus import Mixing
-from peermean.protocol.session import Session
-from peermean.protocol.session_context import SessionContext
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.instance.context import SessionContext
+from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.phases.audit.auditor import Auditor
+from peermean.protocol.phases.mixing.phase import Mixing
 
 
 class _DirectVoteContext(SessionContext):

@@ -15,7 +15,7 @@ from pathlib import Path
 import psutil
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from peermean.node.database import Database
+from peermean.storage.database import Database
 
 BURST_COUNT = 3
 SESSIONS_PER_BURST = 40

@@ -8,7 +8,7 @@ import time
 from contextlib import suppress
 
 from peermean.crypto.tls_certificates import compute_subject_name
-from peermean.identity import Identity
+from peermean.membership.identity import Identity
 from peermean.network.tls import Authenticator, create_client_context
 
 HANDSHAKE_COUNT = 300

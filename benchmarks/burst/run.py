@@ -15,7 +15,7 @@ from benchmarks.burst.api import NodeRequests
 from benchmarks.burst.pauses import Pause, apply_pauses, find_paused_nodes, plan_pauses
 from benchmarks.burst.workload import BenchmarkSession, check_result
 from benchmarks.rendezvous import Rendezvous
-from peermean.protocol.quorum import get_leader
+from peermean.protocol.core.quorum import get_leader
 from peermean.testing.cluster_plan import ClusterPlan
 
 PAUSE_LEAD_SECONDS = 6.0

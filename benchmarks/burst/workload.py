@@ -6,7 +6,7 @@ from typing import Any
 
 import numpy as np
 
-from peermean.protocol.announcement import Announcement
+from peermean.protocol.sessions.announcement import Announcement
 from peermean.statistics.spec import decode_spec, encode_spec
 from peermean.testing.cluster_plan import ClusterPlan
 from peermean.testing.freight import CENTS_PER_DOLLAR, Market, generate_market

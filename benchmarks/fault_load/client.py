@@ -12,9 +12,9 @@ import msgspec
 
 from benchmarks.fault_load import record
 from benchmarks.fault_load.workload import LATE_VERSION, ORGANIZER, PlannedSession, Settings, plan_sessions
-from peermean.protocol.outcome import render_result, verify_outcome
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.sessions.outcome import render_result, verify_outcome
 from peermean.protocol.status import FINAL_STATUSES
-from peermean.protocol.step import ProtocolViolationError
 from peermean.statistics.spec import decode_spec, encode_spec
 from peermean.testing.cluster_plan import ClusterPlan
 

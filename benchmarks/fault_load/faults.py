@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from benchmarks.burst.pauses import plan_pauses
 from benchmarks.fault_load.workload import ORGANIZER, Settings
-from peermean.roster import FAULT_BOUND
+from peermean.membership.roster import FAULT_BOUND
 from peermean.testing.cluster_plan import ClusterPlan
 
 PAUSED_SHARE = 0.05

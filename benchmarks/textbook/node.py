@@ -12,10 +12,10 @@ from dataclasses import dataclass
 import numpy as np
 
 from benchmarks.textbook.protocol import MaskGenerator, update_state
-from peermean.identity import Identity
+from peermean.membership.identity import Identity
+from peermean.membership.roster import Roster
 from peermean.network.limits import TransportLimits
 from peermean.network.transport import Transport
-from peermean.roster import Roster
 
 STARTUP_TIMEOUT_SECONDS = 300.0  # Hosts need not start at the same moment.
 

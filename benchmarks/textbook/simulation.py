@@ -10,7 +10,8 @@ from dataclasses import dataclass
 import numpy as np
 
 from benchmarks.textbook.protocol import FAULT_BOUND, MASK_AMPLITUDE, ROUND_COUNT, MaskGenerator, update_state
-from peermean.graph import generate_graph, place_cheaters
+from peermean.membership.graph import generate_graph
+from peermean.testing.placement import place_cheaters
 
 DEGREE = 8
 LAST_CRASH_ROUND = 30

@@ -16,7 +16,7 @@ import psutil
 import uvloop
 
 from benchmarks.alternatives.tls_streams import LoopTlsTransport, SslSocketTransport
-from peermean.identity import Identity
+from peermean.membership.identity import Identity
 from peermean.network.limits import reserve_descriptors
 from peermean.network.transport import Transport
 

@@ -10,8 +10,8 @@ from pathlib import Path
 
 from peermean.alliance.approvals import Approval, assemble_roster
 from peermean.alliance.drafts import RosterChanges, create_next_draft
-from peermean.identity import Identity
-from peermean.roster import create_local_roster, load_roster, save_roster
+from peermean.membership.identity import Identity
+from peermean.membership.roster import create_local_roster, load_roster, save_roster
 
 MEMBER_COUNT = 1000
 

@@ -21,12 +21,8 @@ from typing import TYPE_CHECKING, Any, Literal, Self, TypeVar
 import httpx
 import msgspec
 
-from peermean.errors import ForbiddenError, InvalidInputError, NotFoundError, PeermeanError, UnavailableError
-from peermean.files.options import DEFAULT_OPTIONS, ReadOptions
-from peermean.files.previews import SubmissionPreview, SubmittedLane
-from peermean.files.results import export_dataframe
-from peermean.node.config import load_config
-from peermean.node.documents import (
+from peermean.api.config import load_config
+from peermean.api.documents import (
     ERROR_STATUSES,
     SUBMISSION_MEDIA_TYPE,
     CreatedSession,
@@ -39,6 +35,10 @@ from peermean.node.documents import (
     StoredInput,
     SubmissionReceipt,
 )
+from peermean.errors import ForbiddenError, InvalidInputError, NotFoundError, PeermeanError, UnavailableError
+from peermean.files.options import DEFAULT_OPTIONS, ReadOptions
+from peermean.files.previews import SubmissionPreview, SubmittedLane
+from peermean.files.results import export_dataframe
 from peermean.statistics.results import SessionResult
 
 if TYPE_CHECKING:

@@ -14,11 +14,11 @@ from peermean.alliance.approvals import assemble_roster
 from peermean.alliance.diagnosis import check_disk
 from peermean.alliance.drafts import RosterChanges, create_next_draft
 from peermean.alliance.member_directory import MemberDirectory
+from peermean.api.config import load_config, save_config
 from peermean.cli.common import ExitCode
-from peermean.identity import Identity
-from peermean.node.config import load_config, save_config
-from peermean.node.database import Database
-from peermean.protocol.witness import GENESIS_RECORDS
+from peermean.membership.identity import Identity
+from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
+from peermean.storage.database import Database
 from tests.cli.test_session_commands import run_command
 from tests.node.support import TIMEOUT_SECONDS, finish_session, open_session, run_cluster, wait_until
 

@@ -3,9 +3,9 @@ import json
 import pytest
 
 from peermean.alliance.member_directory import MemberDirectory
+from peermean.api.config import load_config
 from peermean.cli.common import ExitCode
-from peermean.identity import Identity
-from peermean.node.config import load_config
+from peermean.membership.identity import Identity
 from tests.cli.test_session_commands import run_command
 
 NAMES = [f"m{index}" for index in range(9)]

@@ -5,9 +5,16 @@ from peermean.alliance.approvals import approve_draft, assemble_roster
 from peermean.alliance.drafts import RosterChanges, create_first_draft, create_next_draft, describe_changes
 from peermean.crypto.multisignatures import aggregate_signatures
 from peermean.errors import ConflictError, ForbiddenError, InvalidInputError
-from peermean.identity import Identity
-from peermean.roster import Policy, Roster, RosterDocument, derive_graph, save_roster, verify_succession
-from peermean.roster_directory import get_roster_path, install_roster, load_roster_directory
+from peermean.membership.identity import Identity
+from peermean.membership.roster import (
+    Policy,
+    Roster,
+    RosterDocument,
+    derive_graph,
+    save_roster,
+    verify_succession,
+)
+from peermean.membership.roster_directory import get_roster_path, install_roster, load_roster_directory
 
 IDENTITIES = {f"m{index:02}": Identity.from_seed(f"m{index:02}", bytes([index]) * 32) for index in range(25)}
 REQUESTS = [identity.describe_member(f"{name}.example:7400") for name, identity in IDENTITIES.items()]

@@ -14,7 +14,7 @@ from benchmarks.fault_load.check import RecordChecker
 from benchmarks.fault_load.host import run_host
 from benchmarks.fault_load.report import build_report
 from benchmarks.fault_load.workload import Settings
-from peermean.roster import FAULT_BOUND
+from peermean.membership.roster import FAULT_BOUND
 from peermean.testing.cluster import create_cluster
 from peermean.testing.cluster_plan import LOOPBACK_HOST, PORTS_PER_NODE, ClusterPlan, allocate_ports
 from tests.node.support import TIMEOUT_SECONDS

@@ -5,7 +5,7 @@ import pkgutil
 import pytest
 
 from peermean.errors import InvalidInputError
-from peermean.protocol.engine import Engine
+from peermean.protocol.engine.engine import Engine
 from peermean.testing import cheaters
 from peermean.testing.cheaters import STRATEGIES, get_engine_class, trials
 from tests.cheaters.support import (

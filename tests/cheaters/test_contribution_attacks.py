@@ -2,8 +2,8 @@
 
 import pytest
 
-from peermean.protocol.contribution.messages import EntryCertified, EntryReceipt
-from peermean.protocol.opening.messages import ShareRequest
+from peermean.protocol.phases.contribution.messages import EntryCertified, EntryReceipt
+from peermean.protocol.phases.opening.messages import ShareRequest
 from peermean.testing.cheaters import trials
 from peermean.testing.scenario import FreightSession
 from tests.cheaters.support import (

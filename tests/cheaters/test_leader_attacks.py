@@ -1,12 +1,13 @@
 """Attacks by coordinators, auditors and reporters, and attacks on the timeouts."""
 
-from peermean.protocol.agreement.messages import Certificate, Phase, Proposal, Report
-from peermean.protocol.audit.messages import AuditCertificate, Candidate, Table
-from peermean.protocol.frames import Probe, ProbeReply, decode_frame
-from peermean.protocol.manifest_encoding import decode_manifest
-from peermean.protocol.mixing.messages import StallReply
-from peermean.protocol.quorum import decode_bitmap
-from peermean.roster import FAULT_BOUND
+from peermean.membership.roster import FAULT_BOUND
+from peermean.protocol.consensus.messages import Certificate, Phase, Proposal
+from peermean.protocol.core.frames import Probe, ProbeReply, decode_frame
+from peermean.protocol.core.quorum import decode_bitmap
+from peermean.protocol.manifest.encoding import decode_manifest
+from peermean.protocol.phases.agreement.messages import Report
+from peermean.protocol.phases.audit.messages import AuditCertificate, Candidate, Table
+from peermean.protocol.phases.mixing.messages import StallReply
 from peermean.testing.cheaters import trials
 from tests.cheaters.support import (
     AUDITOR,
@@ -91,7 +92,7 @@ def test_stalling_auditor_is_replaced():
 
 
 def test_silent_auditor_is_replaced_before_the_takeover_timeout(monkeypatch):
-    monkeypatch.setattr("peermean.protocol.audit.auditor.TAKEOVER_TICKS", 100_000)
+    monkeypatch.setattr("peermean.protocol.phases.audit.auditor.TAKEOVER_TICKS", 100_000)
     _, messages = run_auditor_attack("withhold", Candidate)
     assert not messages
 

@@ -4,7 +4,7 @@ from collections import defaultdict
 
 import pytest
 
-from peermean.protocol.mixing.messages import Accusation, MixingState
+from peermean.protocol.phases.mixing.messages import Accusation, MixingState
 from peermean.testing.cheaters import trials
 from tests.cheaters.support import (
     AUDITOR,

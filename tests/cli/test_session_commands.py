@@ -8,8 +8,8 @@ import pytest
 
 from peermean.cli.common import ExitCode
 from peermean.cli.main import main
-from peermean.node.database import DATABASE_FILE_NAME, Database
 from peermean.node.engines import STARTED_KEY
+from peermean.storage.database import DATABASE_FILE_NAME, Database
 from peermean.testing.cluster import Cluster
 from tests.node.support import TIMEOUT_SECONDS
 

@@ -6,7 +6,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from peermean.crypto.signatures import SigningKey, verify_signature
 from peermean.crypto.tls_certificates import compute_subject_name, extract_public_key
-from peermean.identity import Identity
+from peermean.membership.identity import Identity
 
 
 def test_rfc_8032_vector():

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from peermean.errors import ConflictError
-from peermean.protocol.registry import SessionRecord
-from peermean.protocol.submissions import SubmissionStore
+from peermean.protocol.sessions.registry import SessionRecord
+from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.statistics.submission import Submission
 from peermean.testing.freight import generate_market
 from peermean.testing.scenario import FreightSession

@@ -5,12 +5,12 @@ import asyncio
 import pytest
 
 from peermean.errors import NotFoundError, UnavailableError
-from peermean.identity import Identity
-from peermean.node.database import Database
+from peermean.membership.identity import Identity
 from peermean.node.engines import EngineGroup
 from peermean.node.sessions import SessionService
-from peermean.node.store import Store
-from peermean.protocol.engine import Engine
+from peermean.protocol.engine.engine import Engine
+from peermean.storage.database import Database
+from peermean.storage.store import Store
 
 SESSION_ID = "00" * 32
 

@@ -6,15 +6,15 @@ import sys
 
 import pytest
 
-from peermean.protocol.agreement.consensus import Consensus
-from peermean.protocol.agreement.decision import compute_value_digest, compute_vote_statement
-from peermean.protocol.agreement.messages import Phase, Proposal
-from peermean.protocol.catch_up import CatchUp
-from peermean.protocol.frames import Direct, decode_frame
-from peermean.protocol.quorum import send_vote
-from peermean.protocol.session import decode_message
-from peermean.protocol.submissions import SubmissionStore
-from peermean.protocol.witness import Witness
+from peermean.protocol.consensus.decision import compute_value_digest, compute_vote_statement
+from peermean.protocol.consensus.messages import Phase, Proposal
+from peermean.protocol.consensus.replica import Consensus
+from peermean.protocol.core.frames import Direct, decode_frame
+from peermean.protocol.core.quorum import send_vote
+from peermean.protocol.instance.state_machine import decode_message
+from peermean.protocol.liveness.rollback_detector import Witness
+from peermean.protocol.sessions.catch_up import CatchUp
+from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.testing.cheaters import get_engine_class
 from peermean.testing.cheaters.trials import get_first_leader, get_roster
 from peermean.testing.fault_run import FaultRun

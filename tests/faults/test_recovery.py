@@ -3,7 +3,7 @@
 import pytest
 
 from peermean.errors import ConflictError, UnavailableError
-from peermean.protocol import registry
+from peermean.protocol.sessions import registry
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 

@@ -5,7 +5,8 @@ import pytest
 from scipy.sparse.csgraph import shortest_path
 
 from peermean.crypto.hashing import compute_digest
-from peermean.graph import compute_distances, generate_graph, is_regular_graph, place_cheaters, update_graph
+from peermean.membership.graph import compute_distances, generate_graph, is_regular_graph, update_graph
+from peermean.testing.placement import place_cheaters
 
 
 def create_adjacency(neighbors):

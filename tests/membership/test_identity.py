@@ -3,8 +3,8 @@ from msgspec.structs import replace
 
 from peermean.addresses import parse_address
 from peermean.errors import InvalidInputError
-from peermean.identity import Identity
-from peermean.member import verify_member
+from peermean.membership.identity import Identity
+from peermean.membership.member import verify_member
 
 ALICE, BOB, CAROL = (Identity.from_seed(name, name.encode().ljust(32)) for name in ("alice", "bob", "carol"))
 

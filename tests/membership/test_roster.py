@@ -6,9 +6,9 @@ from msgspec.structs import replace
 
 from peermean.crypto.multisignatures import aggregate_signatures
 from peermean.errors import InvalidInputError, NotFoundError
-from peermean.graph import generate_graph
-from peermean.identity import Identity
-from peermean.roster import Policy, create_local_roster, load_roster, save_roster, verify_document
+from peermean.membership.graph import generate_graph
+from peermean.membership.identity import Identity
+from peermean.membership.roster import Policy, create_local_roster, load_roster, save_roster, verify_document
 
 IDENTITIES = [Identity.from_seed(f"member-{index}", bytes([index]) * 32) for index in range(20)]
 ROSTER = create_local_roster(IDENTITIES, [None] * 20, Policy(), 1)

@@ -8,7 +8,7 @@ from collections import defaultdict
 
 import uvloop
 
-from peermean.identity import Identity
+from peermean.membership.identity import Identity
 from peermean.network.limits import TransportLimits
 from peermean.network.transport import Transport
 

@@ -4,7 +4,7 @@ import ssl
 import pytest
 
 from peermean.crypto.tls_certificates import compute_subject_name
-from peermean.identity import Identity
+from peermean.membership.identity import Identity
 from peermean.network.framing import DATA_FRAME, HEADER, PING_FRAME, encode_frame
 from peermean.network.limits import MAX_FRAME_SIZE
 from peermean.network.probe import Prober, ProbeStatus

@@ -7,6 +7,8 @@ import jsonschema
 import openpyxl
 import pytest
 
+from peermean.api.config import DEFAULT_MAX_UPLOAD_BYTES
+from peermean.api.documents import SUBMISSION_MEDIA_TYPE
 from peermean.client import Client, SessionRefusedError, WaitTimeoutError
 from peermean.errors import (
     ConflictError,
@@ -16,8 +18,6 @@ from peermean.errors import (
     NotFoundError,
 )
 from peermean.files.options import ReadOptions
-from peermean.node.config import DEFAULT_MAX_UPLOAD_BYTES
-from peermean.node.documents import SUBMISSION_MEDIA_TYPE
 from peermean.node.openapi import ENDPOINTS
 from tests.node.support import TIMEOUT_SECONDS, finish_session, open_session, read_log_events, run_cluster
 

@@ -3,9 +3,9 @@ from pathlib import Path
 
 import pytest
 
+from peermean.api.config import StandingSubmission
 from peermean.errors import InvalidInputError
 from peermean.node.automation import get_period, get_source_file
-from peermean.node.config import StandingSubmission
 
 
 @pytest.mark.parametrize(

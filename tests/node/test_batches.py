@@ -4,7 +4,7 @@ import pytest
 
 from peermean.network.limits import MAX_FRAME_SIZE
 from peermean.node import batches
-from peermean.protocol.frames import encode
+from peermean.protocol.core.frames import encode
 from peermean.testing.simulator import create_members
 
 _, ROSTER = create_members(9, 8, 0)

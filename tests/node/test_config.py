@@ -2,8 +2,8 @@ from pathlib import Path
 
 import pytest
 
+from peermean.api.config import NodeConfig, StandingSubmission, load_config, save_config
 from peermean.errors import InvalidInputError
-from peermean.node.config import NodeConfig, StandingSubmission, load_config, save_config
 
 MINIMAL = 'key_file = "k"\nroster_directory = "r"\nstate_directory = "/s"\ntoken = "0123456789abcdef"\n'
 

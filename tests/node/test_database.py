@@ -6,11 +6,11 @@ from contextlib import closing
 import pytest
 
 from peermean.errors import ConflictError
-from peermean.node import backup, store_format
-from peermean.node import database as database_module
-from peermean.node.backup import back_up_database
-from peermean.node.database import DATABASE_FILE_NAME, Database, quarantine_database
-from peermean.node.store_format import PAGE_SIZE, CorruptionError
+from peermean.storage import backup, store_format
+from peermean.storage import database as database_module
+from peermean.storage.backup import back_up_database
+from peermean.storage.database import DATABASE_FILE_NAME, Database, quarantine_database
+from peermean.storage.store_format import PAGE_SIZE, CorruptionError
 
 SECTOR_SIZE = 512
 

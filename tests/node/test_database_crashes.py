@@ -7,9 +7,9 @@ from contextlib import closing, suppress
 
 import pytest
 
-from peermean.node import database as database_module
-from peermean.node.database import DATABASE_FILE_NAME, Database
-from peermean.node.store_format import CorruptionError, StorageError
+from peermean.storage import database as database_module
+from peermean.storage.database import DATABASE_FILE_NAME, Database
+from peermean.storage.store_format import CorruptionError, StorageError
 
 VALUE_SIZES = (0, 400, 513, 4080, 9000)
 

@@ -8,7 +8,7 @@ import psutil
 import pytest
 
 from peermean.errors import UnavailableError
-from peermean.node.database import DATABASE_FILE_NAME
+from peermean.storage.database import DATABASE_FILE_NAME
 from peermean.testing.freight import generate_market
 from tests.node.support import (
     TIMEOUT_SECONDS,

@@ -9,11 +9,11 @@ import signal
 import pytest
 
 from peermean.errors import ConflictError
-from peermean.node import database as database_module
-from peermean.node import store as store_module
-from peermean.node.database import DATABASE_FILE_NAME, Database
-from peermean.node.store import NEW_MEMBER_KEY, Store, initialize_state_directory
-from peermean.node.store_format import CorruptionError, encode_empty_file, read_header, read_index
+from peermean.storage import database as database_module
+from peermean.storage import store as store_module
+from peermean.storage.database import DATABASE_FILE_NAME, Database
+from peermean.storage.store import NEW_MEMBER_KEY, Store, initialize_state_directory
+from peermean.storage.store_format import CorruptionError, encode_empty_file, read_header, read_index
 
 
 @contextlib.asynccontextmanager

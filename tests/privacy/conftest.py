@@ -2,12 +2,12 @@
 
 import pytest
 
-from peermean.graph import place_cheaters
-from peermean.protocol.contribution.messages import EntryRequest
-from peermean.protocol.engine import Engine
-from peermean.protocol.opening import Opening
-from peermean.protocol.opening.messages import LaneShare, ShareRequest, VertexShares
-from peermean.protocol.session import Session
+from peermean.protocol.dealing.structures import EntryRequest
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.phases.opening import Opening
+from peermean.protocol.phases.opening.messages import LaneShare, ShareRequest, VertexShares
+from peermean.testing.placement import place_cheaters
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation, create_members
 from tests.privacy.recording import Recording, call_on_first_message

@@ -8,18 +8,18 @@ from types import SimpleNamespace
 import msgspec
 
 from peermean.crypto.secret_sharing import interpolate_share
-from peermean.protocol.contribution.encryption import SEED_ROLE, SHARES_ROLE, decrypt_payload
-from peermean.protocol.contribution.items import (
+from peermean.protocol.core.frames import Direct, Gossip, Relayed, decode_frame
+from peermean.protocol.dealing.items import (
     SHARE_THRESHOLD,
     get_secret_point,
     get_share_hash,
     hash_payload,
 )
-from peermean.protocol.contribution.messages import Dealing, MaskOffer
-from peermean.protocol.contribution.scheme import PublicDealing, Scheme
-from peermean.protocol.frames import Direct, Gossip, Relayed, decode_frame
-from peermean.protocol.outcome import verify_outcome
-from peermean.protocol.session import decode_message
+from peermean.protocol.dealing.scheme import PublicDealing, Scheme
+from peermean.protocol.instance.state_machine import decode_message
+from peermean.protocol.phases.contribution.encryption import SEED_ROLE, SHARES_ROLE, decrypt_payload
+from peermean.protocol.phases.contribution.messages import Dealing, MaskOffer
+from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.statistics.layout import build_layout
 
 

@@ -10,7 +10,7 @@ import pytest
 from peermean.crypto.field import MODULUS, add_vectors, combine_vectors, encode_vector, subtract_vectors
 from peermean.crypto.fingerprint import FINGERPRINT_LENGTH
 from peermean.crypto.secret_sharing import interpolate_share
-from peermean.protocol.contribution.items import (
+from peermean.protocol.dealing.items import (
     INPUT_ITEM,
     SHARE_THRESHOLD,
     get_basis_points,

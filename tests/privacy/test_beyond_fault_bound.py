@@ -12,14 +12,14 @@ import pytest
 
 from peermean.crypto.field import add_vectors, combine_vectors, encode_vector
 from peermean.crypto.secret_sharing import compute_lagrange_weights
-from peermean.protocol.contribution import Contribution
-from peermean.protocol.contribution.builder import DealingBuilder
-from peermean.protocol.contribution.dealer import Dealer
-from peermean.protocol.contribution.holder import Holder
-from peermean.protocol.contribution.items import SHARE_THRESHOLD, get_basis_points
-from peermean.protocol.contribution.scheme import PublicDealing
-from peermean.protocol.engine import Engine
-from peermean.protocol.session import Session
+from peermean.protocol.dealing.builder import DealingBuilder
+from peermean.protocol.dealing.items import SHARE_THRESHOLD, get_basis_points
+from peermean.protocol.dealing.scheme import PublicDealing
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.phases.contribution import Contribution
+from peermean.protocol.phases.contribution.dealer import Dealer
+from peermean.protocol.phases.contribution.holder import Holder
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation, create_members
 

@@ -11,10 +11,10 @@ import pytest
 
 from peermean.crypto.field import encode_vector
 from peermean.errors import InvalidInputError
-from peermean.node.backup import back_up_database
-from peermean.node.database import DATABASE_FILE_NAME, Database
 from peermean.statistics.layout import build_layout
 from peermean.statistics.submission import Submission
+from peermean.storage.backup import back_up_database
+from peermean.storage.database import DATABASE_FILE_NAME, Database
 from tests.node.support import MEMBER_COUNT, TIMEOUT_SECONDS, run_cluster, wait_until
 
 LANE_COUNT = 4

@@ -8,10 +8,10 @@ from scipy import stats
 
 from benchmarks.textbook.simulation import SCENARIOS, generate_inputs, recover_input, run_simulation
 from peermean.crypto.field import MODULUS, combine_vectors
-from peermean.protocol.mixing.codec import decode_codes
-from peermean.protocol.mixing.messages import MixingState
-from peermean.protocol.mixing.recurrence import replay_columns
-from peermean.protocol.opening.assembler import list_opened_items
+from peermean.protocol.phases.mixing.codec import decode_codes
+from peermean.protocol.phases.mixing.messages import MixingState
+from peermean.protocol.phases.mixing.recurrence import replay_columns
+from peermean.protocol.phases.opening.assembler import list_opened_items
 from peermean.statistics.layout import BLINDING_GROUP
 
 

@@ -5,9 +5,9 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from peermean.crypto.hashing import compute_digest
-from peermean.protocol import spectrum
-from peermean.protocol.contribution.encryption import NONCE_SIZE, SEED_ROLE
-from peermean.protocol.contribution.messages import MaskChallenge, MaskOffer
+from peermean.protocol.manifest import spectrum
+from peermean.protocol.phases.contribution.encryption import NONCE_SIZE, SEED_ROLE
+from peermean.protocol.phases.contribution.messages import MaskChallenge, MaskOffer
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.privacy.recording import Recording, call_on_first_message

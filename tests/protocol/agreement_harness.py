@@ -10,9 +10,9 @@ from typing import Union
 import msgspec
 
 from peermean.crypto.hashing import compute_digest
-from peermean.identity import Identity
-from peermean.protocol.agreement import MESSAGE_TYPES, ManifestAgreement
-from peermean.protocol.certificates import (
+from peermean.membership.identity import Identity
+from peermean.membership.roster import Policy, create_local_roster
+from peermean.protocol.core.certificates import (
     RECEIPT_THRESHOLD,
     DealingCertificate,
     Entry,
@@ -22,9 +22,9 @@ from peermean.protocol.certificates import (
     compute_dealing_statement,
     compute_entry_statement,
 )
-from peermean.protocol.quorum import get_leader
-from peermean.protocol.step import PeerMemory, ProtocolViolationError
-from peermean.roster import Policy, create_local_roster
+from peermean.protocol.core.quorum import get_leader
+from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
+from peermean.protocol.phases.agreement import MESSAGE_TYPES, ManifestAgreement
 from tests.protocol.harness_context import HarnessContext
 
 SESSION_ID = bytes(range(32))

@@ -12,12 +12,14 @@ import numpy as np
 
 from peermean.crypto.field import sum_vectors
 from peermean.crypto.range_proof import Prover
-from peermean.identity import Identity
-from peermean.protocol import contribution, opening
-from peermean.protocol.certificates import verify_entry_certificate
-from peermean.protocol.manifest import build_manifest, get_lane_mask_centers
-from peermean.protocol.step import PeerMemory, ProtocolViolationError
-from peermean.roster import create_local_roster
+from peermean.membership.identity import Identity
+from peermean.membership.roster import create_local_roster
+from peermean.protocol.core.certificates import verify_entry_certificate
+from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
+from peermean.protocol.manifest.model import build_manifest, get_lane_mask_centers
+from peermean.protocol.phases import contribution, opening
+from peermean.protocol.phases.lane_opening.evidence import verify_lane_evidence
+from peermean.protocol.phases.lane_opening.phase import LaneOpening
 from peermean.statistics.layout import BLINDING_GROUP, PUBLIC_GROUP, build_layout
 from peermean.statistics.spec import decode_spec
 from peermean.testing.freight import generate_market
@@ -78,7 +80,7 @@ class Member(HarnessContext):
         contribution_class = network.contribution_classes.get(index, contribution.Contribution)
         self.contribution = contribution_class(self, lambda: self.report_ticks.append(network.now))
         self.opening = opening.Opening(self, self.opened_vertices.append)
-        self.lane_opening = opening.LaneOpening(self, partial(setattr, self, "lane_evidence"))
+        self.lane_opening = LaneOpening(self, partial(setattr, self, "lane_evidence"))
         self.steps = (*self.contribution.steps, self.opening, self.lane_opening)
         self.handlers = {key: handler for step in self.steps for key, handler in step.get_handlers().items()}
 
@@ -234,7 +236,7 @@ class Network:
         self.run_ticks(400)
 
     def verify_lane_evidence(self, evidence):
-        return opening.verify_lane_evidence(
+        return verify_lane_evidence(
             self.roster, SESSION_ID, self.layout, self.manifest, self.masked_sum, evidence
         )
 

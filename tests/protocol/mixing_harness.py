@@ -13,15 +13,15 @@ import msgspec
 import numpy as np
 
 from peermean.crypto.field import MODULUS
-from peermean.identity import Identity
-from peermean.protocol.audit.checks import get_auditor
-from peermean.protocol.mixing.blame import TRACING_VIEW_COUNT, Blame
-from peermean.protocol.mixing.codec import decode_codes, encode_codes
-from peermean.protocol.mixing.consensus import Mixing
-from peermean.protocol.mixing.messages import MESSAGE_TYPES, MixingState
-from peermean.protocol.mixing_schedule import MAX_CODE, plan_schedule
-from peermean.protocol.step import PeerMemory, ProtocolViolationError
-from peermean.roster import create_local_roster
+from peermean.membership.identity import Identity
+from peermean.membership.roster import create_local_roster
+from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
+from peermean.protocol.manifest.mixing_schedule import MAX_CODE, plan_schedule
+from peermean.protocol.phases.audit.checks import get_auditor
+from peermean.protocol.phases.blame.phase import TRACING_VIEW_COUNT, Blame
+from peermean.protocol.phases.mixing.codec import decode_codes, encode_codes
+from peermean.protocol.phases.mixing.messages import MESSAGE_TYPES, MixingState
+from peermean.protocol.phases.mixing.phase import Mixing
 from peermean.testing.cheaters._states import InterceptingMixing
 from tests.protocol.harness_context import HarnessContext
 

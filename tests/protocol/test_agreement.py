@@ -3,9 +3,9 @@
 import msgspec
 import pytest
 
-from peermean.protocol.agreement import verify_decision
-from peermean.protocol.agreement.validation import FIRST_REFUSAL_VIEW
-from peermean.protocol.step import ProtocolViolationError
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.phases.agreement import verify_decision
+from peermean.protocol.phases.agreement.validation import FIRST_REFUSAL_VIEW
 from tests.protocol.agreement_harness import SESSION_ID, Network, create_entry, get_dealing_digest
 
 
@@ -86,7 +86,7 @@ def test_member_with_a_slow_clock_is_awaited_for_a_bounded_time(report_ticks, is
 
 
 def test_coordinator_checks_no_signature_of_an_attested_certificate(monkeypatch):
-    monkeypatch.setattr("peermean.protocol.agreement.evidence.verify_entry_certificate", pytest.fail)
+    monkeypatch.setattr("peermean.protocol.phases.agreement.evidence.verify_entry_certificate", pytest.fail)
     network = Network().start()
     assert network.run_to_decision().counted == list(network.members)
 

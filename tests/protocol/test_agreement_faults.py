@@ -7,14 +7,15 @@ import numpy as np
 import pytest
 
 from peermean.crypto.multisignatures import aggregate_signatures
-from peermean.protocol.agreement import Consensus, ManifestAgreement, Subject
-from peermean.protocol.agreement.decision import compute_value_digest, compute_vote_statement
-from peermean.protocol.agreement.messages import Certificate, CertifiedValue, Evidence, Phase, Proposal
-from peermean.protocol.agreement.planning import select_lane_mask_issuers
-from peermean.protocol.agreement.proposer import Proposer
-from peermean.protocol.agreement.validation import COMMITTEE_COUNT
-from peermean.protocol.agreement.voter import Voter
-from peermean.protocol.manifest import (
+from peermean.protocol.consensus.decision import compute_value_digest, compute_vote_statement
+from peermean.protocol.consensus.messages import Certificate, CertifiedValue, Phase, Proposal
+from peermean.protocol.consensus.proposer import Proposer
+from peermean.protocol.consensus.views import SkipNotice, ViewNotice
+from peermean.protocol.consensus.voter import Voter
+from peermean.protocol.core.quorum import QuorumCertificate, encode_bitmap
+from peermean.protocol.manifest.encoding import encode_manifest
+from peermean.protocol.manifest.mixing_schedule import plan_schedule
+from peermean.protocol.manifest.model import (
     Accusation,
     Manifest,
     ManifestColumns,
@@ -23,10 +24,10 @@ from peermean.protocol.manifest import (
     build_manifest,
     get_lane_mask_candidates,
 )
-from peermean.protocol.manifest_encoding import encode_manifest
-from peermean.protocol.mixing_schedule import plan_schedule
-from peermean.protocol.quorum import QuorumCertificate, encode_bitmap
-from peermean.protocol.views import SkipNotice, ViewNotice
+from peermean.protocol.manifest.planning import select_lane_mask_issuers
+from peermean.protocol.phases.agreement import Consensus, ManifestAgreement, Subject
+from peermean.protocol.phases.agreement.messages import Evidence
+from peermean.protocol.phases.agreement.validation import COMMITTEE_COUNT
 from tests.protocol.agreement_harness import SESSION_ID, MemoryContext, Network, create_entry
 
 NO_EVIDENCE = msgspec.msgpack.encode(Evidence())

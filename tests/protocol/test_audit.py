@@ -10,14 +10,14 @@ from msgspec.structs import replace
 from peermean.cli.results import VerificationError, verify_result
 from peermean.crypto.field import MODULUS, encode_vector
 from peermean.crypto.multisignatures import aggregate_signatures
-from peermean.protocol.audit.checks import compute_table_digest, compute_vote_digest, decode_rows
-from peermean.protocol.audit.messages import ValueRequest
-from peermean.protocol.frames import Direct, decode_frame, encode
-from peermean.protocol.outcome import decode_outcome, render_result, verify_outcome
-from peermean.protocol.quorum import QuorumCertificate
-from peermean.protocol.session import decode_message
-from peermean.protocol.step import ProtocolViolationError
-from peermean.roster import save_roster
+from peermean.membership.roster import save_roster
+from peermean.protocol.core.frames import Direct, decode_frame, encode
+from peermean.protocol.core.quorum import QuorumCertificate
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.instance.state_machine import decode_message
+from peermean.protocol.phases.audit.checks import compute_table_digest, compute_vote_digest, decode_rows
+from peermean.protocol.phases.audit.messages import ValueRequest
+from peermean.protocol.sessions.outcome import decode_outcome, render_result, verify_outcome
 from peermean.testing.cheaters.corrupt_frames import corrupt_value
 from peermean.testing.cheaters.trials import get_first_leader
 from peermean.testing.scenario import FreightSession

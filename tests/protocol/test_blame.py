@@ -2,17 +2,17 @@ import msgspec
 import pytest
 
 from peermean.crypto.field import encode_vector
-from peermean.graph import place_cheaters
-from peermean.protocol.mixing.blame import Blame
-from peermean.protocol.mixing.distrust import (
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.phases.blame.phase import Blame
+from peermean.protocol.phases.mixing.distrust import (
     LIAR_SESSION_COUNT,
     add_distrusted_members,
     age_distrusted_members,
     get_distrust_limit,
 )
-from peermean.protocol.mixing.messages import Accusation, MixingState, StateOrigin, Trace, Verdict
-from peermean.protocol.mixing.streams import list_sources
-from peermean.protocol.step import ProtocolViolationError
+from peermean.protocol.phases.mixing.messages import Accusation, MixingState, StateOrigin, Trace, Verdict
+from peermean.protocol.phases.mixing.streams import list_sources
+from peermean.testing.placement import place_cheaters
 from tests.protocol.mixing_harness import Drifter, MixingNetwork, add_bias, create_alliance, create_cheater
 
 MEMBER_COUNT = 30

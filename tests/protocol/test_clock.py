@@ -4,14 +4,14 @@ from functools import partial
 
 import pytest
 
-from peermean.protocol.clock import (
+from peermean.protocol.core.frames import Probe, ProbeReply, decode_frame
+from peermean.protocol.liveness.clock import (
     ACTIVE_INTERVAL_SECONDS,
     DOWN_AFTER_ROUNDS,
     MAX_LOAD_LEVEL,
     STALLED_ROUND_SECONDS,
     LogicalClock,
 )
-from peermean.protocol.frames import Probe, ProbeReply, decode_frame
 from peermean.testing.simulator import Simulation
 
 NEIGHBORS = tuple(range(1, 9))

@@ -9,27 +9,31 @@ from msgspec.structs import replace
 
 from peermean.crypto.field import add_vectors, encode_vector
 from peermean.crypto.signatures import SIGNATURE_SIZE
-from peermean.graph import place_cheaters
-from peermean.protocol.certificates import compute_complaint_statement, verify_receipts
-from peermean.protocol.contribution.builder import DealingBuilder, derive_seeds
-from peermean.protocol.contribution.dealer import OFFER_TIMEOUT_TICKS, Dealer
-from peermean.protocol.contribution.encryption import SEED_ROLE, SHARES_ROLE, decrypt_payload, encrypt_payload
-from peermean.protocol.contribution.entry_sender import ESCALATION_TICKS
-from peermean.protocol.contribution.headers import compute_header_digests
-from peermean.protocol.contribution.messages import (
+from peermean.protocol.core.certificates import compute_complaint_statement, verify_receipts
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.dealing.builder import DealingBuilder, derive_seeds
+from peermean.protocol.dealing.headers import compute_header_digests
+from peermean.protocol.dealing.records import HeldMasks, OwnDealing, load_record
+from peermean.protocol.dealing.structures import EntryRequest, Excerpt
+from peermean.protocol.manifest.model import get_lane_mask_candidates
+from peermean.protocol.phases.contribution.dealer import OFFER_TIMEOUT_TICKS, Dealer
+from peermean.protocol.phases.contribution.encryption import (
+    SEED_ROLE,
+    SHARES_ROLE,
+    decrypt_payload,
+    encrypt_payload,
+)
+from peermean.protocol.phases.contribution.entry_sender import ESCALATION_TICKS
+from peermean.protocol.phases.contribution.messages import (
     Abstention,
     Dealing,
     DealingCertified,
     DealingReceipt,
     EntryReceipt,
-    EntryRequest,
-    Excerpt,
     MaskChallenge,
     MaskOffer,
 )
-from peermean.protocol.contribution.records import HeldMasks, OwnDealing, load_record
-from peermean.protocol.manifest import get_lane_mask_candidates
-from peermean.protocol.step import ProtocolViolationError
+from peermean.testing.placement import place_cheaters
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.privacy.recording import Recording

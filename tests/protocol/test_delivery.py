@@ -7,9 +7,7 @@ from blake3 import blake3
 from msgspec import Raw
 from msgspec.structs import replace
 
-from peermean.protocol import gossip
-from peermean.protocol.clock import PeerState
-from peermean.protocol.frames import (
+from peermean.protocol.core.frames import (
     Direct,
     Gossip,
     GossipOffer,
@@ -19,9 +17,11 @@ from peermean.protocol.frames import (
     decode_frame,
     encode,
 )
-from peermean.protocol.outbox import Outbox
-from peermean.protocol.relay import MAX_HOPS, MAX_RELAYED_BYTES, RETENTION_ROUNDS, Relay
-from peermean.protocol.step import PeerMemory, ProtocolViolationError
+from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
+from peermean.protocol.delivery import gossip
+from peermean.protocol.delivery.outbox import Outbox
+from peermean.protocol.delivery.relay import MAX_HOPS, MAX_RELAYED_BYTES, RETENTION_ROUNDS, Relay
+from peermean.protocol.liveness.clock import PeerState
 from peermean.testing.simulator import create_members
 
 MEMBER_COUNT = 200

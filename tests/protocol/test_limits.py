@@ -6,10 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.errors import LimitExceededError
-from peermean.protocol import registry, session_pool
-from peermean.protocol.frames import Close, Poll, Resend, encode
-from peermean.protocol.session import MAX_RESENDS_PER_PEER
-from peermean.protocol.session_context import SessionContext
+from peermean.protocol.core.frames import Close, Poll, Resend, encode
+from peermean.protocol.engine import instance_pool as session_pool
+from peermean.protocol.instance.context import SessionContext
+from peermean.protocol.instance.state_machine import MAX_RESENDS_PER_PEER
+from peermean.protocol.sessions import registry
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 

@@ -7,13 +7,14 @@ import msgspec
 import numpy as np
 import pytest
 
-from peermean.graph import generate_graph, place_cheaters
-from peermean.protocol.agreement.planning import plan_manifest
-from peermean.protocol.agreement.privacy import prune_entries, satisfies_privacy_rule
-from peermean.protocol.manifest import AbsenceCause, Accusation, Refusal, RefusalCause, build_manifest
-from peermean.protocol.manifest_encoding import decode_manifest, encode_manifest
-from peermean.protocol.quorum import encode_bitmap
-from peermean.protocol.step import ProtocolViolationError
+from peermean.membership.graph import generate_graph
+from peermean.protocol.core.quorum import encode_bitmap
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.manifest.encoding import decode_manifest, encode_manifest
+from peermean.protocol.manifest.model import AbsenceCause, Accusation, Refusal, RefusalCause, build_manifest
+from peermean.protocol.manifest.planning import plan_manifest
+from peermean.protocol.manifest.privacy_rule import prune_entries, satisfies_privacy_rule
+from peermean.testing.placement import place_cheaters
 from tests.protocol.agreement_harness import create_entry, create_members, get_dealing_digest
 
 MEMBER_COUNT = 40

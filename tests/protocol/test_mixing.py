@@ -2,13 +2,13 @@ from functools import partial
 
 import pytest
 
-from peermean.graph import place_cheaters
-from peermean.protocol.mixing.distrust import SILENT_SESSION_COUNT, STALLER_SESSION_COUNT
-from peermean.protocol.mixing.messages import MixingState, StallQuery, StreamRequest
-from peermean.protocol.mixing.streams import list_sources
-from peermean.protocol.mixing.subscriptions import MAX_REQUESTS_PER_STREAM, is_within_two_hops
-from peermean.protocol.mixing_schedule import MAX_ROUND_COUNT
-from peermean.protocol.step import ProtocolViolationError
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.manifest.mixing_schedule import MAX_ROUND_COUNT
+from peermean.protocol.phases.mixing.distrust import SILENT_SESSION_COUNT, STALLER_SESSION_COUNT
+from peermean.protocol.phases.mixing.messages import MixingState, StallQuery, StreamRequest
+from peermean.protocol.phases.mixing.streams import list_sources
+from peermean.protocol.phases.mixing.subscriptions import MAX_REQUESTS_PER_STREAM, is_within_two_hops
+from peermean.testing.placement import place_cheaters
 from tests.protocol.mixing_harness import (
     MixingNetwork,
     Staller,

@@ -8,10 +8,9 @@ import pytest
 import zstandard
 
 from peermean.crypto.field import MODULUS
-from peermean.graph import generate_graph
-from peermean.protocol.mixing.codec import decode_codes, encode_codes
-from peermean.protocol.mixing.recurrence import Recurrence, replay_columns, select_positions
-from peermean.protocol.mixing_schedule import (
+from peermean.membership.graph import generate_graph
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.manifest.mixing_schedule import (
     DAMPING_BITS,
     FRACTION_BITS,
     LIMB_BASE,
@@ -25,8 +24,9 @@ from peermean.protocol.mixing_schedule import (
     plan_schedule,
     verify_schedule,
 )
-from peermean.protocol.spectrum import compute_spectrum
-from peermean.protocol.step import ProtocolViolationError
+from peermean.protocol.manifest.spectrum import compute_spectrum
+from peermean.protocol.phases.mixing.codec import decode_codes, encode_codes
+from peermean.protocol.phases.mixing.recurrence import Recurrence, replay_columns, select_positions
 
 
 def create_graph(vertex_count, absent_share=0.0, degree=8, seed=0):

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from peermean.protocol.quorum import (
+from peermean.protocol.core.quorum import (
     QuorumCertificate,
     Vote,
     VoteCollector,
@@ -15,7 +15,7 @@ from peermean.protocol.quorum import (
     send_vote,
     verify_quorum,
 )
-from peermean.protocol.step import ProtocolViolationError
+from peermean.protocol.core.step import ProtocolViolationError
 from tests.protocol.agreement_harness import MemoryContext, Network, create_members
 
 DIGEST = bytes(32)

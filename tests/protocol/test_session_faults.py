@@ -2,7 +2,7 @@
 
 import pytest
 
-from peermean.graph import place_cheaters
+from peermean.testing.placement import place_cheaters
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 

@@ -2,12 +2,12 @@
 
 import pytest
 
-from peermean.protocol.agreement.messages import Proposal
-from peermean.protocol.agreement.voter import Voter
-from peermean.protocol.frames import Direct, Gossip, GossipOffer, decode_frame
-from peermean.protocol.quorum import Vote
-from peermean.protocol.session import decode_message
-from peermean.protocol.witness import Witness
+from peermean.protocol.consensus.messages import Proposal
+from peermean.protocol.consensus.voter import Voter
+from peermean.protocol.core.frames import Direct, Gossip, GossipOffer, decode_frame
+from peermean.protocol.core.quorum import Vote
+from peermean.protocol.instance.state_machine import decode_message
+from peermean.protocol.liveness.rollback_detector import Witness
 from peermean.testing.cheaters import get_engine_class
 from peermean.testing.cheaters.trials import get_first_leader, get_roster
 from peermean.testing.frame_recorder import FrameRecorder

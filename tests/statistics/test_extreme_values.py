@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from peermean.crypto.field import MODULUS
-from peermean.member import MAX_MEMBER_COUNT
+from peermean.membership.member import MAX_MEMBER_COUNT
 from peermean.statistics.layout import build_layout
 from peermean.statistics.validation import validate_spec
 from tests.statistics.support import compute_vector, create_spec, create_submissions, open_groups

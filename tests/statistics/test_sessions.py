@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from peermean.protocol.outcome import verify_outcome
+from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.statistics.curves import tabulate_curves
 from peermean.statistics.spec import Constraint, Objective, decode_spec
 from peermean.statistics.submission import create_extreme_submission

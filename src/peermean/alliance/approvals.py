@@ -7,9 +7,9 @@ import msgspec
 from peermean.alliance.drafts import review_draft
 from peermean.crypto.multisignatures import VoteKeys, aggregate_signatures
 from peermean.errors import ForbiddenError, InvalidInputError
-from peermean.identity import Identity
-from peermean.member import Member
-from peermean.roster import (
+from peermean.membership.identity import Identity
+from peermean.membership.member import Member
+from peermean.membership.roster import (
     Roster,
     RosterDocument,
     RosterDraft,

@@ -12,13 +12,13 @@ from typing import Literal
 import msgspec
 
 from peermean.alliance.member_directory import MemberDirectory, is_listed
+from peermean.api.config import NodeConfig
 from peermean.client import Client
 from peermean.errors import PeermeanError
-from peermean.identity import Identity
-from peermean.member import Member
+from peermean.membership.identity import Identity
+from peermean.membership.member import Member
+from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.network.probe import Prober, ProbeResult, ProbeStatus, RosterSummary
-from peermean.node.config import NodeConfig
-from peermean.roster import FAULT_BOUND, Roster
 
 MIN_FREE_BYTES = 256 * 2**20
 LOW_FREE_BYTES = 2 * 2**30

@@ -9,9 +9,9 @@ import msgspec
 
 from peermean.addresses import parse_address
 from peermean.errors import InvalidInputError
-from peermean.graph import get_max_independent_count
-from peermean.member import Member
-from peermean.roster import FAULT_BOUND, Policy, Roster, RosterDraft, verify_draft
+from peermean.membership.graph import get_max_independent_count
+from peermean.membership.member import Member
+from peermean.membership.roster import FAULT_BOUND, Policy, Roster, RosterDraft, verify_draft
 
 _WILDCARD_HOSTS = ("0.0.0.0", "::")
 

@@ -13,14 +13,14 @@ from pathlib import Path
 from peermean.addresses import parse_address
 from peermean.alliance.approvals import Approval, approve_draft
 from peermean.alliance.drafts import validate_public_address
+from peermean.api.config import CONFIG_FILE_NAME, NodeConfig, generate_token, load_config, save_config
 from peermean.documents import create_directory, load_document, save_document
 from peermean.errors import ConflictError, ForbiddenError, InvalidInputError
-from peermean.identity import Identity
-from peermean.member import Member
-from peermean.node.config import CONFIG_FILE_NAME, NodeConfig, generate_token, load_config, save_config
-from peermean.node.store import initialize_state_directory
-from peermean.roster import Roster, RosterDraft
-from peermean.roster_directory import install_roster, load_roster_directory
+from peermean.membership.identity import Identity
+from peermean.membership.member import Member
+from peermean.membership.roster import Roster, RosterDraft
+from peermean.membership.roster_directory import install_roster, load_roster_directory
+from peermean.storage.store import initialize_state_directory
 
 KEY_FILE_NAME = "member.key"
 

@@ -10,8 +10,8 @@ from typing import Annotated
 import msgspec
 import typer
 
+from peermean.api.config import CONFIG_FILE_NAME
 from peermean.errors import InvalidInputError
-from peermean.node.config import CONFIG_FILE_NAME
 
 DEFAULT_CONFIG_FILE = Path(CONFIG_FILE_NAME)
 

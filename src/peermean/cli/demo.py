@@ -15,7 +15,7 @@ import typer
 from peermean.cli.common import print_table
 from peermean.cli.progress import show_activity
 from peermean.errors import PeermeanError
-from peermean.roster import Policy
+from peermean.membership.roster import Policy
 from peermean.statistics.results import LaneResult, SessionResult
 from peermean.testing.cluster import Cluster, create_cluster
 from peermean.testing.cluster_plan import create_plan

@@ -6,11 +6,11 @@ from typing import Annotated
 import typer
 
 from peermean.alliance.member_directory import MemberDirectory, create_member
+from peermean.api.config import DEFAULT_API_ADDRESS
 from peermean.cli.common import DEFAULT_CONFIG_FILE, ConfigOption, JsonOption, print_json
 from peermean.documents import save_document
 from peermean.errors import InvalidInputError
-from peermean.member import Member
-from peermean.node.config import DEFAULT_API_ADDRESS
+from peermean.membership.member import Member
 
 app = typer.Typer(no_args_is_help=True, help="Request a change of your own roster record.")
 

@@ -6,6 +6,7 @@ from typing import Annotated
 
 import typer
 
+from peermean.api.config import load_config
 from peermean.cli.common import (
     DEFAULT_CONFIG_FILE,
     ConfigOption,
@@ -16,7 +17,6 @@ from peermean.cli.common import (
 )
 from peermean.client import Client
 from peermean.errors import ConflictError, InvalidInputError, UnavailableError
-from peermean.node.config import load_config
 from peermean.node.openapi import build_openapi_document
 
 app = typer.Typer(no_args_is_help=True, help="Run and inspect your node.")
@@ -84,8 +84,8 @@ def back_up_store(
     config_file: ConfigOption = DEFAULT_CONFIG_FILE,
 ) -> None:
     """Copy the store, also while the node runs. The copy is as confidential as your costs."""
-    from peermean.node.backup import back_up_database
-    from peermean.node.store_format import StorageError
+    from peermean.storage.backup import back_up_database
+    from peermean.storage.store_format import StorageError
 
     state_directory = load_config(config_file).state_directory
     if output_file.exists():

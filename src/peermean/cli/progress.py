@@ -3,9 +3,9 @@
 import time
 from contextlib import AbstractContextManager
 
+from peermean.api.documents import SessionInfo
 from peermean.cli.common import escape_text
 from peermean.client import Client, WaitTimeoutError
-from peermean.node.documents import SessionInfo
 from peermean.protocol.status import PHASES
 
 _REFRESH_SECONDS = 0.25

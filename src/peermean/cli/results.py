@@ -25,7 +25,7 @@ from peermean.errors import InvalidInputError, PeermeanError
 from peermean.files.results import export_result, tabulate_lanes
 
 if TYPE_CHECKING:
-    from peermean.roster import Roster
+    from peermean.membership.roster import Roster
 
 _BOUND_SUFFIXES = ("_influence", "_lower", "_upper", "_tolerance")
 
@@ -82,7 +82,7 @@ def verify_result(
     as_json: JsonOption = False,
 ) -> None:
     """Check an outcome's certificates offline. It needs no node and no key."""
-    from peermean.protocol.outcome import render_result
+    from peermean.protocol.sessions.outcome import render_result
 
     outcome = read_file(outcome_file)
     roster, refusal = _verify_outcome(outcome, roster_path)
@@ -148,10 +148,10 @@ def _print_result(document: Mapping[str, Any]) -> None:
 
 def _verify_outcome(outcome: bytes, roster_path: Path) -> tuple["Roster", str | None]:
     """Return the roster version that certifies `outcome`, and the reason if the session was refused."""
-    from peermean.protocol.outcome import verify_outcome
-    from peermean.protocol.step import ProtocolViolationError
-    from peermean.roster import load_roster
-    from peermean.roster_directory import load_roster_directory
+    from peermean.membership.roster import load_roster
+    from peermean.membership.roster_directory import load_roster_directory
+    from peermean.protocol.core.step import ProtocolViolationError
+    from peermean.protocol.sessions.outcome import verify_outcome
 
     rosters = load_roster_directory(roster_path) if roster_path.is_dir() else [load_roster(roster_path)]
     if not rosters:

@@ -18,13 +18,13 @@ from peermean.alliance.drafts import (
     review_draft,
 )
 from peermean.alliance.member_directory import MemberDirectory
+from peermean.api.config import load_config
 from peermean.cli.common import DEFAULT_CONFIG_FILE, ConfigOption, JsonOption, print_json, print_table
 from peermean.documents import load_document, save_document
 from peermean.errors import NotFoundError
-from peermean.member import Member
-from peermean.node.config import load_config
-from peermean.roster import Policy, Roster, RosterDraft, load_roster, save_roster
-from peermean.roster_directory import get_roster_path, load_roster_directory
+from peermean.membership.member import Member
+from peermean.membership.roster import Policy, Roster, RosterDraft, load_roster, save_roster
+from peermean.membership.roster_directory import get_roster_path, load_roster_directory
 
 app = typer.Typer(no_args_is_help=True, help="Form the alliance and change its roster.")
 

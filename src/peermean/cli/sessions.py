@@ -10,6 +10,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 import typer
 
+from peermean.api.documents import SessionInfo
 from peermean.cli.common import (
     DEFAULT_CONFIG_FILE,
     ConfigOption,
@@ -24,7 +25,6 @@ from peermean.client import Client, check_not_refused, read_file
 from peermean.errors import InvalidInputError, NotFoundError
 from peermean.files.options import ReadOptions, get_option_descriptions, parse_read_options
 from peermean.files.previews import SubmissionPreview
-from peermean.node.documents import SessionInfo
 
 SESSION_ID_LENGTH = 64
 SHORT_ID_LENGTH = 12

@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 
 from peermean.addresses import parse_address
-from peermean.member import Member
+from peermean.membership.member import Member
 from peermean.network.link import Link
 from peermean.network.peer import PeerEnvironment
 from peermean.network.tls import LINK_PROTOCOL, PROBE_PROTOCOL, Authenticator

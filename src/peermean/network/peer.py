@@ -13,7 +13,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from peermean.addresses import parse_address
-from peermean.member import Member
+from peermean.membership.member import Member
 from peermean.network.framing import HEADER
 from peermean.network.limits import MAX_FRAME_SIZE, TransportLimits
 from peermean.network.link import Link, TransportCounters

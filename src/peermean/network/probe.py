@@ -9,8 +9,8 @@ import msgspec
 
 from peermean.addresses import parse_address
 from peermean.crypto.tls_certificates import compute_subject_name
-from peermean.identity import Identity
-from peermean.member import Member
+from peermean.membership.identity import Identity
+from peermean.membership.member import Member
 from peermean.network.framing import HEADER
 from peermean.network.tls import PROBE_NAME_PREFIX, PROBE_PROTOCOL, create_client_context, get_certificate
 

@@ -14,8 +14,8 @@ from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from peermean.crypto.tls_certificates import compute_subject_name, encode_certificate, extract_public_key
-from peermean.identity import Identity
-from peermean.member import Member
+from peermean.membership.identity import Identity
+from peermean.membership.member import Member
 
 LINK_PROTOCOL = "peermean/1"
 PROBE_PROTOCOL = "peermean-probe/1"

@@ -15,15 +15,15 @@ from collections.abc import Callable, Iterable
 import msgspec
 
 from peermean.crypto.tls_certificates import compute_subject_name
-from peermean.identity import Identity
-from peermean.member import Member
+from peermean.membership.identity import Identity
+from peermean.membership.member import Member
+from peermean.membership.roster import Roster
 from peermean.network.limits import TransportLimits, reserve_descriptors
 from peermean.network.link import Link
 from peermean.network.listener import Listener
 from peermean.network.peer import Peer, PeerEnvironment
 from peermean.network.probe import RosterSummary
 from peermean.network.tls import Authenticator, create_client_context
-from peermean.roster import Roster
 
 SHUTDOWN_TIMEOUT_SECONDS = 0.5
 

@@ -9,14 +9,7 @@ import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
-from peermean.errors import InvalidInputError, LimitExceededError
-from peermean.files.export import MEDIA_TYPES
-from peermean.files.options import parse_read_options
-from peermean.files.results import export_result
-from peermean.files.submissions import describe_submission, preview_submission
-from peermean.files.templates import export_template
-from peermean.node.dashboard.routes import mount_dashboard
-from peermean.node.documents import (
+from peermean.api.documents import (
     SUBMISSION_MEDIA_TYPE,
     CreatedSession,
     ReportQuery,
@@ -27,6 +20,13 @@ from peermean.node.documents import (
     SubmissionQuery,
     TemplateQuery,
 )
+from peermean.errors import InvalidInputError, LimitExceededError
+from peermean.files.export import MEDIA_TYPES
+from peermean.files.options import parse_read_options
+from peermean.files.results import export_result
+from peermean.files.submissions import describe_submission, preview_submission
+from peermean.files.templates import export_template
+from peermean.node.dashboard.routes import mount_dashboard
 from peermean.node.metrics import render_metrics
 from peermean.node.middleware import create_authentication, translate_errors
 from peermean.node.node import SOFTWARE_VERSION, Node

@@ -13,10 +13,10 @@ from pathlib import Path
 
 import msgspec
 
+from peermean.api.config import NodeConfig, RecurringSession, StandingSubmission
+from peermean.api.documents import SessionInfo
 from peermean.errors import InvalidInputError, PeermeanError
 from peermean.files.options import parse_read_options
-from peermean.node.config import NodeConfig, RecurringSession, StandingSubmission
-from peermean.node.documents import SessionInfo
 from peermean.node.sessions import SessionService
 from peermean.statistics.spec import decode_spec
 

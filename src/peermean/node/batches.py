@@ -10,9 +10,9 @@ from typing import Annotated
 
 import msgspec
 
+from peermean.membership.roster import Roster
 from peermean.network.limits import MAX_FRAME_SIZE
-from peermean.protocol.frames import encode
-from peermean.roster import Roster
+from peermean.protocol.core.frames import encode
 
 ROSTER_TAG_SIZE = 4
 MAX_BATCH_FRAME_COUNT = 1024

@@ -12,17 +12,17 @@ import logging
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
-from peermean.identity import Identity
-from peermean.member import Member
+from peermean.membership.identity import Identity
+from peermean.membership.member import Member
+from peermean.membership.roster import Roster
 from peermean.network.transport import Transport
 from peermean.node.batches import Batch, Batcher, decode_batch, get_roster_tag
 from peermean.node.host import NodeHost
 from peermean.node.scheduler import Scheduler
-from peermean.node.store import NEW_MEMBER_KEY, Store
-from peermean.protocol.engine import Engine
-from peermean.protocol.frames import encode
-from peermean.protocol.witness import GENESIS_RECORDS
-from peermean.roster import Roster
+from peermean.protocol.core.frames import encode
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
+from peermean.storage.store import NEW_MEMBER_KEY, Store
 
 STARTED_KEY = "node/started"
 """Present in the namespace of each version that has run on this disk."""

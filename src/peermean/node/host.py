@@ -9,10 +9,10 @@ import os
 import time
 from collections.abc import Callable
 
+from peermean.membership.roster import Roster
 from peermean.node.scheduler import Scheduler
-from peermean.node.store import Store
-from peermean.protocol.host import LOCK_PREFIX
-from peermean.roster import Roster
+from peermean.protocol.core.host import LOCK_PREFIX
+from peermean.storage.store import Store
 
 _TIMER_RESOLUTION_SECONDS = 0.0015  # libuv truncates the clock, and rounds the delay, to milliseconds.
 

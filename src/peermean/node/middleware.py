@@ -7,9 +7,9 @@ from http import HTTPStatus
 from aiohttp import web
 from aiohttp.typedefs import Handler, Middleware
 
+from peermean.api.documents import ERROR_STATUSES
 from peermean.errors import PeermeanError
-from peermean.node.documents import ERROR_STATUSES
-from peermean.node.store_format import StorageError
+from peermean.storage.store_format import StorageError
 
 _PUBLIC_PATHS = ("/", "/health")
 _PUBLIC_PREFIX = "/dashboard/"

@@ -6,18 +6,18 @@ from collections import Counter
 from collections.abc import Callable
 from importlib.metadata import version
 
-from peermean.identity import Identity
+from peermean.api.config import NodeConfig
+from peermean.api.documents import Health, NodeInfo, RosterInfo
+from peermean.membership.identity import Identity
 from peermean.node.automation import Automation
-from peermean.node.config import NodeConfig
-from peermean.node.database import Database
-from peermean.node.documents import Health, NodeInfo, RosterInfo
 from peermean.node.engines import EngineGroup
 from peermean.node.memory import SessionReclaimer
 from peermean.node.roster_watcher import RosterWatcher
 from peermean.node.sessions import SessionService
-from peermean.node.store import Store
-from peermean.node.store_format import CorruptionError
-from peermean.protocol.engine import Engine
+from peermean.protocol.engine.engine import Engine
+from peermean.storage.database import Database
+from peermean.storage.store import Store
+from peermean.storage.store_format import CorruptionError
 
 MAINTENANCE_INTERVAL_SECONDS = 2.0
 SOFTWARE_VERSION = version("peermean")

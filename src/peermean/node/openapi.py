@@ -6,10 +6,10 @@ from typing import Any
 
 import msgspec
 
+from peermean.api import documents
 from peermean.files.export import MEDIA_TYPES
 from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
-from peermean.node import documents
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import SessionSpec
 

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from peermean.node.documents import MemberRecord, ParticipationReport, SessionInfo
+from peermean.api.documents import MemberRecord, ParticipationReport, SessionInfo
 from peermean.node.sessions import SessionService
 
 PERSISTENT_ABSENCE_COUNT = 3

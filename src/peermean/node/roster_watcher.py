@@ -4,8 +4,8 @@ import logging
 from pathlib import Path
 
 from peermean.errors import PeermeanError
-from peermean.roster import Roster, load_roster, verify_succession
-from peermean.roster_directory import list_roster_paths
+from peermean.membership.roster import Roster, load_roster, verify_succession
+from peermean.membership.roster_directory import list_roster_paths
 
 logger = logging.getLogger(__name__)
 

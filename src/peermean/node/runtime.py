@@ -14,17 +14,17 @@ import uvloop
 from aiohttp import web
 
 from peermean.addresses import parse_address
+from peermean.api.config import NodeConfig
 from peermean.errors import InvalidInputError, UnavailableError
-from peermean.identity import Identity
+from peermean.membership.identity import Identity
 from peermean.node.api import create_application
-from peermean.node.config import NodeConfig
-from peermean.node.database import Database, quarantine_database
 from peermean.node.logs import configure_logging
 from peermean.node.memory import configure_allocator, configure_garbage_collector
 from peermean.node.node import MAINTENANCE_INTERVAL_SECONDS, Node
 from peermean.node.roster_watcher import RosterWatcher
-from peermean.node.store_format import CorruptionError, StorageError
-from peermean.protocol.engine import Engine
+from peermean.protocol.engine.engine import Engine
+from peermean.storage.database import Database, quarantine_database
+from peermean.storage.store_format import CorruptionError, StorageError
 
 API_SHUTDOWN_TIMEOUT_SECONDS = 1.0
 

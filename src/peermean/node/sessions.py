@@ -6,17 +6,17 @@ from typing import TypeVar
 
 import msgspec
 
+from peermean.api.documents import SessionInfo, SubmissionReceipt
 from peermean.errors import ConflictError, ForbiddenError, NotFoundError, UnavailableError
 from peermean.files.options import ReadOptions
 from peermean.files.plain import read_plain_submission
 from peermean.files.submissions import read_submission
-from peermean.node.documents import SessionInfo, SubmissionReceipt
 from peermean.node.engines import EngineGroup, RosterEngine
-from peermean.node.store import Store
-from peermean.protocol.outcome import render_result
+from peermean.protocol.sessions.outcome import render_result
 from peermean.protocol.status import SessionStatus
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
+from peermean.storage.store import Store
 
 ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 120
 MAX_INLINE_FILE_BYTES = 100_000

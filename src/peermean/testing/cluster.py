@@ -21,11 +21,11 @@ from pathlib import Path
 
 import psutil
 
+from peermean.api.config import CONFIG_FILE_NAME, NodeConfig, save_config
 from peermean.errors import ConflictError, NotFoundError, UnavailableError
-from peermean.node.config import CONFIG_FILE_NAME, NodeConfig, save_config
-from peermean.node.store import initialize_state_directory
-from peermean.roster import FAULT_BOUND
-from peermean.roster_directory import install_roster
+from peermean.membership.roster import FAULT_BOUND
+from peermean.membership.roster_directory import install_roster
+from peermean.storage.store import initialize_state_directory
 from peermean.testing.cluster_nodes import CLUSTER_FILE_NAME, ClusterNode, load_nodes, save_nodes
 from peermean.testing.cluster_plan import ClusterPlan
 

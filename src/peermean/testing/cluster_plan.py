@@ -17,9 +17,9 @@ import msgspec
 
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError, UnavailableError
-from peermean.graph import place_cheaters
-from peermean.identity import Identity
-from peermean.roster import Policy, Roster, create_local_roster
+from peermean.membership.identity import Identity
+from peermean.membership.roster import Policy, Roster, create_local_roster
+from peermean.testing.placement import place_cheaters
 
 LOOPBACK_HOST = "127.0.0.1"
 PORTS_PER_NODE = 2

@@ -13,7 +13,6 @@ from typing import Any
 
 from blake3 import blake3
 
-from peermean.graph import place_cheaters
 from peermean.testing.cheaters import STRATEGIES, get_engine_class
 from peermean.testing.fault_schedule import (
     DISK_FAULT_KINDS,
@@ -25,6 +24,7 @@ from peermean.testing.fault_schedule import (
 from peermean.testing.frame_recorder import FrameRecorder
 from peermean.testing.freight import Market, generate_market
 from peermean.testing.history import History, Violation
+from peermean.testing.placement import place_cheaters
 from peermean.testing.simulated_client import SimulatedClient, create_spec
 from peermean.testing.simulator import Simulation, SimulationTimeoutError, create_members
 

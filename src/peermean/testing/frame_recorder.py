@@ -2,12 +2,12 @@
 
 import msgspec
 
-from peermean.protocol.agreement.decision import compute_value_digest, compute_vote_statement
-from peermean.protocol.agreement.messages import Phase, Proposal
-from peermean.protocol.contribution.messages import Dealing
-from peermean.protocol.frames import Direct, Gossip, Relayed, decode_frame, encode
-from peermean.protocol.quorum import Vote
-from peermean.protocol.step import ProtocolViolationError
+from peermean.protocol.consensus.decision import compute_value_digest, compute_vote_statement
+from peermean.protocol.consensus.messages import Phase, Proposal
+from peermean.protocol.core.frames import Direct, Gossip, Relayed, decode_frame, encode
+from peermean.protocol.core.quorum import Vote
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.phases.contribution.messages import Dealing
 from peermean.testing.history import History
 
 _RecordedMessage = Proposal | Vote | Dealing

@@ -13,9 +13,9 @@ from typing import Any
 import msgspec
 from msgspec import inspect
 
-from peermean.protocol.frames import Direct, Frame, Gossip, Relayed, decode_frame
-from peermean.protocol.relay import MAX_HOPS
-from peermean.protocol.session import MESSAGE_TYPES
+from peermean.protocol.core.frames import Direct, Frame, Gossip, Relayed, decode_frame
+from peermean.protocol.delivery.relay import MAX_HOPS
+from peermean.protocol.instance.state_machine import MESSAGE_TYPES
 from peermean.statistics.spec import Constraint, Objective
 from peermean.testing.cheaters.corrupt_frames import EXTREME_INTEGERS, corrupt_value
 from peermean.testing.freight import MAX_VOLUME

@@ -32,8 +32,8 @@ from typing import Any, Literal, NamedTuple
 
 import numpy as np
 
+from peermean.membership.roster import Roster
 from peermean.protocol.status import FINAL_STATUSES
-from peermean.roster import Roster
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission, create_extreme_submission
 from peermean.testing.lane_checks import Failure, PublishedLanes

@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from peermean.roster import FAULT_BOUND, Roster
+from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.statistics.spec import BooleanArray, FloatArray, SessionSpec
 from peermean.testing.reference import Rows, compute_statistics, count_contributors
 

@@ -19,11 +19,11 @@ import sys
 from pathlib import Path
 from typing import NoReturn
 
+from peermean.api.config import load_config
 from peermean.errors import PeermeanError
-from peermean.node.config import load_config
 from peermean.node.roster_watcher import RosterWatcher
 from peermean.node.runtime import run_node
-from peermean.protocol.engine import Engine
+from peermean.protocol.engine.engine import Engine
 from peermean.testing.cluster import disable_wakeup_preemption
 from peermean.testing.cluster_nodes import ClusterNode, load_nodes
 
@@ -38,7 +38,7 @@ PRELOADED_MODULES = (
 
 ENGINE_VARIABLE = "PEERMEAN_TEST_ENGINE"
 """Names another class for the honest nodes, so that benchmarks can compare designs."""
-DEFAULT_ENGINE = "peermean.protocol.engine:Engine"
+DEFAULT_ENGINE = "peermean.protocol.engine.engine:Engine"
 
 logger = logging.getLogger(__name__)
 

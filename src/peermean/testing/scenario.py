@@ -4,7 +4,7 @@ import json
 from collections.abc import Collection, Iterable
 from typing import Any
 
-from peermean.protocol.outcome import verify_outcome
+from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import decode_spec
 from peermean.testing.freight import generate_market

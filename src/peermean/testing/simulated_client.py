@@ -6,7 +6,7 @@ from functools import partial
 from typing import Any
 
 from peermean.errors import ConflictError, NotFoundError, PeermeanError, UnavailableError
-from peermean.protocol.outcome import render_result, verify_outcome
+from peermean.protocol.sessions.outcome import render_result, verify_outcome
 from peermean.statistics.spec import SessionSpec, decode_spec
 from peermean.statistics.submission import Submission
 from peermean.testing.freight import Market

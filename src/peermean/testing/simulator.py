@@ -13,11 +13,11 @@ from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 from functools import lru_cache, partial
 
-from peermean.identity import Identity
-from peermean.protocol.engine import Engine
-from peermean.protocol.outcome import compute_result
-from peermean.protocol.witness import GENESIS_RECORDS
-from peermean.roster import Policy, Roster, create_local_roster
+from peermean.membership.identity import Identity
+from peermean.membership.roster import Policy, Roster, create_local_roster
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
+from peermean.protocol.sessions.outcome import compute_result
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission

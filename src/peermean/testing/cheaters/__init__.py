@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING
 from peermean.errors import InvalidInputError
 
 if TYPE_CHECKING:
-    from peermean.protocol.engine import Engine
+    from peermean.protocol.engine.engine import Engine
 
 STRATEGIES = (
     "silent",

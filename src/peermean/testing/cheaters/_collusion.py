@@ -7,22 +7,17 @@ greeting arrives before any other message of the session.
 from functools import cached_property
 from typing import cast
 
-from peermean.protocol.certificates import Entry, compute_dealing_statement, compute_entry_statement
-from peermean.protocol.contribution import Contribution
-from peermean.protocol.contribution.entries import compute_used_digest
-from peermean.protocol.contribution.holder import Holder
-from peermean.protocol.contribution.messages import (
-    Dealing,
-    DealingReceipt,
-    EntryReceipt,
-    EntryRequest,
-    Excerpt,
-)
-from peermean.protocol.contribution.scheme import PublicDealing
-from peermean.protocol.mixing.messages import StallReply
-from peermean.protocol.session import Session
-from peermean.protocol.session_context import SessionContext
-from peermean.protocol.step import Context, Message
+from peermean.protocol.core.certificates import Entry, compute_dealing_statement, compute_entry_statement
+from peermean.protocol.core.step import Context, Message
+from peermean.protocol.dealing.entries import compute_used_digest
+from peermean.protocol.dealing.scheme import PublicDealing
+from peermean.protocol.dealing.structures import EntryRequest, Excerpt
+from peermean.protocol.instance.context import SessionContext
+from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.phases.contribution import Contribution
+from peermean.protocol.phases.contribution.holder import Holder
+from peermean.protocol.phases.contribution.messages import Dealing, DealingReceipt, EntryReceipt
+from peermean.protocol.phases.mixing.messages import StallReply
 
 GREETING = StallReply(vertex=-1, round_index=-1)
 

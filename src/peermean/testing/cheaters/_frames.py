@@ -3,10 +3,10 @@
 from collections.abc import Callable
 from typing import Any, cast
 
-from peermean.identity import Identity
-from peermean.protocol.engine import Engine
-from peermean.protocol.host import Host
-from peermean.roster import Roster
+from peermean.membership.identity import Identity
+from peermean.membership.roster import Roster
+from peermean.protocol.core.host import Host
+from peermean.protocol.engine.engine import Engine
 
 
 class _InterceptedHost:

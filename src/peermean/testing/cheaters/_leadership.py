@@ -5,13 +5,13 @@ from collections.abc import Collection
 import numpy as np
 
 from peermean.crypto.field import FieldVector
-from peermean.protocol.agreement import Consensus, ManifestAgreement
-from peermean.protocol.agreement.planning import select_lane_mask_issuers
-from peermean.protocol.agreement.proposer import Proposer
-from peermean.protocol.audit.auditor import Auditor
-from peermean.protocol.manifest import Accusation, Manifest, build_manifest
-from peermean.protocol.mixing_schedule import plan_schedule
-from peermean.protocol.step import Context
+from peermean.protocol.consensus.proposer import Proposer
+from peermean.protocol.core.step import Context
+from peermean.protocol.manifest.mixing_schedule import plan_schedule
+from peermean.protocol.manifest.model import Accusation, Manifest, build_manifest
+from peermean.protocol.manifest.planning import select_lane_mask_issuers
+from peermean.protocol.phases.agreement import Consensus, ManifestAgreement
+from peermean.protocol.phases.audit.auditor import Auditor
 
 
 def create_agreement_class(proposer_class: type[Proposer[Manifest]]) -> type[ManifestAgreement]:

@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from peermean.protocol.mixing.codec import decode_codes, encode_codes
-from peermean.protocol.mixing.consensus import Mixing
-from peermean.protocol.mixing.messages import MixingState
+from peermean.protocol.phases.mixing.codec import decode_codes, encode_codes
+from peermean.protocol.phases.mixing.messages import MixingState
+from peermean.protocol.phases.mixing.phase import Mixing
 
 
 class InterceptingMixing(Mixing):

@@ -3,7 +3,7 @@
 import numpy as np
 
 from peermean.crypto.field import FieldVector, add_vectors, encode_vector
-from peermean.protocol.contribution.items import Payload, expand_payload
+from peermean.protocol.dealing.items import Payload, expand_payload
 
 OFFSET = 1_000_000
 

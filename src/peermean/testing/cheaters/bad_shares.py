@@ -12,13 +12,13 @@ from typing import cast
 
 from msgspec.structs import replace
 
-from peermean.protocol.certificates import RECEIPT_THRESHOLD
-from peermean.protocol.contribution.builder import DealingBuilder, Sharing
-from peermean.protocol.contribution.dealer import Dealer
-from peermean.protocol.contribution.items import INPUT_ITEM
-from peermean.protocol.engine import Engine
-from peermean.protocol.opening import Opening
-from peermean.protocol.opening.messages import DealingShares, VertexShares
+from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
+from peermean.protocol.dealing.builder import DealingBuilder, Sharing
+from peermean.protocol.dealing.items import INPUT_ITEM
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.phases.contribution.dealer import Dealer
+from peermean.protocol.phases.opening import Opening
+from peermean.protocol.phases.opening.messages import DealingShares, VertexShares
 from peermean.statistics.submission import Submission
 from peermean.testing.cheaters._collusion import ColludingContribution, ColludingSession, get_accomplices
 from peermean.testing.cheaters._vectors import add_offset_to_payload

@@ -8,9 +8,9 @@ from typing import Any
 
 import msgspec
 
-from peermean.identity import Identity
-from peermean.protocol.host import Host
-from peermean.roster import Roster
+from peermean.membership.identity import Identity
+from peermean.membership.roster import Roster
+from peermean.protocol.core.host import Host
 from peermean.testing.cheaters._frames import InterceptingEngine
 
 CORRUPTED_SHARE = 0.2

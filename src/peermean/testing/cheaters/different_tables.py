@@ -8,11 +8,11 @@ open the cheater's value, which contradicts the row.
 """
 
 from peermean.crypto.field import FieldVector, add_vectors, encode_vector, subtract_vectors, sum_vectors
-from peermean.protocol.audit.checks import CandidateCheck, Rows
-from peermean.protocol.audit.messages import Table
-from peermean.protocol.engine import Engine
-from peermean.protocol.session import Session
-from peermean.protocol.step import Message
+from peermean.protocol.core.step import Message
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.phases.audit.checks import CandidateCheck, Rows
+from peermean.protocol.phases.audit.messages import Table
 from peermean.testing.cheaters._leadership import EagerAuditor
 from peermean.testing.cheaters._vectors import add_offset
 

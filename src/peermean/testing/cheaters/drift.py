@@ -4,9 +4,9 @@ Defense: the audit rejects the mixed sum and adds the values directly. Blame fin
 neighbors recompute its states in later sessions.
 """
 
-from peermean.protocol.engine import Engine
-from peermean.protocol.mixing.messages import MixingState
-from peermean.protocol.session import Session
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.phases.mixing.messages import MixingState
 from peermean.testing.cheaters._states import BiasedMixing
 
 BIAS = 3

@@ -5,10 +5,10 @@ The next auditor takes over.
 """
 
 from peermean.crypto.field import FieldVector, encode_vector
-from peermean.protocol.audit.checks import CandidateCheck
-from peermean.protocol.audit.messages import Candidate
-from peermean.protocol.engine import Engine
-from peermean.protocol.session import Session
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.phases.audit.checks import CandidateCheck
+from peermean.protocol.phases.audit.messages import Candidate
 from peermean.testing.cheaters._leadership import EagerAuditor
 from peermean.testing.cheaters._vectors import add_offset
 

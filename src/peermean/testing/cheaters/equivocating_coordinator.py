@@ -6,12 +6,12 @@ Defense: a member votes once per view, and any two quorums share an honest membe
 proposals reports the coordinator.
 """
 
-from peermean.protocol.agreement.messages import Proposal
-from peermean.protocol.agreement.proposer import Proposer
-from peermean.protocol.engine import Engine
-from peermean.protocol.manifest import Manifest
-from peermean.protocol.manifest_encoding import encode_manifest
-from peermean.protocol.session import Session
+from peermean.protocol.consensus.messages import Proposal
+from peermean.protocol.consensus.proposer import Proposer
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.manifest.encoding import encode_manifest
+from peermean.protocol.manifest.model import Manifest
 from peermean.testing.cheaters._leadership import choose_victim, create_agreement_class, omit_entries
 
 

@@ -9,15 +9,15 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from peermean.protocol.contribution import Contribution
-from peermean.protocol.contribution.builder import DealingBuilder, Sharing
-from peermean.protocol.contribution.dealer import Dealer
-from peermean.protocol.contribution.items import INPUT_ITEM
-from peermean.protocol.contribution.records import OwnDealing, load_record
-from peermean.protocol.engine import Engine
-from peermean.protocol.opening import Opening
-from peermean.protocol.opening.messages import Share, VertexShares
-from peermean.protocol.session import Session
+from peermean.protocol.dealing.builder import DealingBuilder, Sharing
+from peermean.protocol.dealing.items import INPUT_ITEM
+from peermean.protocol.dealing.records import OwnDealing, load_record
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.phases.contribution import Contribution
+from peermean.protocol.phases.contribution.dealer import Dealer
+from peermean.protocol.phases.opening import Opening
+from peermean.protocol.phases.opening.messages import Share, VertexShares
 from peermean.testing.cheaters._vectors import add_offset_to_payload
 
 

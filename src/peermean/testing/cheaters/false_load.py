@@ -9,10 +9,10 @@ that say that they are still dealing.
 
 from msgspec.structs import replace
 
-from peermean.protocol.clock import MAX_LOAD_LEVEL
-from peermean.protocol.contribution.messages import MaskOffer
-from peermean.protocol.frames import Direct, ProbeFrame, decode_frame, encode
-from peermean.protocol.session import decode_message
+from peermean.protocol.core.frames import Direct, ProbeFrame, decode_frame, encode
+from peermean.protocol.instance.state_machine import decode_message
+from peermean.protocol.liveness.clock import MAX_LOAD_LEVEL
+from peermean.protocol.phases.contribution.messages import MaskOffer
 from peermean.testing.cheaters._frames import InterceptingEngine
 
 

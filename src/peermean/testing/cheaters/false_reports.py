@@ -9,16 +9,16 @@ Defense: each of these claims needs F + 1 neighbors, and every signature is veri
 
 from msgspec.structs import replace
 
-from peermean.protocol.agreement import ManifestAgreement
-from peermean.protocol.audit.messages import RowReport
-from peermean.protocol.certificates import Receipt, compute_complaint_statement
-from peermean.protocol.contribution.messages import Dealing
-from peermean.protocol.engine import Engine
-from peermean.protocol.manifest import Accusation, Manifest
-from peermean.protocol.quorum import Vote
-from peermean.protocol.step import Context, Message
-from peermean.protocol.views import MAX_VIEW, VIEW_WINDOW, ViewNotice
-from peermean.roster import FAULT_BOUND
+from peermean.membership.roster import FAULT_BOUND
+from peermean.protocol.consensus.views import MAX_VIEW, VIEW_WINDOW, ViewNotice
+from peermean.protocol.core.certificates import Receipt, compute_complaint_statement
+from peermean.protocol.core.quorum import Vote
+from peermean.protocol.core.step import Context, Message
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.manifest.model import Accusation, Manifest
+from peermean.protocol.phases.agreement import ManifestAgreement
+from peermean.protocol.phases.audit.messages import RowReport
+from peermean.protocol.phases.contribution.messages import Dealing
 from peermean.testing.cheaters._collusion import (
     ColludingContribution,
     ColludingHolder,

@@ -3,11 +3,11 @@
 Defense: the committees check the privacy rule and do not vote, and then every member checks it.
 """
 
-from peermean.protocol.agreement import ManifestAgreement
-from peermean.protocol.engine import Engine
-from peermean.protocol.manifest import Manifest
-from peermean.protocol.session import Session
-from peermean.roster import FAULT_BOUND
+from peermean.membership.roster import FAULT_BOUND
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.manifest.model import Manifest
+from peermean.protocol.phases.agreement import ManifestAgreement
 from peermean.testing.cheaters._leadership import omit_entries
 
 

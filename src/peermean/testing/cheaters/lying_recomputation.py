@@ -8,11 +8,11 @@ than its vertex, and members then skip that source.
 
 import numpy as np
 
-from peermean.protocol.engine import Engine
-from peermean.protocol.mixing.codec import encode_codes
-from peermean.protocol.mixing.messages import MixingState
-from peermean.protocol.mixing_schedule import LIMB_COUNT
-from peermean.protocol.session import Session
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.manifest.mixing_schedule import LIMB_COUNT
+from peermean.protocol.phases.mixing.codec import encode_codes
+from peermean.protocol.phases.mixing.messages import MixingState
 from peermean.testing.cheaters._states import BiasedMixing
 from peermean.testing.cheaters.drift import BIAS
 

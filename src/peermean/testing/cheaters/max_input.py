@@ -3,8 +3,8 @@
 No protocol can tell this from an honest input. The result's `influence`, `lower` and `upper` bound it.
 """
 
-from peermean.protocol.engine import Engine
-from peermean.protocol.session import Session
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.instance.state_machine import Session
 from peermean.statistics.submission import Submission, create_extreme_submission
 
 

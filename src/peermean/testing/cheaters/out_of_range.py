@@ -5,9 +5,9 @@ Defense: its accomplices sign, but the honest neighbors reject the range proof a
 
 from peermean.crypto.circuit import Circuit, Witness
 from peermean.crypto.range_proof import Prover
-from peermean.protocol.contribution.dealer import Dealer
-from peermean.protocol.contribution.items import SEED_SIZE
-from peermean.protocol.engine import Engine
+from peermean.protocol.dealing.items import SEED_SIZE
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.statistics.submission import Submission
 from peermean.testing.cheaters._collusion import ColludingContribution, ColludingSession
 from peermean.testing.cheaters.max_input import MaxInputSession

@@ -3,11 +3,11 @@
 Defense: members vote for a refusal only after `FIRST_REFUSAL_VIEW` coordinators have failed.
 """
 
-from peermean.protocol.agreement import ManifestAgreement
-from peermean.protocol.engine import Engine
-from peermean.protocol.manifest import Manifest, ManifestColumns, Refusal, RefusalCause
-from peermean.protocol.manifest_encoding import encode_manifest
-from peermean.protocol.session import Session
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.manifest.encoding import encode_manifest
+from peermean.protocol.manifest.model import Manifest, ManifestColumns, Refusal, RefusalCause
+from peermean.protocol.phases.agreement import ManifestAgreement
 
 
 class _Agreement(ManifestAgreement):

@@ -8,10 +8,10 @@ Defense: every signature, ciphertext and challenge binds the session ID.
 
 from msgspec.structs import replace
 
-from peermean.identity import Identity
-from peermean.protocol.frames import Close, Direct, Finished, Gossip, OutcomeReply, decode_frame, encode
-from peermean.protocol.host import Host
-from peermean.roster import Roster
+from peermean.membership.identity import Identity
+from peermean.membership.roster import Roster
+from peermean.protocol.core.frames import Close, Direct, Finished, Gossip, OutcomeReply, decode_frame, encode
+from peermean.protocol.core.host import Host
 from peermean.testing.cheaters._frames import InterceptingEngine
 
 _RecordedFrame = Close | Direct | Gossip

@@ -7,23 +7,24 @@ waited for the cheater is still in time.
 from collections.abc import Iterable
 from functools import cached_property, partial
 
-from peermean.protocol.agreement.collection import REPORT_TIMEOUT_TICKS
-from peermean.protocol.agreement.messages import Certificate, Proposal, Report
-from peermean.protocol.agreement.proposer import Proposer
-from peermean.protocol.audit.auditor import TAKEOVER_TICKS, Auditor
-from peermean.protocol.contribution import dealer, entry_sender, messages
-from peermean.protocol.engine import Engine
-from peermean.protocol.manifest import Manifest
-from peermean.protocol.mixing.fetching import EXCUSE_BASE_TICKS, EXCUSE_TICKS_PER_ROUND
-from peermean.protocol.mixing.messages import MixingState
-from peermean.protocol.opening.lane_committee import ISSUER_TIMEOUT_TICKS
-from peermean.protocol.opening.messages import LaneShare, VertexShares
-from peermean.protocol.opening.step import DEALER_TIMEOUT_TICKS
-from peermean.protocol.quorum import GRACE_TICKS, Vote
-from peermean.protocol.session import Session
-from peermean.protocol.session_context import SessionContext
-from peermean.protocol.step import Message
-from peermean.protocol.views import VIEW_TIMEOUT_TICKS
+from peermean.protocol.consensus.messages import Certificate, Proposal
+from peermean.protocol.consensus.proposer import Proposer
+from peermean.protocol.consensus.views import VIEW_TIMEOUT_TICKS
+from peermean.protocol.core.quorum import GRACE_TICKS, Vote
+from peermean.protocol.core.step import Message
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.instance.context import SessionContext
+from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.manifest.model import Manifest
+from peermean.protocol.phases.agreement.collection import REPORT_TIMEOUT_TICKS
+from peermean.protocol.phases.agreement.messages import Report
+from peermean.protocol.phases.audit.auditor import TAKEOVER_TICKS, Auditor
+from peermean.protocol.phases.contribution import dealer, entry_sender, messages
+from peermean.protocol.phases.lane_opening.committee import ISSUER_TIMEOUT_TICKS
+from peermean.protocol.phases.mixing.fetching import EXCUSE_BASE_TICKS, EXCUSE_TICKS_PER_ROUND
+from peermean.protocol.phases.mixing.messages import MixingState
+from peermean.protocol.phases.opening.messages import LaneShare, VertexShares
+from peermean.protocol.phases.opening.phase import DEALER_TIMEOUT_TICKS
 from peermean.testing.cheaters._leadership import create_agreement_class
 
 MARGIN_TICKS = 2

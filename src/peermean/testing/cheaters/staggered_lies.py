@@ -3,9 +3,9 @@
 Defense: as for `drift`. Every fallback exposes at least the earliest liar that is still trusted.
 """
 
-from peermean.protocol.engine import Engine
-from peermean.protocol.mixing.messages import MixingState
-from peermean.protocol.session import Session
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.phases.mixing.messages import MixingState
 from peermean.testing.cheaters.drift import DriftingMixing
 
 

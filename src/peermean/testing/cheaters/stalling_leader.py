@@ -8,16 +8,16 @@ Defense: the next coordinator proposes the locked manifest, the next auditor tak
 lane mask, and collectors poll the missing members directly.
 """
 
-from peermean.protocol.agreement.messages import Certificate, Phase
-from peermean.protocol.agreement.proposer import Proposer
-from peermean.protocol.audit.auditor import Auditor
-from peermean.protocol.audit.messages import AuditCertificate
-from peermean.protocol.frames import Relayed, decode_frame
-from peermean.protocol.manifest import Manifest
-from peermean.protocol.opening import LaneOpening
-from peermean.protocol.opening.lane_committee import CommitteeMember
-from peermean.protocol.session import Session
-from peermean.protocol.step import Message
+from peermean.protocol.consensus.messages import Certificate, Phase
+from peermean.protocol.consensus.proposer import Proposer
+from peermean.protocol.core.frames import Relayed, decode_frame
+from peermean.protocol.core.step import Message
+from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.manifest.model import Manifest
+from peermean.protocol.phases.audit.auditor import Auditor
+from peermean.protocol.phases.audit.messages import AuditCertificate
+from peermean.protocol.phases.lane_opening.committee import CommitteeMember
+from peermean.protocol.phases.lane_opening.phase import LaneOpening
 from peermean.testing.cheaters._frames import InterceptingEngine
 from peermean.testing.cheaters._leadership import create_agreement_class
 

@@ -7,19 +7,19 @@ from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from peermean.graph import place_cheaters
-from peermean.protocol.announcement import Announcement
-from peermean.protocol.audit.messages import DirectSumRequest
-from peermean.protocol.certificates import RECEIPT_THRESHOLD
-from peermean.protocol.frames import Gossip, decode_frame
-from peermean.protocol.outcome import VerifiedOutcome, verify_outcome
-from peermean.protocol.quorum import get_leader
-from peermean.protocol.session import decode_message
-from peermean.protocol.step import ProtocolViolationError
-from peermean.roster import Roster
+from peermean.membership.roster import Roster
+from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
+from peermean.protocol.core.frames import Gossip, decode_frame
+from peermean.protocol.core.quorum import get_leader
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.instance.state_machine import decode_message
+from peermean.protocol.phases.audit.messages import DirectSumRequest
+from peermean.protocol.sessions.announcement import Announcement
+from peermean.protocol.sessions.outcome import VerifiedOutcome, verify_outcome
 from peermean.statistics.results import SessionResult
 from peermean.testing.cheaters import get_engine_class
 from peermean.testing.freight import Market
+from peermean.testing.placement import place_cheaters
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation, SimulationTimeoutError, create_members
 

@@ -12,11 +12,11 @@ from contextlib import suppress
 from functools import partial
 from typing import Any, cast
 
-from peermean.protocol.certificates import RECEIPT_THRESHOLD
-from peermean.protocol.contribution.dealer import Dealer
-from peermean.protocol.contribution.directory import CertificateDirectory
-from peermean.protocol.engine import Engine
-from peermean.protocol.step import Callback, Context, Handlers, Message, ProtocolViolationError, Step
+from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
+from peermean.protocol.core.step import Callback, Context, Handlers, Message, ProtocolViolationError, Step
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.phases.contribution.dealer import Dealer
+from peermean.protocol.phases.contribution.directory import CertificateDirectory
 from peermean.statistics.submission import Submission
 from peermean.testing.cheaters._collusion import ColludingContribution, ColludingSession, get_accomplices
 

@@ -13,16 +13,17 @@ from collections.abc import Sequence
 from typing import cast
 
 from peermean.crypto.field import FieldMatrix
-from peermean.protocol.agreement import ManifestAgreement
-from peermean.protocol.agreement.manifest_agreement import Plan
-from peermean.protocol.certificates import DealingCertificate, Entry
-from peermean.protocol.contribution.builder import CompleteDealing, DealingBuilder
-from peermean.protocol.contribution.dealer import Dealer
-from peermean.protocol.contribution.headers import create_excerpt
-from peermean.protocol.contribution.messages import Commitment, DealingCertified, Excerpt
-from peermean.protocol.contribution.scheme import PublicDealing
-from peermean.protocol.engine import Engine
-from peermean.protocol.manifest import Accusation
+from peermean.protocol.core.certificates import DealingCertificate, Entry
+from peermean.protocol.dealing.builder import CompleteDealing, DealingBuilder
+from peermean.protocol.dealing.headers import create_excerpt
+from peermean.protocol.dealing.scheme import PublicDealing
+from peermean.protocol.dealing.structures import Commitment, Excerpt
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.manifest.model import Accusation
+from peermean.protocol.phases.agreement import ManifestAgreement
+from peermean.protocol.phases.agreement.phase import Plan
+from peermean.protocol.phases.contribution.dealer import Dealer
+from peermean.protocol.phases.contribution.messages import DealingCertified
 from peermean.statistics.submission import Submission
 from peermean.testing.cheaters._collusion import ColludingContribution, ColludingSession, get_accomplices
 from peermean.testing.cheaters._vectors import add_offset

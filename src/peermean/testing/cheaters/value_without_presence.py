@@ -4,7 +4,7 @@ Defense: the range proof requires every digit to be zero where the presence bit 
 """
 
 from peermean.crypto.circuit import Witness
-from peermean.protocol.engine import Engine
+from peermean.protocol.engine.engine import Engine
 from peermean.testing.cheaters._collusion import ColludingContribution, ColludingSession
 from peermean.testing.cheaters.max_input import MaxInputSession
 from peermean.testing.cheaters.out_of_range import ForgingDealer

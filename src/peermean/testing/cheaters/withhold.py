@@ -6,7 +6,7 @@ which frees its session slot for the next attack.
 Defense: its neighbors reconstruct its value from their shares and recompute its mixing states.
 """
 
-from peermean.protocol.frames import OutcomeRequest, decode_frame
+from peermean.protocol.core.frames import OutcomeRequest, decode_frame
 from peermean.testing.cheaters._frames import InterceptingEngine
 
 

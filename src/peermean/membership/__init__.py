@@ -1,0 +1,1 @@
+"""Members, their keys, the signed roster and its neighbor graph."""

@@ -1,0 +1,48 @@
+"""A node's roster directory: one file per version, each authorized by the previous one.
+
+The lowest version is the trust anchor. Other files in the directory are ignored.
+"""
+
+from itertools import pairwise
+from pathlib import Path
+
+from peermean.documents import create_directory
+from peermean.errors import ConflictError, InvalidInputError
+from peermean.membership.roster import Roster, load_roster, save_roster, verify_succession
+
+
+def get_roster_path(directory: Path, version: int) -> Path:
+    return directory / f"roster-{version:06d}.json"
+
+
+def list_roster_paths(directory: Path) -> list[Path]:
+    """Return the roster files in version order. Cheap enough for polling."""
+    return sorted(directory.glob("roster-*.json"))
+
+
+def load_roster_directory(directory: Path) -> list[Roster]:
+    """Return the verified chain of versions, oldest first; empty if none is installed."""
+    rosters = sorted(map(load_roster, list_roster_paths(directory)), key=lambda roster: roster.version)
+    for previous, roster in pairwise(rosters):
+        verify_succession(previous, roster)
+    return rosters
+
+
+def install_roster(directory: Path, roster: Roster) -> bool:
+    """Append `roster` to the chain in `directory`. Return False if it is installed already."""
+    installed = load_roster_directory(directory)
+    for existing in installed:
+        if existing.roster_id == roster.roster_id:
+            return False
+        if existing.version == roster.version:
+            raise ConflictError(f"{directory} holds a different roster with version {roster.version}")
+    if installed:
+        if roster.version != installed[-1].version + 1:
+            raise InvalidInputError(
+                f"cannot install version {roster.version}: the next version in {directory} "
+                f"is {installed[-1].version + 1}"
+            )
+        verify_succession(installed[-1], roster)
+    create_directory(directory)
+    save_roster(roster, get_roster_path(directory, roster.version))
+    return True

@@ -1,0 +1,1 @@
+"""Two-phase Byzantine consensus on one value."""

@@ -1,0 +1,110 @@
+"""The leader's side of consensus: one proposal per view, then the prepare and commit certificates."""
+
+from collections.abc import Callable
+from functools import partial
+from typing import Generic
+
+from peermean.protocol.consensus.decision import (
+    compute_proposal_statement,
+    compute_value_digest,
+    compute_vote_statement,
+)
+from peermean.protocol.consensus.messages import Certificate, Phase, Proposal
+from peermean.protocol.consensus.subject import Subject, Value
+from peermean.protocol.consensus.views import ViewClock
+from peermean.protocol.consensus.voter import Voter
+from peermean.protocol.core.quorum import CoverageRule, QuorumCertificate, VoteCollector
+from peermean.protocol.core.step import Context
+
+
+class Proposer(Generic[Value]):
+    """`publish` hands each message to this member's own consensus handlers, which verify and flood it."""
+
+    def __init__(
+        self,
+        context: Context,
+        subject: Subject[Value],
+        clock: ViewClock,
+        voter: Voter,
+        publish: Callable[[Proposal | Certificate], None],
+    ) -> None:
+        self.context = context
+        self.subject = subject
+        self.clock = clock
+        self.voter = voter
+        self.publish = publish
+        self.collector = VoteCollector(context, subject.role)
+        self._proposed_view = -1
+
+    def lead_view(self, view: int) -> None:
+        """Start leading. After a restart in the same view, abdicate: the reports and votes are lost."""
+        key = f"{self.subject.role}/led-view"
+        stored_view = self.context.load(key)
+        if stored_view is not None and int(stored_view) >= view:
+            self.clock.request_skip(view)
+            return
+        self.context.store(key, b"%d" % view)
+        self.context.call_when_durable(partial(self._choose_value, view))
+
+    def sign_proposal(self, view: int, value: bytes, justification: Certificate | None) -> Proposal:
+        context, role = self.context, self.subject.role
+        digest = compute_value_digest(value)
+        statement = compute_proposal_statement(context.session_id, role, view, digest, justification)
+        return Proposal(role, view, value, justification, context.identity.sign(statement))
+
+    def send_proposal(self, proposal: Proposal) -> None:
+        """Publish `proposal` and collect its prepare votes."""
+        digest = compute_value_digest(proposal.value)
+        if proposal.justification is None:
+            value = self.subject.decode_value(proposal.value)
+            find_awaited = partial(self.subject.find_awaited_vertices, value)
+            build_evidence = partial(self.subject.build_evidence, value)
+            self._collect_votes(proposal.view, Phase.PREPARE, digest, find_awaited, build_evidence)
+        else:
+            self._collect_votes(proposal.view, Phase.PREPARE_AGAIN, digest)
+        self.publish(proposal)
+
+    def send_certificate(self, certificate: Certificate) -> None:
+        """Publish `certificate`, and collect the commit votes if it is a prepare certificate."""
+        if certificate.phase is not Phase.COMMIT:
+            self._collect_votes(certificate.view, Phase.COMMIT, certificate.value_digest)
+        self.publish(certificate)
+
+    def _may_propose(self, view: int) -> bool:
+        return self.clock.is_running and self.clock.view == view > self._proposed_view
+
+    def _choose_value(self, view: int) -> None:
+        if self.voter.lock is not None:
+            self._propose_value(view, None)
+        elif self._may_propose(view):
+            self.subject.build_proposal(view, partial(self._propose_value, view))
+
+    def _propose_value(self, view: int, value: bytes | None) -> None:
+        """Propose the locked value if there is one by now, or else `value`; abdicate without either."""
+        if not self._may_propose(view):
+            return
+        self._proposed_view = view
+        lock = self.voter.lock
+        if lock is not None and lock.certificate.view < view:
+            self.send_proposal(self.sign_proposal(view, lock.value, lock.certificate))
+        elif lock is None and value is not None:
+            self.send_proposal(self.sign_proposal(view, value, None))
+        else:
+            self.clock.request_skip(view)
+
+    def _collect_votes(
+        self,
+        view: int,
+        phase: Phase,
+        value_digest: bytes,
+        find_awaited: CoverageRule | None = None,
+        build_evidence: Callable[[QuorumCertificate], bytes] | None = None,
+    ) -> None:
+        role = self.subject.role
+
+        def certify(quorum: QuorumCertificate) -> None:
+            evidence = build_evidence(quorum) if build_evidence else b""
+            self.send_certificate(Certificate(role, view, phase, value_digest, quorum, evidence))
+
+        statement = compute_vote_statement(self.context.session_id, role, view, phase, value_digest)
+        self.collector.collect(statement, certify, find_awaited)

@@ -1,0 +1,220 @@
+"""Synchronization of views between neighbors, so that a leader that is down or stalls is replaced.
+
+A member moves to a higher view when
+
+- F + 1 neighbors announce it, since one of them is honest, or a certificate proves it (`join_view`);
+- its timeout expires. The timer starts only once this member and most of its neighbors are ready in the
+  view, so a minority cannot run ahead and slow earlier steps cause no timeout. Each expiry doubles it;
+- the leader of its current view abdicates, or F + 1 neighbors of that leader report it as faulty.
+  These notices are signed and flooded.
+
+Views affect only liveness. No rule here is needed for safety.
+"""
+
+from collections.abc import Callable
+
+from peermean.crypto.hashing import compute_digest
+from peermean.crypto.signatures import verify_signature
+from peermean.membership.roster import FAULT_BOUND
+from peermean.protocol.core.quorum import format_member_names, get_leader
+from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
+
+VIEW_TIMEOUT_TICKS = 80
+MAX_BACKOFF_FACTOR = 16
+VIEW_WINDOW = 8
+"""Messages for this many views beyond the current one are retained."""
+MAX_VIEW = 2**31
+
+
+class ViewNotice(Message, tag=41, frozen=True):
+    role: str
+    view: int
+    is_ready: bool
+
+
+class SkipNotice(Message, tag=42, frozen=True):
+    """The leader of `view` abdicates, or one of its neighbors reports it as faulty."""
+
+    role: str
+    view: int
+    signer: int
+    signature: bytes
+
+
+class ViewClock(Step):
+    """The current view of `role`. `on_view(view)` is called for the first view and after each change."""
+
+    def __init__(
+        self,
+        context: Context,
+        role: str,
+        on_view: Callable[[int], None],
+        timeout_ticks: float = VIEW_TIMEOUT_TICKS,
+    ) -> None:
+        super().__init__(context)
+        self.role = role
+        self.view = 0
+        self.is_running = False
+        self._on_view = on_view
+        self._timeout_ticks = timeout_ticks
+        self._backoff_factor = 1
+        self._is_ready = False
+        self._is_stopped = False
+        self._is_overdue = False
+        self._timer_id = 0
+        self._is_timer_running = False
+        self._neighbor_views = dict.fromkeys(context.neighbors, 0)
+        self._ready_neighbors: set[int] = set()
+        self._skip_signers: dict[int, set[int]] = {}
+
+    @property
+    def leader(self) -> int:
+        return self.get_leader(self.view)
+
+    def get_leader(self, view: int) -> int:
+        return get_leader(self.context.roster, self.context.rotation_seed, self.role, view)
+
+    def get_handlers(self) -> Handlers:
+        return {ViewNotice: self._handle_view_notice, SkipNotice: self._handle_skip_notice}
+
+    def start(self, view: int = 0) -> None:
+        """Enter `view` or a higher one. A leader that is down is skipped even before `set_ready`."""
+        if not self.is_running and not self._is_stopped:
+            self.is_running = True
+            self._enter_view(max(view, self.view))
+
+    def set_ready(self) -> None:
+        """Declare that this member has done its part, so that the leader is now expected to make progress."""
+        if self._is_ready:
+            return
+        self._is_ready = True
+        if self.is_running:
+            self._announce_view()
+            self._start_timer()
+        self.context.call_after_idle_ticks(self._timeout_ticks, self._mark_overdue)
+
+    def stop(self) -> None:
+        self.is_running = False
+        self._is_stopped = True
+        self._cancel_timer()
+
+    def join_view(self, view: int) -> None:
+        """Move to `view`, which the caller knows that an honest member has reached, unless it is past."""
+        if view > self.view and not self._is_stopped:
+            self._enter_view(view)
+
+    def restart_timer(self) -> None:
+        """Give the leader a full timeout again, because it has made verified progress."""
+        self._cancel_timer()
+        self._start_timer()
+
+    def request_skip(self, view: int) -> None:
+        """Abdicate as the leader of `view`, or report it as faulty as its neighbor. Others do nothing."""
+        context, leader = self.context, self.get_leader(view)
+        is_entitled = leader == context.own_index or leader in context.neighbors
+        if is_entitled and self._is_notice_needed(view, context.own_index):
+            signature = context.identity.sign(self._compute_skip_statement(view))
+            self._add_skip_notice(SkipNotice(self.role, view, context.own_index, signature))
+
+    def handle_peer_change(self) -> None:
+        leader = self.leader
+        if self.is_running and leader in self.context.neighbors and self.context.is_down(leader):
+            self.request_skip(self.view)
+
+    def describe_delay(self) -> str | None:
+        context, roster = self.context, self.context.roster
+        if not self.is_running or not self._is_overdue:
+            return None
+        description = (
+            f"no quorum: the {self.role} needs {roster.quorum} of {roster.member_count} members, "
+            f"and coordinator {roster.members[self.leader].name} has not reached them"
+        )
+        down_neighbors = [neighbor for neighbor in context.neighbors if context.is_down(neighbor)]
+        if down_neighbors:
+            description += f"; unreachable neighbors: {format_member_names(roster, down_neighbors)}"
+        return description
+
+    def _mark_overdue(self) -> None:
+        self._is_overdue = True
+
+    def _enter_view(self, view: int) -> None:
+        self.view = view
+        self._skip_signers = {key: signers for key, signers in self._skip_signers.items() if key >= view}
+        self._cancel_timer()
+        if not self.is_running:
+            return
+        if view > 0 or self._is_ready:
+            self._announce_view()
+        self._start_timer()
+        self.handle_peer_change()
+        self.context.call_soon(self._skip_view_if_requested)
+        self._on_view(view)
+
+    def _announce_view(self) -> None:
+        notice = ViewNotice(self.role, self.view, self._is_ready)
+        self.context.multicast(self.context.neighbors, notice)
+
+    def _handle_view_notice(self, sender: int, notice: ViewNotice) -> None:
+        if notice.role != self.role or self._is_stopped:
+            return
+        if sender not in self._neighbor_views or not 0 <= notice.view < MAX_VIEW:
+            raise ProtocolViolationError(f"invalid notice of view {notice.view} from member {sender}")
+        self._neighbor_views[sender] = max(self._neighbor_views[sender], notice.view)
+        if notice.is_ready:
+            self._ready_neighbors.add(sender)
+        self.join_view(sorted(self._neighbor_views.values())[-(FAULT_BOUND + 1)])
+        self._start_timer()
+
+    def _start_timer(self) -> None:
+        if self._is_timer_running or not (self.is_running and self._is_ready):
+            return
+        ready_count = sum(self._neighbor_views[neighbor] >= self.view for neighbor in self._ready_neighbors)
+        if 2 * ready_count > len(self.context.neighbors):
+            self._is_timer_running = True
+            timer_id = self._timer_id
+            timeout_ticks = self._timeout_ticks * self._backoff_factor
+            self.context.call_after_idle_ticks(timeout_ticks, lambda: self._handle_timeout(timer_id))
+
+    def _cancel_timer(self) -> None:
+        self._timer_id += 1
+        self._is_timer_running = False
+
+    def _handle_timeout(self, timer_id: int) -> None:
+        if timer_id == self._timer_id:
+            self._backoff_factor = min(2 * self._backoff_factor, MAX_BACKOFF_FACTOR)
+            self._enter_view(self.view + 1)
+
+    def _compute_skip_statement(self, view: int) -> bytes:
+        return compute_digest("skip view", self.context.session_id, self.role, view)
+
+    def _is_skipped(self, view: int) -> bool:
+        signers = self._skip_signers.get(view)
+        return signers is not None and (len(signers) > FAULT_BOUND or self.get_leader(view) in signers)
+
+    def _is_notice_needed(self, view: int, signer: int) -> bool:
+        return (
+            not self._is_stopped
+            and self.view <= view <= self.view + VIEW_WINDOW
+            and signer not in self._skip_signers.get(view, ())
+            and not self._is_skipped(view)
+        )
+
+    def _handle_skip_notice(self, sender: int, notice: SkipNotice) -> None:
+        if notice.role != self.role or not self._is_notice_needed(notice.view, notice.signer):
+            return
+        roster, leader = self.context.roster, self.get_leader(notice.view)
+        if notice.signer != leader and notice.signer not in roster.neighbors[leader]:
+            raise ProtocolViolationError(f"member {notice.signer} may not skip view {notice.view}")
+        statement = self._compute_skip_statement(notice.view)
+        if not verify_signature(roster.members[notice.signer].signing_key, statement, notice.signature):
+            raise ProtocolViolationError(f"the notice to skip view {notice.view} has an invalid signature")
+        self._add_skip_notice(notice)
+
+    def _add_skip_notice(self, notice: SkipNotice) -> None:
+        self._skip_signers.setdefault(notice.view, set()).add(notice.signer)
+        self.context.broadcast(notice, notice.signer)
+        self.context.call_soon(self._skip_view_if_requested)
+
+    def _skip_view_if_requested(self) -> None:
+        if self.is_running and self._is_skipped(self.view):
+            self._enter_view(self.view + 1)

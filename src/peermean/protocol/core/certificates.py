@@ -1,0 +1,85 @@
+"""Receipts of a dealer's neighbors, and the certificates that 2F + 1 of them form."""
+
+import msgspec
+
+from peermean.crypto.hashing import compute_digest
+from peermean.crypto.signature_batches import verify_batched_signature
+from peermean.membership.roster import FAULT_BOUND, Roster
+
+RECEIPT_THRESHOLD = 2 * FAULT_BOUND + 1
+
+
+class Receipt(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """A plain or batched Ed25519 signature of the member with index `signer`."""
+
+    signer: int
+    signature: bytes
+
+
+class DealingCertificate(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """Proof that F + 1 honest neighbors of `dealer` hold verified shares of the dealing."""
+
+    dealer: int
+    dealing_digest: bytes
+    receipts: tuple[Receipt, ...]
+
+
+class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """A member's claim to be counted. The manifest determines every field."""
+
+    member: int
+    dealing_digest: bytes
+    is_empty: bool
+    used_dealings: tuple[bytes, ...]
+    """Per neighbor, in roster order: the digest of the dealing whose mask is used, or `b""`."""
+
+
+class EntryCertificate(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """Proof that the entry is valid. Its signers also hold verified shares of the member's dealing."""
+
+    entry: Entry
+    receipts: tuple[Receipt, ...]
+
+
+def compute_dealing_statement(session_id: bytes, dealer: int, dealing_digest: bytes) -> bytes:
+    return compute_digest("dealing receipt", session_id, dealer, dealing_digest)
+
+
+def compute_entry_statement(session_id: bytes, entry: Entry) -> bytes:
+    return compute_digest("entry receipt", session_id, entry)
+
+
+def compute_complaint_statement(session_id: bytes, accused: int) -> bytes:
+    """Return what a neighbor signs after `accused` sent it an invalid dealing, proof or entry."""
+    return compute_digest("complaint", session_id, accused)
+
+
+def verify_receipts(
+    roster: Roster,
+    vertex: int,
+    statement: bytes,
+    receipts: tuple[Receipt, ...],
+    threshold: int = RECEIPT_THRESHOLD,
+) -> bool:
+    """Return whether exactly `threshold` distinct neighbors of `vertex` signed `statement`."""
+    if not 0 <= vertex < roster.member_count or len(receipts) != threshold:
+        return False
+    signers = {receipt.signer for receipt in receipts}
+    return (
+        len(signers) == threshold
+        and signers.issubset(roster.neighbors[vertex])
+        and all(
+            verify_batched_signature(roster.members[receipt.signer].signing_key, statement, receipt.signature)
+            for receipt in receipts
+        )
+    )
+
+
+def verify_dealing_certificate(roster: Roster, session_id: bytes, certificate: DealingCertificate) -> bool:
+    statement = compute_dealing_statement(session_id, certificate.dealer, certificate.dealing_digest)
+    return verify_receipts(roster, certificate.dealer, statement, certificate.receipts)
+
+
+def verify_entry_certificate(roster: Roster, session_id: bytes, certificate: EntryCertificate) -> bool:
+    statement = compute_entry_statement(session_id, certificate.entry)
+    return verify_receipts(roster, certificate.entry.member, statement, certificate.receipts)

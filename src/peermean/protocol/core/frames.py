@@ -1,0 +1,203 @@
+"""The frames that engines exchange. Session messages travel inside them, still encoded."""
+
+import msgspec
+
+from peermean.protocol.core.step import ProtocolViolationError
+
+
+class _Frame(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    pass
+
+
+class Probe(_Frame, tag=0, frozen=True):
+    """Asks for a `ProbeReply` at once. A changed `incarnation` reveals a restart of the sender."""
+
+    incarnation: bytes
+    load_level: int
+
+
+class ProbeReply(_Frame, tag=1, frozen=True):
+    incarnation: bytes
+    load_level: int
+
+
+class LoadReport(_Frame, tag=20, frozen=True):
+    incarnation: bytes
+    load_level: int
+
+
+class Direct(_Frame, tag=2, frozen=True):
+    """A session message from the peer at the other end of the link."""
+
+    session_id: bytes
+    body: msgspec.Raw
+
+
+class Gossip(_Frame, tag=3, frozen=True):
+    """A session message for every member, spreading from member `origin`."""
+
+    session_id: bytes
+    origin: int
+    are_children_served: bool
+    """Whether the receiver's children in the broadcast tree need no copy from it."""
+    body: msgspec.Raw
+
+
+class GossipOffer(_Frame, tag=4, frozen=True):
+    session_id: bytes
+    origin: int
+    digest: bytes
+
+
+class GossipRequest(_Frame, tag=5, frozen=True):
+    session_id: bytes
+    digest: bytes
+
+
+class Relayed(_Frame, tag=6, frozen=True):
+    """A session message on its way from `source` to `destination` over neighbor links."""
+
+    session_id: bytes
+    source: int
+    destination: int
+    remaining_hops: int
+    authenticator: bytes
+    body: msgspec.Raw
+
+
+class RelayAdvice(_Frame, tag=25, frozen=True):
+    """The sender's neighbors that would not forward a `Relayed` frame."""
+
+    unusable_members: tuple[int, ...]
+
+
+class Poll(_Frame, tag=7, frozen=True):
+    """A collector asks for the receiver's messages over a direct link."""
+
+    session_id: bytes
+
+
+class Resend(_Frame, tag=8, frozen=True):
+    """The sender dropped frames of this session and can now accept them."""
+
+    session_id: bytes
+
+
+class Close(_Frame, tag=9, frozen=True):
+    """The organizer's signed end of the submission window."""
+
+    session_id: bytes
+    signature: bytes
+
+
+class Finished(_Frame, tag=10, frozen=True):
+    """The sender stores the outcome of this session and serves it on request."""
+
+    session_id: bytes
+
+
+class OutcomeRequest(_Frame, tag=11, frozen=True):
+    session_id: bytes
+
+
+class OutcomeReply(_Frame, tag=12, frozen=True):
+    session_id: bytes
+    outcome: bytes
+
+
+class Inventory(_Frame, tag=13, frozen=True):
+    """The number of announcements that the sender has per organizer, and its unfinished sessions."""
+
+    announcement_counts: dict[int, int]
+    unfinished_ids: tuple[bytes, ...]
+    forked_ids: tuple[bytes, ...]
+    """The sessions that share their organizer and sequence number with another one."""
+
+
+class AnnouncementRequest(_Frame, tag=14, frozen=True):
+    organizer: int
+    first_sequence: int
+
+
+class ForkRequest(_Frame, tag=21, frozen=True):
+    """Asks for the announcement of a session whose sequence number the sender knows under another ID."""
+
+    session_id: bytes
+
+
+class AnnouncementReply(_Frame, tag=15, frozen=True):
+    announcements: tuple[bytes, ...]
+
+
+class WitnessStore(_Frame, tag=16, frozen=True):
+    """Asks a neighbor to store the sender's signed progress record."""
+
+    counter: int
+    record: bytes
+
+
+class WitnessAcknowledgement(_Frame, tag=17, frozen=True):
+    counter: int
+
+
+class WitnessQuery(_Frame, tag=18, frozen=True):
+    nonce: bytes
+
+
+class WitnessAnswer(_Frame, tag=19, frozen=True):
+    """The stored progress record, `b""` if there never was one, or None if it may have been lost."""
+
+    nonce: bytes
+    record: bytes | None
+
+
+ProbeFrame = Probe | ProbeReply | LoadReport
+SessionFrame = Direct | Gossip | GossipOffer | GossipRequest | Poll | Resend
+Frame = (
+    SessionFrame
+    | ProbeFrame
+    | Relayed
+    | RelayAdvice
+    | Close
+    | Finished
+    | OutcomeRequest
+    | OutcomeReply
+    | Inventory
+    | AnnouncementRequest
+    | ForkRequest
+    | AnnouncementReply
+    | WitnessStore
+    | WitnessAcknowledgement
+    | WitnessQuery
+    | WitnessAnswer
+)
+
+encode = msgspec.msgpack.Encoder().encode
+_frame_decoder: msgspec.msgpack.Decoder[Frame] = msgspec.msgpack.Decoder(Frame)
+
+
+def encode_direct_prefix(session_id: bytes) -> bytes:
+    """Return the bytes that precede the body in an encoded `Direct` frame."""
+    return encode(Direct(session_id, msgspec.Raw(b"\0")))[:-1]
+
+
+def encode_gossip_prefix(session_id: bytes, origin: int, are_children_served: bool) -> bytes:
+    """Return the bytes that precede the body in an encoded `Gossip` frame."""
+    return encode(Gossip(session_id, origin, are_children_served, msgspec.Raw(b"\0")))[:-1]
+
+
+class LazyFrame(msgspec.Struct, frozen=True, gc=False):
+    """A frame that is encoded on each use, so that it shares the fields of the immutable `message`."""
+
+    prefix: bytes
+    message: object
+
+    def __bytes__(self) -> bytes:
+        return self.prefix + encode(self.message)
+
+
+def decode_frame(data: bytes) -> Frame:
+    try:
+        return _frame_decoder.decode(data)
+    except (ValueError, RecursionError) as error:
+        raise ProtocolViolationError(f"malformed frame: {error}") from error

@@ -1,0 +1,151 @@
+"""The contract between a session and the state machines of its steps."""
+
+from collections.abc import Callable, Iterable, Mapping
+from typing import TYPE_CHECKING, Any, Protocol
+
+import msgspec
+
+if TYPE_CHECKING:
+    from peermean.crypto.signature_batches import SignatureBatch
+    from peermean.membership.identity import Identity
+    from peermean.membership.roster import Roster
+    from peermean.statistics.layout import Layout
+
+Callback = Callable[[], None]
+Handlers = Mapping[type["Message"], Callable[[int, Any], None]]
+
+
+class Message(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """Base class of peer messages. Each subclass declares a unique integer `tag`."""
+
+
+class ProtocolViolationError(Exception):
+    """A peer sent a message that no honest member sends. The session counts and drops the message."""
+
+
+class Context(Protocol):
+    """One member's view of one running session.
+
+    Delivery is at least once and in any order, so handlers are idempotent. Timeouts count ticks of a logical
+    clock: a tick is about one round trip to most neighbors or 80 ms, if that is longer. The clock slows down
+    while this member or the members near it have a backlog. Callbacks never run synchronously, nor after the
+    session ends.
+    """
+
+    roster: "Roster"
+    identity: "Identity"
+    own_index: int
+    neighbors: tuple[int, ...]
+    session_id: bytes
+    layout: "Layout"
+    rotation_seed: bytes
+    """Public randomness that the organizer cannot choose. It selects coordinators and committees."""
+    memory: "PeerMemory"
+
+    def send(self, peer: int, message: Message) -> None:
+        """Deliver `message` to any member, this one included, and resend it after a link loss."""
+
+    def multicast(self, peers: Iterable[int], message: Message) -> None:
+        """Like `send` for each of `peers`, but `message` is encoded and retained only once."""
+
+    def withdraw(self, message_type: type[Message], peer: int | None = None) -> None:
+        """Stop resending messages of `message_type` to `peer`, or to anyone, and free them."""
+
+    def send_to_collector(self, collector: int, message: Message) -> None:
+        """Deliver a small `message` that most members send to one collector, authenticated end to end.
+
+        It is relayed over standing links and can be lost, until the collector calls `poll_member`.
+        """
+
+    def poll_member(self, member: int) -> None:
+        """Make `member` use a direct link for its past and future `send_to_collector` calls to this one."""
+
+    def broadcast(self, message: Message, origin: int) -> None:
+        """Forward `message` to all members, along the shortest-path tree from member `origin`.
+
+        The originator calls this, and so does each handler that has validated a received copy. The caller's
+        own handler is not invoked. A handler's `sender` is the last hop, so the message authenticates itself.
+        """
+
+    def is_down(self, peer: int) -> bool:
+        """Return whether `peer` has stopped answering probes. Asking starts probing a non-neighbor.
+
+        A change for any probed peer calls `Step.handle_peer_change`.
+        """
+
+    def is_suspected(self, peer: int) -> bool:
+        """Like `is_down`, but sooner and more often wrong. For reactions that cost only traffic."""
+
+    def call_after_ticks(self, tick_count: float, callback: Callback) -> None:
+        """Call `callback` once the logical clock has advanced by `tick_count`."""
+
+    def call_after_idle_ticks(self, tick_count: float, callback: Callback) -> None:
+        """Like `call_after_ticks`, but time under load hardly counts.
+
+        For timeouts that exclude, distrust or replace a member, which must not hit one that is only slow.
+        """
+
+    def call_soon(self, callback: Callback) -> None:
+        """Call `callback` as a separate job, after the messages already queued for this session."""
+
+    def store(self, key: str, value: bytes) -> None:
+        """Write `value`. It survives restarts and is erased when the session ends."""
+
+    def load(self, key: str) -> bytes | None:
+        """Return the value last stored under `key`, if any."""
+
+    def call_when_durable(self, callback: Callback) -> None:
+        """Call `callback` once everything stored so far is on stable storage."""
+
+    def call_when_witnessed(self, callback: Callback) -> None:
+        """Call `callback` once everything stored so far is durable and a rollback of it is detectable.
+
+        It is never called in a session that this member may have joined and then forgotten. Every action
+        that is unsafe to repeat with different content, such as a vote, is released through it.
+        """
+
+    def generate_random_bytes(self, size: int) -> bytes:
+        """Return `size` secure random bytes."""
+
+    def extend_lifetime(self, tick_count: float) -> None:
+        """Keep the steps running for `tick_count` ticks from now, even if the outcome is stored earlier."""
+
+    def record_observation(self, member: int, description: str) -> None:
+        """Note misbehavior of `member` for this node's owner. It is neither published nor agreed."""
+
+
+class PeerMemory:
+    """The state that all sessions of this member share. It affects speed, never results."""
+
+    def __init__(self) -> None:
+        self.late_members: set[int] = set()
+        """Members that answer probes but ran into a timeout. No step waits for them until they deliver."""
+        self.distrusted_members: dict[int, int] = {}
+        """Members whose mixing states are recomputed, with the number of sessions for which that holds."""
+        self.late_openers: set[int] = set()
+        """Neighbors whose opening timed out. Opening and mixing bypass them until they send one."""
+        self.receipt_batches: dict[int, SignatureBatch] = {}
+        """Per neighbor, the latest batch of this member's receipts for it."""
+        self.failure_reports: dict[int, tuple[int, ...]] = {}
+        """Per member, the `failed_sources` of the last mixing state that was accepted from it."""
+
+    def is_unreliable(self, member: int) -> bool:
+        return member in self.late_members or member in self.distrusted_members
+
+
+class Step:
+    """Base class of the state machines that make up a session."""
+
+    def __init__(self, context: Context) -> None:
+        self.context = context
+
+    def get_handlers(self) -> Handlers:
+        """Return the method that handles each message type, called as `handler(sender, message)`."""
+        raise NotImplementedError
+
+    def handle_peer_change(self) -> None:
+        """React to a change of `Context.is_down`, or a new suspicion, for some peer."""
+
+    def describe_delay(self) -> str | None:
+        """Return what this step lacks, naming the members, if it cannot progress until they return."""
+        return None

@@ -1,0 +1,1 @@
+"""Verifiable secret sharing of masks and inputs, without message flow."""

@@ -1,0 +1,1 @@
+"""Reliable delivery, broadcast, fetching and collection on top of the links."""

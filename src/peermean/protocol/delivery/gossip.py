@@ -1,0 +1,176 @@
+"""Broadcast over standing links.
+
+A message follows the shortest-path tree from its origin, two levels per hop: a member sends it to its
+children and grandchildren, and only the latter continue. A child stands in for a grandchild that is down.
+
+All other neighbors get the message if it is small, and otherwise its digest. A member whose copy is late
+requests one from a neighbor that offered it, so no member can withhold it.
+"""
+
+from collections import Counter, defaultdict
+from functools import partial
+
+from blake3 import blake3
+
+from peermean.protocol.core.frames import (
+    Gossip,
+    GossipOffer,
+    GossipRequest,
+    LazyFrame,
+    encode,
+    encode_gossip_prefix,
+)
+from peermean.protocol.core.step import Context, ProtocolViolationError
+from peermean.protocol.delivery.outbox import Outbox
+
+MAX_FLOODED_BYTES = 1024
+MAX_SHORTCUT_BYTES = 2**20
+"""Sending more than this to the grandchildren together takes longer than the hop that it saves."""
+MAX_DIGESTS_PER_PEER = 8192
+MAX_DIGESTS_PER_TWO_HOP_PEER = 256
+REQUEST_AFTER_TICKS = 1
+
+
+class Broadcaster:
+    def __init__(self, context: Context, outbox: Outbox) -> None:
+        self._context = context
+        self._outbox = outbox
+        self._holders: defaultdict[bytes, set[int]] = defaultdict(set)
+        self._seen_digests: set[bytes] = set()
+        self._digests_served_to_children: set[bytes] = set()
+        self._subtrees: dict[int, dict[int, list[int]]] = {}
+        self._forwarded_frames: dict[bytes, LazyFrame] = {}
+        self._served_requests: set[tuple[int, bytes]] = set()
+        self._missing: dict[bytes, tuple[int, list[int]]] = {}
+        """Per offered digest: the peer that is expected to send it, and the other peers that offered it."""
+        self._digest_counts: Counter[int] = Counter()
+
+    def broadcast(self, message: object, origin: int) -> None:
+        body = encode(message)
+        digest = blake3(body).digest()
+        if digest in self._forwarded_frames:
+            return
+        context = self._context
+        self._mark_seen(digest)
+        prefix = encode_gossip_prefix(context.session_id, origin, are_children_served=False)
+        self._forwarded_frames[digest] = LazyFrame(prefix, message)
+        subtrees, is_small = self._get_subtrees(origin), len(body) <= MAX_FLOODED_BYTES
+        are_children_served = digest in self._digests_served_to_children
+        if are_children_served:
+            subtrees = {child: members for child, members in subtrees.items() if context.is_suspected(child)}
+        grandchildren = [member for members in subtrees.values() for member in members]
+        if len(grandchildren) * len(body) <= MAX_SHORTCUT_BYTES and (grandchildren or is_small):
+            frame = prefix + body
+            for member in grandchildren:
+                self._outbox.send_once(member, frame)
+            prefix = encode_gossip_prefix(context.session_id, origin, are_children_served=True)
+        offer, holders = encode(GossipOffer(context.session_id, origin, digest)), self._holders[digest]
+        receivers = []
+        for neighbor in context.neighbors:
+            if neighbor in holders:
+                # The neighbor has the message, but needs the offer again if it restarts.
+                self._outbox.retain(neighbor, Gossip, offer)
+            elif is_small or (neighbor in subtrees and not are_children_served):
+                receivers.append(neighbor)
+            else:
+                self._outbox.send(neighbor, Gossip, offer)
+        if receivers:
+            self._outbox.multicast(tuple(receivers), Gossip, LazyFrame(prefix, message))
+
+    def accept_gossip(self, peer: int, frame: Gossip) -> bool:
+        """Return whether the message in `frame` is new."""
+        digest = blake3(memoryview(frame.body)).digest()
+        self._record_holder(peer, digest)
+        is_new = digest not in self._seen_digests
+        if is_new and frame.are_children_served:
+            self._digests_served_to_children.add(digest)
+        self._mark_seen(digest)
+        return is_new
+
+    def handle_offer(self, peer: int, frame: GossipOffer) -> None:
+        if peer not in self._context.neighbors:
+            raise ProtocolViolationError(f"member {peer} sent a gossip offer but is not a neighbor")
+        if not 0 <= frame.origin < self._context.roster.member_count or len(frame.digest) != 32:
+            raise ProtocolViolationError("gossip offer with an invalid origin or digest")
+        self._record_holder(peer, frame.digest)
+        if frame.digest in self._seen_digests:
+            return
+        if frame.digest in self._missing:
+            offerers = self._missing[frame.digest][1]
+            if peer not in offerers:
+                offerers.append(peer)
+            return
+        parent = self._find_parent(self._context.own_index, frame.origin)
+        self._missing[frame.digest] = (parent, [peer])
+        if self._context.is_suspected(parent):
+            self._request_message(frame.digest)
+        self._schedule_request(frame.digest)
+
+    def handle_request(self, peer: int, frame: GossipRequest) -> None:
+        key = (peer, frame.digest)
+        if frame.digest in self._forwarded_frames and key not in self._served_requests:
+            self._served_requests.add(key)
+            self._outbox.send(peer, Gossip, self._forwarded_frames[frame.digest])
+
+    def handle_peer_change(self) -> None:
+        for digest, (expected_sender, _) in list(self._missing.items()):
+            if self._context.is_suspected(expected_sender):
+                self._request_message(digest)
+
+    def _get_subtrees(self, origin: int) -> dict[int, list[int]]:
+        """Return this member's children in the tree of `origin`, each with its own children."""
+        if origin not in self._subtrees:
+            children = self._list_children(self._context.own_index, origin)
+            self._subtrees[origin] = {child: self._list_children(child, origin) for child in children}
+        return self._subtrees[origin]
+
+    def _list_children(self, member: int, origin: int) -> list[int]:
+        distances = self._context.roster.get_distances(origin).data
+        return [
+            other
+            for other in self._context.roster.neighbors[member]
+            if distances[other] > distances[member] and self._find_parent(other, origin) == member
+        ]
+
+    def _find_parent(self, member: int, origin: int) -> int:
+        roster = self._context.roster
+        distances = roster.get_distances(origin).data
+        return min(roster.neighbors[member], key=lambda other: (distances[other], other ^ member))
+
+    def _record_holder(self, peer: int, digest: bytes) -> None:
+        if digest not in self._holders:
+            if self._digest_counts[peer] >= self._get_quota(peer):
+                raise ProtocolViolationError("gossip from beyond two hops or past the quota")
+            self._digest_counts[peer] += 1
+        self._holders[digest].add(peer)
+
+    def _get_quota(self, peer: int) -> int:
+        context = self._context
+        if peer in context.neighbors:
+            return MAX_DIGESTS_PER_PEER
+        return (
+            MAX_DIGESTS_PER_TWO_HOP_PEER if context.roster.get_distances(context.own_index)[peer] == 2 else 0
+        )
+
+    def _mark_seen(self, digest: bytes) -> None:
+        self._seen_digests.add(digest)
+        self._missing.pop(digest, None)
+
+    def _schedule_request(self, digest: bytes) -> None:
+        self._context.call_after_ticks(REQUEST_AFTER_TICKS, partial(self._handle_request_timeout, digest))
+
+    def _handle_request_timeout(self, digest: bytes) -> None:
+        if digest in self._missing and self._request_message(digest):
+            self._schedule_request(digest)
+        else:
+            self._missing.pop(digest, None)
+
+    def _request_message(self, digest: bytes) -> bool:
+        """Request the message from the next peer that offered it. Return whether there was one."""
+        offerers = self._missing[digest][1]
+        if not offerers:
+            return False
+        peer = offerers.pop(0)
+        self._missing[digest] = (peer, offerers)
+        self._outbox.send(peer, GossipRequest, encode(GossipRequest(self._context.session_id, digest)))
+        return True

@@ -1,0 +1,148 @@
+"""Routing of reports and votes to a collector over standing links, without a connection per voter.
+
+Those links reach two edges of the graph, so most messages pass through one relay. Neighbors tell each other
+which members beyond them are unusable.
+
+A relay cannot forge a message: source and destination authenticate it with their pairwise key. If a relay
+stops, the previous hop routes its recent frames again. If it drops them, the collector polls their sources.
+"""
+
+import hmac
+import itertools
+from collections import deque
+
+import msgspec
+import numpy as np
+
+from peermean.crypto.hashing import compute_digest
+from peermean.membership.identity import Identity
+from peermean.membership.roster import Roster
+from peermean.protocol.core.frames import RelayAdvice, Relayed, encode
+from peermean.protocol.core.host import Host
+from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
+from peermean.protocol.liveness.clock import LogicalClock
+
+MAX_HOPS = 8
+MAX_RELAYED_BYTES = 65_536
+AUTHENTICATOR_SIZE = 16
+RETENTION_ROUNDS = 10
+MAX_RETAINED_FRAME_COUNT = 2048
+MAX_RETAINED_FRAME_BYTES = 4096
+KEYS_PER_IDLE_ROUND = 256
+
+_relayed_decoder = msgspec.msgpack.Decoder(Relayed)
+
+
+class _SentFrame(msgspec.Struct, gc=False):
+    round_count: int
+    hop: int
+    data: bytes
+
+
+class Relay:
+    def __init__(
+        self, roster: Roster, identity: Identity, host: Host, clock: LogicalClock, memory: PeerMemory
+    ) -> None:
+        self._roster = roster
+        self._identity = identity
+        self._own_index = roster.get_index(identity.name)
+        self._host = host
+        self._clock = clock
+        self._memory = memory
+        self._neighbors = roster.neighbors[self._own_index]
+        self._advisers = dict.fromkeys(self._neighbors, self._own_index)
+        """Per linked member, neighbors first: the member that knows whether it is usable."""
+        for neighbor in self._neighbors:
+            for member in roster.neighbors[neighbor]:
+                is_dialable = roster.members[member].address or roster.members[self._own_index].address
+                if member != self._own_index and is_dialable:
+                    self._advisers.setdefault(member, neighbor)
+        self._linked_members = np.array(list(self._advisers))
+        self._advice = dict.fromkeys((self._own_index, *self._neighbors), RelayAdvice(()))
+        self._recent_frames: deque[_SentFrame] = deque(maxlen=MAX_RETAINED_FRAME_COUNT)
+        self._members_without_key = iter(roster.members)
+
+    def send(self, session_id: bytes, destination: int, body: bytes) -> None:
+        authenticator = self._compute_authenticator(session_id, self._own_index, destination, body)
+        frame = Relayed(session_id, self._own_index, destination, MAX_HOPS, authenticator, msgspec.Raw(body))
+        self._forward_frame(frame, excluded_hop=None)
+
+    def handle_frame(self, peer: int, frame: Relayed) -> bool:
+        """Forward `frame`, or return True if it is an authentic message for this member."""
+        members = range(self._roster.member_count)
+        if frame.source not in members or frame.destination not in members:
+            raise ProtocolViolationError("relayed frame names a member outside the roster")
+        if frame.remaining_hops > MAX_HOPS or len(frame.body) > MAX_RELAYED_BYTES:
+            raise ProtocolViolationError("relayed frame exceeds the hop or size limit")
+        if frame.destination != self._own_index:
+            self._relay_frame(frame, peer)
+            return False
+        expected = self._compute_authenticator(
+            frame.session_id, frame.source, frame.destination, bytes(frame.body)
+        )
+        if not hmac.compare_digest(expected, frame.authenticator):
+            raise ProtocolViolationError("relayed frame has a wrong authenticator")
+        return True
+
+    def handle_advice(self, peer: int, advice: RelayAdvice) -> None:
+        if peer not in self._neighbors or len(advice.unusable_members) > len(self._neighbors):
+            raise ProtocolViolationError("relay advice from a non-neighbor or past the size limit")
+        self._apply_advice(peer, advice)
+
+    def send_advice(self, neighbor: int) -> None:
+        self._host.send_frame(neighbor, encode(self._advice[self._own_index]))
+
+    def handle_round(self) -> None:
+        frames = self._recent_frames
+        while frames and frames[0].round_count < self._clock.round_count - RETENTION_ROUNDS:
+            frames.popleft()
+        advice = RelayAdvice(tuple(itertools.filterfalse(self._is_usable, self._neighbors)))
+        if advice != self._advice[self._own_index]:
+            self._apply_advice(self._own_index, advice)
+            for neighbor in self._neighbors:
+                if not self._clock.peers[neighbor].is_down:
+                    self.send_advice(neighbor)
+
+    def derive_keys(self) -> None:
+        """Derive a batch of pairwise keys, which would otherwise delay this member's first collection."""
+        for member in itertools.islice(self._members_without_key, KEYS_PER_IDLE_ROUND):
+            self._identity.get_shared_key(member.exchange_key)
+
+    def _compute_authenticator(self, session_id: bytes, source: int, destination: int, body: bytes) -> bytes:
+        other = destination if source == self._own_index else source
+        key = self._identity.get_shared_key(self._roster.members[other].exchange_key)
+        return compute_digest("relay", key, session_id, source, destination, body)[:AUTHENTICATOR_SIZE]
+
+    def _apply_advice(self, adviser: int, advice: RelayAdvice) -> None:
+        """Record `advice`, and route again what was recently sent to the members that it newly names."""
+        named_members = set(advice.unusable_members).difference(self._advice[adviser].unusable_members)
+        failed_hops = {member for member in named_members if self._advisers.get(member) == adviser}
+        self._advice[adviser] = advice
+        for sent in [sent for sent in self._recent_frames if sent.hop in failed_hops]:
+            frame, failed_hop = _relayed_decoder.decode(sent.data), sent.hop
+            sent.hop = self._own_index
+            self._relay_frame(frame, failed_hop)
+
+    def _is_usable(self, member: int) -> bool:
+        adviser, peers = self._advisers[member], self._clock.peers
+        if adviser == self._own_index:
+            return not peers[member].is_suspected and not self._memory.is_unreliable(member)
+        return not peers[adviser].is_down and member not in self._advice[adviser].unusable_members
+
+    def _relay_frame(self, frame: Relayed, excluded_hop: int) -> None:
+        if frame.remaining_hops > 0:
+            frame = msgspec.structs.replace(frame, remaining_hops=frame.remaining_hops - 1)
+            self._forward_frame(frame, excluded_hop)
+
+    def _forward_frame(self, frame: Relayed, excluded_hop: int | None) -> None:
+        data = encode(frame)
+        if frame.destination in self._advisers:
+            self._host.send_frame(frame.destination, data)
+            return
+        hop_counts = (self._roster.get_distances(frame.destination)[self._linked_members] + 1) // 2
+        for hop in self._linked_members[hop_counts.argsort(kind="stable")].tolist():
+            if hop != excluded_hop and self._is_usable(hop):
+                if len(data) <= MAX_RETAINED_FRAME_BYTES:
+                    self._recent_frames.append(_SentFrame(self._clock.round_count, hop, data))
+                self._host.send_frame(hop, data)
+                return

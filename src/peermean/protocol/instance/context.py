@@ -1,0 +1,201 @@
+"""The `Context` that a session gives to its steps, on top of the services of its engine."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from functools import partial
+
+from peermean.membership.identity import Identity
+from peermean.membership.roster import Roster
+from peermean.protocol.core.frames import LazyFrame, Poll, encode, encode_direct_prefix
+from peermean.protocol.core.host import Host
+from peermean.protocol.core.job_queue import Scheduler
+from peermean.protocol.core.step import Callback, Message, PeerMemory
+from peermean.protocol.delivery.gossip import Broadcaster
+from peermean.protocol.delivery.outbox import Outbox
+from peermean.protocol.delivery.relay import MAX_RELAYED_BYTES, Relay
+from peermean.protocol.liveness.clock import LogicalClock, PeerState
+from peermean.protocol.liveness.rollback_detector import Witness
+from peermean.protocol.sessions.registry import SessionRecord, get_scratch_prefix
+from peermean.protocol.status import Observation
+from peermean.statistics.layout import Layout
+
+MAX_OBSERVATIONS = 64
+
+
+@dataclass(frozen=True)
+class Services:
+    """What all sessions of one engine share."""
+
+    roster: Roster
+    identity: Identity
+    host: Host
+    clock: LogicalClock
+    scheduler: Scheduler
+    relay: Relay
+    witness: Witness
+    memory: PeerMemory
+    counters: Counter[str]
+
+
+class SessionContext:
+    """See `Context` for the meaning of the methods."""
+
+    def __init__(
+        self,
+        services: Services,
+        record: SessionRecord,
+        layout: Layout,
+        rotation_seed: bytes,
+        priority: int,
+        dispatch: Callable[[int, Message], None],
+    ) -> None:
+        self.roster = services.roster
+        self.identity = services.identity
+        self.own_index = self.roster.get_index(self.identity.name)
+        self.neighbors = self.roster.neighbors[self.own_index]
+        self.session_id = record.session_id
+        self.layout = layout
+        self.rotation_seed = rotation_seed
+        self.memory = services.memory
+        self.priority = priority
+        self.outbox = Outbox(services.host, services.clock)
+        self.broadcaster = Broadcaster(self, self.outbox)
+        self.alive_until_ticks = 0.0
+        self.watched_peers: set[int] = set()
+        """The non-neighbors whose state a step of the current phase has asked for."""
+        self._services = services
+        self._record = record
+        self._dispatch = dispatch
+        self._direct_prefix = encode_direct_prefix(record.session_id)
+        self._scratch_prefix = get_scratch_prefix(record.session_id)
+        self._stored_keys = set(services.host.list_keys(self._scratch_prefix))
+        """Most loads only look for a record from before a restart, and need not reach the store."""
+        self._relayed_messages: defaultdict[int, list[Message]] = defaultdict(list)
+        self._polling_collectors: set[int] = set()
+        self._polled_members: set[int] = set()
+        self._deferred_callbacks: dict[object, Callback] = {}
+        self._has_ended = False
+
+    def end(self) -> None:
+        """Cancel every callback and erase what the session stored."""
+        self._has_ended = True
+        self._deferred_callbacks.clear()
+        self._services.host.delete_prefix(self._scratch_prefix)
+
+    def send(self, peer: int, message: Message) -> None:
+        self.multicast((peer,), message)
+
+    def multicast(self, peers: Iterable[int], message: Message) -> None:
+        peers = tuple(peers)
+        if self.own_index in peers:
+            self.call_soon(partial(self._dispatch, self.own_index, message))
+            peers = tuple(peer for peer in peers if peer != self.own_index)
+        if peers:
+            size = self.outbox.multicast(peers, type(message), LazyFrame(self._direct_prefix, message))
+            self._services.counters[f"bytes_{type(message).__name__}"] += size * len(peers)
+
+    def withdraw(self, message_type: type[Message], peer: int | None = None) -> None:
+        self.outbox.withdraw(message_type, peer)
+
+    def send_to_collector(self, collector: int, message: Message) -> None:
+        body = encode(message)
+        if (
+            collector == self.own_index
+            or collector in self.neighbors
+            or collector in self._polling_collectors
+            or len(body) > MAX_RELAYED_BYTES
+        ):
+            self.send(collector, message)
+        else:
+            self._relayed_messages[collector].append(message)
+            self._services.relay.send(self.session_id, collector, body)
+
+    def poll_member(self, member: int) -> None:
+        if member != self.own_index and member not in self.neighbors and member not in self._polled_members:
+            self._polled_members.add(member)
+            self._services.counters["polls"] += 1
+            self.outbox.send(member, Poll, encode(Poll(self.session_id)))
+
+    def handle_poll(self, collector: int) -> None:
+        self._polling_collectors.add(collector)
+        for message in self._relayed_messages.pop(collector, []):
+            self.send(collector, message)
+
+    def broadcast(self, message: Message, origin: int) -> None:
+        self.broadcaster.broadcast(message, origin)
+
+    def is_down(self, peer: int) -> bool:
+        return peer != self.own_index and self._watch_peer(peer).is_down
+
+    def is_suspected(self, peer: int) -> bool:
+        return peer != self.own_index and self._watch_peer(peer).is_suspected
+
+    def call_after_ticks(self, tick_count: float, callback: Callback) -> None:
+        self._services.clock.call_after_ticks(tick_count, self._defer_callback(callback))
+
+    def call_after_idle_ticks(self, tick_count: float, callback: Callback) -> None:
+        self._services.clock.call_after_idle_ticks(tick_count, self._defer_callback(callback))
+
+    def call_soon(self, callback: Callback) -> None:
+        self._services.scheduler.add_job(self.priority, partial(self._run_job, callback))
+
+    def store(self, key: str, value: bytes) -> None:
+        key = self._scratch_prefix + key
+        self._stored_keys.add(key)
+        self._services.host.write(key, value)
+
+    def load(self, key: str) -> bytes | None:
+        key = self._scratch_prefix + key
+        return self._services.host.read(key) if key in self._stored_keys else None
+
+    def call_when_durable(self, callback: Callback) -> None:
+        self._services.scheduler.call_when_durable(self._defer_callback(callback))
+
+    def call_when_witnessed(self, callback: Callback) -> None:
+        record = self._record
+        self._services.witness.call_when_witnessed(
+            record.organizer, record.sequence, self._defer_callback(callback)
+        )
+
+    def generate_random_bytes(self, size: int) -> bytes:
+        return self._services.host.generate_random_bytes(size)
+
+    def extend_lifetime(self, tick_count: float) -> None:
+        self.alive_until_ticks = max(self.alive_until_ticks, self._services.clock.now_ticks + tick_count)
+
+    def record_observation(self, member: int, description: str) -> None:
+        observation = Observation(self.roster.members[member].name, description)
+        observations = self._record.observations
+        if observation not in observations and len(observations) < MAX_OBSERVATIONS:
+            observations.append(observation)
+
+    def _watch_peer(self, peer: int) -> PeerState:
+        if peer not in self.neighbors:
+            self.watched_peers.add(peer)
+        return self._services.clock.watch_peer(peer)
+
+    def _defer_callback(self, callback: Callback) -> Callback:
+        """Return a trigger that queues `callback` as a job, and does not keep it alive after `end`."""
+        key = object()
+        self._deferred_callbacks[key] = callback
+        return partial(
+            _queue_deferred, self._services.scheduler, self.priority, self._deferred_callbacks, key
+        )
+
+    def _run_job(self, callback: Callback) -> None:
+        if not self._has_ended:
+            callback()
+
+
+def _queue_deferred(
+    scheduler: Scheduler, priority: int, callbacks: dict[object, Callback], key: object
+) -> None:
+    if key in callbacks:
+        scheduler.add_job(priority, partial(_run_deferred, callbacks, key))
+
+
+def _run_deferred(callbacks: dict[object, Callback], key: object) -> None:
+    callback = callbacks.pop(key, None)
+    if callback is not None:
+        callback()

@@ -1,0 +1,1 @@
+"""The logical clock and the failure detector."""

@@ -1,0 +1,238 @@
+"""Detection of a lost or rolled-back disk, so that a member never votes or deals twice.
+
+Before an action that must not be repeated, a member stores a signed progress record at 2F + 1 neighbors: a
+counter, and the highest sequence number per organizer in which it has acted. One record covers all actions
+of a commit. On each start the member asks `degree - F` neighbors. The two sets share F + 1 members, one
+of them honest, so a disk that is behind is noticed. The member then abstains in every session that the record
+covers.
+
+A neighbor that has itself lost data says so. If too few others remain, the member cannot check its disk, and
+abstains in every session that was announced by the time it has caught up. Abstention is permanent, so the
+member first waits for unreachable neighbors whose answers could still complete the check.
+"""
+
+from collections import deque
+from functools import partial
+
+import msgspec
+
+from peermean.crypto.hashing import compute_digest
+from peermean.crypto.signatures import verify_signature
+from peermean.membership.identity import Identity
+from peermean.membership.roster import FAULT_BOUND, Roster
+from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
+from peermean.protocol.core.frames import (
+    WitnessAcknowledgement,
+    WitnessAnswer,
+    WitnessQuery,
+    WitnessStore,
+    encode,
+)
+from peermean.protocol.core.host import Host
+from peermean.protocol.core.job_queue import Scheduler
+from peermean.protocol.core.step import Callback, ProtocolViolationError
+
+_PEERS_PREFIX = "witness/peers/"
+_COMPLETE_KEY = _PEERS_PREFIX + "complete"
+_OWN_KEY = "witness/own"
+RESTART_COUNTER_STEP = 1_000_000
+"""Exceeds any counter that was sent to only a few neighbors before the restart."""
+RECORD_PRIORITY = -1
+MAX_RECORD_BYTES = 65_536
+UNREACHABLE_WITNESS_TIMEOUT_SECONDS = 120.0
+
+
+class Progress(msgspec.Struct, array_like=True):
+    counter: int = 0
+    joined_sequences: dict[int, int] = {}
+    forgotten_sequences: dict[int, int] = {}
+    action_counter: int = 0
+    """`counter` at the last action. Unwitnessed starts can raise `counter` on a disk that lacks actions."""
+
+
+class _SignedProgress(msgspec.Struct, array_like=True):
+    progress: Progress
+    signature: bytes
+
+
+GENESIS_RECORDS = {_COMPLETE_KEY: b"1", _OWN_KEY: encode(Progress())}
+"""What a store holds when it is created for a new member. A store without them is a lost disk."""
+
+
+class Witness:
+    def __init__(
+        self,
+        roster: Roster,
+        identity: Identity,
+        host: Host,
+        scheduler: Scheduler,
+        on_ready: Callback,
+    ) -> None:
+        self.is_ready = False
+        self._roster = roster
+        self._identity = identity
+        self._own_index = roster.get_index(identity.name)
+        self._neighbors = roster.neighbors[self._own_index]
+        self._host = host
+        self._scheduler = scheduler
+        self._on_ready = on_ready
+        stored = host.read(_OWN_KEY)
+        self._has_own_record = stored is not None
+        self._progress = msgspec.msgpack.decode(stored, type=Progress) if stored else Progress()
+        self._started_at_seconds = host.get_monotonic_seconds()
+        self._nonce = host.generate_random_bytes(16)
+        self._answers: dict[int, Progress | None] = {}
+        self._peer_records: dict[int, WitnessStore] = {}
+        """The neighbors' records that were written since the start."""
+        self._store_frame: bytes | None = None
+        self._durable_counter = self._sent_counter = 0
+        self._acknowledged_counters = dict.fromkeys(self._neighbors, 0)
+        self._startup_actions: list[Callback] | None = []
+        """They wait until a record of this process is witnessed, which exposes every earlier disk as old."""
+        self._recorded_actions: deque[tuple[int, Callback]] = deque()
+
+    @property
+    def is_storage_intact(self) -> bool:
+        return self.is_ready and self._host.read(_COMPLETE_KEY) is not None
+
+    def may_have_forgotten(self, organizer: int, sequence: int) -> bool:
+        return sequence <= self._progress.forgotten_sequences.get(organizer, -1)
+
+    def call_when_witnessed(self, organizer: int, sequence: int, callback: Callback) -> None:
+        def call_unless_forgotten() -> None:
+            if not self.may_have_forgotten(organizer, sequence):
+                callback()
+
+        _merge_sequences(self._progress.joined_sequences, {organizer: sequence})
+        if self._startup_actions is None:
+            self._record_action(call_unless_forgotten)
+        else:
+            self._startup_actions.append(call_unless_forgotten)
+
+    def handle_link_restored(self, peer: int) -> None:
+        if not self.is_ready:
+            self._host.send_frame(peer, encode(WitnessQuery(self._nonce)))
+        elif self._store_frame is not None:
+            self._host.send_frame(peer, self._store_frame)
+
+    def handle_store(self, peer: int, frame: WitnessStore) -> None:
+        if peer not in self._neighbors or len(frame.record) > MAX_RECORD_BYTES:
+            raise ProtocolViolationError("progress record from a non-neighbor or past the size limit")
+        stored = self._read_peer_record(peer)
+        if stored is None or frame.counter >= stored.counter:
+            if frame != stored:
+                self._peer_records[peer] = frame
+                self._host.write(f"{_PEERS_PREFIX}{peer}", encode(frame))
+            acknowledgement = encode(WitnessAcknowledgement(frame.counter))
+            self._scheduler.call_when_durable(lambda: self._host.send_frame(peer, acknowledgement))
+
+    def handle_acknowledgement(self, peer: int, frame: WitnessAcknowledgement) -> None:
+        counters = self._acknowledged_counters
+        if peer in counters and counters[peer] < frame.counter <= self._sent_counter:
+            counters[peer] = frame.counter
+            witnessed_counter = sorted(counters.values())[-RECEIPT_THRESHOLD]
+            while self._recorded_actions and self._recorded_actions[0][0] <= witnessed_counter:
+                self._recorded_actions.popleft()[1]()
+
+    def handle_query(self, peer: int, frame: WitnessQuery) -> None:
+        stored = self._read_peer_record(peer)
+        record = stored.record if stored else (b"" if self._host.read(_COMPLETE_KEY) else None)
+        self._host.send_frame(peer, encode(WitnessAnswer(frame.nonce[: len(self._nonce)], record)))
+
+    def handle_answer(self, peer: int, frame: WitnessAnswer) -> None:
+        if self.is_ready or peer not in self._neighbors or frame.nonce != self._nonce:
+            return
+        self._answers[peer] = None if frame.record is None else self._decode_own_record(frame.record)
+        if sum(answer is not None for answer in self._answers.values()) >= self._get_required_answer_count():
+            self._finish_check(unverified_sequences=None)
+
+    def abandon_check(self, announced_sequences: dict[int, int]) -> None:
+        """Become ready if enough neighbors have answered but too many of them have lost their records."""
+        if self.is_ready or len(self._answers) < self._get_required_answer_count():
+            return
+        lost_count = sum(answer is None for answer in self._answers.values())
+        elapsed_seconds = self._host.get_monotonic_seconds() - self._started_at_seconds
+        if lost_count > FAULT_BOUND or elapsed_seconds > UNREACHABLE_WITNESS_TIMEOUT_SECONDS:
+            self._finish_check(announced_sequences)
+
+    def _get_required_answer_count(self) -> int:
+        return len(self._neighbors) - FAULT_BOUND
+
+    def _read_peer_record(self, peer: int) -> WitnessStore | None:
+        if peer in self._peer_records:
+            return self._peer_records[peer]
+        stored = self._host.read(f"{_PEERS_PREFIX}{peer}")
+        return msgspec.msgpack.decode(stored, type=WitnessStore) if stored else None
+
+    def _compute_statement(self, progress: Progress) -> bytes:
+        return compute_digest("progress", self._roster.roster_id, self._own_index, progress)
+
+    def _decode_own_record(self, record: bytes) -> Progress:
+        if not record:
+            return Progress()
+        try:
+            signed = msgspec.msgpack.decode(record, type=_SignedProgress)
+        except ValueError as error:
+            raise ProtocolViolationError(f"malformed progress record: {error}") from error
+        signing_key = self._roster.members[self._own_index].signing_key
+        if not verify_signature(signing_key, self._compute_statement(signed.progress), signed.signature):
+            raise ProtocolViolationError("progress record has a wrong signature")
+        return signed.progress
+
+    def _finish_check(self, unverified_sequences: dict[int, int] | None) -> None:
+        progress = self._progress
+        reported = [answer for answer in self._answers.values() if answer is not None]
+        highest_counter = max((answer.counter for answer in reported), default=0)
+        highest_action_counter = max((answer.action_counter for answer in reported), default=0)
+        is_behind = (
+            not self._has_own_record
+            or highest_counter > progress.counter
+            or highest_action_counter > progress.action_counter
+        )
+        if is_behind or unverified_sequences is not None:
+            for sequences in [unverified_sequences or {}, *(answer.joined_sequences for answer in reported)]:
+                _merge_sequences(progress.forgotten_sequences, sequences)
+                _merge_sequences(progress.joined_sequences, sequences)
+        progress.counter = max(progress.counter, highest_counter) + RESTART_COUNTER_STEP
+        progress.action_counter = max(progress.action_counter, highest_action_counter)
+        if is_behind and self._has_own_record:
+            self._host.delete_prefix(_PEERS_PREFIX)  # The records of the neighbors are as old as the disk.
+            self._peer_records.clear()
+        self.is_ready = True
+        self._advance_counter(self._record_startup_actions)
+        self._on_ready()
+
+    def _record_startup_actions(self) -> None:
+        actions, self._startup_actions = self._startup_actions, None
+        for action in actions or ():
+            self._record_action(action)
+
+    def _record_action(self, action: Callback) -> None:
+        self._progress.action_counter = self._progress.counter + 1
+        self._advance_counter(action)
+
+    def _advance_counter(self, on_witnessed: Callback) -> None:
+        progress = self._progress
+        progress.counter += 1
+        self._recorded_actions.append((progress.counter, on_witnessed))
+        self._host.write(_OWN_KEY, encode(progress))
+        self._scheduler.call_when_durable(partial(self._handle_durable_counter, progress.counter))
+
+    def _handle_durable_counter(self, counter: int) -> None:
+        if self._durable_counter == self._sent_counter:
+            self._scheduler.add_job(RECORD_PRIORITY, self._send_record)
+        self._durable_counter = counter
+
+    def _send_record(self) -> None:
+        counter = self._sent_counter = self._durable_counter
+        action_counter = min(counter, self._progress.action_counter)
+        progress = msgspec.structs.replace(self._progress, counter=counter, action_counter=action_counter)
+        signed = _SignedProgress(progress, self._identity.sign(self._compute_statement(progress)))
+        frame = self._store_frame = encode(WitnessStore(progress.counter, encode(signed)))
+        for neighbor in self._neighbors:
+            self._host.send_frame(neighbor, frame)
+
+
+def _merge_sequences(target: dict[int, int], source: dict[int, int]) -> None:
+    for organizer, sequence in source.items():
+        target[organizer] = max(sequence, target.get(organizer, sequence))

@@ -1,0 +1,1 @@
+"""The agreed counted set: its model, encoding and validity rules."""

@@ -1,0 +1,135 @@
+"""The canonical encoding of a manifest, and its structural rules.
+
+`decode_manifest` enforces every rule that needs neither a signature nor an eigenvalue:
+
+- Each member has at most one entry, and its dealing is in V.
+- Each used mask belongs to a dealing in V, and each dealing in V belongs to an entry or has a used mask.
+  An issuer that certified several dealings appears with all of them, so it cannot exclude its users.
+- S has the policy's minimum of non-empty entries.
+- Exactly F + 1 lane-mask issuers are named. They have entries and a common neighbor.
+"""
+
+import msgspec
+import numpy as np
+
+from peermean.crypto.hashing import DIGEST_SIZE
+from peermean.membership.roster import Roster
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.manifest.mixing_schedule import check_schedule_limits
+from peermean.protocol.manifest.model import LANE_MASK_ISSUER_COUNT, Manifest, ManifestColumns, Refusal
+
+_decoder = msgspec.msgpack.Decoder(ManifestColumns)
+
+
+def encode_manifest(manifest: Manifest) -> bytes:
+    return msgspec.msgpack.encode(manifest.columns)
+
+
+def decode_manifest(roster: Roster, data: bytes) -> Manifest:
+    """Decode `data`. Raise ProtocolViolationError if it breaks a rule of the module docstring."""
+    try:
+        columns = _decoder.decode(data)
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise ProtocolViolationError(f"malformed manifest: {error}") from error
+    _require_condition(msgspec.msgpack.encode(columns) == data, "the encoding is not canonical")
+    _require_condition(0 <= columns.coordinator < roster.member_count, "the coordinator is not a member")
+    if columns.refusal is not None:
+        _check_refusal(roster, columns, columns.refusal)
+        return Manifest(roster, columns)
+    _require_condition(
+        len(columns.extra_dealings) <= roster.neighbor_array.size, "there are more dealings than masks"
+    )
+    manifest = Manifest(roster, columns)
+    _check_entries(manifest)
+    _check_dealings(manifest)
+    _check_lane_mask_issuers(manifest)
+    _check_accusations(manifest)
+    _check_absences(manifest)
+    _require_condition(columns.schedule is not None, "the schedule is missing")
+    check_schedule_limits(manifest.schedule)
+    return manifest
+
+
+def _require_condition(condition: bool | np.bool_, violation: str) -> None:
+    if not condition:
+        raise ProtocolViolationError(f"invalid manifest: {violation}")
+
+
+def _check_refusal(roster: Roster, columns: ManifestColumns, refusal: Refusal) -> None:
+    _require_condition(
+        columns == ManifestColumns(columns.coordinator, refusal), "a refusal has other columns"
+    )
+    _require_condition(
+        0 <= refusal.input_count <= refusal.entry_count <= roster.member_count, "impossible refusal counts"
+    )
+
+
+def _check_entries(manifest: Manifest) -> None:
+    roster, entry_mask = manifest.roster, manifest.entry_mask
+    _require_condition(not (entry_mask & ~manifest.dealer_mask).any(), "an entry has no dealing")
+    _require_condition(not (manifest.empty_mask & ~entry_mask).any(), "an empty flag has no entry")
+    _require_condition(not (manifest.pruned_mask & entry_mask).any(), "an omitted member has an entry")
+    input_count = int(np.count_nonzero(entry_mask & ~manifest.empty_mask))
+    _require_condition(input_count >= roster.policy.minimum_inputs, f"only {input_count} inputs are counted")
+    mask_count = int(np.count_nonzero(entry_mask)) * roster.neighbor_array.shape[1]
+    _require_condition(len(manifest.columns.used_masks) == mask_count, "used_masks has the wrong length")
+
+
+def _check_dealings(manifest: Manifest) -> None:
+    roster, columns = manifest.roster, manifest.columns
+    dealer_count = int(np.count_nonzero(manifest.dealer_mask))
+    _require_condition(
+        len(columns.dealing_digests) == dealer_count * DIGEST_SIZE, "dealing_digests has the wrong length"
+    )
+    _require_condition(
+        list(columns.extra_dealings) == sorted(set(columns.extra_dealings)), "extra_dealings is unsorted"
+    )
+    dealing_counts = manifest.dealer_mask.astype(np.int32)
+    for issuer, digest in columns.extra_dealings:
+        _require_condition(
+            0 <= issuer < roster.member_count and manifest.dealer_mask[issuer], "an issuer is not a dealer"
+        )
+        _require_condition(len(digest) == DIGEST_SIZE, "a digest has the wrong length")
+        _require_condition(digest != manifest.get_dealing_digests(issuer)[0], "a dealing is listed twice")
+        dealing_counts[issuer] += 1
+    is_resolved = manifest.used_masks <= dealing_counts[roster.neighbor_array]
+    _require_condition(is_resolved.all(), "a used mask has no dealing")
+    is_needed = np.zeros((roster.member_count, int(manifest.used_masks.max()) + 2), dtype=np.bool_)
+    is_needed[roster.neighbor_array, manifest.used_masks] = True
+    is_needed[:, 1] |= manifest.entry_mask
+    _require_condition(
+        np.count_nonzero(is_needed[:, 1:]) == dealing_counts.sum(), "a dealing has neither entry nor user"
+    )
+
+
+def _check_lane_mask_issuers(manifest: Manifest) -> None:
+    roster, issuers = manifest.roster, manifest.lane_mask_issuers
+    _require_condition(
+        len(issuers) == len(set(issuers)) == LANE_MASK_ISSUER_COUNT, "wrong number of lane-mask issuers"
+    )
+    has_entries = all(0 <= issuer < roster.member_count and manifest.entry_mask[issuer] for issuer in issuers)
+    _require_condition(has_entries, "a lane-mask issuer has no entry")
+    common_neighbors = set.intersection(*(set(roster.neighbors[issuer]) for issuer in issuers))
+    _require_condition(bool(common_neighbors), "the lane-mask issuers have no common neighbor")
+
+
+def _check_accusations(manifest: Manifest) -> None:
+    roster, accusations = manifest.roster, manifest.columns.accusations
+    accused_members = [accusation.accused for accusation in accusations]
+    _require_condition(accused_members == sorted(set(accused_members)), "accusations is unsorted")
+    for accusation in accusations:
+        _require_condition(0 <= accusation.accused < roster.member_count, "an accused is not a member")
+        _require_condition(not manifest.entry_mask[accusation.accused], "an accused has an entry")
+        signers = {complaint.signer for complaint in accusation.complaints}
+        _require_condition(
+            signers.issubset(roster.neighbors[accusation.accused]), "a complaint is not from a neighbor"
+        )
+
+
+def _check_absences(manifest: Manifest) -> None:
+    members = [member for member, _ in manifest.columns.absences]
+    _require_condition(members == sorted(set(members)), "absences is unsorted")
+    _require_condition(
+        set(members).issubset(np.flatnonzero(~manifest.entry_mask).tolist()),
+        "an absentee has an entry or is not a member",
+    )

@@ -1,0 +1,1 @@
+"""The phases of an instance, one package each."""

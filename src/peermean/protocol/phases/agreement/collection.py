@@ -1,0 +1,269 @@
+"""The coordinator's collection of reports, which must count every live honest member without waiting long.
+
+1. It waits for a quorum of reports, however long that takes.
+2. It waits for each other member until it has the member's report or entry certificate, F + 1 neighbors
+   suspect the member, too few of its neighbors are unsuspected to certify it, the member does not answer
+   probes, or `REPORT_TIMEOUT_TICKS` have passed. After a long wait for the quorum, suspicions and probes are
+   ignored, because they date from the outage.
+   Until `DEALING_DEADLINE_TICKS`, the timeout starts again while an awaited member says that it is still
+   dealing. One neighbor that reports load makes a member's clock far slower than the coordinator's.
+3. It fetches the certificate of each used dealing that no entry certificate implies, and drops the users of
+   those that nobody supplies. An honest user always has them.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+import numpy as np
+
+from peermean.membership.roster import FAULT_BOUND
+from peermean.protocol.core.certificates import Entry, Receipt, compute_complaint_statement, verify_receipts
+from peermean.protocol.core.quorum import STALL_TICKS, compute_coverage, describe_missing_quorum
+from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
+from peermean.protocol.manifest.model import AbsenceCause, Accusation, find_dealings_without_entry
+from peermean.protocol.phases.agreement.attestation import UnverifiedEntries
+from peermean.protocol.phases.agreement.evidence import EvidenceStore, check_evidence_size
+from peermean.protocol.phases.agreement.messages import EvidenceRequest, ProgressQuery, ProgressReply, Report
+
+POLL_AFTER_IDLE_TICKS = 3
+EARLY_POLL_SHARE = 0.005
+"""In a large roster, resuming members keep reports arriving, so idleness alone would start the polls late."""
+ASK_NEIGHBORS_AFTER_TICKS = 12
+"""In idle ticks: under load, many members are late, and each would cost F + 2 connections."""
+REPORT_TIMEOUT_TICKS = 40
+DEALING_DEADLINE_TICKS = 230
+"""From the start of the session, so that a false `ProgressReply` wastes two views rather than all."""
+ASK_ALL_AFTER_TICKS = 2
+FETCH_TIMEOUT_TICKS = 12
+
+CollectionCallback = Callable[[list[Entry], list[Accusation]], None]
+
+
+@dataclass
+class _Attempt:
+    on_complete: CollectionCallback
+    idle_ticks: int = 0
+    had_outage: bool = False
+    are_timers_started: bool = False
+    are_reports_overdue: bool = False
+    is_report_timeout_over: bool = False
+    fetch_ticks: int | None = None
+    """None until the wait for reports is over."""
+    polled_members: set[int] = field(default_factory=set)
+    sent_requests: set[tuple[int, EvidenceRequest]] = field(default_factory=set)
+    is_evaluation_queued: bool = False
+
+
+class ReportCollector(Step):
+    """Reports are kept whenever they arrive, because their senders can reach a view before its leader."""
+
+    def __init__(self, context: Context, store: EvidenceStore) -> None:
+        super().__init__(context)
+        self._store = store
+        self._unverified = UnverifiedEntries(context, store)
+        self._attempt: _Attempt | None = None
+        self._has_reported = np.zeros(context.roster.member_count, dtype=np.bool_)
+        self._is_suspected = np.zeros(context.roster.member_count, dtype=np.bool_)
+        self._queried_members: set[int] = set()
+        self._dealing_members: set[int] = set()
+        self._is_dealing_overdue = False
+        self._suspicions: defaultdict[int, set[int]] = defaultdict(set)
+        self._complaints: defaultdict[int, dict[int, Receipt]] = defaultdict(dict)
+
+    def get_handlers(self) -> Handlers:
+        return {Report: self._handle_report, ProgressReply: self._handle_progress_reply}
+
+    def start_deadline(self) -> None:
+        expire = partial(setattr, self, "_is_dealing_overdue", True)
+        self.context.call_after_idle_ticks(DEALING_DEADLINE_TICKS, expire)
+
+    def collect(self, on_complete: CollectionCallback) -> None:
+        """Call `on_complete(entries, accusations)` once, never synchronously, unless cancelled."""
+        attempt = self._attempt = _Attempt(on_complete)
+        self.context.call_after_ticks(1, partial(self._handle_tick, attempt))
+        self.queue_evaluation()
+
+    def cancel(self) -> None:
+        if self._attempt is not None:
+            self._attempt = None
+            self.context.withdraw(EvidenceRequest)
+
+    def queue_evaluation(self) -> None:
+        attempt = self._attempt
+        if attempt is not None and not attempt.is_evaluation_queued and self._has_quorum():
+            attempt.is_evaluation_queued = True
+            self.context.call_soon(partial(self._evaluate_attempt, attempt))
+
+    def handle_peer_change(self) -> None:
+        self.queue_evaluation()
+
+    def describe_delay(self) -> str | None:
+        if self._attempt is None or self._has_quorum() or not self._attempt.had_outage:
+            return None
+        return describe_missing_quorum(self.context.roster, self._has_reported)
+
+    def explain_absences(self, entries: list[Entry]) -> dict[int, AbsenceCause]:
+        absences = {}
+        for member in set(range(self.context.roster.member_count)).difference(
+            entry.member for entry in entries
+        ):
+            if self._has_reported[member] or member in self._store.entries:
+                absences[member] = AbsenceCause.UNCERTIFIED
+            elif self._is_suspected[member]:
+                absences[member] = AbsenceCause.UNRESPONSIVE
+            else:
+                absences[member] = AbsenceCause.TIMED_OUT
+        return absences
+
+    def _has_quorum(self) -> bool:
+        return int(np.count_nonzero(self._has_reported)) >= self.context.roster.quorum
+
+    def _handle_report(self, sender: int, report: Report) -> None:
+        roster = self.context.roster
+        neighbors = roster.neighbors[sender]
+        named_members = [*report.suspects, *(accused for accused, _ in report.complaints)]
+        if len(named_members) > 2 * len(neighbors) or not set(named_members).issubset(neighbors):
+            raise ProtocolViolationError(
+                f"the report of member {sender} names members that are not its neighbors"
+            )
+        check_evidence_size(self.context, report.evidence)
+        self._unverified.add_report(sender, report)
+        self._store.add_evidence(report.evidence)
+        for accused, complaint in report.complaints:
+            statement = compute_complaint_statement(self.context.session_id, accused)
+            if complaint.signer != sender or not verify_receipts(roster, accused, statement, (complaint,), 1):
+                raise ProtocolViolationError(f"the complaint about member {accused} has an invalid signature")
+            self._complaints[accused][sender] = complaint
+        for suspect in report.suspects:
+            self._suspicions[suspect].add(sender)
+            self._is_suspected[suspect] = len(self._suspicions[suspect]) > FAULT_BOUND
+        if self._attempt is not None and not self._has_reported[sender]:
+            self._attempt.idle_ticks = 0
+        self._has_reported[sender] = True
+        self.queue_evaluation()
+
+    def _handle_progress_reply(self, sender: int, _reply: ProgressReply) -> None:
+        self._dealing_members.add(sender)
+
+    def _list_awaited_members(self, attempt: _Attempt) -> list[int]:
+        if attempt.had_outage:
+            missing_members: list[int] = np.flatnonzero(~self._has_reported).tolist()
+            return [member for member in missing_members if member not in self._store.entries]
+        is_certifiable = compute_coverage(self.context.roster, self._has_reported | ~self._is_suspected)
+        return [
+            member
+            for member in np.flatnonzero(is_certifiable & ~(self._has_reported | self._is_suspected)).tolist()
+            if member not in self._store.entries
+            and not (member in attempt.polled_members and self.context.is_down(member))
+        ]
+
+    def _handle_tick(self, attempt: _Attempt) -> None:
+        if attempt is not self._attempt:
+            return
+        self.context.call_after_ticks(1, partial(self._handle_tick, attempt))
+        self._unverified.resolve_certificates(len(self.context.neighbors) - 1)
+        if attempt.fetch_ticks is not None:
+            attempt.fetch_ticks += 1
+        elif self._has_quorum():
+            self._query_awaited_members(attempt)
+        elif self._is_dealing_over():
+            attempt.idle_ticks += 1
+            if attempt.idle_ticks >= STALL_TICKS:
+                self._poll_members(attempt, np.flatnonzero(~self._has_reported).tolist())
+            attempt.had_outage |= attempt.idle_ticks >= REPORT_TIMEOUT_TICKS
+        self.queue_evaluation()
+
+    def _is_dealing_over(self) -> bool:
+        """Return whether an honest member has reported, so that the other reports are due."""
+        report_count = int(np.count_nonzero(self._has_reported))
+        return (
+            bool(self._has_reported[self.context.own_index])
+            or report_count > self.context.roster.byzantine_bound
+        )
+
+    def _query_awaited_members(self, attempt: _Attempt) -> None:
+        attempt.idle_ticks += 1
+        if not attempt.are_timers_started:
+            attempt.are_timers_started = True
+            self._start_report_timer(attempt)
+            expire = partial(setattr, attempt, "are_reports_overdue", True)
+            self.context.call_after_idle_ticks(ASK_NEIGHBORS_AFTER_TICKS, expire)
+        is_overdue = attempt.are_reports_overdue
+        awaited_members = self._list_awaited_members(attempt)
+        are_few = len(awaited_members) <= EARLY_POLL_SHARE * self.context.roster.member_count
+        if is_overdue or are_few or attempt.idle_ticks >= POLL_AFTER_IDLE_TICKS:
+            self._poll_members(attempt, awaited_members)
+        if is_overdue:
+            for member in awaited_members:
+                holders = self._list_reported_neighbors(member)[: FAULT_BOUND + 1]
+                self._request_evidence(attempt, holders, EvidenceRequest(member, ()))
+                if member not in self._queried_members:
+                    self._queried_members.add(member)
+                    self.context.send(member, ProgressQuery())
+
+    def _start_report_timer(self, attempt: _Attempt) -> None:
+        self.context.call_after_idle_ticks(
+            REPORT_TIMEOUT_TICKS, partial(self._handle_report_timeout, attempt)
+        )
+
+    def _handle_report_timeout(self, attempt: _Attempt) -> None:
+        if attempt is not self._attempt:
+            return
+        dealing_members = self._dealing_members.intersection(self._list_awaited_members(attempt))
+        if not self._is_dealing_overdue and not all(map(self.context.is_down, dealing_members)):
+            self._start_report_timer(attempt)
+        else:
+            attempt.is_report_timeout_over = True
+
+    def _poll_members(self, attempt: _Attempt, members: list[int]) -> None:
+        for member in members:
+            if member not in attempt.polled_members and member != self.context.own_index:
+                attempt.polled_members.add(member)
+                self.context.poll_member(member)
+
+    def _list_reported_neighbors(self, member: int) -> list[int]:
+        return [
+            neighbor for neighbor in self.context.roster.neighbors[member] if self._has_reported[neighbor]
+        ]
+
+    def _request_evidence(self, attempt: _Attempt, peers: list[int], request: EvidenceRequest) -> None:
+        for peer in peers:
+            if (peer, request) not in attempt.sent_requests:
+                attempt.sent_requests.add((peer, request))
+                self.context.send(peer, request)
+
+    def _evaluate_attempt(self, attempt: _Attempt) -> None:
+        attempt.is_evaluation_queued = False
+        if attempt is not self._attempt:
+            return
+        if attempt.fetch_ticks is None:
+            if not attempt.is_report_timeout_over and self._list_awaited_members(attempt):
+                return
+            attempt.fetch_ticks = 0
+        self._unverified.resolve_certificates()
+        entries = {member: certificates[0].entry for member, certificates in self._store.entries.items()}
+        uncertified = self._find_uncertified_dealings(entries)
+        if uncertified and attempt.fetch_ticks < FETCH_TIMEOUT_TICKS:
+            for (issuer, digest), users in uncertified.items():
+                is_retry = attempt.fetch_ticks >= ASK_ALL_AFTER_TICKS
+                peers = [*users, *self._list_reported_neighbors(issuer)] if is_retry else users[:1]
+                self._request_evidence(attempt, peers, EvidenceRequest(issuer, (digest,)))
+            return
+        for user in {user for users in uncertified.values() for user in users}:
+            del entries[user]
+        self.cancel()
+        attempt.on_complete(list(entries.values()), self._list_accusations(entries))
+
+    def _find_uncertified_dealings(self, entries: dict[int, Entry]) -> dict[tuple[int, bytes], list[int]]:
+        """Return the users of each used dealing, as (issuer, digest), that has no known certificate."""
+        users = find_dealings_without_entry(self.context.roster, entries.values())
+        return {key: users[key] for key in users if not self._store.is_dealing_certified(*key)}
+
+    def _list_accusations(self, entries: dict[int, Entry]) -> list[Accusation]:
+        return [
+            Accusation(accused, tuple(complaints.values())[: FAULT_BOUND + 1])
+            for accused, complaints in self._complaints.items()
+            if len(complaints) > FAULT_BOUND and accused not in entries
+        ]

@@ -1,0 +1,147 @@
+"""The verified entry and dealing certificates that a member knows, and their exchange on request."""
+
+from collections import Counter
+from collections.abc import Iterable
+from typing import Protocol
+
+from peermean.protocol.core.certificates import (
+    DealingCertificate,
+    Entry,
+    EntryCertificate,
+    Receipt,
+    verify_dealing_certificate,
+    verify_entry_certificate,
+)
+from peermean.protocol.core.step import Callback, Context, Handlers, ProtocolViolationError, Step
+from peermean.protocol.manifest.model import Manifest
+from peermean.protocol.phases.agreement.messages import Evidence, EvidenceRequest
+
+MAX_REQUESTS_PER_PEER = 256
+
+
+class ContributionView(Protocol):
+    """What agreement reads from the contribution step. All certificates in it are verified."""
+
+    @property
+    def own_entry_certificate(self) -> EntryCertificate | None: ...
+
+    @property
+    def is_in_progress(self) -> bool: ...
+
+    @property
+    def complaints(self) -> dict[int, Receipt]: ...
+
+    def get_entry_certificate(self, member: int) -> EntryCertificate | None: ...
+
+    def get_dealing_certificate(self, dealer: int, digest: bytes, /) -> DealingCertificate | None: ...
+
+
+class EvidenceStore(Step):
+    """Its size is bounded by validity: a certificate needs the receipts of F + 1 honest neighbors."""
+
+    def __init__(self, context: Context, contribution: ContributionView, on_evidence: Callback) -> None:
+        super().__init__(context)
+        self._contribution = contribution
+        self._on_evidence = on_evidence
+        self.entries: dict[int, list[EntryCertificate]] = {}
+        """The received entry certificates per member. Only a Byzantine member has more than one."""
+        self._dealings: dict[tuple[int, bytes], DealingCertificate] = {}
+        self._request_counts: Counter[int] = Counter()
+
+    def get_handlers(self) -> Handlers:
+        return {Evidence: self._handle_evidence, EvidenceRequest: self._handle_request}
+
+    def list_entry_certificates(self, member: int) -> list[EntryCertificate]:
+        received = self.entries.get(member, [])
+        local = self._contribution.get_entry_certificate(member) if self._is_local(member) else None
+        return received if local is None or local in received else [*received, local]
+
+    def get_dealing_certificate(self, dealer: int, digest: bytes) -> DealingCertificate | None:
+        certificate = self._dealings.get((dealer, digest))
+        if certificate is None and self._is_local(dealer):
+            return self._contribution.get_dealing_certificate(dealer, digest)
+        return certificate
+
+    def is_dealing_certified(self, dealer: int, digest: bytes) -> bool:
+        """Return whether the dealing has a certificate, or a certified entry that implies one."""
+        certificates = self.list_entry_certificates(dealer)
+        has_entry = any(certificate.entry.dealing_digest == digest for certificate in certificates)
+        return has_entry or self.get_dealing_certificate(dealer, digest) is not None
+
+    def is_vertex_certified(self, manifest: Manifest, vertex: int) -> bool:
+        """Return whether the entry and every dealing that `manifest` lists for `vertex` are certified."""
+        entry = manifest.get_entry(vertex)
+        certificates = self.list_entry_certificates(vertex)
+        if entry is not None and all(certificate.entry != entry for certificate in certificates):
+            return False
+        return all(
+            self.is_dealing_certified(vertex, digest) for digest in manifest.get_dealing_digests(vertex)
+        )
+
+    def gather_evidence(self, dealings: Iterable[tuple[int, Iterable[bytes]]]) -> Evidence:
+        """For each (vertex, digests), return its entry certificates and those of the dealings beyond them."""
+        entries: list[EntryCertificate] = []
+        dealing_certificates: list[DealingCertificate | None] = []
+        for vertex, digests in dealings:
+            certificates = self.list_entry_certificates(vertex)
+            implied_digests = {certificate.entry.dealing_digest for certificate in certificates}
+            entries += certificates
+            dealing_certificates += (
+                self.get_dealing_certificate(vertex, digest)
+                for digest in digests
+                if digest not in implied_digests
+            )
+        return Evidence(tuple(entries), tuple(filter(None, dealing_certificates)))
+
+    def add_evidence(self, evidence: Evidence) -> None:
+        """Verify and keep the certificates that are new. Raise ProtocolViolationError at an invalid one."""
+        roster, session_id = self.context.roster, self.context.session_id
+        for certificate in evidence.entries:
+            entry = certificate.entry
+            if not self._is_entry_known(entry) and not verify_entry_certificate(
+                roster, session_id, certificate
+            ):
+                raise ProtocolViolationError(f"the entry certificate of member {entry.member} is invalid")
+            self.add_valid_entry(certificate)
+        for dealing in evidence.dealings:
+            key = (dealing.dealer, dealing.dealing_digest)
+            if key not in self._dealings:
+                if not verify_dealing_certificate(roster, session_id, dealing):
+                    raise ProtocolViolationError(
+                        f"the dealing certificate of member {dealing.dealer} is invalid"
+                    )
+                self._dealings[key] = dealing
+
+    def add_valid_entry(self, certificate: EntryCertificate) -> None:
+        if not self._is_entry_known(certificate.entry):
+            self.entries.setdefault(certificate.entry.member, []).append(certificate)
+
+    def _is_entry_known(self, entry: Entry) -> bool:
+        return entry.member in self.entries and any(
+            known.entry == entry for known in self.entries[entry.member]
+        )
+
+    def _is_local(self, vertex: int) -> bool:
+        return vertex == self.context.own_index or vertex in self.context.neighbors
+
+    def _handle_evidence(self, sender: int, evidence: Evidence) -> None:
+        check_evidence_size(self.context, evidence)
+        self.add_evidence(evidence)
+        self._on_evidence()
+
+    def _handle_request(self, sender: int, request: EvidenceRequest) -> None:
+        self._request_counts[sender] += 1
+        if self._request_counts[sender] > MAX_REQUESTS_PER_PEER:
+            raise ProtocolViolationError(f"more than {MAX_REQUESTS_PER_PEER} evidence requests")
+        if len(request.dealing_digests) > len(self.context.neighbors) + 1:
+            raise ProtocolViolationError("an evidence request lists more dealings than a vertex can have")
+        evidence = self.gather_evidence([(request.vertex, request.dealing_digests)])
+        if evidence.entries or evidence.dealings:
+            self.context.send(sender, evidence)
+
+
+def check_evidence_size(context: Context, evidence: Evidence) -> None:
+    """Raise ProtocolViolationError if `evidence` is larger than an honest report or reply can be."""
+    limit = (len(context.neighbors) + 1) ** 2
+    if len(evidence.entries) + len(evidence.dealings) > limit:
+        raise ProtocolViolationError(f"a message has more than {limit} certificates")

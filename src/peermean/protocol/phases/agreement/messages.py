@@ -1,0 +1,52 @@
+"""The messages with which a coordinator gathers the certificates for a manifest."""
+
+from peermean.protocol.consensus import messages as consensus_messages
+from peermean.protocol.core.certificates import DealingCertificate, EntryCertificate, Receipt
+from peermean.protocol.core.step import Message
+
+
+class Evidence(Message, tag=47, frozen=True):
+    """Certificates of entries and dealings. They authenticate themselves."""
+
+    entries: tuple[EntryCertificate, ...] = ()
+    dealings: tuple[DealingCertificate, ...] = ()
+
+
+class EvidenceRequest(Message, tag=48, frozen=True):
+    """Asks for the entry certificates of `vertex`, and the certificates of the listed dealings of it."""
+
+    vertex: int
+    dealing_digests: tuple[bytes, ...]
+
+
+class Report(Message, tag=49, frozen=True):
+    """What a member tells the coordinator once its entry is certified or it has given up."""
+
+    certificate: EntryCertificate | None
+    """That of the member's own entry."""
+    attestations: tuple[bytes, ...]
+    """Per neighbor, in roster order: the digest of its entry certificate if verified, or `b""`."""
+    evidence: Evidence
+    """What the member has of the certificates of `suspects`."""
+    suspects: tuple[int, ...]
+    """The neighbors that it has seen as down, late or cheating."""
+    complaints: tuple[tuple[int, Receipt], ...]
+    """Its signed complaints, each with the accused neighbor."""
+
+
+class ProgressQuery(Message, tag=50, frozen=True):
+    """Asks a member why its report is overdue."""
+
+
+class ProgressReply(Message, tag=51, frozen=True):
+    """Says that the sender is still waiting for its neighbors, and will report."""
+
+
+MESSAGE_TYPES: tuple[type[Message], ...] = (
+    *consensus_messages.MESSAGE_TYPES,
+    Evidence,
+    EvidenceRequest,
+    Report,
+    ProgressQuery,
+    ProgressReply,
+)

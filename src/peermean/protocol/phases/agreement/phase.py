@@ -1,0 +1,164 @@
+"""Step 5 of a session: the consensus instance that decides the manifest.
+
+Members report to the coordinator (`reporter`), which collects certified entries (`collection`) and plans a
+manifest (`planning`). If it finds no valid one, it abdicates, or proposes a refusal from `FIRST_REFUSAL_VIEW`
+on. Voters check the proposal as `validation` describes.
+"""
+
+from collections.abc import Callable, Generator
+from functools import partial
+
+from peermean.membership.roster import Roster
+from peermean.protocol.consensus.decision import Decision, verify_commit
+from peermean.protocol.consensus.replica import Consensus
+from peermean.protocol.consensus.subject import Subject
+from peermean.protocol.core.certificates import Entry
+from peermean.protocol.core.quorum import MemberMask, QuorumCertificate
+from peermean.protocol.core.step import Callback, Context, ProtocolViolationError, Step
+from peermean.protocol.manifest.encoding import decode_manifest, encode_manifest
+from peermean.protocol.manifest.model import Accusation, Manifest
+from peermean.protocol.manifest.planning import plan_manifest
+from peermean.protocol.phases.agreement.collection import ReportCollector
+from peermean.protocol.phases.agreement.evidence import ContributionView, EvidenceStore
+from peermean.protocol.phases.agreement.messages import EvidenceRequest, Report
+from peermean.protocol.phases.agreement.reporter import Reporter
+from peermean.protocol.phases.agreement.validation import (
+    FIRST_REFUSAL_VIEW,
+    ManifestValidator,
+    check_lane_mask_candidates,
+    verify_accusations,
+)
+
+MANIFEST_ROLE = "manifest"
+
+Plan = Generator[None, None, Manifest]
+
+
+class ManifestAgreement(Subject[Manifest]):
+    """The session registers all of `steps`, and calls `start` when dealing begins or after a restart."""
+
+    role = MANIFEST_ROLE
+
+    def __init__(
+        self, context: Context, contribution: ContributionView, on_decision: Callable[[Decision], None]
+    ) -> None:
+        self.context = context
+        self.manifest: Manifest | None = None
+        self.store = EvidenceStore(context, contribution, self._handle_evidence)
+        self.reporter = Reporter(context, contribution, self.store)
+        self.collector = ReportCollector(context, self.store)
+        self.validator = ManifestValidator(context, self.store)
+        self.consensus = self.create_consensus()
+        self.steps: tuple[Step, ...] = (self.store, self.reporter, self.collector, *self.consensus.steps)
+        self._on_decision = on_decision
+        self._plan: Plan | None = None
+        self._pending_vote: tuple[Manifest, Callback] | None = None
+
+    def create_consensus(self) -> Consensus[Manifest]:
+        return Consensus(self.context, self, self.handle_decision)
+
+    def start(self) -> None:
+        self.collector.start_deadline()
+        self.consensus.start()
+
+    def submit_report(self) -> None:
+        """Report that this member's entry is certified or that it has given up. It may be called again."""
+        if self.manifest is None:
+            self.reporter.set_ready()
+            self.consensus.set_ready()
+
+    def decode_value(self, data: bytes) -> Manifest:
+        return decode_manifest(self.context.roster, data)
+
+    def handle_view(self, view: int, leader: int) -> None:
+        self._cancel_work()
+        self.reporter.set_leader(leader)
+
+    def build_proposal(self, view: int, propose: Callable[[bytes | None], None]) -> None:
+        def start_planning(entries: list[Entry], accusations: list[Accusation]) -> None:
+            self._plan = self.create_plan(entries, accusations)
+            self.context.call_soon(partial(self._advance_plan, self._plan, view, propose))
+
+        self.collector.collect(start_planning)
+
+    def create_plan(self, entries: list[Entry], accusations: list[Accusation]) -> Plan:
+        context, absences = self.context, self.collector.explain_absences(entries)
+        return plan_manifest(
+            context.roster, context.rotation_seed, context.own_index, entries, accusations, absences
+        )
+
+    def encode_proposal(self, manifest: Manifest, view: int) -> bytes | None:
+        """Return the value to propose in `view`, or None to abdicate."""
+        is_early_refusal = manifest.refusal is not None and view < FIRST_REFUSAL_VIEW
+        return None if is_early_refusal else encode_manifest(manifest)
+
+    def validate_value(self, value: Manifest, view: int, leader: int, on_valid: Callback) -> None:
+        self.reporter.set_leader(None)
+        self.validator.check_proposal(value, view, leader)
+        vertices = self.validator.list_uncertified_neighbors(value)
+        if not vertices:
+            on_valid()
+            return
+        self._pending_vote = (value, on_valid)
+        for vertex in vertices:
+            self.context.send(leader, EvidenceRequest(vertex, value.get_dealing_digests(vertex)))
+
+    def find_awaited_vertices(self, value: Manifest, signers: MemberMask) -> list[int]:
+        return self.validator.find_awaited_vertices(value, signers)
+
+    def build_evidence(self, value: Manifest, certificate: QuorumCertificate) -> bytes:
+        return self.validator.build_evidence(value, certificate)
+
+    def verify_evidence(self, value: Manifest, certificate: QuorumCertificate, evidence: bytes) -> bool:
+        return self.validator.verify_evidence(value, certificate, evidence)
+
+    def handle_decision(self, decision: Decision, manifest: Manifest) -> None:
+        self.manifest = manifest
+        self._cancel_work()
+        self.reporter.set_leader(None)
+        self.context.withdraw(Report)
+        if manifest.refusal is None:
+            self._record_omissions(manifest)
+        self._on_decision(decision)
+
+    def _cancel_work(self) -> None:
+        self.collector.cancel()
+        self._plan = self._pending_vote = None
+
+    def _advance_plan(self, plan: Plan, view: int, propose: Callable[[bytes | None], None]) -> None:
+        if plan is not self._plan:
+            return
+        try:
+            next(plan)
+        except StopIteration as completion:
+            propose(self.encode_proposal(completion.value, view))
+        else:
+            self.context.call_soon(partial(self._advance_plan, plan, view, propose))
+
+    def _handle_evidence(self) -> None:
+        self.collector.queue_evaluation()
+        if self._pending_vote is not None:
+            manifest, on_valid = self._pending_vote
+            if not self.validator.list_uncertified_neighbors(manifest):
+                self._pending_vote = None
+                on_valid()
+
+    def _record_omissions(self, manifest: Manifest) -> None:
+        context = self.context
+        for member in (context.own_index, *context.neighbors):
+            if not manifest.entry_mask[member] and self.store.list_entry_certificates(member):
+                cause = " for the privacy rule" if manifest.pruned_mask[member] else ""
+                name = context.roster.members[member].name
+                context.record_observation(
+                    manifest.coordinator, f"omitted the certified entry of {name}{cause}"
+                )
+
+
+def verify_decision(roster: Roster, session_id: bytes, rotation_seed: bytes, decision: Decision) -> Manifest:
+    """Return the manifest that `decision` proves final, or raise ProtocolViolationError. It needs no peer."""
+    verify_commit(roster, session_id, MANIFEST_ROLE, decision)
+    manifest = decode_manifest(roster, decision.value)
+    check_lane_mask_candidates(roster, rotation_seed, manifest)
+    if not verify_accusations(session_id, manifest):
+        raise ProtocolViolationError("an accusation in the manifest has an invalid signature")
+    return manifest

@@ -1,0 +1,99 @@
+"""A member's report to the coordinator of the current view, sent again whenever there is more to report.
+
+The first report waits up to one refresh interval for the neighbors' certificates, in order to attest them.
+A neighbor stays a suspect if it was down at any time in the view. Otherwise the coordinator would wait for
+each member that resumes and starts dealing, and in a large roster there is always another.
+"""
+
+from peermean.protocol.core.step import Context, Handlers, Step
+from peermean.protocol.phases.agreement.attestation import compute_attestation
+from peermean.protocol.phases.agreement.evidence import ContributionView, EvidenceStore
+from peermean.protocol.phases.agreement.messages import ProgressQuery, ProgressReply, Report
+from peermean.protocol.phases.contribution.messages import EntryCertified
+
+REFRESH_INTERVAL_TICKS = 2
+UNAWAITED_NEIGHBOR_COUNT = 1
+
+
+class Reporter(Step):
+    def __init__(self, context: Context, contribution: ContributionView, store: EvidenceStore) -> None:
+        super().__init__(context)
+        self._answered_peers: set[int] = set()
+        self._contribution = contribution
+        self._store = store
+        self._leader: int | None = None
+        self._is_ready = False
+        self._is_awaiting_neighbors = True
+        self._is_refresh_scheduled = False
+        self._suspects: set[int] = set()
+        self._reported_state: tuple[int, ...] = ()
+        """The sizes of the parts of the last report that can grow, other than the attestations."""
+
+    def get_handlers(self) -> Handlers:
+        return {ProgressQuery: self._handle_progress_query, EntryCertified: lambda *_: self.send_report()}
+
+    def handle_peer_change(self) -> None:
+        self.send_report()
+
+    def set_leader(self, leader: int | None) -> None:
+        """Report to `leader` from now on, or to nobody."""
+        self._leader = leader
+        self._suspects.clear()
+        self._reported_state = ()
+        self.send_report()
+
+    def set_ready(self) -> None:
+        self._is_ready = True
+        self.send_report()
+
+    def send_report(self) -> None:
+        """Send the report if this member is ready and the leader does not have it in this form."""
+        if self._leader is None:
+            return
+        context, contribution = self.context, self._contribution
+        self._suspects.update(filter(context.is_down, context.neighbors))
+        if not self._is_ready:
+            return
+        if not self._is_refresh_scheduled:
+            self._is_refresh_scheduled = True
+            self.context.call_after_ticks(REFRESH_INTERVAL_TICKS, self._refresh_report)
+        self._suspects.update(
+            context.memory.late_members.intersection(context.neighbors), contribution.complaints
+        )
+        certified = set(filter(contribution.get_entry_certificate, context.neighbors))
+        awaited_count = len(context.neighbors) - len(certified | self._suspects)
+        self._is_awaiting_neighbors &= awaited_count > UNAWAITED_NEIGHBOR_COUNT
+        state = (
+            contribution.own_entry_certificate is not None,
+            len(self._suspects),
+            len(self._suspects & certified),
+            len(contribution.complaints),
+        )
+        if state != self._reported_state and not self._is_awaiting_neighbors:
+            self._reported_state = state
+            context.send_to_collector(self._leader, self.build_report())
+
+    def build_report(self) -> Report:
+        context, contribution = self.context, self._contribution
+        suspects = tuple(sorted(self._suspects))
+        own_certificate = contribution.own_entry_certificate
+        used_dealings = own_certificate.entry.used_dealings if own_certificate else ()
+        digests = {
+            issuer: [digest]
+            for issuer, digest in zip(context.neighbors, used_dealings, strict=False)
+            if digest
+        }
+        certificates = map(contribution.get_entry_certificate, context.neighbors)
+        attestations = tuple(map(compute_attestation, certificates))
+        evidence = self._store.gather_evidence((vertex, digests.get(vertex, ())) for vertex in suspects)
+        complaints = tuple(sorted(contribution.complaints.items()))
+        return Report(own_certificate, attestations, evidence, suspects, complaints)
+
+    def _handle_progress_query(self, sender: int, _query: ProgressQuery) -> None:
+        if self._contribution.is_in_progress and sender not in self._answered_peers:
+            self._answered_peers.add(sender)
+            self.context.send(sender, ProgressReply())
+
+    def _refresh_report(self) -> None:
+        self._is_refresh_scheduled = self._is_awaiting_neighbors = False
+        self.send_report()

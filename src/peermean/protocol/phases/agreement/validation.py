@@ -1,0 +1,135 @@
+"""Who checks which rule of a proposed manifest, and what a prepare certificate needs in order to prove them.
+
+| Rule                                      | Checked by                 | If fewer than 2F + 1 signed |
+|-------------------------------------------|----------------------------|-----------------------------|
+| Structure, coordinator, lane-mask issuers | every voter                |                             |
+| The certificates of a vertex              | its neighbors              | they are attached           |
+| Privacy rule, schedule, signed complaints | one of a few neighborhoods | every verifier checks it    |
+"""
+
+import msgspec
+import numpy as np
+
+from peermean.crypto.hashing import DIGEST_SIZE
+from peermean.membership.roster import FAULT_BOUND, Roster
+from peermean.protocol.core.certificates import compute_complaint_statement, verify_receipts
+from peermean.protocol.core.quorum import (
+    MemberMask,
+    QuorumCertificate,
+    compute_coverage,
+    decode_bitmap,
+    find_uncovered_vertices,
+    get_leader,
+)
+from peermean.protocol.core.step import Context, ProtocolViolationError
+from peermean.protocol.manifest.mixing_schedule import verify_schedule
+from peermean.protocol.manifest.model import Manifest, get_lane_mask_candidates
+from peermean.protocol.manifest.privacy_rule import satisfies_privacy_rule
+from peermean.protocol.phases.agreement.evidence import EvidenceStore
+from peermean.protocol.phases.agreement.messages import Evidence
+
+FIRST_REFUSAL_VIEW = 4
+"""A refusal needs this many earlier coordinators to have failed, so that a few cheaters cannot force one."""
+COMMITTEE_COUNT = 3
+UNAWAITED_VERTEX_SHARE = 0.003
+"""The evidence of a vertex is only a few signatures, so the leader does not wait for the last votes."""
+
+_evidence_decoder = msgspec.msgpack.Decoder(Evidence)
+
+
+def check_lane_mask_candidates(roster: Roster, rotation_seed: bytes, manifest: Manifest) -> None:
+    if not get_lane_mask_candidates(roster, rotation_seed).issuperset(manifest.lane_mask_issuers):
+        raise ProtocolViolationError("a lane-mask issuer of the manifest is not a candidate")
+
+
+def verify_accusations(session_id: bytes, manifest: Manifest) -> bool:
+    return all(
+        verify_receipts(
+            manifest.roster,
+            accusation.accused,
+            compute_complaint_statement(session_id, accusation.accused),
+            accusation.complaints,
+            FAULT_BOUND + 1,
+        )
+        for accusation in manifest.columns.accusations
+    )
+
+
+class ManifestValidator:
+    def __init__(self, context: Context, store: EvidenceStore) -> None:
+        self._context = context
+        self._store = store
+        self._committee_centers = [
+            get_leader(context.roster, context.rotation_seed, "committee", index)
+            for index in range(COMMITTEE_COUNT)
+        ]
+        self._global_verdict: tuple[bytes, bool] | None = None
+
+    def check_proposal(self, manifest: Manifest, view: int, leader: int) -> None:
+        """Raise ProtocolViolationError if `manifest` breaks a rule that needs no evidence."""
+        context = self._context
+        if manifest.coordinator != leader:
+            raise ProtocolViolationError(
+                f"the manifest names member {manifest.coordinator} as its coordinator"
+            )
+        if manifest.refusal is not None:
+            if view < FIRST_REFUSAL_VIEW:
+                raise ProtocolViolationError(f"a refusal was proposed before view {FIRST_REFUSAL_VIEW}")
+            return
+        check_lane_mask_candidates(context.roster, context.rotation_seed, manifest)
+        is_in_committee = any(center in context.neighbors for center in self._committee_centers)
+        if is_in_committee and not self._verify_global_rules(manifest):
+            raise ProtocolViolationError(
+                "the manifest breaks the privacy rule, or has a wrong schedule or accusation"
+            )
+
+    def list_uncertified_neighbors(self, manifest: Manifest) -> list[int]:
+        """Return the neighbors for which this member lacks a certificate of what `manifest` lists."""
+        return [
+            vertex
+            for vertex in self._context.neighbors
+            if not self._store.is_vertex_certified(manifest, vertex)
+        ]
+
+    def find_awaited_vertices(self, manifest: Manifest, signers: MemberMask) -> list[int]:
+        """Return what `signers` leave uncovered, unless the members with an entry cannot cover it."""
+        roster = self._context.roster
+        coverage = compute_coverage(roster, signers)
+        is_awaited = (
+            manifest.dealer_mask & ~coverage & compute_coverage(roster, signers | manifest.entry_mask)
+        )
+        vertices: list[int] = np.flatnonzero(is_awaited).tolist()
+        if len(vertices) <= UNAWAITED_VERTEX_SHARE * roster.member_count:
+            vertices = []
+        if manifest.refusal is None and not coverage[self._committee_centers].any():
+            vertices += self._committee_centers
+        return vertices
+
+    def build_evidence(self, manifest: Manifest, certificate: QuorumCertificate) -> bytes:
+        vertices = find_uncovered_vertices(self._context.roster, certificate, manifest.dealer_mask)
+        dealings = ((vertex, manifest.get_dealing_digests(vertex)) for vertex in vertices)
+        return msgspec.msgpack.encode(self._store.gather_evidence(dealings))
+
+    def verify_evidence(self, manifest: Manifest, certificate: QuorumCertificate, data: bytes) -> bool:
+        roster = self._context.roster
+        try:
+            self._store.add_evidence(_evidence_decoder.decode(data))
+        except (ValueError, RecursionError, ProtocolViolationError):
+            return False
+        if manifest.refusal is not None:
+            return True
+        coverage = compute_coverage(roster, decode_bitmap(certificate.signers, roster.member_count))
+        uncovered_vertices = np.flatnonzero(manifest.dealer_mask & ~coverage).tolist()
+        if not all(self._store.is_vertex_certified(manifest, vertex) for vertex in uncovered_vertices):
+            return False
+        return bool(coverage[self._committee_centers].any()) or self._verify_global_rules(manifest)
+
+    def _verify_global_rules(self, manifest: Manifest) -> bool:
+        if self._global_verdict is None or self._global_verdict[0] != manifest.digest:
+            is_valid = (
+                verify_accusations(self._context.session_id, manifest)
+                and satisfies_privacy_rule(manifest, self._context.generate_random_bytes(DIGEST_SIZE))
+                and verify_schedule(manifest.roster, manifest.dealer_mask, manifest.schedule)
+            )
+            self._global_verdict = (manifest.digest, is_valid)
+        return self._global_verdict[1]

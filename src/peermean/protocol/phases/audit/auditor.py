@@ -1,0 +1,289 @@
+"""The auditor's side of the audit: when to start, the table, the direct sum and the certificate."""
+
+import itertools
+from collections.abc import Callable, Mapping
+from functools import partial
+
+import numpy as np
+
+from peermean.crypto.field import FieldVector, encode_vector, sum_vectors
+from peermean.crypto.hashing import DIGEST_SIZE
+from peermean.membership.roster import FAULT_BOUND
+from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
+from peermean.protocol.core.quorum import (
+    MemberMask,
+    QuorumCertificate,
+    VoteCollector,
+    compute_coverage,
+    find_uncovered_vertices,
+)
+from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
+from peermean.protocol.manifest.model import Manifest
+from peermean.protocol.phases.audit.checks import (
+    AUDIT_ROLE,
+    ROW_LENGTH,
+    ROW_SIZE,
+    CandidateCheck,
+    Rows,
+    compute_auditor_statement,
+    compute_table_digest,
+    compute_vote_digest,
+    decode_rows,
+    iterate_auditors,
+)
+from peermean.protocol.phases.audit.messages import (
+    AuditCertificate,
+    Candidate,
+    DirectSumRequest,
+    RowReport,
+    Table,
+    ValueReply,
+)
+from peermean.protocol.phases.audit.value_fetcher import ValueFetcher
+
+TAKEOVER_TICKS = 16
+"""Per earlier auditor, counted from this member's own mixing result."""
+CANDIDATE_TIMEOUT_TICKS = 3
+"""The same while no auditor has started. It also runs under load, since a second audit is harmless."""
+MIXING_TIMEOUT_TICKS = 140
+WATCHING_RANK_COUNT = 4
+ROW_CHECK_TICKS = 2
+MAX_ROW_CHECKS = 8
+MAX_FETCHED_ROW_SHARE = 0.02
+
+
+class Auditor(Step):
+    """Every dealer has a rank in the rotation of auditors, and starts if the lower ranks do not finish."""
+
+    def __init__(
+        self,
+        context: Context,
+        on_direct_sum: Callable[[Mapping[int, FieldVector], FieldVector], None],
+        has_any_started: Callable[[], bool],
+    ) -> None:
+        super().__init__(context)
+        self.collector = VoteCollector(context, AUDIT_ROLE)
+        self._on_direct_sum = on_direct_sum
+        self._has_any_started = has_any_started
+        self._manifest: Manifest
+        self._fetcher: ValueFetcher | None = None
+        self._view: int | None = None
+        self._predecessors: list[int] = []
+        self._mixing_result: FieldVector | None = None
+        self._has_started = False
+        self._candidate: CandidateCheck | None = None
+        """Set while rows are being collected."""
+        self._rows: Rows
+        self._reports: dict[int, RowReport] = {}
+        """The latest report per member. It can precede this member's own mixing result."""
+        self._missing_rows: dict[int, list[bytes]] = {}
+        """Per vertex without a confirmed row: the rows that its neighbors have reported."""
+        self._confirmed_rows: dict[int, bytes] = {}
+        self._counted_reporters: set[int] = set()
+
+    def get_handlers(self) -> Handlers:
+        return {RowReport: self._handle_row_report, ValueReply: self._handle_value_reply}
+
+    def start(self, manifest: Manifest) -> None:
+        self._manifest = manifest
+        self._fetcher = ValueFetcher(self.context, manifest, self._reports)
+        self.context.call_after_idle_ticks(MIXING_TIMEOUT_TICKS, partial(self._advance_rotation, 0))
+        self._find_own_view(WATCHING_RANK_COUNT)
+        self.handle_peer_change()
+
+    def stop(self) -> None:
+        self._has_started = True
+        self._candidate = None
+        self.collector.cancel()
+        if self._fetcher is not None:
+            self._fetcher.cancel()
+            self._fetcher = None
+
+    def handle_mixing_result(self, result: FieldVector) -> None:
+        self._mixing_result = result
+        self.handle_peer_change()
+        self.context.call_after_idle_ticks(TAKEOVER_TICKS, partial(self._advance_rotation, 1))
+        if self._predecessors:
+            timeout_ticks = CANDIDATE_TIMEOUT_TICKS * len(self._predecessors)
+            self.context.call_after_ticks(timeout_ticks, self._handle_candidate_timeout)
+
+    def handle_peer_change(self) -> None:
+        if self._view is not None and not self._has_started:
+            are_down = [self.context.is_down(member) for member in self._predecessors]
+            if all(are_down) and self._mixing_result is not None:
+                self._begin_audit()
+
+    def describe_delay(self) -> str | None:
+        return self._fetcher.describe_delay() if self._fetcher else None
+
+    def publish(self, message: Message) -> None:
+        self.context.broadcast(message, self.context.own_index)
+        self.context.send(self.context.own_index, message)
+
+    def _find_own_view(self, rank_count: int) -> None:
+        """Set the view and the predecessors if this member is among the first `rank_count` auditors."""
+        predecessors: list[int] = []
+        for view, member in itertools.islice(iterate_auditors(self.context, self._manifest), rank_count):
+            if member == self.context.own_index:
+                self._view, self._predecessors = view, predecessors
+                return
+            predecessors.append(member)
+
+    def _advance_rotation(self, rank: int) -> None:
+        if self._has_started or rank >= self.context.roster.member_count:
+            return
+        self._find_own_view(rank + 1)
+        if self._view is not None and len(self._predecessors) <= rank:
+            self._begin_audit()
+        else:
+            self.context.call_after_idle_ticks(TAKEOVER_TICKS, partial(self._advance_rotation, rank + 1))
+
+    def _handle_candidate_timeout(self) -> None:
+        if not self._has_started and not self._has_any_started():
+            self._begin_audit()
+
+    def _sign_statement(self, kind: str, *parts: object) -> bytes:
+        return self.context.identity.sign(compute_auditor_statement(self.context.session_id, kind, *parts))
+
+    def _begin_audit(self) -> None:
+        self._has_started = True
+        if self._mixing_result is None:
+            self._begin_direct_sum()
+            return
+        self._candidate = self.publish_candidate(self._mixing_result, is_direct=False)
+        self._missing_rows = {vertex: [] for vertex in np.flatnonzero(self._manifest.dealer_mask).tolist()}
+        self.context.call_after_ticks(
+            ROW_CHECK_TICKS, partial(self._check_row_progress, 1, len(self._missing_rows))
+        )
+        for sender, report in self._reports.items():
+            self._count_report(sender, report)
+
+    def publish_candidate(self, vector: FieldVector, is_direct: bool) -> CandidateCheck:
+        assert self._view is not None
+        context, masked_sum = self.context, encode_vector(vector)
+        signature = self._sign_statement("candidate", self._view, is_direct, masked_sum)
+        self.publish(Candidate(self._view, is_direct, masked_sum, signature))
+        self._rows = np.zeros((context.roster.member_count, ROW_LENGTH), dtype=np.uint32)
+        return CandidateCheck(context.session_id, context.layout, self._manifest, masked_sum)
+
+    def _handle_row_report(self, sender: int, report: RowReport) -> None:
+        expected_sizes = (DIGEST_SIZE, ROW_SIZE * len(self.context.neighbors))
+        if (len(report.candidate_digest), len(report.rows)) != expected_sizes:
+            raise ProtocolViolationError("a row report has a field of the wrong size")
+        self._reports[sender] = report
+        self._count_report(sender, report)
+
+    def _count_report(self, sender: int, report: RowReport) -> None:
+        candidate = self._candidate
+        if (
+            candidate is None
+            or report.candidate_digest != candidate.digest
+            or sender in self._counted_reporters
+        ):
+            return
+        self._counted_reporters.add(sender)
+        for index, vertex in enumerate(self.context.roster.neighbors[sender]):
+            reported_rows = self._missing_rows.get(vertex)
+            if reported_rows is not None:
+                row = report.rows[index * ROW_SIZE : (index + 1) * ROW_SIZE]
+                reported_rows.append(row)
+                if reported_rows.count(row) > FAULT_BOUND:
+                    self._confirm_row(vertex, row)
+
+    def _handle_value_reply(self, sender: int, reply: ValueReply) -> None:
+        if self._fetcher is not None and self._has_started:
+            self._fetcher.handle_reply(sender, reply)
+
+    def _check_row_progress(self, check_count: int, previous_missing_count: int) -> None:
+        """Fetch the values of the remaining rows, once reports stall on a few of them or are overdue."""
+        candidate, missing_count = self._candidate, len(self._missing_rows)
+        if candidate is None or self._fetcher is None:
+            return
+        are_few = missing_count <= MAX_FETCHED_ROW_SHARE * self.context.roster.member_count + FAULT_BOUND
+        is_converging = FAULT_BOUND < missing_count <= previous_missing_count // 2
+        if (are_few or check_count >= MAX_ROW_CHECKS) and not is_converging:
+            self._fetcher.fetch(
+                sorted(self._missing_rows),
+                lambda vertex, value, _: self._confirm_row(
+                    vertex, encode_vector(candidate.compute_row(value))
+                ),
+                on_complete=lambda: None,
+            )
+        else:
+            next_check = partial(self._check_row_progress, check_count + 1, missing_count)
+            self.context.call_after_ticks(ROW_CHECK_TICKS, next_check)
+
+    def _confirm_row(self, vertex: int, row: bytes) -> None:
+        candidate = self._candidate
+        if candidate is None or self._fetcher is None:
+            return
+        self._confirmed_rows[vertex] = row
+        self._missing_rows.pop(vertex, None)
+        if self._missing_rows:
+            return
+        self._candidate = None
+        self._fetcher.cancel()
+        rows = self._confirmed_rows
+        self._rows[list(rows)] = decode_rows(b"".join(rows.values()), len(rows))
+        if candidate.is_sum_of(self._rows):
+            self.publish_table(candidate, self._rows, is_direct=False)
+        else:
+            self._begin_direct_sum()
+
+    def _begin_direct_sum(self) -> None:
+        assert self._view is not None
+        assert self._fetcher is not None
+        values: dict[int, FieldVector] = {}
+        self.publish(DirectSumRequest(self._view, self._sign_statement("direct sum", self._view)))
+        self._fetcher.fetch(
+            np.flatnonzero(self._manifest.dealer_mask).tolist(),
+            lambda vertex, value, _: values.__setitem__(vertex, value),
+            partial(self._audit_direct_sum, values),
+            is_already_requested=True,
+        )
+
+    def _audit_direct_sum(self, values: dict[int, FieldVector]) -> None:
+        total = sum_vectors(list(values.values()))
+        self._on_direct_sum(values, total)
+        candidate = self.publish_candidate(total, is_direct=True)
+        for vertex, value in values.items():
+            self._rows[vertex] = candidate.compute_row(value)
+        self.publish_table(candidate, self._rows, is_direct=True)
+
+    def publish_table(self, candidate: CandidateCheck, rows: Rows, is_direct: bool) -> None:
+        assert self._view is not None
+        encoded_rows = encode_vector(rows.ravel())
+        signature = self._sign_statement("table", self._view, is_direct, encoded_rows)
+        self.publish(Table(self._view, is_direct, encoded_rows, signature))
+        digests = (candidate.digest, compute_table_digest(encoded_rows))
+        self.collector.collect(
+            compute_vote_digest(*digests), partial(self._handle_quorum, *digests), self._find_uncovered
+        )
+
+    def _find_uncovered(self, signers: MemberMask) -> list[int]:
+        """Return the uncovered vertices, except those with known evidence and too few live neighbors."""
+        assert self._fetcher is not None
+        roster = self.context.roster
+        uncovered = self._manifest.dealer_mask & ~compute_coverage(roster, signers)
+        for vertex in self._fetcher.volunteered_values:
+            live_count = sum(
+                member in self._reports or signers[member] for member in roster.neighbors[vertex]
+            )
+            uncovered[vertex] &= live_count >= RECEIPT_THRESHOLD
+        vertices: list[int] = np.flatnonzero(uncovered).tolist()
+        return vertices
+
+    def _handle_quorum(self, candidate_digest: bytes, table_digest: bytes, quorum: QuorumCertificate) -> None:
+        assert self._view is not None
+        assert self._fetcher is not None
+        view = self._view
+        vertices = find_uncovered_vertices(self.context.roster, quorum, self._manifest.dealer_mask)
+        evidence: dict[int, bytes] = {}
+
+        def publish_certificate() -> None:
+            ordered_evidence = tuple(evidence[vertex] for vertex in vertices)
+            self.publish(AuditCertificate(view, candidate_digest, table_digest, quorum, ordered_evidence))
+
+        self._fetcher.fetch(
+            vertices, lambda vertex, _, data: evidence.__setitem__(vertex, data), publish_certificate
+        )

@@ -1,0 +1,273 @@
+"""Every member's side of the audit: reporting rows, signing tables, serving values, accepting the sum."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+import numpy as np
+
+from peermean.crypto.field import FieldVector, encode_vector
+from peermean.crypto.signatures import verify_signature
+from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
+from peermean.protocol.core.quorum import send_vote
+from peermean.protocol.core.step import Callback, Context, Handlers, Message, ProtocolViolationError, Step
+from peermean.protocol.manifest.model import Manifest
+from peermean.protocol.phases.audit.checks import (
+    AUDIT_ROLE,
+    CandidateCheck,
+    Rows,
+    compute_auditor_statement,
+    compute_table_digest,
+    compute_vote_digest,
+    decode_rows,
+    get_auditor,
+    iterate_auditors,
+    verify_audit_quorum,
+    verify_certified_sum,
+)
+from peermean.protocol.phases.audit.messages import (
+    AuditCertificate,
+    Candidate,
+    CertifiedSum,
+    CertifiedSumRequest,
+    DirectSumRequest,
+    RowReport,
+    Table,
+    ValueReply,
+    ValueRequest,
+)
+from peermean.protocol.phases.audit.value_fetcher import MAX_FETCHES
+from peermean.protocol.phases.opening import Opening
+
+PROMPT_VIEW_COUNT = 8
+"""Later auditors are answered after a delay, so that they cannot add work to a session that runs well."""
+
+
+@dataclass
+class _Attempt:
+    candidate: CandidateCheck | None = None
+    encoded_rows: bytes | None = None
+    has_checked_table: bool = False
+
+
+class AuditParticipant(Step):
+    """The session holds back this step's messages until `start`."""
+
+    def __init__(
+        self, context: Context, opening: Opening, on_sum: Callable[[CertifiedSum, FieldVector], None]
+    ) -> None:
+        super().__init__(context)
+        self._opening = opening
+        self._on_sum = on_sum
+        self._manifest: Manifest
+        self._attempts: dict[tuple[int, bool], _Attempt] = {}
+        self._own_candidate: CandidateCheck | None = None
+        self._own_rows: dict[bytes, Rows] = {}
+        """Per candidate digest."""
+        self._sent_reports: set[tuple[int, bytes]] = set()
+        self._supplied_auditors: set[int] = set()
+        self._direct_sum_views: set[int] = set()
+        self._served_requests: set[tuple[int, Message]] = set()
+        self._asked_neighbors: set[int] = set()
+        self._value_waiters: dict[int, list[Callback]] = {}
+        self._certified: CertifiedSum | None = None
+
+    def get_handlers(self) -> Handlers:
+        return {
+            Candidate: self._handle_candidate,
+            Table: self._handle_table,
+            DirectSumRequest: self._handle_direct_sum_request,
+            ValueRequest: self._handle_value_request,
+            AuditCertificate: self._handle_certificate,
+            CertifiedSumRequest: self._handle_certified_sum_request,
+            CertifiedSum: self._handle_certified_sum,
+        }
+
+    def start(self, manifest: Manifest) -> None:
+        self._manifest = manifest
+
+    def has_attempts(self) -> bool:
+        return bool(self._attempts or self._direct_sum_views)
+
+    def handle_value(self, vertex: int) -> None:
+        for waiter in self._value_waiters.pop(vertex, []):
+            waiter()
+        for key in self._attempts:
+            self._advance_attempt(key)
+
+    def handle_mixing_result(self, result: FieldVector) -> None:
+        """Report to the first auditor without waiting for its candidate, which normally equals `result`."""
+        if self._attempts or self._certified is not None:
+            return
+        candidate = self._own_candidate = self._get_candidate(encode_vector(result))
+        own_rows = self._get_own_rows(candidate)
+        if own_rows is not None:
+            _, auditor = next(iterate_auditors(self.context, self._manifest))
+            self._report_rows(auditor, candidate, own_rows)
+
+    def handle_peer_change(self) -> None:
+        for view, _ in self._attempts:
+            self._volunteer_value(get_auditor(self.context, view))
+
+    def _get_candidate(self, masked_sum: bytes) -> CandidateCheck:
+        if self._own_candidate is not None and self._own_candidate.masked_sum == masked_sum:
+            return self._own_candidate
+        return CandidateCheck(self.context.session_id, self.context.layout, self._manifest, masked_sum)
+
+    def _get_own_rows(self, candidate: CandidateCheck) -> Rows | None:
+        """Return the rows of this member's neighbors, or None until all their values are opened."""
+        if candidate.digest not in self._own_rows:
+            values = [self._opening.get_value(neighbor) for neighbor in self.context.neighbors]
+            known_values = [value for value in values if value is not None]
+            if len(known_values) < len(values):
+                return None
+            self._own_rows[candidate.digest] = np.stack(list(map(candidate.compute_row, known_values)))
+        return self._own_rows[candidate.digest]
+
+    def _report_rows(self, auditor: int, candidate: CandidateCheck, rows: Rows) -> None:
+        if (auditor, candidate.digest) not in self._sent_reports:
+            self._sent_reports.add((auditor, candidate.digest))
+            self.context.send_to_collector(auditor, RowReport(candidate.digest, encode_vector(rows.ravel())))
+
+    def _volunteer_value(self, auditor: int) -> None:
+        """Spare `auditor` a fetch if this member has so few live neighbors that it may stay uncovered."""
+        context = self.context
+        live_count = sum(
+            not context.is_down(neighbor) and not context.memory.is_unreliable(neighbor)
+            for neighbor in context.neighbors
+        )
+        if live_count <= RECEIPT_THRESHOLD:
+            self._supply_own_value(auditor)
+
+    def _supply_own_value(self, auditor: int) -> None:
+        own_index = self.context.own_index
+        if self._manifest.dealer_mask[own_index] and auditor not in self._supplied_auditors:
+            self._supplied_auditors.add(auditor)
+            self._serve_value(own_index, partial(self.context.send_to_collector, auditor))
+
+    def _accept_message(
+        self, message: Candidate | Table | DirectSumRequest, kind: str, *parts: object
+    ) -> None:
+        """Verify the auditor's signature, then forward `message` and act on it when its view is due."""
+        context = self.context
+        if not 0 <= message.view < context.roster.member_count:
+            raise ProtocolViolationError(f"audit view {message.view} is out of range")
+        signing_key = context.roster.members[get_auditor(context, message.view)].signing_key
+        statement = compute_auditor_statement(context.session_id, kind, message.view, *parts)
+        if not verify_signature(signing_key, statement, message.signature):
+            raise ProtocolViolationError(f"the {kind} of audit view {message.view} has a wrong signature")
+        if message.view < PROMPT_VIEW_COUNT:
+            context.call_soon(partial(self._process_message, message))
+        else:
+            context.call_after_ticks(
+                min(message.view, 4 * PROMPT_VIEW_COUNT), partial(self._process_message, message)
+            )
+
+    def _process_message(self, message: Candidate | Table | DirectSumRequest) -> None:
+        if self._certified is not None:
+            return
+        auditor = get_auditor(self.context, message.view)
+        self.context.broadcast(message, auditor)
+        if isinstance(message, DirectSumRequest):
+            self._supply_own_value(auditor)
+        else:
+            self._advance_attempt((message.view, message.is_direct))
+            self._volunteer_value(auditor)
+
+    def _handle_candidate(self, _: int, message: Candidate) -> None:
+        key = (message.view, message.is_direct)
+        if key not in self._attempts or self._attempts[key].candidate is None:
+            candidate = self._get_candidate(message.masked_sum)
+            self._accept_message(message, "candidate", message.is_direct, message.masked_sum)
+            self._attempts.setdefault(key, _Attempt()).candidate = candidate
+
+    def _handle_table(self, _: int, message: Table) -> None:
+        key = (message.view, message.is_direct)
+        if key not in self._attempts or self._attempts[key].encoded_rows is None:
+            decode_rows(message.rows, self.context.roster.member_count)
+            self._accept_message(message, "table", message.is_direct, message.rows)
+            self._attempts.setdefault(key, _Attempt()).encoded_rows = message.rows
+
+    def _handle_direct_sum_request(self, _: int, message: DirectSumRequest) -> None:
+        if message.view not in self._direct_sum_views:
+            self._accept_message(message, "direct sum")
+            self._direct_sum_views.add(message.view)
+
+    def _advance_attempt(self, key: tuple[int, bool]) -> None:
+        context, attempt, (view, is_direct) = self.context, self._attempts[key], key
+        candidate = attempt.candidate
+        if candidate is None or attempt.has_checked_table:
+            return
+        own_rows = self._get_own_rows(candidate)
+        if own_rows is None:
+            return
+        if attempt.encoded_rows is None:
+            if not is_direct:
+                self._report_rows(get_auditor(context, view), candidate, own_rows)
+            return
+        attempt.has_checked_table = True
+        rows = decode_rows(attempt.encoded_rows, context.roster.member_count)
+        if candidate.is_sum_of(rows) and np.array_equal(rows[list(context.neighbors)], own_rows):
+            digest = compute_vote_digest(candidate.digest, compute_table_digest(attempt.encoded_rows))
+            send_vote(context, get_auditor(context, view), AUDIT_ROLE, digest)
+
+    def _handle_value_request(self, sender: int, request: ValueRequest) -> None:
+        is_held = request.vertex == self.context.own_index or request.vertex in self.context.neighbors
+        if not is_held or not 0 <= request.fetch_number < MAX_FETCHES:
+            raise ProtocolViolationError(f"invalid request for the value of vertex {request.vertex}")
+        if self._manifest.dealer_mask[request.vertex] and self._is_new_request(sender, request):
+            self._serve_value(request.vertex, partial(self.context.send, sender))
+
+    def _serve_value(self, vertex: int, send: Callable[[Message], None]) -> None:
+        evidence = self._opening.get_evidence(vertex)
+        if evidence is None:
+            self._value_waiters.setdefault(vertex, []).append(partial(self._serve_value, vertex, send))
+        else:
+            send(ValueReply(vertex, evidence))
+
+    def _is_new_request(self, sender: int, request: Message) -> bool:
+        is_new = (sender, request) not in self._served_requests
+        self._served_requests.add((sender, request))
+        return is_new
+
+    def _handle_certificate(self, sender: int, certificate: AuditCertificate) -> None:
+        if self._certified is not None:
+            return
+        for attempt in self._attempts.values():
+            candidate, rows = attempt.candidate, attempt.encoded_rows
+            if (
+                candidate is not None
+                and rows is not None
+                and (candidate.digest, compute_table_digest(rows))
+                == (certificate.candidate_digest, certificate.table_digest)
+            ):
+                self._handle_certified_sum(sender, CertifiedSum(candidate.masked_sum, rows, certificate))
+                return
+        verify_audit_quorum(self.context.roster, certificate)
+        # Gossip delivers the certificate once, and its sender may be Byzantine.
+        for neighbor in self.context.neighbors:
+            self.context.call_after_ticks(neighbor != sender, partial(self._request_certified_sum, neighbor))
+
+    def _request_certified_sum(self, neighbor: int) -> None:
+        if self._certified is None and neighbor not in self._asked_neighbors:
+            self._asked_neighbors.add(neighbor)
+            self.context.send(neighbor, CertifiedSumRequest())
+
+    def _handle_certified_sum_request(self, sender: int, request: CertifiedSumRequest) -> None:
+        if sender in self.context.neighbors and self._is_new_request(sender, request) and self._certified:
+            self.context.send(sender, self._certified)
+
+    def _handle_certified_sum(self, _: int, certified: CertifiedSum) -> None:
+        if self._certified is not None:
+            return
+        context = self.context
+        total = verify_certified_sum(
+            context.roster, context.session_id, context.layout, self._manifest, certified
+        )
+        self._certified = certified
+        self._attempts, self._own_candidate = {}, None
+        context.broadcast(certified.certificate, get_auditor(context, certified.certificate.view))
+        for neighbor in context.neighbors:
+            if (neighbor, CertifiedSumRequest()) in self._served_requests:
+                context.send(neighbor, certified)
+        self._on_sum(certified, total)

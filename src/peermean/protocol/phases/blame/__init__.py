@@ -1,0 +1,1 @@
+"""Identifies the members that sent wrong mixing states."""

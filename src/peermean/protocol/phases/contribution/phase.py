@@ -1,0 +1,57 @@
+"""The contribution step as the session and the agreement see it."""
+
+from peermean.protocol.core.certificates import DealingCertificate, EntryCertificate, Receipt
+from peermean.protocol.core.step import Callback, Context, Step
+from peermean.protocol.dealing.scheme import get_scheme
+from peermean.protocol.phases.contribution.dealer import Dealer
+from peermean.protocol.phases.contribution.directory import CertificateDirectory
+from peermean.protocol.phases.contribution.holder import Holder
+from peermean.statistics.submission import Submission
+
+
+class Contribution:
+    """Calls `on_report` when this member gives up, and when its entry is certified, even after that."""
+
+    dealer_class: type[Dealer] = Dealer
+    holder_class: type[Holder] = Holder
+
+    def __init__(self, context: Context, on_report: Callback) -> None:
+        scheme = get_scheme(context)
+        self._own_index = context.own_index
+        self._directory = CertificateDirectory(context)
+        self.dealer = self.dealer_class(context, scheme, self._directory, on_report)
+        self.holder = self.holder_class(context, scheme, self._directory)
+        self.steps: tuple[Step, ...] = (self.dealer, self.holder)
+
+    def start(self, submission: Submission | None) -> None:
+        """Deal `submission`, or a proven empty input."""
+        self.dealer.start(submission)
+
+    def resume(self) -> None:
+        """Continue after a restart, without a new dealing."""
+        self.dealer.resume()
+
+    def stop(self) -> None:
+        """Free what is useless once the manifest is final."""
+        self.dealer.stop()
+        self.holder.stop()
+
+    @property
+    def own_entry_certificate(self) -> EntryCertificate | None:
+        return self.get_entry_certificate(self._own_index)
+
+    @property
+    def is_in_progress(self) -> bool:
+        """Whether this member has started to deal and has not reported yet."""
+        return self.dealer.is_in_progress
+
+    @property
+    def complaints(self) -> dict[int, Receipt]:
+        """This member's signed complaints, by accused neighbor."""
+        return self.holder.complaints
+
+    def get_entry_certificate(self, member: int) -> EntryCertificate | None:
+        return self._directory.entry_certificates.get(member)
+
+    def get_dealing_certificate(self, dealer: int, digest: bytes) -> DealingCertificate | None:
+        return self._directory.dealing_certificates.get((dealer, digest))

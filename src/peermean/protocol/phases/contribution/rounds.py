@@ -1,0 +1,65 @@
+"""Decides when a member stops waiting for its neighbors in one round.
+
+A neighbor that is skipped loses its masks with this member for the session, so a round ends only when at
+least 2F + 1 neighbors have answered, and each other one is down, is known to be late, or has run into the
+timeout. The timeout starts once most neighbors are accounted for. It grows from round to round, so that a
+neighbor that had to wait out one round's timeout is still in time for the next.
+"""
+
+from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
+from peermean.protocol.core.step import Callback, Context, ProtocolViolationError
+
+
+def require_neighbor(context: Context, sender: int) -> None:
+    if sender not in context.neighbors:
+        raise ProtocolViolationError(f"member {sender} is not a neighbor")
+
+
+def is_responsive(context: Context, member: int) -> bool:
+    return member not in context.memory.late_members and not context.is_down(member)
+
+
+class Round:
+    """Collects answers from its creation on, and runs `on_end` once after `begin`, as a separate job."""
+
+    def __init__(self, context: Context, timeout_ticks: float) -> None:
+        self._context = context
+        self._timeout_ticks = timeout_ticks
+        self._on_end: Callback | None = None
+        self._missing = set(context.neighbors)
+        self._has_timer = False
+
+    def begin(self, on_end: Callback) -> None:
+        self._on_end = on_end
+        self.check_progress()
+
+    def cancel(self) -> None:
+        self._on_end = None
+
+    def record_answer(self, neighbor: int) -> None:
+        self._missing.discard(neighbor)
+        self.check_progress()
+
+    def check_progress(self) -> None:
+        degree = len(self._context.neighbors)
+        if self._on_end is None or degree - len(self._missing) < RECEIPT_THRESHOLD:
+            return
+        awaited = self._get_awaited()
+        if not awaited:
+            self._context.call_soon(self._end_round)
+        elif not self._has_timer and 2 * len(awaited) < degree:
+            self._has_timer = True
+            self._context.call_after_idle_ticks(self._timeout_ticks, self._handle_timeout)
+
+    def _get_awaited(self) -> list[int]:
+        return [neighbor for neighbor in self._missing if is_responsive(self._context, neighbor)]
+
+    def _handle_timeout(self) -> None:
+        if self._on_end is not None:
+            self._context.memory.late_members.update(self._get_awaited())
+            self._end_round()
+
+    def _end_round(self) -> None:
+        on_end, self._on_end = self._on_end, None
+        if on_end is not None:
+            on_end()

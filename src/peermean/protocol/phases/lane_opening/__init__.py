@@ -1,0 +1,1 @@
+"""Opens the lane masks on the groups that the certified sum selects."""

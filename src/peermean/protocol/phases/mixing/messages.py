@@ -1,0 +1,84 @@
+"""Messages of mixing and blame. Tags 70 to 89."""
+
+from typing import Annotated
+
+import msgspec
+
+from peermean.protocol.core.step import Message
+
+MAX_FAILED_SOURCES = 8
+
+
+class MixingState(Message, tag=70, frozen=True):
+    """The state of `vertex` in one round: its value in round 0, and compressed codes afterwards."""
+
+    vertex: int
+    round_index: int
+    payload: bytes
+    failed_sources: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_FAILED_SOURCES)] = ()
+    """Sources that the sender has had to bypass. Whoever replaces the sender need not wait for them again."""
+
+
+class StreamRequest(Message, tag=71, frozen=True):
+    """Subscribes to the states of `vertex` from `first_round` on. The `nonce` changes with each restart."""
+
+    vertex: int
+    first_round: int
+    nonce: bytes
+
+
+class StallQuery(Message, tag=72, frozen=True):
+    """Asks a source why a state is overdue."""
+
+    vertex: int
+    round_index: int
+
+
+class StallReply(Message, tag=73, frozen=True):
+    """Says that the source takes part, and sends the state as soon as it has the inputs."""
+
+    vertex: int
+    round_index: int
+
+
+class Trace(Message, tag=80, frozen=True):
+    """An auditor's copy of every dealer's value at `positions`, where its mixing result was wrong."""
+
+    auditor: int
+    positions: tuple[int, ...]
+    columns: bytes
+    """A field vector with one row per member and one column per position."""
+    signature: bytes
+
+
+class StateOrigin(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """Names a received state and the member that sent it."""
+
+    round_index: int
+    vertex: int
+    source: int
+
+
+class Accusation(Message, tag=81, frozen=True):
+    """The first wrong states that the sender received, at the positions of the collector's trace."""
+
+    wrong_states: tuple[StateOrigin, ...]
+
+
+class Verdict(Message, tag=82, frozen=True):
+    """The parties to the root disputes that an auditor found. Some of them may be honest."""
+
+    auditor: int
+    suspects: tuple[int, ...]
+    signature: bytes
+
+
+MESSAGE_TYPES: tuple[type[Message], ...] = (
+    MixingState,
+    StreamRequest,
+    StallQuery,
+    StallReply,
+    Trace,
+    Accusation,
+    Verdict,
+)

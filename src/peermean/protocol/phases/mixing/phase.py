@@ -1,0 +1,261 @@
+"""Mixing and the neighbor filter: every dealer obtains the exact sum of the dealers' values.
+
+Each dealer runs the `recurrence` for its own vertex and sends its state to its neighbors in every round. The
+filter discards a state that is malformed, outside the round's public trim band, late, or from a member that
+is down or distrusted. Honest states are clipped to the band, so at most F per round are outside it.
+
+Discarding never changes the sum, because the state is replaced. The recurrence is deterministic, so any
+neighbor of a vertex can run it too, from the vertex's value and the streams of the vertex's neighbors. It
+fetches those streams in the same way, so adjacent failures need no special case. All members try the
+neighbors in one order (see `fetching`), so one neighbor recomputes and the others subscribe to it.
+
+A request never starts a recomputation: the source forwards its own copy of the stream, and recomputes only
+if its own filter discards the vertex. A wrong state inside the band is not detected here. The audit rejects
+the resulting sum, and `blame` finds the sender.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from typing import TYPE_CHECKING
+
+from peermean.crypto.field import FieldVector
+from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
+from peermean.protocol.manifest.mixing_schedule import MAX_ROUND_COUNT
+from peermean.protocol.phases.mixing.codec import get_payload_limit
+from peermean.protocol.phases.mixing.fetching import StreamFetcher
+from peermean.protocol.phases.mixing.messages import MixingState, StallQuery, StallReply, StreamRequest
+from peermean.protocol.phases.mixing.recurrence import Recurrence
+from peermean.protocol.phases.mixing.streams import Stream, list_sources
+from peermean.protocol.phases.mixing.subscriptions import Subscriptions
+
+if TYPE_CHECKING:
+    from peermean.protocol.manifest.model import Manifest
+
+
+@dataclass(slots=True)
+class _Replica:
+    """A run of the recurrence, for this member's vertex or in place of a neighbor."""
+
+    output: Stream
+    inputs: list[Stream]
+    missing_vertices: set[int]
+    """The vertices whose state of `round_index` is needed and not held."""
+    round_index: int = 0
+    recurrence: Recurrence | None = None
+
+
+class Mixing(Step):
+    manifest: "Manifest"
+
+    def __init__(
+        self,
+        context: Context,
+        get_value: Callable[[int], FieldVector | None],
+        on_result: Callable[[FieldVector], None],
+    ) -> None:
+        super().__init__(context)
+        self.is_started = False
+        self.result: FieldVector | None = None
+        """The candidate sum. It stays None on a member that is not a dealer."""
+        self.streams: dict[int, Stream] = {}
+        self.recomputed_vertices: list[int] = []
+        self._is_stopped = False
+        self._get_value = get_value
+        self._on_result = on_result
+        self._replicas: dict[int, _Replica] = {}
+        self._ready_replicas: list[_Replica] = []
+        self._fetcher = StreamFetcher(context, self._schedule_recomputation)
+        self._subscriptions = Subscriptions(context)
+        self._early_states: defaultdict[int, dict[int, MixingState]] = defaultdict(dict)
+
+    def get_handlers(self) -> Handlers:
+        return {
+            MixingState: self.handle_state,
+            StreamRequest: self.handle_stream_request,
+            StallQuery: self.handle_stall_query,
+            StallReply: self._fetcher.handle_stall_reply,
+        }
+
+    def start(self, manifest: "Manifest") -> None:
+        self.manifest = manifest
+        self.is_started = True
+        self._fetcher.start_deadlines(manifest.schedule.round_count)
+        own_index = self.context.own_index
+        if manifest.dealer_mask[own_index]:
+            for neighbor in self._list_dealer_neighbors(own_index):
+                self._subscriptions.add_subscriber(neighbor, own_index, 1)
+            self._start_replica(own_index)
+        for vertex in list(self._subscriptions.first_rounds):
+            if manifest.dealer_mask[vertex]:
+                self._open_stream(vertex)
+        self._handle_early_states()
+
+    def stop(self) -> None:
+        """Free every state, once `result` is certified. Slower members receive the certified sum instead."""
+        self._is_stopped = True
+        self._fetcher.cancel_fetches()
+        self._replicas.clear()
+        self.streams.clear()
+        self.context.withdraw(MixingState)
+
+    def handle_value(self, vertex: int) -> None:
+        """Continue after `get_value` has started to return the value of `vertex`."""
+        if vertex in self.streams:
+            self._load_value(self.streams[vertex])
+            self._advance_replicas()
+
+    def send_state(self, peers: list[int], state: MixingState) -> None:
+        self.context.multicast(peers, state)
+
+    def handle_state(self, sender: int, state: MixingState) -> None:
+        if not self.is_started:
+            self._keep_early_state(sender, state)
+            return
+        if not self._fetcher.admit_state(state.vertex, sender):
+            return
+        stream = self.streams[state.vertex]
+        if state.round_index in stream.sources or (state.round_index == 0 and self._is_opened(state.vertex)):
+            self._fetcher.record_state(stream, sender)
+            return
+        try:
+            stream.add_payload(state.round_index, state.payload, sender)
+        except ProtocolViolationError:
+            self._fetcher.reject_source(state.vertex, sender)
+            raise
+        self.context.memory.failure_reports[sender] = state.failed_sources
+        self._publish_state(stream, state.round_index)
+        if self._ready_replicas:
+            self._advance_replicas()
+
+    def handle_stream_request(self, sender: int, request: StreamRequest) -> None:
+        if not self._subscriptions.admit_request(sender, request) or not self.is_started or self._is_stopped:
+            return
+        if not self.manifest.dealer_mask[request.vertex]:
+            raise ProtocolViolationError(f"stream request for member {request.vertex}, who is not a dealer")
+        stream = self.streams.get(request.vertex)
+        if stream is None:
+            self._open_stream(request.vertex)
+            return
+        for round_index in sorted(stream.sources):
+            if round_index >= request.first_round:
+                self._send_round(stream, round_index, [sender])
+
+    def handle_stall_query(self, sender: int, query: StallQuery) -> None:
+        if self._subscriptions.admit_query(sender, query):
+            self.context.send(sender, StallReply(query.vertex, query.round_index))
+
+    def handle_peer_change(self) -> None:
+        self._fetcher.replace_failed_sources()
+
+    def describe_delay(self) -> str | None:
+        members = self.context.roster.members
+        names = [members[vertex].name for vertex in self._fetcher.list_exhausted_vertices()]
+        return f"no source serves the mixing states of {', '.join(names)}" if names else None
+
+    def _keep_early_state(self, sender: int, state: MixingState) -> None:
+        # Any other state answers a request from before a restart, and is sent again after the new request.
+        if sender != state.vertex or sender not in self.context.neighbors or state.round_index == 0:
+            return
+        size_limit = get_payload_limit(self.context.layout.length)
+        if not 0 < state.round_index < MAX_ROUND_COUNT or len(state.payload) > size_limit:
+            raise ProtocolViolationError(f"mixing state for round {state.round_index} exceeds the limits")
+        self._early_states[sender].setdefault(state.round_index, state)
+
+    def _handle_early_states(self) -> None:
+        for sender in list(self._early_states):
+            try:
+                for _, state in sorted(self._early_states.pop(sender).items()):
+                    self.handle_state(sender, state)
+            except ProtocolViolationError as error:
+                self.context.record_observation(sender, str(error))
+
+    def _list_dealer_neighbors(self, vertex: int) -> list[int]:
+        return [other for other in self.context.roster.neighbors[vertex] if self.manifest.dealer_mask[other]]
+
+    def _is_opened(self, vertex: int) -> bool:
+        """Return whether this member learns the value of `vertex` in the opening."""
+        return vertex == self.context.own_index or vertex in self.context.neighbors
+
+    def _open_stream(self, vertex: int) -> Stream:
+        if vertex in self.streams:
+            return self.streams[vertex]
+        context, dealer_mask = self.context, self.manifest.dealer_mask
+        is_opened = self._is_opened(vertex)
+        stream = Stream(vertex, self.manifest.schedule, context.layout.length, 1 if is_opened else 0)
+        self.streams[vertex] = stream
+        if is_opened:
+            self._load_value(stream)
+        if vertex != context.own_index:
+            is_subscribed = is_opened and bool(dealer_mask[context.own_index])
+            self._fetcher.fetch_stream(stream, list_sources(context, dealer_mask, vertex), is_subscribed)
+        return stream
+
+    def _load_value(self, stream: Stream) -> None:
+        if stream.value is None and (value := self._get_value(stream.vertex)) is not None:
+            stream.add_value(value, self.context.own_index)
+            self._publish_state(stream, 0)
+
+    def _schedule_recomputation(self, vertex: int) -> None:
+        self.recomputed_vertices.append(vertex)
+        self.context.call_soon(partial(self._start_replica, vertex))
+
+    def _start_replica(self, vertex: int) -> None:
+        if self._is_stopped:
+            return
+        inputs = [self._open_stream(neighbor) for neighbor in self._list_dealer_neighbors(vertex)]
+        output = self._open_stream(vertex)
+        missing_vertices = {stream.vertex for stream in (output, *inputs) if stream.value is None}
+        replica = self._replicas[vertex] = _Replica(output, inputs, missing_vertices)
+        if not missing_vertices:
+            self._ready_replicas.append(replica)
+        self._advance_replicas()
+
+    def _advance_replicas(self) -> None:
+        """Run every round whose inputs are held. One replica's output can be another's input."""
+        while self._ready_replicas:
+            self._advance_replica(self._ready_replicas.pop())
+
+    def _advance_replica(self, replica: _Replica) -> None:
+        output, recurrence = replica.output, replica.recurrence
+        if recurrence is None:
+            assert output.value is not None
+            recurrence = replica.recurrence = Recurrence(self.manifest.schedule, output.value)
+        recurrence.advance_round([stream.get_codes(replica.round_index) for stream in replica.inputs])
+        if recurrence.is_finished:
+            self._finish_replica(output.vertex, recurrence)
+            return
+        round_index = replica.round_index = recurrence.round_index
+        replica.missing_vertices = {
+            stream.vertex for stream in replica.inputs if round_index not in stream.sources
+        }
+        if not replica.missing_vertices:
+            self._ready_replicas.append(replica)
+        if round_index not in output.sources:
+            output.add_codes(round_index, recurrence.codes, self.context.own_index)
+            self._publish_state(output, round_index)
+
+    def _finish_replica(self, vertex: int, recurrence: Recurrence) -> None:
+        del self._replicas[vertex]
+        if vertex == self.context.own_index:
+            self.result = recurrence.compute_sum(int(self.manifest.dealer_mask.sum()))
+            self._fetcher.renew_distrust()
+            self._on_result(self.result)
+
+    def _publish_state(self, stream: Stream, round_index: int) -> None:
+        """Pass a state that was just added to `stream` on to the replicas and to its subscribers."""
+        for replica in self._replicas.values():
+            if replica.round_index == round_index and stream.vertex in replica.missing_vertices:
+                replica.missing_vertices.remove(stream.vertex)
+                if not replica.missing_vertices:
+                    self._ready_replicas.append(replica)
+        self._fetcher.record_state(stream, stream.sources[round_index])
+        if subscribers := self._subscriptions.first_rounds.get(stream.vertex):
+            peers = [peer for peer, first_round in subscribers.items() if first_round <= round_index]
+            if peers:
+                self._send_round(stream, round_index, peers)
+
+    def _send_round(self, stream: Stream, round_index: int, peers: list[int]) -> None:
+        payload, failed_sources = stream.get_payload(round_index), self._fetcher.list_failed_sources()
+        self.send_state(peers, MixingState(stream.vertex, round_index, payload, failed_sources))

@@ -1,0 +1,207 @@
+"""After the manifest is final, each member learns its own value and those of its neighbors.
+
+A dealer sends its opening to its neighbors unasked. A member that cannot complete a value from it, because
+the dealer is down, late or lying, or because the member stored nothing, asks the first few holders, and then
+all of them. The same recovers the own value after a disk loss. A holder serves only the vertex and its
+neighbors.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from itertools import islice
+
+from peermean.crypto.field import FieldVector
+from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
+from peermean.protocol.dealing.items import INPUT_ITEM, SHARE_THRESHOLD
+from peermean.protocol.dealing.records import release_records
+from peermean.protocol.dealing.scheme import get_scheme
+from peermean.protocol.delivery.backlog import Backlog, require_neighborhood
+from peermean.protocol.manifest.model import Manifest
+from peermean.protocol.phases.contribution.rounds import is_responsive
+from peermean.protocol.phases.opening.assembler import VertexAssembler, list_opened_items
+from peermean.protocol.phases.opening.messages import ShareRequest, VertexShares
+from peermean.protocol.phases.opening.stored_shares import StoredShares
+
+DEALER_TIMEOUT_TICKS = 4
+HOLDER_TIMEOUT_TICKS = 3
+SPARE_HOLDER_COUNT = 2
+"""Further holders asked at once. Most are not neighbors, so this member does not know which are down."""
+RESPONSE_LIMIT = 8
+"""Responses per requester and vertex. A requester asks again after each restart."""
+
+
+class _Recovery:
+    """The requests for one vertex."""
+
+    def __init__(self) -> None:
+        self.asked: set[int] = set()
+        self.answered: set[int] = set()
+        self.is_escalated = False
+
+
+class Opening(Step):
+    """Calls `on_value(vertex)` once for this member and once for each neighbor, never from `start`."""
+
+    _manifest: Manifest
+    _stored: StoredShares
+
+    def __init__(self, context: Context, on_value: Callable[[int], None]) -> None:
+        super().__init__(context)
+        self._on_value = on_value
+        self._scheme = get_scheme(context)
+        self._backlog: Backlog | None = Backlog(context)
+        self._values: dict[int, FieldVector] = {}
+        self._assemblers: dict[int, VertexAssembler] = {}
+        self._recoveries: dict[int, _Recovery] = {}
+        self._useful_messages: dict[int, list[VertexShares]] = {}
+        self._response_counts: Counter[tuple[int, int]] = Counter()
+
+    def get_handlers(self) -> Handlers:
+        return {VertexShares: self._handle_shares, ShareRequest: self._handle_request}
+
+    def start(self, manifest: Manifest) -> None:
+        self._manifest = manifest
+        self._stored = StoredShares(self.context, self._scheme, manifest)
+        if manifest.dealer_mask[self.context.own_index]:
+            for receivers, opening in self._stored.create_openings():
+                self.send_shares(receivers, opening)
+        self.context.call_soon(self._assemble_values)
+
+    def get_value(self, vertex: int) -> FieldVector | None:
+        """Return the verified value of this member or a neighbor. It is zero outside V."""
+        return self._values.get(vertex)
+
+    def get_evidence(self, vertex: int) -> bytes | None:
+        """Return what `verify_opening_evidence` needs, once the value of `vertex` is known."""
+        if vertex not in self._values:
+            return None
+        assembler = VertexAssembler(self._scheme, self._manifest, vertex)
+        for message in (self._stored.create_response(vertex), *self._useful_messages.get(vertex, ())):
+            with suppress(ProtocolViolationError):
+                assembler.add_shares(message)
+        return assembler.export_evidence()
+
+    def send_shares(self, peers: Sequence[int], message: VertexShares) -> None:
+        self.context.multicast(peers, message)
+
+    def handle_peer_change(self) -> None:
+        for vertex in list(self._assemblers):
+            if vertex in self._recoveries:
+                self._request_shares(vertex)
+            elif vertex == self.context.own_index or not self._is_opening_expected(vertex):
+                self._start_recovery(vertex)
+
+    def describe_delay(self) -> str | None:
+        members = self.context.roster.members
+        names = [members[vertex].name for vertex, state in self._recoveries.items() if state.is_escalated]
+        if not names:
+            return None
+        return f"too few neighbors of {', '.join(names)} are reachable to open its shares"
+
+    def _is_opening_expected(self, vertex: int) -> bool:
+        context = self.context
+        is_doubtful = context.is_suspected(vertex) or vertex in context.memory.distrusted_members
+        return (
+            is_responsive(context, vertex) and not is_doubtful and vertex not in context.memory.late_openers
+        )
+
+    def _assemble_values(self) -> None:
+        for vertex in (self.context.own_index, *self.context.neighbors):
+            self._assemblers[vertex] = VertexAssembler(self._scheme, self._manifest, vertex)
+            self._add_stored_shares(vertex, include_masks=vertex == self.context.own_index)
+        release_records(self.context)
+        backlog, self._backlog = self._backlog, None
+        if backlog is not None:
+            backlog.replay_messages(self.get_handlers())
+        self.handle_peer_change()
+        self.context.call_after_ticks(DEALER_TIMEOUT_TICKS, self._handle_dealer_timeout)
+
+    def _add_stored_shares(self, vertex: int, include_masks: bool) -> None:
+        if vertex not in self._assemblers:
+            return
+        dealing = self._stored.load_dealing(vertex)
+        if dealing is not None:
+            items = list_opened_items(self._manifest, dealing) if include_masks else [INPUT_ITEM]
+            self._assemblers[vertex].add_stored_shares(
+                dealing, self._stored.load_shares(vertex, items), self._stored.load_disclosed_seeds(vertex)
+            )
+        self._check_value(vertex)
+
+    def _check_value(self, vertex: int) -> None:
+        value = self._assemblers[vertex].compute_value()
+        if value is not None:
+            self._values[vertex] = value
+            del self._assemblers[vertex]
+            self._recoveries.pop(vertex, None)
+            self._on_value(vertex)
+
+    def _handle_dealer_timeout(self) -> None:
+        self.context.memory.late_openers.update(self._assemblers.keys() & self.context.neighbors)
+        for vertex in list(self._assemblers):
+            self._start_recovery(vertex)
+
+    def _start_recovery(self, vertex: int) -> None:
+        if vertex in self._recoveries:
+            return
+        self._add_stored_shares(vertex, include_masks=True)
+        if vertex in self._assemblers:
+            self._recoveries[vertex] = _Recovery()
+            self._request_shares(vertex)
+            self.context.call_after_ticks(HOLDER_TIMEOUT_TICKS, lambda: self._escalate_recovery(vertex))
+
+    def _escalate_recovery(self, vertex: int) -> None:
+        self._add_stored_shares(vertex, include_masks=True)
+        if vertex in self._recoveries:
+            self._recoveries[vertex].is_escalated = True
+            self._request_shares(vertex)
+
+    def _request_shares(self, vertex: int) -> None:
+        """Ask the dealer and the first holders, whose shares of the masked input are seeds, or everyone."""
+        context, recovery = self.context, self._recoveries[vertex]
+        holders = [holder for holder in context.roster.neighbors[vertex] if holder != context.own_index]
+        if not recovery.is_escalated:
+            holder_count = SHARE_THRESHOLD + SPARE_HOLDER_COUNT - (vertex != context.own_index)
+            holders = list(islice((peer for peer in holders if is_responsive(context, peer)), holder_count))
+        for peer in (vertex, *holders):
+            if peer != context.own_index and peer not in recovery.asked:
+                recovery.asked.add(peer)
+                context.send(peer, ShareRequest(vertex))
+
+    def _handle_shares(self, sender: int, message: VertexShares) -> None:
+        vertex = message.vertex
+        require_neighborhood(self.context, vertex, sender)
+        if sender == vertex:
+            self.context.memory.late_openers.discard(vertex)
+        if self._backlog is not None:
+            self._backlog.add_message(sender, message)
+            return
+        assembler = self._assemblers.get(vertex)
+        if assembler is None:
+            return
+        accepted_count = assembler.accepted_count
+        try:
+            assembler.add_shares(message)
+        finally:
+            if assembler.accepted_count > accepted_count:
+                self._useful_messages.setdefault(vertex, []).append(message)
+            self._check_value(vertex)
+            self._continue_recovery(vertex, sender)
+
+    def _continue_recovery(self, vertex: int, sender: int) -> None:
+        recovery = self._recoveries.get(vertex)
+        if recovery is None:
+            if sender == vertex:
+                self._start_recovery(vertex)
+            return
+        recovery.answered.add(sender)
+        if not recovery.is_escalated and recovery.asked - {vertex} <= recovery.answered:
+            self._escalate_recovery(vertex)
+
+    def _handle_request(self, sender: int, message: ShareRequest) -> None:
+        require_neighborhood(self.context, message.vertex, sender)
+        if self._backlog is not None:
+            self._backlog.add_message(sender, message)
+        elif self._response_counts[sender, message.vertex] < RESPONSE_LIMIT:
+            self._response_counts[sender, message.vertex] += 1
+            self.send_shares((sender,), self._stored.create_response(message.vertex))

@@ -1,0 +1,1 @@
+"""Agreement on a solver's price vector."""

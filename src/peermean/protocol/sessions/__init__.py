@@ -1,0 +1,1 @@
+"""What users announce, submit and get back."""

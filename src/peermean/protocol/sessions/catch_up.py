@@ -1,0 +1,244 @@
+"""Spreading of announcements and outcomes, which also restores a member that was away or lost its disk.
+
+Neighbors exchange inventories when one changes, when a link returns, and periodically. A member requests the
+announcements that it lacks, in order, and then the outcome of each session that a peer reports as finished.
+Everything fetched is verified, and a request that goes unanswered moves to another peer.
+
+Two announcements with one sequence number, a fork, are two sessions. A member notices a fork when a neighbor
+that is not ahead lists an unknown session. From then on its inventory lists both, so that everyone gets both.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+from itertools import filterfalse
+
+from peermean.membership.roster import FAULT_BOUND, Roster
+from peermean.protocol.core.frames import (
+    AnnouncementReply,
+    AnnouncementRequest,
+    Finished,
+    ForkRequest,
+    Inventory,
+    OutcomeReply,
+    OutcomeRequest,
+    encode,
+)
+from peermean.protocol.core.host import Host
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.liveness.clock import LogicalClock
+from peermean.protocol.sessions.announcement import Announcement, decode_announcement, verify_announcement
+from peermean.protocol.sessions.registry import MAX_FORKED_SESSIONS, MAX_UNFINISHED_SESSIONS, Registry
+from peermean.statistics.spec import SessionSpec
+
+ANNOUNCEMENT_BATCH_BYTES = 262_144
+FETCH_TIMEOUT_TICKS = 2
+OWN_FINISH_TICKS = 2
+"""How long a running session may take to finish by itself before its outcome is fetched."""
+MAX_OUTCOME_FETCHES = 8
+INVENTORY_INTERVAL_SECONDS = 15.0
+MAX_REQUESTS_PER_ROUND = 512
+
+
+class CatchUp:
+    def __init__(
+        self,
+        roster: Roster,
+        neighbors: tuple[int, ...],
+        host: Host,
+        clock: LogicalClock,
+        registry: Registry,
+        on_announcement: Callable[[Announcement, SessionSpec], object],
+    ) -> None:
+        self._roster = roster
+        self._neighbors = neighbors
+        self._host = host
+        self._clock = clock
+        self._registry = registry
+        self._on_announcement = on_announcement
+        self._peer_counts: dict[int, dict[int, int]] = {}
+        self._announcement_fetches: dict[int, object] = {}
+        self._fetch_count = 0
+        self._outcome_sources: dict[bytes, list[int]] = {}
+        self._outcome_fetches: dict[bytes, int] = {}
+        self._request_counts: Counter[int] = Counter()
+        self._is_inventory_scheduled = False
+        self._inventory_sent_at_seconds = host.get_monotonic_seconds()
+
+    @property
+    def is_fetching(self) -> bool:
+        return bool(self._announcement_fetches or self._outcome_fetches)
+
+    def has_all_announcements(self, organizer: int) -> bool:
+        """Return whether most neighbors have reported, and at most F of them have more announcements."""
+        own_count = self._registry.announcement_counts.get(organizer, 0)
+        ahead_count = sum(counts.get(organizer, 0) > own_count for counts in self._peer_counts.values())
+        return len(self._peer_counts) > 2 * FAULT_BOUND and ahead_count <= FAULT_BOUND
+
+    def handle_round(self) -> None:
+        self._request_counts.clear()
+        if self._host.get_monotonic_seconds() - self._inventory_sent_at_seconds > INVENTORY_INTERVAL_SECONDS:
+            self.publish_inventory()
+
+    def publish_inventory(self) -> None:
+        """Send the inventory to every neighbor, once what it lists is durable."""
+        if not self._is_inventory_scheduled:
+            self._is_inventory_scheduled = True
+            self._host.call_when_durable(partial(self._send_inventories, self._encode_inventory()))
+
+    def send_inventory(self, peer: int) -> None:
+        self._host.call_when_durable(partial(self._host.send_frame, peer, self._encode_inventory()))
+
+    def handle_inventory(self, peer: int, frame: Inventory) -> None:
+        self._count_request(peer)
+        organizers = self._roster.organizers
+        if (
+            peer not in self._neighbors
+            or not organizers.issuperset(frame.announcement_counts)
+            or len(frame.unfinished_ids) > MAX_UNFINISHED_SESSIONS * len(organizers)
+            or len(frame.forked_ids) > MAX_FORKED_SESSIONS * len(organizers)
+        ):
+            raise ProtocolViolationError("inventory from a non-neighbor or past the limits")
+        self._peer_counts[peer] = frame.announcement_counts
+        other_ids = list(filterfalse(self._registry.unfinished.__contains__, frame.unfinished_ids))
+        for session_id in other_ids:
+            if self._registry.get_record(session_id):
+                self._host.send_frame(peer, encode(Finished(session_id)))
+        for organizer in frame.announcement_counts:
+            self._fetch_announcements(organizer)
+        self._fetch_forks(peer, [*other_ids, *frame.forked_ids])
+
+    def handle_announcement_request(self, peer: int, frame: AnnouncementRequest) -> None:
+        self._count_request(peer)
+        announcements: list[bytes] = []
+        count = self._registry.announcement_counts.get(frame.organizer, 0)
+        for sequence in range(max(frame.first_sequence, 0), count):
+            announcements.append(self._registry.read_encoded_announcement(frame.organizer, sequence))
+            if sum(map(len, announcements)) >= ANNOUNCEMENT_BATCH_BYTES:
+                break
+        reply = encode(AnnouncementReply(tuple(announcements)))
+        self._host.call_when_durable(partial(self._host.send_frame, peer, reply))
+
+    def handle_fork_request(self, peer: int, frame: ForkRequest) -> None:
+        self._count_request(peer)
+        record = self._registry.get_record(frame.session_id)
+        if record is not None:
+            reply = encode(AnnouncementReply((encode(self._registry.read_announcement(record)),)))
+            self._host.call_when_durable(partial(self._host.send_frame, peer, reply))
+
+    def handle_announcement_reply(self, peer: int, frame: AnnouncementReply) -> None:
+        self._count_request(peer)
+        advanced_organizers = set()
+        for announcement in map(decode_announcement, frame.announcements):
+            if self._registry.can_add(announcement):
+                self._on_announcement(announcement, verify_announcement(self._roster, announcement))
+                advanced_organizers.add(announcement.organizer)
+        for organizer in advanced_organizers:
+            self._announcement_fetches.pop(organizer, None)
+            self._fetch_announcements(organizer)
+
+    def handle_finished(self, peer: int, frame: Finished, is_running: bool) -> None:
+        if frame.session_id not in self._registry.unfinished:
+            return
+        sources = self._outcome_sources.setdefault(frame.session_id, [])
+        if peer not in sources:
+            sources.append(peer)
+        if not is_running:
+            self._fetch_outcomes()
+        elif len(sources) == 1 and frame.session_id not in self._outcome_fetches:
+            self._track_outcome_fetch(frame.session_id, OWN_FINISH_TICKS)
+
+    def handle_outcome_request(self, peer: int, frame: OutcomeRequest) -> None:
+        self._count_request(peer)
+        outcome = self._registry.read_outcome(frame.session_id)
+        if outcome is not None:
+            self._host.send_frame(peer, encode(OutcomeReply(frame.session_id, outcome)))
+
+    def accept_outcome_reply(self, peer: int, frame: OutcomeReply) -> bool:
+        """Return whether the outcome is worth verifying. Each `Finished` admits one reply."""
+        sources = self._outcome_sources.get(frame.session_id, [])
+        if peer not in sources:
+            return False
+        sources.remove(peer)
+        return True
+
+    def handle_session_finished(self, session_id: bytes, organizer: int) -> None:
+        self._outcome_sources.pop(session_id, None)
+        self._outcome_fetches.pop(session_id, None)
+        self._fetch_outcomes()
+        self._fetch_announcements(organizer)
+
+    def _count_request(self, peer: int) -> None:
+        self._request_counts[peer] += 1
+        if self._request_counts[peer] > MAX_REQUESTS_PER_ROUND:
+            raise ProtocolViolationError(f"more than {MAX_REQUESTS_PER_ROUND} catch-up frames in one round")
+
+    def _encode_inventory(self) -> bytes:
+        registry = self._registry
+        unfinished_ids, forked_ids = tuple(registry.unfinished), tuple(registry.forked_ids)
+        return encode(Inventory(registry.announcement_counts, unfinished_ids, forked_ids))
+
+    def _send_inventories(self, frame: bytes) -> None:
+        self._is_inventory_scheduled = False
+        self._inventory_sent_at_seconds = self._host.get_monotonic_seconds()
+        for neighbor in self._neighbors:
+            if not self._clock.peers[neighbor].is_down:
+                self._host.send_frame(neighbor, frame)
+        if frame != self._encode_inventory():
+            self.publish_inventory()
+
+    def _fetch_announcements(self, organizer: int) -> None:
+        if organizer in self._announcement_fetches or not self._registry.has_room(organizer):
+            return
+        own_count = self._registry.announcement_counts.get(organizer, 0)
+        sources = [
+            peer
+            for peer, counts in self._peer_counts.items()
+            if counts.get(organizer, 0) > own_count and not self._clock.peers[peer].is_down
+        ]
+        if not sources:
+            return
+        self._fetch_count += 1
+        source = sources[self._fetch_count % len(sources)]
+        self._host.send_frame(source, encode(AnnouncementRequest(organizer, own_count)))
+        fetch = self._announcement_fetches[organizer] = object()
+
+        def retry() -> None:
+            if self._announcement_fetches.get(organizer) is fetch:
+                del self._announcement_fetches[organizer]
+                self._fetch_announcements(organizer)
+
+        self._clock.call_after_ticks(FETCH_TIMEOUT_TICKS, retry)
+
+    def _fetch_forks(self, peer: int, session_ids: list[bytes]) -> None:
+        """Request each unknown session of a peer that is not ahead. The next inventory is the retry."""
+        own_counts = self._registry.announcement_counts
+        if all(count <= own_counts.get(key, 0) for key, count in self._peer_counts[peer].items()):
+            for session_id in session_ids:
+                if self._registry.get_record(session_id) is None:
+                    self._host.send_frame(peer, encode(ForkRequest(session_id)))
+
+    def _fetch_outcomes(self) -> None:
+        for session_id, sources in self._outcome_sources.items():
+            if len(self._outcome_fetches) >= MAX_OUTCOME_FETCHES:
+                return
+            if session_id in self._outcome_fetches:
+                continue
+            source = next((peer for peer in sources if not self._clock.watch_peer(peer).is_down), None)
+            if source is not None:
+                sources.append(sources.pop(sources.index(source)))
+                self._host.send_frame(source, encode(OutcomeRequest(session_id)))
+                self._track_outcome_fetch(session_id, FETCH_TIMEOUT_TICKS)
+
+    def _track_outcome_fetch(self, session_id: bytes, timeout_ticks: int) -> None:
+        self._fetch_count += 1
+        fetch = self._outcome_fetches[session_id] = self._fetch_count
+
+        def retry() -> None:
+            if self._outcome_fetches.get(session_id) == fetch:
+                del self._outcome_fetches[session_id]
+                # The session moves to the end of the queue, so false claims cannot occupy every slot.
+                self._outcome_sources[session_id] = self._outcome_sources.pop(session_id)
+                self._fetch_outcomes()
+
+        self._clock.call_after_ticks(timeout_ticks, retry)

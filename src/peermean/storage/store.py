@@ -1,0 +1,200 @@
+"""A key-value store for the event loop, with group commit.
+
+Writes collect in a batch, which reads see at once. A batch is committed as one transaction, on a writer
+thread, as soon as someone waits for it and the previous commit has ended. Batches are cut only between
+event loop callbacks, so the writes of one callback are atomic. A checkpoint follows every change within
+CHECKPOINT_DELAY_SECONDS. It commits the writes that nobody waits for, and erases deleted values.
+
+After a failed commit, nothing is acknowledged and `error` is set until a retry of the same writes succeeds.
+Corruption is final: `on_corruption` is called and the store commits and acknowledges nothing more.
+"""
+
+import asyncio
+import contextlib
+import logging
+from bisect import bisect_left
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from pathlib import Path
+from queue import SimpleQueue
+from threading import Thread
+
+from peermean.errors import ConflictError
+from peermean.storage.database import DATABASE_FILE_NAME, Database
+from peermean.storage.store_format import CorruptionError, StorageError
+
+NEW_MEMBER_KEY = "node/new-member"
+"""Present from the creation of a member until its first roster. It tells a new disk from a lost one."""
+
+RETRY_DELAY_SECONDS = 1.0
+CHECKPOINT_DELAY_SECONDS = 30.0
+_LAST_CHARACTER = "\U0010ffff"
+
+logger = logging.getLogger(__name__)
+
+
+def initialize_state_directory(directory: Path) -> None:
+    """Create the store of a member whose keys are new. It must never be called for keys that were in use."""
+    if (directory / DATABASE_FILE_NAME).exists():
+        raise ConflictError(f"state directory {directory} already holds a store")
+    with contextlib.closing(Database(directory)) as database:
+        database.stage({NEW_MEMBER_KEY: b""})
+        database.commit()
+
+
+@dataclass
+class _Batch:
+    """The net effect of consecutive operations. A value of None is a deletion."""
+
+    values: dict[str, bytes | None] = field(default_factory=dict)
+    callbacks: list[Callable[[], None]] = field(default_factory=list)
+    is_checkpoint: bool = False
+
+    @property
+    def needs_commit(self) -> bool:
+        return bool(self.values) or self.is_checkpoint
+
+
+class Store:
+    """The storage methods of `protocol.host.Host`, over `database`. Create it inside the event loop."""
+
+    def __init__(self, database: Database, on_corruption: Callable[[CorruptionError], None]) -> None:
+        self.error: str | None = None
+        self.commit_count = 0
+        self.bytes_written = 0
+        self._database = database
+        self._on_corruption = on_corruption
+        self._loop = asyncio.get_running_loop()
+        self._keys = database.list_keys()
+        """Sorted, and with the changes of both batches."""
+        self._queued = _Batch()
+        self._committing = _Batch()
+        self._idle_event = asyncio.Event()
+        """Clear from a commit request until no write, retry or further request remains."""
+        self._idle_event.set()
+        self._checkpoint_timer: asyncio.TimerHandle | None = None
+        self._is_closing = False
+        self._is_stopped = False
+        """Whether nothing more may be committed: after corruption, or a failed commit in `close`."""
+        self._commit_requests: SimpleQueue[bool] = SimpleQueue()
+        """False ends the writer thread."""
+        Thread(target=self._run_writer, name="store", daemon=True).start()
+
+    def write(self, key: str, value: bytes) -> None:
+        self._queued.values[key] = value
+        index = bisect_left(self._keys, key)
+        if index == len(self._keys) or self._keys[index] != key:
+            self._keys.insert(index, key)
+        self._start_checkpoint_timer()
+
+    def delete_prefix(self, prefix: str) -> None:
+        key_range = self._find_key_range(prefix)
+        self._queued.values.update(dict.fromkeys(self._keys[key_range]))
+        del self._keys[key_range]
+        self._start_checkpoint_timer()
+
+    def read(self, key: str) -> bytes | None:
+        for batch in (self._queued, self._committing):
+            if key in batch.values:
+                return batch.values[key]
+        try:
+            return self._database.read(key)
+        except CorruptionError as error:
+            self._report_corruption(error)
+            raise
+
+    def list_keys(self, prefix: str) -> list[str]:
+        return self._keys[self._find_key_range(prefix)]
+
+    def call_when_durable(self, callback: Callable[[], None]) -> None:
+        self._queued.callbacks.append(callback)
+        self._request_commit()
+
+    async def close(self) -> None:
+        """Commit what is queued, if the disk allows it, and close the database."""
+        self._is_closing = True
+        self._request_checkpoint()
+        await self._idle_event.wait()
+        self._cancel_checkpoint_timer()
+        self._commit_requests.put(False)
+        self._database.close()
+
+    def _find_key_range(self, prefix: str) -> slice:
+        return slice(bisect_left(self._keys, prefix), bisect_left(self._keys, prefix + _LAST_CHARACTER))
+
+    def _start_checkpoint_timer(self) -> None:
+        if self._checkpoint_timer is None:
+            self._checkpoint_timer = self._loop.call_later(CHECKPOINT_DELAY_SECONDS, self._request_checkpoint)
+
+    def _cancel_checkpoint_timer(self) -> None:
+        if self._checkpoint_timer is not None:
+            self._checkpoint_timer.cancel()
+            self._checkpoint_timer = None
+
+    def _request_checkpoint(self) -> None:
+        self._cancel_checkpoint_timer()
+        self._queued.is_checkpoint = True
+        self._request_commit()
+
+    def _request_commit(self) -> None:
+        if self._idle_event.is_set():
+            self._idle_event.clear()
+            self._loop.call_soon(self._start_commit)
+
+    def _start_commit(self) -> None:
+        """Commit the queued batch, or become idle if nobody waits for it."""
+        batch = self._queued
+        if self._is_stopped or not (batch.callbacks or batch.is_checkpoint):
+            self._idle_event.set()
+            return
+        self._committing, self._queued = batch, _Batch()
+        if batch.needs_commit:
+            self._database.stage(batch.values, batch.is_checkpoint)
+            self._commit_requests.put(True)
+        else:
+            self._finish_commit()
+
+    def _run_writer(self) -> None:
+        """Run on the writer thread. An awaited future would take three more loop iterations to report."""
+        while self._commit_requests.get():
+            try:
+                self._database.commit()
+            except StorageError as error:
+                self._loop.call_soon_threadsafe(self._handle_write_failure, error)
+            else:
+                self._loop.call_soon_threadsafe(self._finish_commit)
+
+    def _finish_commit(self) -> None:
+        batch, self._committing = self._committing, _Batch()
+        self.commit_count += batch.needs_commit
+        self.bytes_written += sum(map(len, filter(None, batch.values.values())))
+        if self.error is not None and not self._is_stopped:
+            logger.info("store writes again")
+            self.error = None
+        self._loop.call_soon(self._start_commit)
+        for callback in batch.callbacks:
+            if self._is_stopped:
+                return  # A read has found corruption, so this batch will be discarded with the file.
+            try:
+                callback()
+            except Exception:
+                logger.exception("durability callback failed")
+
+    def _handle_write_failure(self, error: StorageError) -> None:
+        if isinstance(error, CorruptionError):
+            self._report_corruption(error)
+        elif not self._is_stopped:
+            if self.error is None:
+                logger.error("store cannot write", extra={"error": str(error)})
+            self.error = str(error)
+        if self._is_closing or self._is_stopped:
+            self._is_stopped = True
+            self._idle_event.set()
+        else:
+            self._loop.call_later(RETRY_DELAY_SECONDS, self._commit_requests.put, True)
+
+    def _report_corruption(self, error: CorruptionError) -> None:
+        self.error = f"the store is corrupt: {error}"
+        if not self._is_stopped:
+            self._is_stopped = True
+            self._on_corruption(error)
