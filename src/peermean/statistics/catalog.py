@@ -20,14 +20,22 @@ class LaneSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=False
 
 
 class Catalog(Sequence[LaneSpec]):
-    """`encoded_names` is a MessagePack array. `scaled_bounds` is `bounds` times `scale`."""
+    """`encoded_names` is a MessagePack array. `scaled_bounds` is `bounds` times `scale`.
+
+    `is_legacy` marks a catalog that was decoded from version 1 of the specification's encoding.
+    """
 
     def __init__(
-        self, encoded_names: bytes | memoryview, scaled_bounds: NDArray[Any], scale: int = 1
+        self,
+        encoded_names: bytes | memoryview,
+        scaled_bounds: NDArray[Any],
+        scale: int = 1,
+        is_legacy: bool = False,
     ) -> None:
         self._encoded_names = encoded_names
         self._scaled_bounds = scaled_bounds
         self._scale = scale
+        self.is_legacy = is_legacy
 
     @classmethod
     def from_lanes(cls, lanes: Sequence[LaneSpec]) -> Self:

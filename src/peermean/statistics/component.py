@@ -1,4 +1,4 @@
-"""What every part of a layout receives: the public frame, a member's inputs, and the opened totals."""
+"""What every part of a layout receives: the layout draft, a member's inputs, and the opened totals."""
 
 from dataclasses import dataclass
 from typing import Protocol
@@ -13,7 +13,7 @@ from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, Ses
 
 
 @dataclass
-class Frame:
+class LayoutDraft:
     """The blocks of a layout under construction.
 
     A slot is one lane-mask group on every lane: group `slot * lane_count + lane`.

@@ -14,8 +14,9 @@ from peermean.crypto.circuit import CircuitBuilder, Witness
 from peermean.crypto.field import FieldVector
 from peermean.statistics.channels import Placement
 from peermean.statistics.columns import Columns, build_lane_results, describe_statistic
-from peermean.statistics.component import Component, Frame, Inputs, Totals
+from peermean.statistics.component import Component, Inputs, LayoutDraft, Totals
 from peermean.statistics.constraints import PriceConstraints, find_exposing_couplings
+from peermean.statistics.contribution import Contribution
 from peermean.statistics.gadgets import LaneBlock
 from peermean.statistics.joint_problem import decode_solution
 from peermean.statistics.means import Average, MeanSums
@@ -24,7 +25,7 @@ from peermean.statistics.ranks import BucketCounts
 from peermean.statistics.results import LaneResult
 from peermean.statistics.slopes import SlopeSums
 from peermean.statistics.spec import BooleanArray, IntegerArray, SessionSpec
-from peermean.statistics.submission import Submission
+from peermean.statistics.submission import Submission, create_extreme_submission
 
 PUBLIC_GROUP = -1
 BLINDING_GROUP = -2
@@ -38,13 +39,13 @@ class Layout:
         self._contributor_threshold = max(contributor_threshold, 1)
         builder = CircuitBuilder()
         self._blocks = [LaneBlock(builder, lanes) for lanes in _partition_lanes(spec)]
-        frame = Frame(spec, member_count, self._blocks)
-        self._components = self._add_components(frame)
+        draft = LayoutDraft(spec, member_count, self._blocks)
+        self._components = self._add_components(draft)
         channels = [channel for component in self._components for channel in component.channels]
         self._placement = Placement(builder, self._blocks, channels, member_count)
         self.circuit = builder.build()
         self.length = self.circuit.output_length
-        self.group_count = frame.slot_count * spec.lane_count
+        self.group_count = draft.slot_count * spec.lane_count
         self.position_groups: NDArray[np.int32] = np.full(self.length, PUBLIC_GROUP, np.int32)
         self.position_groups[self.circuit.blinding_positions] = BLINDING_GROUP
         for channel in channels:
@@ -55,26 +56,41 @@ class Layout:
         """Whether `decode_lanes` needs `prices` from a solver, on which the nodes must agree first."""
         return self.spec.objective is not None and self._constraints.row_count > 0
 
-    def build_witness(self, submission: Submission | None, random_seed: bytes) -> Witness:
+    def build_witness(
+        self, submission: Submission | None, random_seed: bytes, member_secret: bytes = b""
+    ) -> Witness:
         """Encode a valid `submission` for `circuit`, or None for `circuit.empty_circuit`.
 
-        `random_seed` is secret and determines the noise.
+        `random_seed` is secret and fresh for each session and pass. `member_secret` is the member's
+        long-term secret.
         """
         if submission is None:
             return self.circuit.empty_circuit.create_witness()
-        volumes = submission.volumes if self.spec.needs_volumes and submission.volumes is not None else 1
-        inputs = Inputs(
-            present=submission.present,
-            costs=submission.costs.astype(np.int64) + self._generate_noise(random_seed),
-            volumes=np.where(submission.present, volumes, 0).astype(np.int64),
-            slopes=submission.slopes,
-        )
+        contribution = self.compute_contribution(submission, random_seed, member_secret)
+        inputs = Inputs(contribution.present, contribution.costs, contribution.volumes, contribution.slopes)
         witness = self.circuit.create_witness()
         for block in self._blocks:
             witness[block.presence] = inputs.present[block.lanes]
         for component in self._components:
             component.assign_witness(witness, inputs)
         return witness
+
+    def compute_contribution(
+        self, submission: Submission, random_seed: bytes, member_secret: bytes
+    ) -> Contribution:
+        """Return what `build_witness` encodes for the same arguments."""
+        volumes = submission.volumes if self.spec.needs_volumes and submission.volumes is not None else 1
+        return Contribution(
+            present=submission.present,
+            weights=submission.present.astype(np.float64),
+            costs=submission.costs.astype(np.int64) + self._generate_noise(random_seed),
+            volumes=np.where(submission.present, volumes, 0).astype(np.int64),
+            slopes=submission.slopes,
+        )
+
+    def create_extreme_witness(self) -> Witness:
+        """Return the provable witness that raises every statistic of every lane the most."""
+        return self.build_witness(create_extreme_submission(self.spec), b"", b"")
 
     def read_counts(self, partial_sum: FieldVector) -> IntegerArray:
         """Return the number of contributors on each lane. No group needs to be opened."""
@@ -129,17 +145,17 @@ class Layout:
     def _constraints(self) -> PriceConstraints:
         return PriceConstraints(self.spec)
 
-    def _add_components(self, frame: Frame) -> list[Component]:
+    def _add_components(self, draft: LayoutDraft) -> list[Component]:
         spec, objective = self.spec, self.spec.objective
         has_mean = "mean" in spec.statistics
         has_weighted_mean = "weighted_mean" in spec.statistics or bool(
             objective and not objective.is_tabulated
         )
-        self._means = MeanSums(frame, has_mean, has_weighted_mean) if has_mean or has_weighted_mean else None
-        self._buckets = BucketCounts(frame, self._means if has_mean else None) if spec.needs_buckets else None
+        self._means = MeanSums(draft, has_mean, has_weighted_mean) if has_mean or has_weighted_mean else None
+        self._buckets = BucketCounts(draft, self._means if has_mean else None) if spec.needs_buckets else None
         self._slopes = None
         if objective is not None and objective.is_tabulated:
-            self._slopes = SlopeSums(frame, objective, self._constraints.is_linked)
+            self._slopes = SlopeSums(draft, objective, self._constraints.is_linked)
         return [
             component for component in (self._means, self._buckets, self._slopes) if component is not None
         ]

@@ -12,7 +12,7 @@ import numpy as np
 from peermean.crypto.circuit import Witness
 from peermean.statistics.channels import Channel, compute_capacity, split_digits, split_integer
 from peermean.statistics.columns import Interval
-from peermean.statistics.component import Frame, Inputs, Totals
+from peermean.statistics.component import Inputs, LayoutDraft, Totals
 from peermean.statistics.gadgets import BoundedInteger, LaneBlock, Product
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 
@@ -50,15 +50,15 @@ class Average:
 class MeanSums:
     """The component behind `mean`, `weighted_mean` and the symmetric quadratic objective."""
 
-    def __init__(self, frame: Frame, needs_plain_sum: bool, needs_weighted_sum: bool) -> None:
-        spec = self._spec = frame.spec
-        self.slots = frame.allocate_slots(1)
-        self._capacity = compute_capacity(frame.member_count)
+    def __init__(self, draft: LayoutDraft, needs_plain_sum: bool, needs_weighted_sum: bool) -> None:
+        spec = self._spec = draft.spec
+        self.slots = draft.allocate_slots(1)
+        self._capacity = compute_capacity(draft.member_count)
         self._max_volume = (spec.max_volume or 1) if needs_weighted_sum else 1
         self._minimums, widths = spec.minimums, spec.maximums - spec.minimums
         if spec.noise:
             self._minimums, widths = spec.minimums - spec.noise_amplitudes, widths + 2 * spec.noise_amplitudes
-        self._costs = [(block, BoundedInteger(block, widths[block.lanes])) for block in frame.blocks]
+        self._costs = [(block, BoundedInteger(block, widths[block.lanes])) for block in draft.blocks]
         self._products: list[tuple[LaneBlock, BoundedInteger, Product]] = []
         self._cost_channels: list[Channel] = []
         self._volume_channels: list[Channel] = []

@@ -19,7 +19,7 @@ from peermean.crypto.circuit import Witness
 from peermean.crypto.expression import Variable
 from peermean.statistics.channels import Channel, compute_counter_multipliers
 from peermean.statistics.columns import Columns, Interval, describe_statistic
-from peermean.statistics.component import Frame, Inputs, Totals
+from peermean.statistics.component import Inputs, LayoutDraft, Totals
 from peermean.statistics.gadgets import LaneBlock
 from peermean.statistics.grids import compute_grid
 from peermean.statistics.means import MeanSums
@@ -63,16 +63,16 @@ def list_edge_elements(spec: SessionSpec, member_count: int) -> IntegerArray:
 class BucketCounts:
     """The component behind the rank statistics. `means` locates the first element to open, if given."""
 
-    def __init__(self, frame: Frame, means: MeanSums | None) -> None:
-        self._spec = frame.spec
+    def __init__(self, draft: LayoutDraft, means: MeanSums | None) -> None:
+        self._spec = draft.spec
         self._means = means
-        self._windows = select_windows(frame.spec)
-        self._radix = frame.member_count + 1
-        self._multipliers = _compute_multipliers(frame.member_count)
-        self._edge_elements = list_edge_elements(frame.spec, frame.member_count)
+        self._windows = select_windows(draft.spec)
+        self._radix = draft.member_count + 1
+        self._multipliers = _compute_multipliers(draft.member_count)
+        self._edge_elements = list_edge_elements(draft.spec, draft.member_count)
         self._element_count = int(self._edge_elements[-1]) + 1
-        self.slots = frame.allocate_slots(self._element_count)
-        self._indicators = [(block, self._add_indicators(block)) for block in frame.blocks]
+        self.slots = draft.allocate_slots(self._element_count)
+        self._indicators = [(block, self._add_indicators(block)) for block in draft.blocks]
         self._elements = [
             [self._build_channel(block, indicators, index) for block, indicators in self._indicators]
             for index in range(self._element_count)

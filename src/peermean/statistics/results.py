@@ -57,6 +57,17 @@ class LaneResult(msgspec.Struct, frozen=True, gc=False):
     price_upper: Figure = UNSET
 
 
+class Protections(msgspec.Struct, frozen=True):
+    """Which protections applied to a session."""
+
+    mode: str
+    noise: float = 0.0
+    has_bands: bool = False
+    has_random_weights: bool = False
+    has_volume_caps: bool = False
+    pass_count: int = 1
+
+
 class SessionResult(msgspec.Struct, frozen=True):
     """The result of a session, identical on every honest node. `excluded` maps members to reasons."""
 

@@ -16,7 +16,7 @@ import numpy as np
 from peermean.crypto.circuit import Witness
 from peermean.crypto.expression import Variable
 from peermean.statistics.channels import Channel, compute_capacity
-from peermean.statistics.component import Frame, Inputs, Totals
+from peermean.statistics.component import Inputs, LayoutDraft, Totals
 from peermean.statistics.gadgets import LaneBlock, assign_digits
 from peermean.statistics.grids import compute_grid
 from peermean.statistics.slope_table import SlopeTable
@@ -37,17 +37,17 @@ class _Levels:
 class SlopeSums:
     """The component behind curves and the asymmetric quadratic."""
 
-    def __init__(self, frame: Frame, objective: Objective, is_linked: BooleanArray) -> None:
-        self._spec = frame.spec
+    def __init__(self, draft: LayoutDraft, objective: Objective, is_linked: BooleanArray) -> None:
+        self._spec = draft.spec
         self._objective = objective
         self._is_linked = is_linked
-        self._max_level = min(compute_capacity(frame.member_count), 2**MAX_LEVEL_BIT_COUNT - 1)
+        self._max_level = min(compute_capacity(draft.member_count), 2**MAX_LEVEL_BIT_COUNT - 1)
         # The steepest descent is `penalty` times the steepest ascent. One level of margin at each end.
         penalty = objective.below_cost_penalty
         self._zero_level = int((self._max_level - 2) * penalty / (1 + penalty)) + 1
         self._level_sizes = self._compute_max_slopes() * (1 + penalty) / (self._max_level - 2)
-        self.slots = frame.allocate_slots(objective.grid_size)
-        self._tables = [self._add_levels(block) for block in frame.blocks]
+        self.slots = draft.allocate_slots(objective.grid_size)
+        self._tables = [self._add_levels(block) for block in draft.blocks]
         self._points = [
             [
                 Channel(table.block, table.levels[index], self.slots.start + index, len(table.block.lanes))

@@ -19,10 +19,14 @@ from numpy.typing import NDArray
 from peermean.errors import InvalidInputError
 from peermean.statistics.catalog import Catalog, LaneSpec
 
-ENCODING_VERSION = 1
+ENCODING_VERSION = 2
+# Has no `mode`, so its sessions are exact. Stored announcements keep it, because session IDs cover it.
+LEGACY_ENCODING_VERSION = 1
+DEFAULT_MODE: "Mode" = "exact"
 STATISTIC_NAMES = ("mean", "weighted_mean", "trimmed_mean", "median", "quartiles")
 RANK_STATISTIC_NAMES = frozenset({"trimmed_mean", "median", "quartiles"})
 
+Mode = Literal["protected", "exact"]
 IntegerArray = NDArray[np.int64]
 FloatArray = NDArray[np.float64]
 BooleanArray = NDArray[np.bool_]
@@ -76,6 +80,7 @@ class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     noise: float = 0.0
     trim_count: int = 3
     bucket_count: int = 13
+    mode: Mode = DEFAULT_MODE
 
     def __post_init__(self) -> None:
         if isinstance(self.lanes, list):
@@ -85,6 +90,12 @@ class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     def catalog(self) -> Catalog:
         """`lanes` by column. A specification from `decode_encoded_spec` has them only in this form."""
         return self.lanes if isinstance(self.lanes, Catalog) else Catalog.from_lanes(self.lanes)
+
+    @property
+    def encoding_version(self) -> int:
+        """The version that the specification was decoded from, which also selects its layout."""
+        is_legacy = isinstance(self.lanes, Catalog) and self.lanes.is_legacy and self.mode == "exact"
+        return LEGACY_ENCODING_VERSION if is_legacy else ENCODING_VERSION
 
     @property
     def lane_count(self) -> int:
@@ -168,14 +179,17 @@ def decode_spec(json_bytes: bytes | str) -> SessionSpec:
 
 def encode_spec(spec: SessionSpec) -> bytes:
     """Return the canonical encoding: equal specifications give equal bytes."""
+    version = spec.encoding_version
+    # The encoder omits a default, and the legacy version must have no `mode`.
+    mode = DEFAULT_MODE if version == LEGACY_ENCODING_VERSION else spec.mode
     # The round trip turns an integer in a float field into a float.
     parameters = msgspec.msgpack.decode(
-        _encoder.encode(msgspec.structs.replace(spec, lanes=())), type=SessionSpec
+        _encoder.encode(msgspec.structs.replace(spec, lanes=(), mode=mode)), type=SessionSpec
     )
     bound_type: Literal["<i4", "<i8"] = "<i4" if (np.abs(spec.bounds) < 2**31).all() else "<i8"
     encoded_names = memoryview(_encoder.encode(spec.lane_names))
     bounds = memoryview(spec.bounds.astype(bound_type).tobytes())
-    return _encoder.encode(_EncodedSpec(ENCODING_VERSION, parameters, encoded_names, bound_type, bounds))
+    return _encoder.encode(_EncodedSpec(version, parameters, encoded_names, bound_type, bounds))
 
 
 def decode_encoded_spec(data: bytes) -> SessionSpec:
@@ -184,8 +198,10 @@ def decode_encoded_spec(data: bytes) -> SessionSpec:
     if not 0 <= encoded.parameters.decimals <= 18:
         raise ValueError(f"decimals {encoded.parameters.decimals} is out of range")
     bounds = np.frombuffer(encoded.bounds, encoded.bound_type).reshape(2, -1)
-    catalog = Catalog(encoded.encoded_names, bounds, encoded.parameters.scale)
-    return msgspec.structs.replace(encoded.parameters, lanes=catalog)
+    is_legacy = encoded.version == LEGACY_ENCODING_VERSION
+    catalog = Catalog(encoded.encoded_names, bounds, encoded.parameters.scale, is_legacy)
+    mode = "exact" if is_legacy else encoded.parameters.mode
+    return msgspec.structs.replace(encoded.parameters, lanes=catalog, mode=mode)
 
 
 def _parse_time(text: str) -> float:
