@@ -8,8 +8,10 @@ from peermean.statistics.curves import tabulate_curves
 from peermean.statistics.spec import Constraint, Objective, decode_spec
 from peermean.statistics.submission import create_extreme_submission
 from peermean.testing.cheaters import get_engine_class
+from peermean.testing.cheaters.trials import BLAME_SECONDS
 from peermean.testing.freight import MAX_VOLUME, generate_market
 from peermean.testing.simulator import Simulation
+from tests.cheaters.attack_log import AttackLog
 from tests.statistics.support import aggregate_submissions
 
 MEMBER_COUNT = 24
@@ -82,6 +84,7 @@ def test_cheaters_do_not_change_the_statistics_of_the_counted_inputs(name, strat
     submissions = [create_submission(spec, market, member) for member in range(member_count)]
     cheaters = dict(zip((3, 8), map(get_engine_class, strategies), strict=True))
     simulation = Simulation(member_count, seed=len(name), cheaters=cheaters)
+    attack_log = AttackLog(simulation, cheaters)
     session_id = simulation.announce(spec)
     for member, submission in enumerate(submissions):
         simulation.submit(member, session_id, submission)
@@ -90,7 +93,9 @@ def test_cheaters_do_not_change_the_statistics_of_the_counted_inputs(name, strat
     simulation.close(session_id)
     honest_members = set(range(member_count)) - cheaters.keys()
     simulation.wait_until_final(session_id, honest_members)
+    simulation.run_for(BLAME_SECONDS)
 
+    assert attack_log.list_attackers(dict(zip(cheaters, strategies, strict=True))) == sorted(cheaters)
     result = simulation.get_result(0, session_id)
     assert all(simulation.get_result(member, session_id) == result for member in honest_members)
     counted = {simulation.roster.get_index(name) for name in result.counted}

@@ -39,6 +39,7 @@ STRATEGIES = (
     "isolating-coordinator",
     "equivocating-auditor",
     "different-tables",
+    "false-prices",
 )
 
 

@@ -7,6 +7,8 @@ from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 
+import msgspec
+
 from peermean.membership.roster import Roster
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.frames import Gossip, decode_frame
@@ -17,8 +19,9 @@ from peermean.protocol.phases.audit.messages import DirectSumRequest
 from peermean.protocol.sessions.announcement import Announcement
 from peermean.protocol.sessions.outcome import VerifiedOutcome, verify_outcome
 from peermean.statistics.results import SessionResult
+from peermean.statistics.spec import Constraint, Objective
 from peermean.testing.cheaters import get_engine_class
-from peermean.testing.freight import Market
+from peermean.testing.freight import MAX_VOLUME, Market
 from peermean.testing.placement import place_cheaters
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation, SimulationTimeoutError, create_members
@@ -30,6 +33,8 @@ READY_TIMEOUT_SECONDS = 30.0
 BLAME_SECONDS = 3.0
 """The pause after a session, in which the verdict of its blame spreads."""
 MAX_PLACEMENT_ATTEMPTS = 10_000
+LINKED_OBJECTIVE = Objective("quadratic", constraints=(Constraint({"CHI-ATL": 1, "ATL-CHI": -1}, 0, 0),))
+"""Requires one price for two lanes, so the members must agree on a solver's result."""
 
 
 @dataclass
@@ -129,8 +134,11 @@ class Trial:
         simulation = self.simulation
         submitters = self._wait_for_submitters()
         numbers = range(len(self.sessions), len(self.sessions) + session_count)
+        price_fields = {"objective": msgspec.to_builtins(LINKED_OBJECTIVE), "max_volume": MAX_VOLUME}
+        fields = price_fields if "false-prices" in self.strategies.values() else {}
         sessions = [
-            FreightSession(simulation, number, LANE_COUNT, submitters, dense=True) for number in numbers
+            FreightSession(simulation, number, LANE_COUNT, submitters, dense=True, **fields)
+            for number in numbers
         ]
         self.sessions += sessions
         for member in paused:
