@@ -1,0 +1,87 @@
+# A cheaper dealing, more absence and more cheaters
+
+This is a design. It was reviewed by a model on paper, and none of it had run in the product when this was written. Figures are
+**simulated** on graphs, **computed**, or **estimated** from two measured kernels. `python benchmarks/absence_design.py --trials 10`
+prints the counted shares, the shift risks and the kernel times.
+
+## Problem
+
+At degree 8, a session is refused with more than 12% of the members absent. With 5% of 900 members cheating at random, some dealer can
+shift a sum undetected with probability 0.23. The targets are 25% absent with 99% of the live members counted, and 1e-4. The dealing must
+also get cheaper: it sends about 58 vectors per member, and a batch of 40 sessions has vectors of 160,000 elements.
+
+## Flaws in the first plan
+
+The first plan kept degree 8. A liveness bitmap ordered the members, each took masks from earlier ones, a dealer could choose among nine
+neighborhoods of holders, masks went into the proof's commitment, and 28 further members verified.
+
+1. **Committed masks leave the lane masks open to a shift.** The proof would bind a lane mask's whole fingerprint, but only some groups are opened.
+   An issuer with three cheating holders charges the error to a group that stays hidden. Issuers rotate, so the risk stays 0.23 over time.
+2. **Committed masks need a new proof.** A response polynomial serves one challenge point, and each mask has its user's point. That takes a
+   response per user or a general linear test, with a new argument for zero knowledge.
+3. **Votes, not masks, are the limit.** A vote needs 5 live witnesses of 8. At 25% absent, 66.4% can vote against a quorum of 62.6%, and at 30%
+   only 56.5%. Five percent of silent cheaters on top of 25% stop the session.
+4. **Mixing and the audit were left out.** The live graph has `lambda_2` of 1.4 instead of 2.7 at 25% absent, and 11% of the vertices lack 5 signing
+   neighbors, so each would need a whole vector as evidence.
+5. **The bitmap is a second collection and broadcast,** whose author can split the members between two orders.
+6. **A grace period at the coordinator does nothing.** A member that returns after its neighbors have dealt has no used mask.
+7. **A more tolerant privacy rule lets a coordinator omit more,** unless voters object.
+
+## Seed-replicated shares
+
+A secret is the sum of the expansions of several seeds. Each holder has one *role*, and each seed is withheld from a *block* of roles. Every
+pair of roles lies in a block, so two cheaters miss a seed. A certificate has one signer per role. The masked input is a shared pad plus one
+public difference. [dealing.md](dealing.md) rejected shared seeds because holders could not check them; here each seed's holders expand it.
+
+| Roles | Blocks | Signers per seed | Expansions by all holders, per secret |
+|---|---|---|---|
+| 5 | The 10 pairs | 3 | 30 |
+| 7 | The 7 lines of the Fano plane | 4 | 28 |
+| 10 | The 45 pairs | 8 | 360 |
+| 13 | The 13 lines of the projective plane of order 3 | 9 | 117 |
+
+An expansion of 160,000 elements takes 0.13 ms and a fingerprint 0.16 to 0.17 ms (medians of two runs on a shared host). With 5 roles that is an estimated 3.5 ms
+and 128 KB per member and session, instead of 0.93 MB, which costs 28 ms at 30 ns a byte. Dealing before the close would then move only about 12 ms per batch, and is dropped.
+
+The review changed the first version of this scheme:
+
+- **Spare holders do not survive two cheaters and a lost disk,** because a cheating dealer sends them nothing. They also raise the chance of three
+  cheating holders from 0.11% to 0.55%. Instead a holder leaves its seeds, encrypted to itself, with the other neighbors.
+- **An entry's certificate no longer implies the dealing's,** so its signers verify that certificate.
+- **Roles follow a fixed order and are stored.** Cheaters would win a race, and two roles at one cheater, plus a second cheater, give every seed.
+- **One fingerprint per block covers all secrets** under the dealer's challenge. Openings are checked by hash alone.
+- **Lane masks keep a salted hash per group,** but lose the blinding and fingerprint per group. Without the hashes, two liars outvote a seed's one honest holder.
+
+## Options for absence and integrity
+
+The risk is a union bound over the cheaters among 900 members. Counted shares are means of 10 graphs of 1,000 members, without failures during the session.
+
+| Option | Live members counted at 25% / 30% / 35% absent | Shift at 5% / 10% cheating | Remark |
+|---|---|---|---|
+| Degree 8, 5 roles | No valid manifest | 0.23 / 1 | `lambda_2` is 1.4 at 25% |
+| Degree 12, 5 roles | 99.7 / 99.2 / 97.7 | 0.79 / 1 | |
+| Degree 16, 7 roles | 99.8 / 99.1 / 97.4 | 0.27 / 1 | |
+| Degree 20, 10 roles | Not in the script | 6.3e-5 / 0.028 | Three times the expansions of 13 roles |
+| Degree 24, 13 roles | 99.2 / 96.8 / 90.2 | 2.4e-5 / 0.021 | Too close to 99% |
+| **Degree 26, 13 roles** | **99.8 / 99.0 / 95.9** | **5.3e-5 / 0.042** | At 35%, the quorum and the privacy rule are both marginal |
+| Degree 32, 13 roles | 99.9 / 99.7 / 99.1 | 3.8e-4 / 0.23 | |
+| Degree 8, Shamir of degree 8 among 18 of 32 two-hop members | Not simulated | 3.6e-5 / 0.051 | About 60 vectors, and still needs a new privacy rule and new witnesses |
+| Degree 8, seeds at two-hop members | | | Three neighborhoods may hold 6 cheaters, which takes up to 1,000 seeds |
+| Degree 8, one challenge for all members, and 8 of 16 verifiers | Not simulated | 7.5e-6 / 0.004 without lane masks | A global round before the proofs; flaw 1 remains |
+
+## Choice
+
+Degree 26 with 13 roles, as the default from 64 members on. One threshold, 9 of 26, then protects the proof, the bindings, the openings, the audit and the lane
+masks. The same neighbors are the rollback witnesses, and every seed has 7 honest signers. The privacy rule, the proof and the four rounds stay as they are.
+
+Greedy subgraphs keep the other costs flat. Each member issues 6 masks, and the mask graph had `lambda_2` of at least 2.7 at 25% absent. Mixing runs on a subgraph of degree 8 of the
+dealers, whose `lambda_2` stayed at 2.7 up to 35% absent. Broadcasts and two-hop links use a fixed subgraph of degree 8. A voter rejects an early proposal that omits a neighbor whose entry it has attested.
+
+What it costs:
+
+- **Degree 8 does not reach the targets.** An existing alliance has to raise its degree.
+- **The assumption of two cheaters covers 26 neighbors.** The sum stays right with up to 8 of them, but privacy does not scale that way. With 5% cheating, 2.4% of the dealers have three
+  cheating holders, against 0.55% with 8 Shamir holders. Such a member's input is exposed if it deals and is then excluded. A counted one is still hidden by the masks that it received.
+  If that is unacceptable, the wide Shamir committee is the alternative that keeps degree 8.
+- **Time.** An estimated 10 ms per member and session more than with 5 roles, or 1.6 s in a burst of 40.
+- The further goals of 35% absent and 1e-6 are missed.
