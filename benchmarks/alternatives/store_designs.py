@@ -1,118 +1,127 @@
-"""Compares the node's store with the SQLite designs that journal/speed-store.md rejects. Linux only.
+"""Compares the node's store with SQLite designs, in cost and under bit flips (journal/store-damage.md).
 
-python -m benchmarks.alternatives.store_designs
+python -m benchmarks.alternatives.store_designs [cost|damage]
 """
 
+import multiprocessing
 import os
-import sqlite3
+import random
+import statistics
+import sys
 import tempfile
 import time
-from collections.abc import Callable, Mapping
-from contextlib import closing
-from functools import partial
+from collections import Counter
+from contextlib import closing, suppress
 from pathlib import Path
+from typing import Any
 
 import psutil
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
+from benchmarks.alternatives import sqlite_stores
 from peermean.storage.database import Database
 
-BURST_COUNT = 3
-SESSIONS_PER_BURST = 40
-SHARES = os.urandom(100_000)
-NONCE = bytes(12)
+DESIGNS: dict[str, Any] = {
+    "SQLite, WAL": sqlite_stores.SqliteStore,
+    "SQLite, rollback journal": sqlite_stores.JournaledSqliteStore,
+    "SQLite, mirrored": sqlite_stores.MirroredSqliteStore,
+    "SQLite index and files": sqlite_stores.SqliteIndexStore,
+    "log and extents": Database,
+}
+PROCESS_COUNT = 8
+BATCH_COUNT = 3
+SESSIONS_PER_BATCH = 40
+FLIP_COUNT = 3000
+DATA = memoryview(os.urandom(3_400_000))
 
 
-class PlainDatabase:
-    """One table of plaintext values. With `secure_delete`, SQLite overwrites every deleted page."""
-
-    def __init__(self, directory: Path, secure_delete: bool) -> None:
-        self._connection = sqlite3.connect(directory / "store.sqlite", isolation_level=None)
-        self._connection.executescript(
-            "PRAGMA page_size = 8192; PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
-            f"PRAGMA secure_delete = {secure_delete}; CREATE TABLE records (key TEXT PRIMARY KEY, value BLOB)"
-        )
-        self.close = self._connection.close
-
-    def stage(self, values: Mapping[str, bytes | None], is_checkpoint: bool = False) -> None:
-        self._is_checkpoint = is_checkpoint
-        self._connection.execute("BEGIN")
-        self._update_table("records", values)
-
-    def commit(self) -> None:
-        self._connection.commit()
-        if self._is_checkpoint:
-            self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
-
-    def read(self, key: str) -> bytes:
-        return self._read_table("records", key)
-
-    def _read_table(self, table: str, key: str) -> bytes:
-        return self._connection.execute(f"SELECT value FROM {table} WHERE key = ?", (key,)).fetchall()[0][0]
-
-    def _update_table(self, table: str, values: Mapping[str, bytes | None]) -> None:
-        self._connection.executemany(f"DELETE FROM {table} WHERE key = ?", zip(values))
-        rows = [row for row in values.items() if row[1] is not None]
-        self._connection.executemany(f"INSERT INTO {table} VALUES (?, ?)", rows)
+def commit_values(database: Any, values: dict[str, Any], is_checkpoint: bool = False) -> None:
+    database.stage(values, is_checkpoint)
+    database.commit()
 
 
-class EncryptedDatabase(PlainDatabase):
-    """Each value has its own cipher key, and only the table of those keys is overwritten."""
-
-    def __init__(self, directory: Path) -> None:
-        super().__init__(directory, secure_delete=True)
-        self._connection.execute("CREATE TABLE ciphertexts (key TEXT PRIMARY KEY, value BLOB)")
-
-    def stage(self, values: Mapping[str, bytes | None], is_checkpoint: bool = False) -> None:
-        keys = {key: value and os.urandom(16) for key, value in values.items()}
-        super().stage(keys, is_checkpoint)
-        self._connection.execute("PRAGMA secure_delete = OFF")
-        self._update_table(
-            "ciphertexts",
-            {key: value and AESGCM(keys[key]).encrypt(NONCE, value, None) for key, value in values.items()},
-        )
-        self._connection.execute("PRAGMA secure_delete = ON")
-
-    def read(self, key: str) -> bytes:
-        return AESGCM(super().read(key)).decrypt(NONCE, self._read_table("ciphertexts", key), None)
-
-
-def list_scratch_values(session: int, step: int) -> dict[str, bytes]:
-    sizes = {"masks": 85_000, "dealing": 14_000, "entry": 40, "vote": 200}
-    return {f"scratch/{session:064}/{name}/{step}": SHARES[:size] for name, size in sizes.items()}
-
-
-def run_burst(database: Database | PlainDatabase, sessions: range) -> None:
-    """Each session writes 800 KB in 8 commits, reads a third, deletes all and stores an 80 KB outcome."""
-    for step in range(8):
-        for session in sessions:
-            database.stage(list_scratch_values(session, step) | {"counter": SHARES[:50]})
-            database.commit()
+def run_batch(database: Any, batch: int) -> float:
+    """Write what a batch of 40 sessions of 2,000 lanes does. Return the seconds from the close to the end."""
+    sessions = range(batch * SESSIONS_PER_BATCH, (batch + 1) * SESSIONS_PER_BATCH)
     for session in sessions:
-        keys = [key for step in range(8) for key in list_scratch_values(session, step)]
-        for key in keys[::3]:
-            assert SHARES.startswith(database.read(key))
-        database.stage(dict.fromkeys(keys) | {f"outcome/{session}": SHARES[:80_000]}, session == sessions[-1])
-        database.commit()
+        for sizes in ({"announcement": 32_000}, {"submission": 8000, "lock": 4000}):
+            values = {f"r/{name}/{session:064}": bytes(DATA[:size]) for name, size in sizes.items()}
+            commit_values(database, values | {f"r/record/{session:064}": bytes(DATA[:200])})
+    sizes = {"masks": len(DATA), "dealing": 560_000, "entry": 40, "vote": 200}
+    scratch = {name: bytes(DATA[:size]) for name, size in sizes.items()}
+    start_seconds, keys = time.perf_counter(), []
+    for step in range(8):
+        values = {f"r/scratch/{batch:064}/{name}/{step}": value for name, value in scratch.items()}
+        keys += list(values)
+        commit_values(database, values)
+        commit_values(database, {"r/counter": bytes(DATA[:50])})
+    for key in keys[::3]:
+        assert database.read(key) == scratch[key.split("/")[3]]
+    commit_values(database, {f"r/outcome/{session:064}": bytes(DATA[:80_000]) for session in sessions})
+    elapsed_seconds = time.perf_counter() - start_seconds
+    commit_values(database, dict.fromkeys(keys), is_checkpoint=True)
+    return elapsed_seconds
 
 
-def measure_design(open_database: Callable[[Path], Database | PlainDatabase]) -> str:
-    with tempfile.TemporaryDirectory() as directory, closing(open_database(Path(directory))) as database:
+def measure_process(design: str) -> tuple[float, float, float]:
+    with tempfile.TemporaryDirectory() as directory, closing(DESIGNS[design](Path(directory))) as database:
         start_seconds, start = time.process_time(), psutil.Process().io_counters()
-        session_count = BURST_COUNT * SESSIONS_PER_BURST
-        for first_session in range(0, session_count, SESSIONS_PER_BURST):
-            run_burst(database, range(first_session, first_session + SESSIONS_PER_BURST))
+        latency_seconds = statistics.mean(run_batch(database, batch) for batch in range(BATCH_COUNT))
         cpu_seconds, end = time.process_time() - start_seconds, psutil.Process().io_counters()
+    session_count = BATCH_COUNT * SESSIONS_PER_BATCH
+    return cpu_seconds / session_count, (end.write_chars - start.write_chars) / session_count, latency_seconds
+
+
+def measure_cost(design: str) -> str:
+    with multiprocessing.Pool(PROCESS_COUNT) as pool:
+        rows = pool.map(measure_process, [design] * PROCESS_COUNT)
+    cpu_seconds, size, latency_seconds = map(statistics.median, zip(*rows, strict=True))
     return (
-        f"{1000 * cpu_seconds / session_count:.2f} ms of CPU, "
-        f"{(end.write_chars - start.write_chars) / session_count / 1e6:.2f} MB and "
-        f"{(end.write_count - start.write_count) / session_count:.0f} write calls per session"
+        f"{1000 * cpu_seconds:.2f} ms of CPU and {size / 1e6:.2f} MB per session, "
+        f"{latency_seconds:.2f} s per batch after the close"
     )
 
 
+def count_lost_records(design: str, directory: Path, expected: dict[str, bytes]) -> int:
+    intact_count = 0
+    with suppress(Exception), closing(DESIGNS[design](directory)) as database:
+        for key, value in expected.items():
+            with suppress(Exception):
+                intact_count += database.read(key) == value
+    return len(expected) - intact_count
+
+
+def measure_damage(design: str) -> str:
+    """Flip one bit of a nonzero byte in the files that a killed process leaves, and count the records."""
+    generator, expected = random.Random(1), {}
+    with tempfile.TemporaryDirectory() as directory, closing(DESIGNS[design](Path(directory))) as database:
+        for session in range(20):
+            sizes = {"record": 200, "lock": 20, "submission": 700, "outcome": 1500}
+            values = {f"r/{name}/{session:064}": generator.randbytes(size) for name, size in sizes.items()}
+            commit_values(database, values, is_checkpoint=session == 17)
+            expected |= values
+        files = {
+            path.name: path.read_bytes() for path in Path(directory).iterdir() if "-shm" not in path.name
+        }
+    offsets = [(name, offset) for name, data in files.items() for offset, byte in enumerate(data) if byte]
+    counts: Counter[str] = Counter()
+    for damaged_name, offset in generator.sample(offsets, FLIP_COUNT):
+        with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+            for name, data in files.items():
+                content = bytearray(data)
+                if name == damaged_name:
+                    content[offset] ^= 1 << generator.randrange(8)
+                Path(directory, name).write_bytes(content)
+            lost_count = count_lost_records(design, Path(directory), expected)
+        counts[
+            "all" if lost_count == len(expected) else "several" if lost_count > 1 else str(lost_count)
+        ] += 1
+    return f"flips by the number of lost records: {dict(sorted(counts.items()))}"
+
+
 if __name__ == "__main__":
-    for _ in range(3):
-        print("SQLite, no erasure:       ", measure_design(partial(PlainDatabase, secure_delete=False)))
-        print("SQLite, overwritten pages:", measure_design(partial(PlainDatabase, secure_delete=True)))
-        print("SQLite, overwritten keys: ", measure_design(EncryptedDatabase))
-        print("log and extents:          ", measure_design(Database))
+    if sys.argv[1:] != ["damage"]:
+        for name in 3 * list(DESIGNS):
+            print(f"{name}: {measure_cost(name)}", flush=True)
+    if sys.argv[1:] != ["cost"]:
+        for name in DESIGNS:
+            print(f"{name}: {measure_damage(name)}", flush=True)

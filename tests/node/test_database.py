@@ -10,7 +10,7 @@ from peermean.storage import backup, store_format
 from peermean.storage import database as database_module
 from peermean.storage.backup import back_up_database
 from peermean.storage.database import DATABASE_FILE_NAME, Database, quarantine_database
-from peermean.storage.store_format import PAGE_SIZE, CorruptionError
+from peermean.storage.store_format import COPY_COUNT, PAGE_SIZE, CorruptionError
 
 SECTOR_SIZE = 512
 
@@ -105,7 +105,7 @@ def test_pages_of_deleted_values_are_reused(tmp_path):
 @pytest.mark.parametrize(
     "damaged_text", [b"peermean store", b"in the snapshot", b"in a record", b"in the last record"]
 )
-def test_damage_is_found_on_opening_and_can_be_quarantined(tmp_path, damaged_text):
+def test_damage_to_both_copies_is_found_on_opening_and_can_be_quarantined(tmp_path, damaged_text):
     with closing(Database(tmp_path)) as database:
         for value in (b"in the snapshot", b"in a record", b"in the last record"):
             commit_values(database, {"key": value})
@@ -121,8 +121,10 @@ def test_zeroed_page_of_confirmed_records_is_not_taken_for_the_end_of_the_log(tm
         for index in range(15):
             commit_values(database, {"key": b"revision %d" % index + bytes(400)})
     content = bytearray(database.path.read_bytes())
-    offset = content.index(b"revision 14") // PAGE_SIZE * PAGE_SIZE
-    content[offset : offset + PAGE_SIZE] = bytes(PAGE_SIZE)
+    for _ in range(COPY_COUNT):
+        assert read_values(write_image(tmp_path, content))["key"].startswith(b"revision 14")
+        offset = content.index(b"revision 14") // PAGE_SIZE * PAGE_SIZE
+        content[offset : offset + PAGE_SIZE] = bytes(PAGE_SIZE)
     with pytest.raises(CorruptionError):
         Database(write_image(tmp_path, content))
 
@@ -133,6 +135,7 @@ def test_damaged_value_of_the_last_commit_does_not_restore_the_replaced_value(tm
         commit_values(database, {"submission": bytes(3000)})
     content = bytearray(database.path.read_bytes())
     content[-PAGE_SIZE] ^= 1
+    content[-2 * PAGE_SIZE] ^= 1
     with pytest.raises(CorruptionError):
         read_values(write_image(tmp_path, content))
 
@@ -148,9 +151,9 @@ def test_truncated_file_is_found_on_opening(tmp_path, size):
 
 def test_newer_format_version_is_refused(tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(store_format, "FORMAT_VERSION", 2)
+        patch.setattr(store_format, "FORMAT_VERSION", 3)
         Database(tmp_path).close()
-    with pytest.raises(ConflictError, match="format version 2"):
+    with pytest.raises(ConflictError, match="format version 3"):
         Database(tmp_path)
 
 

@@ -13,7 +13,7 @@ from peermean.storage import database as database_module
 from peermean.storage import store as store_module
 from peermean.storage.database import DATABASE_FILE_NAME, Database
 from peermean.storage.store import NEW_MEMBER_KEY, Store, initialize_state_directory
-from peermean.storage.store_format import CorruptionError, encode_empty_file, read_header, read_index
+from peermean.storage.store_format import CorruptionError, encode_empty_file, read_headers, read_log
 
 
 @contextlib.asynccontextmanager
@@ -219,7 +219,7 @@ def test_deletion_erases_the_cipher_keys_and_inline_values_from_every_file(tmp_p
     shares = {f"scratch/{index}": b"secret share " * 500 for index in range(600)}
     write_values(tmp_path, shares | {"scratch/seed": b"secret seed", "result": b"kept"})
     with (tmp_path / DATABASE_FILE_NAME).open("rb") as file:
-        index = read_index(file.fileno(), read_header(file.fileno()))
+        index = read_log(file.fileno(), read_headers(file.fileno())[0]).index
     secrets = [b"secret seed", *(index[key].cipher_key for key in shares)]
     assert b"secret share" not in read_all_files(tmp_path)
 
@@ -249,26 +249,36 @@ def test_new_state_directory_is_synchronized_into_its_parents(tmp_path, monkeypa
 
 
 def test_damaged_value_is_reported_and_stops_commits(tmp_path):
-    write_values(tmp_path, {"key": bytes(100_000)})
-    content = bytearray((tmp_path / DATABASE_FILE_NAME).read_bytes())
-    content[20_000] ^= 1
-    (tmp_path / DATABASE_FILE_NAME).write_bytes(content)
+    write_values(tmp_path, {"outcome/key": bytes(100_000)})
     reported = []
 
     async def run():
         async with open_store(tmp_path, reported.append) as store:
+            content = bytearray((tmp_path / DATABASE_FILE_NAME).read_bytes())
+            content[20_000] ^= 1
+            (tmp_path / DATABASE_FILE_NAME).write_bytes(content)
             store.write("committing", b"value")
             committing_future = create_durable_future(store)
             await asyncio.sleep(0)
-            with pytest.raises(CorruptionError, match="'key' fails its integrity check"):
-                store.read("key")
+            with pytest.raises(CorruptionError, match="'outcome/key' fails its integrity check"):
+                store.read("outcome/key")
             store.write("other", b"value")
             future = create_durable_future(store)
         assert not committing_future.done()
         assert not future.done()
 
+    async def reopen():
+        async with open_store(tmp_path) as store:
+            assert store.list_lost_keys("") == ["outcome/key"]
+            assert (store.read("outcome/key"), store.list_keys("outcome/")) == (None, [])
+            store.delete_prefix("outcome/")
+            assert store.list_lost_keys("") == []
+
     asyncio.run(run())
     assert len(reported) == 1
+    asyncio.run(reopen())
+    with contextlib.closing(Database(tmp_path)) as database:
+        assert database.lost_keys == []
 
 
 @pytest.mark.parametrize("is_replaced", [False, True])

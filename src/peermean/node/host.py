@@ -42,6 +42,10 @@ class NodeHost:
         namespace = self._get_namespace(prefix)
         return [key.removeprefix(namespace) for key in self._store.list_keys(namespace + prefix)]
 
+    def list_lost_keys(self, prefix: str) -> list[str]:
+        namespace = self._get_namespace(prefix)
+        return [key.removeprefix(namespace) for key in self._store.list_lost_keys(namespace + prefix)]
+
     def call_when_durable(self, callback: Callable[[], None]) -> None:
         self._store.call_when_durable(lambda: self._scheduler.run_callback(callback))
 

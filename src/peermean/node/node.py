@@ -14,6 +14,7 @@ from peermean.node.engines import EngineGroup
 from peermean.node.memory import SessionReclaimer
 from peermean.node.roster_watcher import RosterWatcher
 from peermean.node.sessions import SessionService
+from peermean.node.store_warnings import list_store_warnings
 from peermean.protocol.engine.engine import Engine
 from peermean.storage.database import Database
 from peermean.storage.store import Store
@@ -42,6 +43,7 @@ class Node:
         self.store = Store(database, on_corruption)
         self.engines = EngineGroup(identity, config.listen_address, self.store, engine_class)
         self.sessions = SessionService(self.engines, self.store)
+        self._database = database
         self._roster_watcher = roster_watcher
         self._automation = Automation(config, self.sessions)
         self._reclaimer = SessionReclaimer()
@@ -87,13 +89,14 @@ class Node:
     def describe(self) -> NodeInfo:
         current = self.engines.current
         rejections = [f"roster file {name}: {error}" for name, error in self._roster_watcher.errors.items()]
+        damage = list_store_warnings(self.config.state_directory, self._database, self.store)
         return NodeInfo(
             name=self.identity.name,
             version=SOFTWARE_VERSION,
             ready=self.get_health().status == "ready",
             is_organizer=current is not None and self.identity.name in current.roster.policy.organizers,
             storage_error=self.store.error,
-            warnings=rejections + list(self._automation.errors.values()),
+            warnings=damage + rejections + list(self._automation.errors.values()),
             rosters=[
                 RosterInfo(roster.version, roster.roster_id.hex(), roster.member_count)
                 for roster in self._roster_watcher.rosters

@@ -1,8 +1,8 @@
 """The life cycle of a node process: start, clean shutdown on SIGTERM or SIGINT, recovery from corruption.
 
-The node starts again within its process after a key rotation, and after it has moved a corrupt store aside.
-The engines treat the empty store as a lost disk: they fetch the results from their peers and abstain where
-they may have acted before.
+The node starts again within its process after a key rotation, after a read has found a damaged value, and
+after it has moved a corrupt store aside. The engines treat the empty store as a lost disk: they fetch the
+results from their peers and abstain where they may have acted before.
 """
 
 import asyncio
@@ -23,8 +23,9 @@ from peermean.node.memory import configure_allocator, configure_garbage_collecto
 from peermean.node.node import MAINTENANCE_INTERVAL_SECONDS, Node
 from peermean.node.roster_watcher import RosterWatcher
 from peermean.protocol.engine.engine import Engine
-from peermean.storage.database import Database, quarantine_database
-from peermean.storage.store_format import CorruptionError, StorageError
+from peermean.storage.database import quarantine_database
+from peermean.storage.migrations import open_database
+from peermean.storage.store_format import CorruptionError, DamagedValueError, StorageError
 
 API_SHUTDOWN_TIMEOUT_SECONDS = 1.0
 
@@ -71,7 +72,9 @@ class _Supervisor:
                 await self._serve_node()
             except CorruptionError as error:
                 self._corruption = error
-            if self._corruption is not None:
+            if isinstance(self._corruption, DamagedValueError):
+                logger.error("stored value is damaged; restarting", extra={"error": str(self._corruption)})
+            elif self._corruption is not None:
                 destination = quarantine_database(self._config.state_directory)
                 fields = {"error": str(self._corruption), "moved_to": destination}
                 logger.error("store is corrupt; rebuilding it from peers", extra=fields)
@@ -87,7 +90,10 @@ class _Supervisor:
 
     async def _serve_node(self) -> None:
         config = self._config
-        database = Database(config.state_directory)
+        database = open_database(config.state_directory)
+        if database.repair_count or database.lost_keys:
+            fields = {"repaired_count": database.repair_count, "lost_keys": database.lost_keys}
+            logger.error("store had damaged records", extra=fields)
         node = Node(
             config, self._identity, self._rosters, database, self._engine_class, self._handle_corruption
         )

@@ -1,4 +1,4 @@
-"""A consistent copy of the store's file, made without its lock."""
+"""A consistent copy of the store's file in the current format, made without its lock."""
 
 import tempfile
 from contextlib import closing
@@ -7,47 +7,86 @@ from pathlib import Path
 from peermean.documents import sync_directory
 from peermean.storage.database import DATABASE_FILE_NAME, Database, translate_os_errors
 from peermean.storage.store_format import (
+    LOST_VALUE,
+    Changes,
     CorruptionError,
+    DamagedValueError,
     Entry,
     ValueLocation,
-    read_header,
-    read_index,
+    read_headers,
+    read_log,
     read_value,
 )
 
 MAX_BACKUP_ATTEMPTS = 20
+MAX_TRANSACTION_BYTES = 4_000_000
 
 
 def back_up_database(directory: Path, output_file: Path) -> None:
-    """Copy one committed state of the database in `directory`, which a running node may be changing."""
+    """Copy one committed state of the database in `directory`, which a running node may be changing.
+
+    The key of a damaged value is copied as lost.
+    """
     with (
         translate_os_errors(),
         (directory / DATABASE_FILE_NAME).open("rb") as source,
         tempfile.TemporaryDirectory(dir=output_file.parent) as temporary_directory,
         closing(Database(Path(temporary_directory))) as copy,
     ):
-        copied_entries: dict[str, Entry] = {}
+        copier = _Copier(source.fileno(), copy)
         for attempt_count in range(1, MAX_BACKUP_ATTEMPTS + 1):
             try:
-                _copy_changes(source.fileno(), copy, copied_entries)
+                copier.copy_changes()
                 break
             except CorruptionError:
-                # The node may have reused pages since the attempt read the index.
                 if attempt_count == MAX_BACKUP_ATTEMPTS:
                     raise
         copy.path.replace(output_file)
         sync_directory(output_file.parent)
 
 
-def _copy_changes(descriptor: int, copy: Database, copied_entries: dict[str, Entry]) -> None:
-    """Make `copy` equal to the database in `descriptor`. It already has the values of `copied_entries`."""
-    index = read_index(descriptor, read_header(descriptor))
-    # The newest values come first, because they are the most likely to be deleted soon.
-    for key, entry in reversed(index.items()):
-        if isinstance(entry, ValueLocation) and copied_entries.get(key) != entry:
-            copy.stage({key: read_value(descriptor, key, entry)})
-            copy.commit()
-            copied_entries[key] = entry
-    inline_values = {key: entry for key, entry in index.items() if isinstance(entry, bytes)}
-    copy.stage(dict.fromkeys(copied_entries.keys() - index.keys()) | inline_values, is_checkpoint=True)
-    copy.commit()
+class _Copier:
+    def __init__(self, descriptor: int, copy: Database) -> None:
+        self._descriptor = descriptor
+        self._copy = copy
+        self._copied_entries: dict[str, Entry] = {}
+        self._failed_entries: set[ValueLocation] = set()
+
+    def copy_changes(self) -> None:
+        """Make the copy equal to the source. Raise CorruptionError if the index must be read again."""
+        index = read_log(self._descriptor, read_headers(self._descriptor)[0]).index
+        values: Changes = {}
+        size, failure = 0, None
+        # The newest values come first, because they are the most likely to be deleted soon.
+        for key, entry in reversed(index.items()):
+            if self._copied_entries.get(key) == entry:
+                continue
+            try:
+                value = values[key] = self._read_value(key, entry)
+            except DamagedValueError as error:
+                failure = error
+                continue
+            self._copied_entries[key] = entry
+            size += len(value) if isinstance(value, bytes) else 0
+            if size > MAX_TRANSACTION_BYTES:
+                self._copy.stage(values)
+                self._copy.commit()
+                values, size = {}, 0
+        deleted_keys = self._copied_entries.keys() - index.keys()
+        self._copy.stage(values | dict.fromkeys(deleted_keys), is_checkpoint=True)
+        self._copy.commit()
+        for key in deleted_keys:
+            del self._copied_entries[key]
+        if failure is not None:
+            raise failure
+
+    def _read_value(self, key: str, entry: Entry) -> Entry:
+        """A value that fails its check may be on reused pages. It is lost if the next index still has it."""
+        if entry in self._failed_entries:
+            return LOST_VALUE
+        try:
+            return read_value(self._descriptor, key, entry)
+        except DamagedValueError:
+            assert isinstance(entry, ValueLocation)
+            self._failed_entries.add(entry)
+            raise

@@ -1,8 +1,10 @@
 """The file behind a node's store: atomic transactions on keys and values, with the index in memory.
 
-A transaction writes its large values to free pages, appends one record to the log, and synchronizes once.
-A checkpoint instead starts a new log with a snapshot of the index, and overwrites the old log, which erases
-what has been deleted. `store_format` describes the file.
+A transaction writes its large values to free pages and synchronizes them, and then appends one record to the
+log and synchronizes that. So a value that fails its check is damaged, never torn. A checkpoint instead starts
+a new log with a snapshot of the index, and overwrites the old log, which erases what has been deleted.
+
+Opening checks the whole file, and restores each damaged copy from the other. `store_format` has the format.
 """
 
 import fcntl
@@ -17,6 +19,7 @@ from peermean.documents import create_directory, sync_directory, write_file_atom
 from peermean.errors import ConflictError
 from peermean.storage.store_format import (
     CIPHER_KEY_SIZE,
+    COPY_COUNT,
     HEADER_EXTENT,
     MARKER_SIZE,
     MAX_INLINE_SIZE,
@@ -24,22 +27,26 @@ from peermean.storage.store_format import (
     TAG_SIZE,
     Changes,
     CorruptionError,
+    DamagedValueError,
+    Entry,
     Extent,
     Header,
     StorageError,
     ValueLocation,
+    decrypt_value,
     encode_empty_file,
     encode_header,
     encode_record,
     encrypt_value,
-    list_unconfirmed_extents,
-    read_header,
-    read_index,
-    read_value,
+    get_copy_count,
+    read_copies,
+    read_headers,
+    read_log,
     round_to_pages,
 )
 
 DATABASE_FILE_NAME = "store.db"
+QUARANTINE_DIRECTORY_NAME = "corrupt"
 MIN_FREE_LOG_BYTES = 200_000
 
 _Write = tuple[int, bytes | memoryview]
@@ -59,14 +66,14 @@ def translate_os_errors() -> Iterator[None]:
 class _PageAllocator:
     """First-fit allocation. Reused pages are already cached, and need no update of file system metadata."""
 
-    def __init__(self, extents: list[Extent | ValueLocation]) -> None:
+    def __init__(self, extents: list[Extent]) -> None:
         end = max(extent.offset + extent.size for extent in extents)
-        self._is_used = bytearray(round_to_pages(end) // PAGE_SIZE)
+        self._is_used = bytearray(end // PAGE_SIZE)
         for extent in extents:
             self._mark_pages(extent, b"\1")
 
     def allocate_extent(self, size: int) -> Extent:
-        size = round_to_pages(size)
+        """`size` is a multiple of PAGE_SIZE."""
         first_page = self._is_used.find(bytes(size // PAGE_SIZE))
         if first_page < 0:
             first_page = self._is_used.rfind(1) + 1
@@ -74,11 +81,11 @@ class _PageAllocator:
         self._mark_pages(extent, b"\1")
         return extent
 
-    def free_extent(self, extent: Extent | ValueLocation) -> None:
+    def free_extent(self, extent: Extent) -> None:
         self._mark_pages(extent, b"\0")
 
-    def _mark_pages(self, extent: Extent | ValueLocation, flag: bytes) -> None:
-        first_page, page_count = extent.offset // PAGE_SIZE, round_to_pages(extent.size) // PAGE_SIZE
+    def _mark_pages(self, extent: Extent, flag: bytes) -> None:
+        first_page, page_count = extent.offset // PAGE_SIZE, extent.size // PAGE_SIZE
         self._is_used[first_page : first_page + page_count] = flag * page_count
 
 
@@ -91,53 +98,64 @@ class Database:
 
     def __init__(self, directory: Path) -> None:
         self.path = directory / DATABASE_FILE_NAME
+        self.repair_count = 0
+        """The number of values, logs and headers whose damaged copy has been restored since opening."""
         with translate_os_errors(), ExitStack() as resources:
             create_directory(directory, 0o700)
-            _lock_directory(directory, resources)
+            lock_directory(directory, resources)
             if not self.path.exists():
                 write_file_atomically(self.path, encode_empty_file(), 0o600)
             self._descriptor = os.open(self.path, os.O_RDWR)
             resources.callback(os.close, self._descriptor)
             self._file_status = os.fstat(self._descriptor)
-            _persist_cached_writes(self._descriptor)
+            self._header, self._index = self._recover_log()
+            self.lost_keys = [key for key in self._index if self._is_value_lost(key)]
+            """The keys without an intact value at opening. They stay in the index until they are changed."""
+            _sync_data(self._descriptor)
             sync_directory(directory)
-            self._header = read_header(self._descriptor)
-            self._index = read_index(self._descriptor, self._header)
             self._resources = resources.pop_all()
-        locations = [entry for entry in self._index.values() if isinstance(entry, ValueLocation)]
+        extents = [entry.extent for entry in self._index.values() if isinstance(entry, ValueLocation)]
         logs = self._header.log, self._header.spare_log
-        self._allocator = _PageAllocator([HEADER_EXTENT, *logs, *locations])
-        self._used_log_size = self._header.log.size
+        self._allocator = _PageAllocator([HEADER_EXTENT, *logs, *extents])
+        self._used_log_size = self._header.log.size // COPY_COUNT
         """The log counts as full, so the first transaction replaces it, with any torn record."""
         self._write_groups: list[list[_Write]] = []
         """Each group must be durable before the next is written."""
 
     def read(self, key: str) -> bytes | None:
+        """Return the value of `key`, and repair a damaged copy. Raise DamagedValueError if none is intact."""
         entry = self._index.get(key)
         if not isinstance(entry, ValueLocation):
             return entry
         with translate_os_errors():
-            return read_value(self._descriptor, key, entry)
+            copies = read_copies(self._descriptor, entry)
+            value, ciphertext = decrypt_value(key, entry, copies)
+            if copies.count(ciphertext) < len(copies):
+                for offset, _ in entry.extent.split_copies(entry.copy_count):
+                    _write_data(self._descriptor, offset, ciphertext)
+                self.repair_count += 1
+        return value
 
     def list_keys(self) -> list[str]:
         return sorted(self._index)
 
-    def stage(self, values: Mapping[str, bytes | None], is_checkpoint: bool = False) -> None:
-        """Prepare a transaction in memory. A value of None deletes its key."""
+    def stage(self, values: Mapping[str, Entry | None], is_checkpoint: bool = False) -> None:
+        """Prepare a transaction in memory. A value is bytes, LOST_VALUE, or None to delete its key."""
         changes, writes = self._encode_values(values)
         replaced_entries = [self._index.pop(key, None) for key in changes]
         self._index.update({key: entry for key, entry in changes.items() if entry is not None})
         record, log = encode_record(self._header.marker, changes), self._header.log
-        if is_checkpoint or self._used_log_size + len(record) > log.size:
+        if is_checkpoint or self._used_log_size + len(record) > log.size // COPY_COUNT:
             self._stage_checkpoint(writes)
         else:
-            self._write_groups = [[*writes, (log.offset + self._used_log_size, record)]]
+            self._write_groups = [writes] if writes else []
+            self._write_groups.append(_list_log_writes(log, self._used_log_size, record))
             self._used_log_size += len(record)
         self._header = msgspec.structs.replace(self._header, durable_log_size=self._used_log_size)
         # Freed last, because the previous state must survive a crash during this transaction.
         for entry in replaced_entries:
             if isinstance(entry, ValueLocation):
-                self._allocator.free_extent(entry)
+                self._allocator.free_extent(entry.extent)
 
     def commit(self) -> None:
         """Put the staged transaction on stable storage.
@@ -166,42 +184,71 @@ class Database:
         except (FileNotFoundError, NotADirectoryError):
             return False
 
-    def _encode_values(self, values: Mapping[str, bytes | None]) -> tuple[Changes, list[_Write]]:
+    def _recover_log(self) -> tuple[Header, dict[str, Entry]]:
+        """Read the header and the log, and write the state that was read to both copies of each.
+
+        The write also makes that state durable. After a failed `fdatasync`, Linux keeps the unwritten pages
+        readable but marks them as clean, and only another write makes the next `fdatasync` include them.
+        """
+        headers = read_headers(self._descriptor)
+        header = headers[0]
+        if header.copy_count != COPY_COUNT:
+            raise ConflictError(f"{self.path} has format version 1; open it with `open_database`")
+        log = read_log(self._descriptor, header)
+        self.repair_count += (len(headers) < COPY_COUNT) + log.has_damaged_copy
+        for offset, data in [*_list_log_writes(header.log, 0, log.content), (0, encode_header(header))]:
+            _write_data(self._descriptor, offset, data)
+        return header, log.index
+
+    def _is_value_lost(self, key: str) -> bool:
+        try:
+            self.read(key)
+        except DamagedValueError:
+            return True
+        return False
+
+    def _encode_values(self, values: Mapping[str, Entry | None]) -> tuple[Changes, list[_Write]]:
         """Return the entries of `values`, and one write for each run of adjacent large values."""
         changes: Changes = dict(values)
-        large_values = {key: value for key, value in values.items() if value and len(value) > MAX_INLINE_SIZE}
-        if not large_values:
-            return changes, []
-        extents = [self._allocator.allocate_extent(len(value) + TAG_SIZE) for value in large_values.values()]
-        cipher_keys = os.urandom(CIPHER_KEY_SIZE * len(extents))
-        buffer, start = memoryview(bytearray(sum(extent.size for extent in extents))), 0
+        large_values = [
+            (key, value, self._allocate_value(key, len(value) + TAG_SIZE))
+            for key, value in values.items()
+            if isinstance(value, bytes) and len(value) > MAX_INLINE_SIZE
+        ]
+        buffer = memoryview(bytearray(sum(location.extent.size for _, _, location in large_values)))
         writes: list[_Write] = []
-        run_offset = run_start = 0
-        for index, (key, value) in enumerate(large_values.items()):
-            offset, size = extents[index]
-            cipher_key = cipher_keys[CIPHER_KEY_SIZE * index : CIPHER_KEY_SIZE * (index + 1)]
-            location = changes[key] = ValueLocation(offset, len(value) + TAG_SIZE, cipher_key)
-            encrypt_value(key, value, cipher_key, buffer[start : start + location.size])
-            if offset - run_offset == start - run_start:
+        start = run_offset = run_start = 0
+        for key, value, location in large_values:
+            changes[key] = location
+            for copy_start, _ in Extent(start, location.extent.size).split_copies(location.copy_count):
+                encrypt_value(
+                    key, value, location.cipher_key, buffer[copy_start : copy_start + location.size]
+                )
+            if location.offset - run_offset == start - run_start:
                 writes.pop()
             else:
-                run_offset, run_start = offset, start
-            start += size
+                run_offset, run_start = location.offset, start
+            start += location.extent.size
             writes.append((run_offset, buffer[run_start:start]))
         return changes, writes
+
+    def _allocate_value(self, key: str, size: int) -> ValueLocation:
+        copy_count = get_copy_count(key)
+        extent = self._allocator.allocate_extent(copy_count * round_to_pages(size))
+        return ValueLocation(extent.offset, size, os.urandom(CIPHER_KEY_SIZE), copy_count)
 
     def _stage_checkpoint(self, writes: list[_Write]) -> None:
         marker = os.urandom(MARKER_SIZE)
         snapshot = encode_record(marker, self._index)
         required_size = len(snapshot) + max(len(snapshot) // 4, MIN_FREE_LOG_BYTES)
-        if self._header.spare_log.size < required_size:
-            self._replace_spare_log(required_size + len(snapshot) // 2)
+        if self._header.spare_log.size < COPY_COUNT * required_size:
+            self._replace_spare_log(COPY_COUNT * round_to_pages(required_size + len(snapshot) // 2))
         old_log, new_log = self._header.log, self._header.spare_log
-        self._header = Header(marker, new_log, old_log)
+        self._header = Header(marker, new_log, old_log, copy_count=COPY_COUNT)
         self._write_groups += [
-            [*writes, (new_log.offset, snapshot.ljust(new_log.size, b"\0"))],
+            [*writes, *_list_log_writes(new_log, 0, snapshot.ljust(new_log.size // COPY_COUNT, b"\0"))],
             [(0, encode_header(self._header))],
-            [(old_log.offset, bytes(self._used_log_size))],
+            _list_log_writes(old_log, 0, bytes(self._used_log_size)),
         ]
         self._used_log_size = len(snapshot)
 
@@ -223,18 +270,11 @@ def _write_data(descriptor: int, offset: int, data: bytes | memoryview) -> None:
         offset, data = offset + written_size, data[written_size:]
 
 
-def _persist_cached_writes(descriptor: int) -> None:
-    """Make durable what an earlier process or a restore has left in the page cache.
-
-    After a failed `fdatasync`, Linux keeps the unwritten pages readable but marks them as clean. Only
-    another write makes the next `fdatasync` include them.
-    """
-    for extent in list_unconfirmed_extents(descriptor, read_header(descriptor)):
-        _write_data(descriptor, extent.offset, os.pread(descriptor, extent.size, extent.offset))
-    _sync_data(descriptor)
+def _list_log_writes(log: Extent, position: int, data: bytes) -> list[_Write]:
+    return [(copy.offset + position, data) for copy in log.split_copies()]
 
 
-def _lock_directory(directory: Path, resources: ExitStack) -> None:
+def lock_directory(directory: Path, resources: ExitStack) -> None:
     descriptor = os.open(directory, os.O_RDONLY)
     resources.callback(os.close, descriptor)
     try:
@@ -245,7 +285,7 @@ def _lock_directory(directory: Path, resources: ExitStack) -> None:
 
 def quarantine_database(directory: Path) -> Path:
     """Move a corrupt database into a subdirectory, replacing an earlier one, and return that subdirectory."""
-    destination = directory / "corrupt"
+    destination = directory / QUARANTINE_DIRECTORY_NAME
     with translate_os_errors():
         destination.mkdir(mode=0o700, parents=True, exist_ok=True)
         if (directory / DATABASE_FILE_NAME).exists():

@@ -6,7 +6,8 @@ event loop callbacks, so the writes of one callback are atomic. A checkpoint fol
 CHECKPOINT_DELAY_SECONDS. It commits the writes that nobody waits for, and erases deleted values.
 
 After a failed commit, nothing is acknowledged and `error` is set until a retry of the same writes succeeds.
-Corruption is final: `on_corruption` is called and the store commits and acknowledges nothing more.
+Damage that a read cannot repair is final for this object: `on_corruption` is called, and it commits and
+acknowledges nothing more. The next one lists the key in `list_lost_keys`, and reads it as absent.
 """
 
 import asyncio
@@ -66,7 +67,8 @@ class Store:
         self._on_corruption = on_corruption
         self._loop = asyncio.get_running_loop()
         self._keys = database.list_keys()
-        """Sorted, and with the changes of both batches."""
+        """Sorted, with the changes of both batches and with `_lost_keys`."""
+        self._lost_keys = set(database.lost_keys)
         self._queued = _Batch()
         self._committing = _Batch()
         self._idle_event = asyncio.Event()
@@ -81,6 +83,7 @@ class Store:
         Thread(target=self._run_writer, name="store", daemon=True).start()
 
     def write(self, key: str, value: bytes) -> None:
+        self._lost_keys.discard(key)
         self._queued.values[key] = value
         index = bisect_left(self._keys, key)
         if index == len(self._keys) or self._keys[index] != key:
@@ -90,6 +93,7 @@ class Store:
     def delete_prefix(self, prefix: str) -> None:
         key_range = self._find_key_range(prefix)
         self._queued.values.update(dict.fromkeys(self._keys[key_range]))
+        self._lost_keys.difference_update(self._keys[key_range])
         del self._keys[key_range]
         self._start_checkpoint_timer()
 
@@ -97,6 +101,8 @@ class Store:
         for batch in (self._queued, self._committing):
             if key in batch.values:
                 return batch.values[key]
+        if key in self._lost_keys:
+            return None
         try:
             return self._database.read(key)
         except CorruptionError as error:
@@ -104,7 +110,11 @@ class Store:
             raise
 
     def list_keys(self, prefix: str) -> list[str]:
-        return self._keys[self._find_key_range(prefix)]
+        keys = self._keys[self._find_key_range(prefix)]
+        return [key for key in keys if key not in self._lost_keys] if self._lost_keys else keys
+
+    def list_lost_keys(self, prefix: str) -> list[str]:
+        return sorted(key for key in self._lost_keys if key.startswith(prefix))
 
     def call_when_durable(self, callback: Callable[[], None]) -> None:
         self._queued.callbacks.append(callback)
@@ -174,7 +184,7 @@ class Store:
         self._loop.call_soon(self._start_commit)
         for callback in batch.callbacks:
             if self._is_stopped:
-                return  # A read has found corruption, so this batch will be discarded with the file.
+                return  # A read has found corruption, so the node restarts as after a crash.
             try:
                 callback()
             except Exception:

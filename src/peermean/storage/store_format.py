@@ -1,12 +1,15 @@
-"""The format of the store's file, which consists of pages (journal/speed-store.md).
+"""The format of the store's file, which consists of pages (journal/speed-store.md, journal/store-damage.md).
 
-Page 0 is the header, which locates the log. The log is a sequence of records. The first is a snapshot of the
-index, and each later one holds the index entries that one transaction changed. An entry is either a small
-value or the location of a large one.
+The header locates the log, which is a sequence of records. The first is a snapshot of the index, and each
+later one holds the index entries that one transaction changed. An entry is either a small value or the
+location of a large one.
 
 A large value is encrypted with AES-GCM under its own random key, which is part of its entry. That hides
 nothing from a reader of the file. It makes erasure cheap: overwriting the log erases every value that was
 deleted from it. The authentication tag also detects damage.
+
+The header, the log and each large value have two copies on consecutive, disjoint ranges of pages. Only
+replaceable large values have one. Format version 1 has one copy of everything, and is otherwise the same.
 """
 
 import os
@@ -20,12 +23,15 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from peermean.errors import ConflictError
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
+COPY_COUNT = 2
 PAGE_SIZE = 4096
 MAX_INLINE_SIZE = 512
 CIPHER_KEY_SIZE = 16
 MARKER_SIZE = 16
 TAG_SIZE = 16
+REPLACEABLE_KEY_SEGMENTS = frozenset({"scratch", "outcome"})
+"""Most bytes are under such keys. Peers resupply an outcome, and a session ends without one member."""
 
 _HEADER_MARKER = b"peermean store\n\0"
 _RECORD_PREFIX = struct.Struct(f"<{MARKER_SIZE}sII")  # The marker, and the payload's size and CRC-32.
@@ -37,7 +43,11 @@ class StorageError(Exception):
 
 
 class CorruptionError(StorageError):
-    """The database is damaged or has been removed, and must be replaced."""
+    """The database is damaged beyond repair or has been removed, and must be replaced."""
+
+
+class DamagedValueError(CorruptionError):
+    """Every copy of one value is damaged. The database can be opened again without that value."""
 
 
 class Extent(NamedTuple):
@@ -46,9 +56,13 @@ class Extent(NamedTuple):
     offset: int
     size: int
 
+    def split_copies(self, copy_count: int = COPY_COUNT) -> list["Extent"]:
+        size = self.size // copy_count
+        return [Extent(self.offset + index * size, size) for index in range(copy_count)]
+
 
 class Header(msgspec.Struct, frozen=True, array_like=True):
-    """It fits in one sector, so the disk replaces it atomically."""
+    """It fits in one sector, so the disk replaces each copy atomically."""
 
     marker: bytes
     """Random bytes that start each record of `log`."""
@@ -57,28 +71,49 @@ class Header(msgspec.Struct, frozen=True, array_like=True):
     """The previous log. It stays allocated until the next checkpoint has overwritten it again."""
     durable_log_size: int = 0
     """A lower bound, written after each synchronization. An invalid record below it is damaged, not torn."""
+    copy_count: int = 1
+    """Of the header and of the log. Format version 1 omits it."""
 
 
 class ValueLocation(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The `size` bytes at `offset` are a ciphertext with its tag."""
+    """Each copy starts with `size` bytes of ciphertext and tag."""
 
     offset: int
     size: int
     cipher_key: bytes
+    copy_count: int = 1
+
+    @property
+    def extent(self) -> Extent:
+        return Extent(self.offset, self.copy_count * round_to_pages(self.size))
 
 
 Entry: TypeAlias = bytes | ValueLocation
 Changes: TypeAlias = dict[str, Entry | None]
 """None deletes a key."""
 
-HEADER_EXTENT = Extent(0, PAGE_SIZE)
+HEADER_EXTENT = Extent(0, COPY_COUNT * PAGE_SIZE)
+LOST_VALUE = ValueLocation(0, 0, b"", copy_count=0)
+"""The entry of a key whose value was damaged in the database from which this one was copied."""
 
 _encoder = msgspec.msgpack.Encoder()
 _changes_decoder = msgspec.msgpack.Decoder(Changes)
 
 
+class Log(msgspec.Struct, frozen=True):
+    index: dict[str, Entry]
+    content: bytes
+    """The valid records, each from a copy in which it is intact."""
+    has_damaged_copy: bool
+    """Whether a copy differs from `content` below the header's `durable_log_size`."""
+
+
 def round_to_pages(size: int) -> int:
     return size + -size % PAGE_SIZE
+
+
+def get_copy_count(key: str) -> int:
+    return COPY_COUNT if REPLACEABLE_KEY_SEGMENTS.isdisjoint(key.split("/")) else 1
 
 
 def encode_record(marker: bytes, content: object) -> bytes:
@@ -87,72 +122,89 @@ def encode_record(marker: bytes, content: object) -> bytes:
 
 
 def encode_header(header: Header) -> bytes:
-    return encode_record(_HEADER_MARKER, (FORMAT_VERSION, header)).ljust(PAGE_SIZE, b"\0")
+    return COPY_COUNT * encode_record(_HEADER_MARKER, (FORMAT_VERSION, header)).ljust(PAGE_SIZE, b"\0")
 
 
 def encode_empty_file() -> bytes:
-    header = Header(os.urandom(MARKER_SIZE), Extent(PAGE_SIZE, PAGE_SIZE), Extent(2 * PAGE_SIZE, 0))
-    return encode_header(header) + encode_record(header.marker, {}).ljust(PAGE_SIZE, b"\0")
+    log = Extent(HEADER_EXTENT.size, COPY_COUNT * PAGE_SIZE)
+    header = Header(os.urandom(MARKER_SIZE), log, Extent(log.offset + log.size, 0), copy_count=COPY_COUNT)
+    return encode_header(header) + COPY_COUNT * encode_record(header.marker, {}).ljust(PAGE_SIZE, b"\0")
 
 
 def encrypt_value(key: str, value: bytes, cipher_key: bytes, output: memoryview) -> None:
     AESGCM(cipher_key).encrypt_into(_NONCE, value, key.encode(), output)
 
 
+def read_copies(descriptor: int, location: ValueLocation) -> list[bytes]:
+    stride = round_to_pages(location.size)
+    offsets = (location.offset + index * stride for index in range(location.copy_count))
+    return [os.pread(descriptor, location.size, offset) for offset in offsets]
+
+
+def decrypt_value(key: str, location: ValueLocation, copies: list[bytes]) -> tuple[bytes, bytes]:
+    """Return the value and its first intact copy, or raise DamagedValueError."""
+    for ciphertext in copies:
+        try:
+            return AESGCM(location.cipher_key).decrypt(_NONCE, ciphertext, key.encode()), ciphertext
+        except InvalidTag:
+            continue
+    raise DamagedValueError(f"the value of key {key!r} fails its integrity check")
+
+
 def read_value(descriptor: int, key: str, entry: Entry) -> bytes:
-    if isinstance(entry, bytes):
-        return entry
-    ciphertext = os.pread(descriptor, entry.size, entry.offset)
-    try:
-        return AESGCM(entry.cipher_key).decrypt(_NONCE, ciphertext, key.encode())
-    except InvalidTag:
-        raise CorruptionError(f"the value of key {key!r} fails its integrity check") from None
+    return entry if isinstance(entry, bytes) else decrypt_value(key, entry, read_copies(descriptor, entry))[0]
 
 
-def read_header(descriptor: int) -> Header:
-    payload = _decode_record(os.pread(descriptor, PAGE_SIZE, 0), 0, _HEADER_MARKER)
-    if payload is None:
+def read_headers(descriptor: int) -> list[Header]:
+    """Return the intact copies. After a crash they can differ, and each describes a valid state."""
+    headers = []
+    for offset, size in HEADER_EXTENT.split_copies():
+        payload = _decode_record(os.pread(descriptor, size, offset), 0, _HEADER_MARKER)
+        if payload is None:
+            continue
+        version, header = msgspec.msgpack.decode(payload, type=tuple[int, msgspec.Raw])
+        if not 1 <= version <= FORMAT_VERSION:
+            raise ConflictError(
+                f"the store has format version {version}; this release reads 1 to {FORMAT_VERSION}"
+            )
+        headers.append(msgspec.msgpack.decode(header, type=Header))
+    if not headers:
         raise CorruptionError("the header fails its integrity check")
-    version, header = msgspec.msgpack.decode(payload, type=tuple[int, msgspec.Raw])
-    if version != FORMAT_VERSION:
-        raise ConflictError(f"the store has format version {version}; this release reads {FORMAT_VERSION}")
-    return msgspec.msgpack.decode(header, type=Header)
+    return headers
 
 
-def read_index(descriptor: int, header: Header) -> dict[str, Entry]:
+def read_log(descriptor: int, header: Header) -> Log:
     """Replay the log, without its last transaction if a crash left that one incomplete."""
-    log = os.pread(descriptor, header.log.size, header.log.offset)
-    transactions, end = _decode_log(log, 0, header.marker)
+    extents = header.log.split_copies(header.copy_count)
+    copies = [os.pread(descriptor, size, offset) for offset, size in extents]
+    transactions: list[Changes] = []
+    content = bytearray()
+    while record := _find_record(copies, len(content), header.marker):
+        transactions.append(_changes_decoder.decode(record[_RECORD_PREFIX.size :]))
+        content += record
+    end, durable_size = len(content), header.durable_log_size
     # A record is written once the previous one is durable, so a crash can tear only the last.
-    has_later_record = log.find(header.marker, end + 1) >= 0
-    if not transactions or len(log) < header.log.size or end < header.durable_log_size or has_later_record:
+    has_later_record = any(copy.find(header.marker, end + 1) >= 0 for copy in copies)
+    if not transactions or len(copies[0]) < extents[0].size or end < durable_size or has_later_record:
         raise CorruptionError(f"the log is damaged after {len(transactions)} records")
-    may_be_torn = len(transactions) > 1 and end > header.durable_log_size
+    # Format version 1 synchronized a record together with its values. Version 2 writes it after them.
+    may_be_torn = header.copy_count == 1 and len(transactions) > 1 and end > durable_size
     if may_be_torn and not _has_all_values(descriptor, transactions[-1]):
         transactions.pop()
     entries = {key: entry for changes in transactions for key, entry in changes.items()}
-    return {key: entry for key, entry in entries.items() if entry is not None}
+    return Log(
+        {key: entry for key, entry in entries.items() if entry is not None},
+        bytes(content),
+        has_damaged_copy=any(copy[:durable_size] != content[:durable_size] for copy in copies),
+    )
 
 
-def list_unconfirmed_extents(descriptor: int, header: Header) -> list[Extent | ValueLocation]:
-    """Return the ranges that the last transaction needs, unless `header` shows that it is durable."""
-    log = os.pread(descriptor, header.log.size, header.log.offset)
-    transactions, _ = _decode_log(log, header.durable_log_size, header.marker)
-    if not transactions:
-        return []
-    # The values of a snapshot are durable before the header refers to it.
-    is_snapshot = header.durable_log_size == 0 and len(transactions) == 1
-    entries = () if is_snapshot else transactions[-1].values()
-    return [HEADER_EXTENT, header.log, *(entry for entry in entries if isinstance(entry, ValueLocation))]
-
-
-def _decode_log(log: bytes, offset: int, marker: bytes) -> tuple[list[Changes], int]:
-    """Return the consecutive valid records from `offset`, and the offset of their end."""
-    transactions = []
-    while (payload := _decode_record(log, offset, marker)) is not None:
-        transactions.append(_changes_decoder.decode(payload))
-        offset += _RECORD_PREFIX.size + len(payload)
-    return transactions, offset
+def _find_record(copies: list[bytes], offset: int, marker: bytes) -> bytes | None:
+    """Return the record at `offset`, with its prefix, from the first of `copies` in which it is valid."""
+    for copy in copies:
+        if (payload := _decode_record(copy, offset, marker)) is not None:
+            return copy[offset : offset + _RECORD_PREFIX.size + len(payload)]
+    return None
 
 
 def _decode_record(data: bytes, offset: int, expected_marker: bytes) -> bytes | None:
@@ -162,7 +214,8 @@ def _decode_record(data: bytes, offset: int, expected_marker: bytes) -> bytes | 
         return None
     marker, size, checksum = _RECORD_PREFIX.unpack_from(data, offset)
     payload = data[start : start + size]
-    return payload if payload and marker == expected_marker and zlib.crc32(payload) == checksum else None
+    is_valid = len(payload) == size > 0 and marker == expected_marker and zlib.crc32(payload) == checksum
+    return payload if is_valid else None
 
 
 def _has_all_values(descriptor: int, changes: Changes) -> bool:
@@ -170,6 +223,6 @@ def _has_all_values(descriptor: int, changes: Changes) -> bool:
         for key, entry in changes.items():
             if entry is not None:
                 read_value(descriptor, key, entry)
-    except CorruptionError:
+    except DamagedValueError:
         return False
     return True

@@ -25,6 +25,9 @@ from peermean.statistics.submission import Submission
 Callback = Callable[[], None]
 UNIX_EPOCH_SECONDS = 1_800_000_000.0
 
+DAMAGED_VALUE = b"damaged value"
+"""On a `SimulatedNode.disk`, a value that fails its integrity check at the next start."""
+
 
 class SimulationTimeoutError(Exception):
     """The awaited condition did not hold within the virtual time limit."""
@@ -46,7 +49,8 @@ class SimulatedHost:
     def __init__(self, simulation: "Simulation", node: "SimulatedNode") -> None:
         self._simulation = simulation
         self._node = node
-        self._records = dict(node.disk)
+        self._records = {key: value for key, value in node.disk.items() if value != DAMAGED_VALUE}
+        self._lost_keys = node.disk.keys() - self._records.keys()
         self._changes: dict[str, bytes | None] = {}
         self._waiters: list[Callback] = []
         self._is_committing = False
@@ -55,12 +59,14 @@ class SimulatedHost:
         self._simulation.transmit(self._node.index, peer, frame)
 
     def write(self, key: str, value: bytes) -> None:
+        self._lost_keys.discard(key)
         self._records[key] = self._changes[key] = bytes(value)
         self._schedule_commit()
 
     def delete_prefix(self, prefix: str) -> None:
-        for key in self.list_keys(prefix):
-            del self._records[key]
+        for key in self.list_keys(prefix) + self.list_lost_keys(prefix):
+            self._records.pop(key, None)
+            self._lost_keys.discard(key)
             self._changes[key] = None
         self._schedule_commit()
 
@@ -69,6 +75,9 @@ class SimulatedHost:
 
     def list_keys(self, prefix: str) -> list[str]:
         return sorted(key for key in self._records if key.startswith(prefix))
+
+    def list_lost_keys(self, prefix: str) -> list[str]:
+        return sorted(key for key in self._lost_keys if key.startswith(prefix))
 
     def call_when_durable(self, callback: Callback) -> None:
         self._waiters.append(callback)

@@ -28,6 +28,12 @@ class Host(Protocol):
     def list_keys(self, prefix: str) -> list[str]:
         """Return the sorted keys that start with `prefix`, including queued writes and deletions."""
 
+    def list_lost_keys(self, prefix: str) -> list[str]:
+        """Return the sorted keys that start with `prefix` and whose value was damaged at the engine's start.
+
+        Such a key is absent for `read` and `list_keys`. It is listed here until it is written or deleted.
+        """
+
     def call_when_durable(self, callback: Callable[[], None]) -> None:
         """Call `callback`, never synchronously, once every write queued so far is on stable storage."""
 

@@ -17,6 +17,7 @@ from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
 from peermean.protocol.delivery.relay import Relay
 from peermean.protocol.engine.instance_pool import SessionPool
 from peermean.protocol.engine.progress import describe_session
+from peermean.protocol.engine.repair import StoreRepair, reset_unrepairable_store
 from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.state_machine import Session
 from peermean.protocol.liveness.clock import LogicalClock
@@ -50,6 +51,7 @@ class Engine:
         self._status_listeners: list[Callable[[str], None]] = []
         self._unsynchronized_neighbors = set(self._neighbors)
         self._is_caught_up = False
+        reset_unrepairable_store(host)
         memory = PeerMemory()
         scheduler = self._scheduler = Scheduler(host)
         clock = self._clock = LogicalClock(
@@ -69,6 +71,7 @@ class Engine:
         self._unreported_ids = set(self._registry.unfinished)
         """Sessions whose outcome is not durable yet."""
         self._submissions = SubmissionStore(host)
+        self._repair = StoreRepair(roster, self._neighbors, host, self._registry, self._witness)
         self._catch_up = CatchUp(roster, self._neighbors, host, clock, self._registry, self._add_announcement)
         self._pool = SessionPool(
             self._services,
@@ -100,6 +103,7 @@ class Engine:
 
     def start(self) -> None:
         self._registry.erase_stale_scratch()
+        self._repair.start()
         self._clock.start()
         for record in list(self._registry.unfinished.values()):
             if record.close_signature is not None:
@@ -214,6 +218,7 @@ class Engine:
 
     def get_outcome(self, session_id: str) -> bytes:
         record = self._find_record(session_id)
+        self._repair.check_outcome_available(record)
         outcome = self._registry.read_outcome(record.session_id)
         if outcome is None or record.session_id in self._unreported_ids:
             raise ConflictError(
@@ -246,7 +251,8 @@ class Engine:
     def _describe_record(self, record: SessionRecord) -> SessionStatus:
         session = self._pool.sessions.get(record.session_id)
         is_outcome_durable = record.session_id not in self._unreported_ids
-        return describe_session(self._services, record, session, is_outcome_durable)
+        status = describe_session(self._services, record, session, is_outcome_durable)
+        return self._repair.annotate_status(record, status)
 
     def _check_submission_allowed(self, record: SessionRecord) -> None:
         """On an old disk, a session can look open although it has counted an earlier input."""
@@ -312,6 +318,7 @@ class Engine:
         self._catch_up.handle_finished(peer, frame, is_running=frame.session_id in self._pool.sessions)
 
     def _handle_outcome_reply(self, peer: int, frame: frames.OutcomeReply) -> None:
+        self._repair.handle_outcome_reply(peer, frame)
         record = self._registry.unfinished.get(frame.session_id)
         if record is not None and self._catch_up.accept_outcome_reply(peer, frame):
             verified = verify_outcome(self._roster, frame.outcome)
@@ -360,6 +367,7 @@ class Engine:
         if not self._pool.sessions and self._clock.round_count > STORAGE_CHECK_ROUNDS:
             self._relay.derive_keys()
         self._catch_up.handle_round()
+        self._repair.handle_round()
         self._pool.handle_round()
         self._clock.set_active(bool(self._pool.sessions) or self._catch_up.is_fetching)
 

@@ -35,6 +35,7 @@ from peermean.protocol.core.step import Callback, ProtocolViolationError
 _PEERS_PREFIX = "witness/peers/"
 _COMPLETE_KEY = _PEERS_PREFIX + "complete"
 _OWN_KEY = "witness/own"
+_DAMAGE_KEY = "witness/damage"
 RESTART_COUNTER_STEP = 1_000_000
 """Exceeds any counter that was sent to only a few neighbors before the restart."""
 RECORD_PRIORITY = -1
@@ -48,6 +49,17 @@ class Progress(msgspec.Struct, array_like=True):
     forgotten_sequences: dict[int, int] = {}
     action_counter: int = 0
     """`counter` at the last action. Unwitnessed starts can raise `counter` on a disk that lacks actions."""
+
+
+class _Damage(msgspec.Struct, array_like=True):
+    """The sessions that were joined when a record was lost from an otherwise current disk."""
+
+    joined_sequences: dict[int, int] = {}
+    exempt_sequences: set[tuple[int, int]] = set()
+
+    def covers(self, organizer: int, sequence: int) -> bool:
+        is_joined = sequence <= self.joined_sequences.get(organizer, -1)
+        return is_joined and (organizer, sequence) not in self.exempt_sequences
 
 
 class _SignedProgress(msgspec.Struct, array_like=True):
@@ -79,6 +91,8 @@ class Witness:
         stored = host.read(_OWN_KEY)
         self._has_own_record = stored is not None
         self._progress = msgspec.msgpack.decode(stored, type=Progress) if stored else Progress()
+        stored = host.read(_DAMAGE_KEY)
+        self._damage = msgspec.msgpack.decode(stored, type=_Damage) if stored else _Damage()
         self._started_at_seconds = host.get_monotonic_seconds()
         self._nonce = host.generate_random_bytes(16)
         self._answers: dict[int, Progress | None] = {}
@@ -96,7 +110,14 @@ class Witness:
         return self.is_ready and self._host.read(_COMPLETE_KEY) is not None
 
     def may_have_forgotten(self, organizer: int, sequence: int) -> bool:
-        return sequence <= self._progress.forgotten_sequences.get(organizer, -1)
+        is_rolled_back = sequence <= self._progress.forgotten_sequences.get(organizer, -1)
+        return is_rolled_back or self._damage.covers(organizer, sequence)
+
+    def forget_joined_sessions(self, unstarted_sequences: set[tuple[int, int]]) -> None:
+        """Abstain as after a rollback, except in `unstarted_sequences`, given as (organizer, sequence)."""
+        exempt_sequences = {pair for pair in unstarted_sequences if not self._damage.covers(*pair)}
+        self._damage = _Damage(dict(self._progress.joined_sequences), exempt_sequences)
+        self._host.write(_DAMAGE_KEY, encode(self._damage))
 
     def call_when_witnessed(self, organizer: int, sequence: int, callback: Callback) -> None:
         def call_unless_forgotten() -> None:

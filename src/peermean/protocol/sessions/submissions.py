@@ -78,6 +78,10 @@ class SubmissionStore:
                 )
 
     def _check_data(self, record: SessionRecord, summary: bytes) -> None:
+        if self._host.list_lost_keys(LOCK_PREFIX):
+            raise ConflictError(
+                f"a lock is damaged on this node's disk, so the data may be a repeat. {_OVERRIDE_HINT}"
+            )
         repeat_filter = self._repeat_filter
         for key in sorted(set(self._host.list_keys(_SUMMARY_PREFIX)).difference(repeat_filter.summary_keys)):
             repeat_filter.add_summary(key, self._host.read(key) or b"")

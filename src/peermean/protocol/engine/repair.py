@@ -1,0 +1,115 @@
+"""Recovery from stored values that were found damaged at the start (journal/store-damage.md).
+
+| Lost key      | Consequence                                                                         |
+|---------------|-------------------------------------------------------------------------------------|
+| `scratch/`    | It may be a vote or a dealing, so the member abstains in the sessions it has joined |
+| `outcome/`    | It is fetched from the neighbors and verified                                       |
+| `submission/` | The session has no input, and says why. Its locks stay                              |
+| `lock/`       | `SubmissionStore` treats every submission as a possible repeat                      |
+| any other     | The roster version starts as on an empty disk, but with the locks                   |
+"""
+
+import msgspec
+
+from peermean.errors import UnavailableError
+from peermean.membership.roster import Roster
+from peermean.protocol.core.frames import OutcomeReply, OutcomeRequest, encode
+from peermean.protocol.core.host import Host
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.liveness.rollback_detector import Witness
+from peermean.protocol.sessions.catch_up import MAX_OUTCOME_FETCHES
+from peermean.protocol.sessions.outcome import verify_outcome
+from peermean.protocol.sessions.registry import Registry, SessionRecord
+from peermean.protocol.status import SessionStatus
+
+_SCRATCH_PREFIX = "scratch/"
+_OUTCOME_PREFIX = "outcome/"
+_SUBMISSION_PREFIX = "submission/"
+_NODE_PREFIX = "node/"
+_LOST_SUBMISSION_REASON = "this node's submission was damaged on its disk; submit it again before the close"
+_ABSTENTION_REASON = "this node lost data after it may have joined the session, so it abstains"
+
+
+def reset_unrepairable_store(host: Host) -> None:
+    """Delete the roster version's keys if one is lost that `StoreRepair` cannot handle."""
+    lost_keys = host.list_lost_keys("")
+    if not all(key.startswith((_SCRATCH_PREFIX, _OUTCOME_PREFIX, _SUBMISSION_PREFIX)) for key in lost_keys):
+        for key in [*lost_keys, *host.list_keys("")]:
+            if not key.startswith(_NODE_PREFIX):
+                host.delete_prefix(key)
+
+
+class StoreRepair:
+    def __init__(
+        self, roster: Roster, neighbors: tuple[int, ...], host: Host, registry: Registry, witness: Witness
+    ) -> None:
+        self._roster = roster
+        self._neighbors = neighbors
+        self._host = host
+        self._registry = registry
+        self._witness = witness
+        self._round_count = 0
+        self._pending_requests: set[tuple[int, bytes]] = set()
+        """Neighbor and session. Each request admits one reply."""
+
+    def start(self) -> None:
+        """Call it before any session runs."""
+        if lost_ids := self._list_lost_ids(_SCRATCH_PREFIX):
+            self._witness.forget_joined_sessions(self._find_unstarted_sequences(lost_ids))
+            for lost_id in lost_ids:
+                self._host.delete_prefix(f"{_SCRATCH_PREFIX}{lost_id.hex()}/")
+        for session_id in self._list_lost_ids(_SUBMISSION_PREFIX):
+            if record := self._registry.get_record(session_id):
+                record.has_input = False
+                self._registry.save_record(record)
+            if session_id not in self._registry.unfinished:
+                self._host.delete_prefix(_SUBMISSION_PREFIX + session_id.hex())
+
+    def handle_round(self) -> None:
+        self._round_count += 1
+        neighbor = self._neighbors[self._round_count % len(self._neighbors)]
+        for session_id in self._list_lost_ids(_OUTCOME_PREFIX)[:MAX_OUTCOME_FETCHES]:
+            self._pending_requests.add((neighbor, session_id))
+            self._host.send_frame(neighbor, encode(OutcomeRequest(session_id)))
+
+    def handle_outcome_reply(self, peer: int, frame: OutcomeReply) -> None:
+        if (peer, frame.session_id) not in self._pending_requests:
+            return
+        self._pending_requests.remove((peer, frame.session_id))
+        key = _OUTCOME_PREFIX + frame.session_id.hex()
+        if self._host.list_lost_keys(key):
+            verified = verify_outcome(self._roster, frame.outcome)
+            if verified.session_id != frame.session_id:
+                raise ProtocolViolationError("the outcome belongs to another session")
+            self._host.write(key, encode(verified.outcome))
+
+    def check_outcome_available(self, record: SessionRecord) -> None:
+        if self._host.list_lost_keys(_OUTCOME_PREFIX + record.session_id.hex()):
+            raise UnavailableError(
+                f"the outcome of session {record.session_id.hex()} was damaged on this node's disk and is "
+                "being fetched from its neighbors; retry"
+            )
+
+    def annotate_status(self, record: SessionRecord, status: SessionStatus) -> SessionStatus:
+        """Return `status`, with any data loss that affects the unfinished session in its reason."""
+        if status.is_final:
+            return status
+        if self._witness.may_have_forgotten(record.organizer, record.sequence):
+            reason = _ABSTENTION_REASON
+        elif self._host.list_lost_keys(_SUBMISSION_PREFIX + status.id):
+            reason = _LOST_SUBMISSION_REASON
+        else:
+            return status
+        return msgspec.structs.replace(status, reason="; ".join(filter(None, (status.reason, reason))))
+
+    def _list_lost_ids(self, prefix: str) -> list[bytes]:
+        return sorted({bytes.fromhex(key.split("/")[1]) for key in self._host.list_lost_keys(prefix)})
+
+    def _find_unstarted_sequences(self, lost_ids: list[bytes]) -> set[tuple[int, int]]:
+        """Return the organizers and sequence numbers in which the intact records show no action."""
+        open_sequences: set[tuple[int, int]] = set()
+        started_sequences: set[tuple[int, int]] = set()
+        for record in self._registry.unfinished.values():
+            is_open = record.close_signature is None and record.session_id not in lost_ids
+            (open_sequences if is_open else started_sequences).add((record.organizer, record.sequence))
+        return open_sequences - started_sequences
