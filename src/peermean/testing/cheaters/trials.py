@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from typing import Any
 
 import msgspec
 
@@ -35,6 +36,7 @@ BLAME_SECONDS = 3.0
 MAX_PLACEMENT_ATTEMPTS = 10_000
 LINKED_OBJECTIVE = Objective("quadratic", constraints=(Constraint({"CHI-ATL": 1, "ATL-CHI": -1}, 0, 0),))
 """Requires one price for two lanes, so the members must agree on a solver's result."""
+PRICE_FIELDS = {"objective": msgspec.to_builtins(LINKED_OBJECTIVE), "max_volume": MAX_VOLUME}
 
 
 @dataclass
@@ -118,6 +120,7 @@ class Trial:
         self, member_count: int, strategies: Mapping[int, str], seed: int, roster_seed: int = 0
     ) -> None:
         self.strategies = strategies
+        self.spec_fields: dict[str, Any] = PRICE_FIELDS if "false-prices" in strategies.values() else {}
         engine_classes = {member: get_engine_class(strategy) for member, strategy in strategies.items()}
         self.simulation = Simulation(member_count, seed, DEGREE, engine_classes, roster_seed)
         self.sessions: list[FreightSession] = []
@@ -134,10 +137,8 @@ class Trial:
         simulation = self.simulation
         submitters = self._wait_for_submitters()
         numbers = range(len(self.sessions), len(self.sessions) + session_count)
-        price_fields = {"objective": msgspec.to_builtins(LINKED_OBJECTIVE), "max_volume": MAX_VOLUME}
-        fields = price_fields if "false-prices" in self.strategies.values() else {}
         sessions = [
-            FreightSession(simulation, number, LANE_COUNT, submitters, dense=True, **fields)
+            FreightSession(simulation, number, LANE_COUNT, submitters, dense=True, **self.spec_fields)
             for number in numbers
         ]
         self.sessions += sessions

@@ -1,0 +1,120 @@
+"""Delivery, catch-up and the rollback detector reject a frame with one invalid field."""
+
+import pytest
+from msgspec.structs import replace
+
+from peermean.protocol.core import frames
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.delivery.backlog import MAX_BYTES_PER_SENDER, Backlog
+from peermean.protocol.liveness.rollback_detector import MAX_RECORD_BYTES, Progress
+from peermean.protocol.phases.mixing.messages import MixingState
+from peermean.protocol.sessions.announcement import compute_close_statement, sign_announcement
+from peermean.protocol.sessions.catch_up import MAX_REQUESTS_PER_ROUND
+from peermean.protocol.sessions.registry import MAX_FORKED_SESSIONS, MAX_UNFINISHED_SESSIONS
+from peermean.statistics.spec import encode_spec
+from tests.protocol.injection_harness import (
+    IDENTITIES,
+    NEIGHBOR,
+    NON_NEIGHBOR,
+    RECEIVER,
+    ROSTER,
+    STEP_SECONDS,
+    Injector,
+)
+
+UNKNOWN_ID = bytes(32)
+INVENTORY = frames.Inventory(announcement_counts={0: 1}, unfinished_ids=(), forked_ids=())
+
+
+@pytest.mark.parametrize(
+    ("valid_frame", "changes"),
+    [
+        (frames.Poll(UNKNOWN_ID), {"session_id": UNKNOWN_ID + b"\0"}),
+        (frames.RelayAdvice(()), {"unusable_members": tuple(range(ROSTER.member_count))}),
+        (frames.WitnessStore(0, b""), {"record": bytes(MAX_RECORD_BYTES + 1)}),
+        (INVENTORY, {"announcement_counts": {NEIGHBOR: 1}}),
+        (INVENTORY, {"unfinished_ids": (UNKNOWN_ID,) * (MAX_UNFINISHED_SESSIONS + 1)}),
+        (INVENTORY, {"forked_ids": (UNKNOWN_ID,) * (MAX_FORKED_SESSIONS + 1)}),
+    ],
+)
+def test_frame_past_a_limit_is_rejected(valid_frame, changes):
+    injector = Injector()
+    assert not injector.inject_frame(NEIGHBOR, valid_frame)
+    assert injector.inject_frame(NEIGHBOR, replace(valid_frame, **changes))
+
+
+def test_gossip_offer_needs_a_digest_of_the_right_size():
+    injector = Injector().run_to_phase("contribution")
+    assert not injector.inject_frame(NEIGHBOR, frames.GossipOffer(injector.session_id, 0, bytes(32)))
+    assert injector.inject_frame(NEIGHBOR, frames.GossipOffer(injector.session_id, 0, bytes(33)))
+    injector.assert_exact_result()
+
+
+def test_early_messages_have_a_byte_quota_per_sender():
+    backlog, payload = Backlog(context=None), bytes(MAX_BYTES_PER_SENDER // 2)
+    backlog.add_message(NEIGHBOR, MixingState(0, 1, payload))
+    backlog.add_message(NON_NEIGHBOR, MixingState(0, 1, payload))
+    with pytest.raises(ProtocolViolationError, match="too many early messages"):
+        backlog.add_message(NEIGHBOR, MixingState(0, 2, payload))
+
+
+def test_catch_up_requests_have_a_quota():
+    injector, request = Injector(), frames.OutcomeRequest(UNKNOWN_ID)
+    assert not any(injector.inject_frame(NON_NEIGHBOR, request) for _ in range(MAX_REQUESTS_PER_ROUND))
+    assert injector.inject_frame(NON_NEIGHBOR, request)
+
+
+@pytest.mark.parametrize(("signer", "is_closed"), [(0, True), (NEIGHBOR, False)])
+def test_only_the_organizer_closes_a_session(signer, is_closed):
+    injector = Injector()
+    signature = IDENTITIES[signer].sign(compute_close_statement(injector.session_id))
+    injector.inject_frame(NEIGHBOR, frames.Close(injector.session_id, signature))
+    assert (injector.get_status().status != "open") == is_closed
+
+
+@pytest.mark.parametrize("forgery", [None, "signer", "organizer", "specification"])
+def test_only_a_valid_announcement_of_an_organizer_is_stored(forgery):
+    injector = Injector()
+    encoded_spec = (
+        b"" if forgery == "specification" else encode_spec(replace(injector.session.spec, period="1"))
+    )
+    announcement = sign_announcement(ROSTER, IDENTITIES[0], 1, encoded_spec)
+    if forgery == "signer":
+        signature = IDENTITIES[NEIGHBOR].sign(announcement.compute_session_id(ROSTER))
+        announcement = replace(announcement, signature=signature)
+    elif forgery == "organizer":
+        announcement = sign_announcement(ROSTER, IDENTITIES[NEIGHBOR], 0, encoded_spec)
+    is_rejected = injector.inject_frame(NEIGHBOR, frames.AnnouncementReply((frames.encode(announcement),)))
+    assert (is_rejected, len(injector.node.engine.list_sessions())) == ((True, 1) if forgery else (False, 2))
+
+
+def test_progress_record_of_a_non_neighbor_is_not_stored():
+    injector = Injector()
+    injector.inject_frame(NON_NEIGHBOR, frames.WitnessStore(1, b"foreign record"))
+    injector.simulation.run_for(0.1)
+    assert not any(b"foreign record" in value for value in injector.node.disk.values())
+
+
+@pytest.mark.parametrize(
+    "record",
+    [b"\xc1", frames.encode((Progress(counter=10**9, joined_sequences={0: 100}), bytes(64)))],
+    ids=["malformed", "unsigned"],
+)
+def test_forged_progress_record_does_not_make_a_restarted_member_abstain(record):
+    injector, nonces = Injector(), []
+    simulation = injector.simulation
+
+    def record_nonce(source, destination, data):
+        frame = frames.decode_frame(data)
+        if source == RECEIVER and isinstance(frame, frames.WitnessQuery):
+            nonces.append(frame.nonce)
+
+    simulation.frame_listeners.append(record_nonce)
+    simulation.partition([NEIGHBOR], [RECEIVER], one_way=True)
+    simulation.restart(RECEIVER)
+    simulation.run_until(lambda: nonces, step_seconds=STEP_SECONDS)
+    assert injector.inject_frame(NEIGHBOR, frames.WitnessAnswer(nonces[0], record))
+    simulation.run_until(lambda: injector.node.engine.is_ready)
+    simulation.heal()
+    assert injector.node.engine.is_storage_intact
+    injector.assert_exact_result()
