@@ -8,21 +8,31 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from peermean.errors import LimitExceededError
+
+MAX_ATTRIBUTE_COUNT = 8
+MAX_ATTRIBUTE_BYTES = 4 * 2**20
+
+AttributeColumns = dict[str, list[str | float | None]]
+
 _names_decoder = msgspec.msgpack.Decoder(list[str])
+_attributes_decoder = msgspec.msgpack.Decoder(AttributeColumns)
 
 
-class LaneSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=False):
-    """One lane and the public, inclusive range of its costs."""
+class LaneSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, gc=False):
+    """One lane, the inclusive range of its costs, and `attributes` such as miles. All are public."""
 
     lane: str
     min: float
     max: float
+    attributes: dict[str, str | float] = {}
 
 
 class Catalog(Sequence[LaneSpec]):
     """`encoded_names` is a MessagePack array. `scaled_bounds` is `bounds` times `scale`.
 
     `is_legacy` marks a catalog that was decoded from version 1 of the specification's encoding.
+    `encoded_attributes` is empty, or MessagePack of `attributes`. Only reports and validation decode it.
     """
 
     def __init__(
@@ -31,16 +41,25 @@ class Catalog(Sequence[LaneSpec]):
         scaled_bounds: NDArray[Any],
         scale: int = 1,
         is_legacy: bool = False,
+        encoded_attributes: bytes | memoryview = b"",
     ) -> None:
         self._encoded_names = encoded_names
         self._scaled_bounds = scaled_bounds
         self._scale = scale
         self.is_legacy = is_legacy
+        self._encoded_attributes = encoded_attributes
 
     @classmethod
     def from_lanes(cls, lanes: Sequence[LaneSpec]) -> Self:
         bounds = np.array([[lane.min for lane in lanes], [lane.max for lane in lanes]], np.float64)
-        return cls(msgspec.msgpack.encode([lane.lane for lane in lanes]), bounds)
+        names = sorted({name for lane in lanes for name in lane.attributes})
+        if len(names) > MAX_ATTRIBUTE_COUNT:
+            raise LimitExceededError(
+                f"{len(names)} lane attributes exceed the limit of {MAX_ATTRIBUTE_COUNT}"
+            )
+        columns = {name: [lane.attributes.get(name) for lane in lanes] for name in names}
+        encoded_names = msgspec.msgpack.encode([lane.lane for lane in lanes])
+        return cls(encoded_names, bounds, encoded_attributes=_encode_attributes(columns))
 
     @property
     def bounds(self) -> NDArray[np.float64]:
@@ -53,6 +72,27 @@ class Catalog(Sequence[LaneSpec]):
         if len(names) != len(self):
             raise ValueError(f"the catalog has {len(names)} names for {len(self)} ranges")
         return names
+
+    @cached_property
+    def attributes(self) -> AttributeColumns:
+        """Each attribute's value on every lane, or None."""
+        if len(self._encoded_attributes) > MAX_ATTRIBUTE_BYTES:
+            raise LimitExceededError(f"the lane attributes exceed the limit of {MAX_ATTRIBUTE_BYTES:,} bytes")
+        columns = _attributes_decoder.decode(self._encoded_attributes) if self._encoded_attributes else {}
+        if len(columns) > MAX_ATTRIBUTE_COUNT or any(len(column) != len(self) for column in columns.values()):
+            raise ValueError(
+                f"the catalog needs at most {MAX_ATTRIBUTE_COUNT} attributes, of {len(self)} lanes"
+            )
+        return columns
+
+    def encode_attributes(self) -> bytes:
+        """Return the canonical encoding of `attributes`."""
+        return _encode_attributes(self.attributes)
+
+    def get_attributes(self, index: int) -> dict[str, str | float]:
+        return {
+            name: value for name, column in self.attributes.items() if (value := column[index]) is not None
+        }
 
     def __len__(self) -> int:
         return len(self._scaled_bounds[0])
@@ -67,16 +107,23 @@ class Catalog(Sequence[LaneSpec]):
         if isinstance(index, slice):
             return list(self)[index]
         minimum, maximum = self._scaled_bounds[:, index].tolist()
-        return LaneSpec(self.names[index], minimum / self._scale, maximum / self._scale)
+        return LaneSpec(
+            self.names[index], minimum / self._scale, maximum / self._scale, self.get_attributes(index)
+        )
 
     def __iter__(self) -> Iterator[LaneSpec]:
-        return map(LaneSpec, self.names, *self.bounds.tolist())
+        attributes = [map(self.get_attributes, range(len(self)))] if self.attributes else []
+        return map(LaneSpec, self.names, *self.bounds.tolist(), *attributes)
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, Catalog | tuple) and tuple(self) == tuple(other)
 
     def __hash__(self) -> int:
-        return hash(tuple(self))
+        return hash(tuple(self.names))
 
     def __repr__(self) -> str:
         return repr(tuple(self))
+
+
+def _encode_attributes(columns: AttributeColumns) -> bytes:
+    return msgspec.msgpack.encode(columns, order="deterministic") if columns else b""

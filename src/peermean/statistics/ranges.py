@@ -60,10 +60,10 @@ def _list_covered_costs(figures: Mapping[str, Any], ratio: float) -> list[float]
 def _propose_lane(lane: LaneSpec, costs: list[float], decimals: int) -> LaneSpec:
     if not costs or lane.min < 0:
         return lane
-    return LaneSpec(
-        lane.lane,
-        _round_bound(min(costs), decimals, ROUND_FLOOR),
-        _round_bound(max(costs), decimals, ROUND_CEILING),
+    return msgspec.structs.replace(
+        lane,
+        min=_round_bound(min(costs), decimals, ROUND_FLOOR),
+        max=_round_bound(max(costs), decimals, ROUND_CEILING),
     )
 
 

@@ -149,7 +149,7 @@ class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
         return np.ceil((self.maximums - self.minimums) * self.noise).astype(np.int64)
 
 
-class _EncodedSpec(Struct, array_like=True, forbid_unknown_fields=True):
+class _EncodedSpec(Struct, array_like=True, forbid_unknown_fields=True, omit_defaults=True):
     """The columns are decoded as views, so a running session shares them with its announcement."""
 
     version: int
@@ -157,6 +157,7 @@ class _EncodedSpec(Struct, array_like=True, forbid_unknown_fields=True):
     encoded_names: memoryview
     bound_type: Literal["<i4", "<i8"]
     bounds: memoryview
+    attributes: memoryview | None = None
 
 
 _encoder = msgspec.msgpack.Encoder(order="deterministic")
@@ -166,7 +167,9 @@ _decoder = msgspec.msgpack.Decoder(_EncodedSpec)
 def decode_spec(json_bytes: bytes | str) -> SessionSpec:
     """Parse the JSON form, where `closes_at` may also be an ISO 8601 time with a UTC offset."""
     try:
-        document = msgspec.json.decode(json_bytes)
+        document = msgspec.json.decode(
+            json_bytes if isinstance(json_bytes, str) else json_bytes.decode("utf-8-sig")
+        )
     except (ValueError, msgspec.DecodeError, RecursionError) as error:
         raise InvalidInputError(f"the session is not valid JSON: {error}") from error
     if isinstance(document, dict) and isinstance(document.get("closes_at"), str):
@@ -189,7 +192,8 @@ def encode_spec(spec: SessionSpec) -> bytes:
     bound_type: Literal["<i4", "<i8"] = "<i4" if (np.abs(spec.bounds) < 2**31).all() else "<i8"
     encoded_names = memoryview(_encoder.encode(spec.lane_names))
     bounds = memoryview(spec.bounds.astype(bound_type).tobytes())
-    return _encoder.encode(_EncodedSpec(version, parameters, encoded_names, bound_type, bounds))
+    attributes = memoryview(spec.catalog.encode_attributes()) or None
+    return _encoder.encode(_EncodedSpec(version, parameters, encoded_names, bound_type, bounds, attributes))
 
 
 def decode_encoded_spec(data: bytes) -> SessionSpec:
@@ -199,7 +203,9 @@ def decode_encoded_spec(data: bytes) -> SessionSpec:
         raise ValueError(f"decimals {encoded.parameters.decimals} is out of range")
     bounds = np.frombuffer(encoded.bounds, encoded.bound_type).reshape(2, -1)
     is_legacy = encoded.version == LEGACY_ENCODING_VERSION
-    catalog = Catalog(encoded.encoded_names, bounds, encoded.parameters.scale, is_legacy)
+    catalog = Catalog(
+        encoded.encoded_names, bounds, encoded.parameters.scale, is_legacy, encoded.attributes or b""
+    )
     mode = "exact" if is_legacy else encoded.parameters.mode
     return msgspec.structs.replace(encoded.parameters, lanes=catalog, mode=mode)
 

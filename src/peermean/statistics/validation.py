@@ -45,6 +45,7 @@ def validate_spec(spec: SessionSpec, member_count: int) -> None:
         _check_interval("closes_at (Unix seconds)", spec.closes_at, 0, 10**11)
     _check_lane_names(spec)
     _check_ranges(spec)
+    _check_attributes(spec)
     _check_statistics(spec)
     if spec.objective is not None:
         _check_objective(spec, spec.objective)
@@ -108,6 +109,16 @@ def _check_ranges(spec: SessionSpec) -> None:
     units = bounds * spec.scale
     if (is_invalid := (np.abs(units - np.rint(units)) > 1e-6 + 1e-15 * np.abs(units)).any(axis=0)).any():
         raise InvalidInputError(f"{describe_first(is_invalid)} has more than {spec.decimals} decimals")
+
+
+def _check_attributes(spec: SessionSpec) -> None:
+    for name, column in spec.catalog.attributes.items():
+        _check_name("attribute", name)
+        for value in set(column):
+            if isinstance(value, str):
+                _check_name(f"attribute {name!r}: the value", value)
+            elif value is not None:
+                _check_interval(f"attribute {name!r}", value, -MAX_MAGNITUDE_UNITS, MAX_MAGNITUDE_UNITS)
 
 
 def _check_statistics(spec: SessionSpec) -> None:
