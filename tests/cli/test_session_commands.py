@@ -102,13 +102,14 @@ def test_session_from_announcement_to_verified_export(cluster, tmp_path):
         {"lane": "CHI-ATL", "min": 600, "max": 2410},
     )
 
-    for name in ("result.outcome", "result.json", "result.csv"):
+    for name in ("result.outcome", "result.json", "result.csv", "result.xlsx"):
         run_command("session", "result", prefix, "--output", name)
     verify = ("verify", "result.outcome", "--roster", cluster.directory / "rosters")
     for name in ("result.json", "result.csv"):
         assert run_command(*verify, "--result", name).startswith("Valid")
         (tmp_path / name).write_text((tmp_path / name).read_text().replace("1200.5", "1200.6"))
         assert "differs" in run_command(*verify, "--result", name, expected_code=ExitCode.FAILURE)
+    assert run_command(*verify, "--result", "result.xlsx").startswith("Valid")
     outcome = tmp_path / "result.outcome"
     outcome.write_bytes(outcome.read_bytes().replace(b"dry-van", b"dry-vat"))
     assert "invalid" in run_command(*verify, expected_code=ExitCode.FAILURE)

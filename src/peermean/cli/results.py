@@ -22,7 +22,7 @@ from peermean.cli.progress import watch_session
 from peermean.cli.sessions import OutputOption, SessionArgument, TimeoutOption, resolve_session_id
 from peermean.client import Client, SessionRefusedError, check_not_refused, read_file
 from peermean.errors import InvalidInputError, PeermeanError
-from peermean.files.results import export_result, tabulate_lanes
+from peermean.files.results import describe_protections, export_result, is_export_of, tabulate_lanes
 
 if TYPE_CHECKING:
     from peermean.membership.roster import Roster
@@ -77,7 +77,7 @@ def verify_result(
     outcome_file: Annotated[Path, typer.Argument(help="From `session result --format outcome`.")],
     roster_path: Annotated[Path, typer.Option("--roster", help="A roster file, or a roster directory.")],
     result_file: Annotated[
-        Path | None, typer.Option("--result", help="A JSON or CSV export that must match the outcome.")
+        Path | None, typer.Option("--result", help="A JSON, CSV or xlsx export that must match.")
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
@@ -89,14 +89,16 @@ def verify_result(
     if refusal is not None:
         raise SessionRefusedError(f"the outcome is valid, and certifies a refusal: {refusal}")
     document = msgspec.json.decode(render_result(roster, outcome))
-    if result_file is not None and not _is_export_of(read_file(result_file), document):
+    if result_file is not None and not is_export_of(read_file(result_file), document):
         raise VerificationError(f"{result_file} differs from the certified result")
     if as_json:
         print_json(document)
         return
     print(f"Valid: certified under roster version {roster.version} ({roster.roster_id.hex()[:16]})")
     for name, value in document.items():
-        print(escape_text(f"{name}: {len(value) if isinstance(value, list | dict) else value}"))
+        if name != "protections":
+            print(escape_text(f"{name}: {len(value) if isinstance(value, list | dict) else value}"))
+    _print_protections(document)
 
 
 def propose_next_ranges(
@@ -144,6 +146,12 @@ def _print_result(document: Mapping[str, Any]) -> None:
         names_by_reason[reason].append(name)
     for reason, names in names_by_reason.items():
         print(escape_text(f"Excluded ({reason}): {', '.join(names)}"))
+    _print_protections(document)
+
+
+def _print_protections(document: Mapping[str, Any]) -> None:
+    for sentence in describe_protections(document):
+        print(f"Note: {sentence}")
 
 
 def _verify_outcome(outcome: bytes, roster_path: Path) -> tuple["Roster", str | None]:
@@ -163,10 +171,3 @@ def _verify_outcome(outcome: bytes, roster_path: Path) -> tuple["Roster", str | 
         except ProtocolViolationError as error:
             failures.append(f"under roster version {roster.version}: {error}")
     raise VerificationError(f"the outcome is invalid {'; '.join(failures)}")
-
-
-def _is_export_of(data: bytes, document: Mapping[str, Any]) -> bool:
-    try:
-        return bool(msgspec.json.decode(data) == document)
-    except (msgspec.DecodeError, UnicodeDecodeError):
-        return data.splitlines() == export_result(document, "csv").splitlines()
