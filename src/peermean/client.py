@@ -23,8 +23,10 @@ import msgspec
 
 from peermean.api.config import load_config
 from peermean.api.documents import (
+    DEFAULT_PERIOD_COUNT,
     ERROR_STATUSES,
     SUBMISSION_MEDIA_TYPE,
+    ComparisonQuery,
     CreatedSession,
     ErrorDocument,
     Health,
@@ -36,6 +38,7 @@ from peermean.api.documents import (
     SubmissionReceipt,
 )
 from peermean.errors import ForbiddenError, InvalidInputError, NotFoundError, PeermeanError, UnavailableError
+from peermean.files.comparisons import Comparison
 from peermean.files.options import DEFAULT_OPTIONS, ReadOptions
 from peermean.files.previews import SubmissionPreview, SubmittedLane
 from peermean.files.results import export_dataframe
@@ -191,6 +194,18 @@ class Client:
         """Return the result with one row per lane. It needs the extra `peermean[pandas]`."""
         return export_dataframe(msgspec.json.decode(self.export_result(session_id)))
 
+    def get_comparison(self, session_id: str, query: ComparisonQuery | None = None) -> Comparison:
+        """Return this member's costs beside the result, and the change since the previous period."""
+        parameters = msgspec.to_builtins(query or {})
+        return self._get_document(f"/v1/sessions/{session_id}/comparison", Comparison, **parameters)
+
+    def get_history(
+        self, topic: str, period_count: int = DEFAULT_PERIOD_COUNT, query: ComparisonQuery | None = None
+    ) -> Comparison:
+        """Like `get_comparison`, for the latest `period_count` periods of `topic`."""
+        parameters = msgspec.to_builtins(query or {})
+        return self._get_document("/v1/history", Comparison, topic=topic, periods=period_count, **parameters)
+
     def get_outcome(self, session_id: str) -> bytes:
         """Return the certified outcome, for `peermean verify`."""
         return self._request_bytes("GET", f"/v1/sessions/{session_id}/outcome")
@@ -245,7 +260,7 @@ class Client:
             if time.monotonic() >= deadline:
                 raise WaitTimeoutError(session_id, timeout_seconds, state, session)
 
-    def _get_document(self, path: str, document_type: type[T], **query: float) -> T:
+    def _get_document(self, path: str, document_type: type[T], **query: object) -> T:
         return msgspec.json.decode(self._request_bytes("GET", path, query=query), type=document_type)
 
     def _request_bytes(

@@ -205,6 +205,7 @@ def test_every_operation_answers_as_the_openapi_description_says(clients, http, 
     file = {"content": b"lane,cost\nCHI-ATL,4321\n"}
     requests = {
         "create_session": (None, {"json": create_spec("openapi-2", closes_at="2100-01-01T00:00:00Z")}),
+        "get_history": (None, {"params": {"topic": clients[0].get_session(done_session[0]).topic}}),
         "preview_input": (open_id, file),
         "submit_input": (open_id, file),
     }

@@ -11,6 +11,7 @@ from peermean.files.previews import SubmittedLane
 from peermean.protocol.status import SessionStatus
 
 MAX_WAIT_SECONDS = 300.0
+DEFAULT_PERIOD_COUNT = 12
 SUBMISSION_MEDIA_TYPE = "application/vnd.peermean.submission"
 """The encoding of `Submission.to_bytes`, for inputs that a program has computed."""
 
@@ -64,7 +65,7 @@ class StoredInput(msgspec.Struct, frozen=True):
 class Health(msgspec.Struct, frozen=True):
     """Whether the node can serve its owner. `starting` means that it awaits answers from its neighbors."""
 
-    status: Literal["ready", "starting", "storage-failure", "not-a-member"]
+    status: Literal["ready", "starting", "stopping", "storage-failure", "not-a-member"]
 
 
 class RosterInfo(msgspec.Struct, frozen=True):
@@ -121,6 +122,24 @@ class SubmissionQuery(msgspec.Struct, frozen=True):
 
 class ResultQuery(msgspec.Struct, frozen=True):
     format: Annotated[Literal["json", "csv", "xlsx"], Meta(description="File format.")] = "json"
+
+
+class ComparisonQuery(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Selects the figures and the lanes of a comparison."""
+
+    statistic: Annotated[str | None, Meta(description="The benchmark; default: the session's first.")] = None
+    filter: Annotated[list[str], Meta(description="ATTRIBUTE=VALUE, or with >= or <= and a number.")] = []
+    per: Annotated[str | None, Meta(description="The attribute for rates; default: miles or km.")] = None
+    lane: Annotated[str | None, Meta(description="Only this lane.")] = None
+    own_lanes: Annotated[bool, Meta(description="Only the lanes that this member submitted.")] = False
+    own_costs: Annotated[bool, Meta(description="With false, the report can be shared.")] = True
+
+
+class HistoryQuery(msgspec.Struct, frozen=True):
+    topic: Annotated[str, Meta(description="The topic.")]
+    periods: Annotated[int, Meta(ge=1, le=120, description="Number of latest periods.")] = (
+        DEFAULT_PERIOD_COUNT
+    )
 
 
 class TemplateQuery(msgspec.Struct, frozen=True):

@@ -9,7 +9,7 @@ from typing import Annotated
 import typer
 
 from peermean import errors
-from peermean.cli import results, sessions
+from peermean.cli import comparisons, results, sessions
 from peermean.cli.common import ExitCode, escape_text
 from peermean.client import SessionRefusedError, WaitTimeoutError
 
@@ -25,6 +25,8 @@ EXIT_CODES: dict[type[errors.PeermeanError], ExitCode] = {
 }
 
 sessions.app.command("result")(results.show_result)
+sessions.app.command("compare")(comparisons.compare_session)
+sessions.app.command("history")(comparisons.show_history)
 sessions.app.command("propose-ranges")(results.propose_next_ranges)
 
 

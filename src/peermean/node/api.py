@@ -11,7 +11,9 @@ from prometheus_client import CONTENT_TYPE_LATEST
 
 from peermean.api.documents import (
     SUBMISSION_MEDIA_TYPE,
+    ComparisonQuery,
     CreatedSession,
+    HistoryQuery,
     ReportQuery,
     ResultQuery,
     SessionList,
@@ -20,12 +22,15 @@ from peermean.api.documents import (
     SubmissionQuery,
     TemplateQuery,
 )
+from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError, LimitExceededError
+from peermean.files.comparisons import Comparison, export_comparison
 from peermean.files.export import MEDIA_TYPES
 from peermean.files.options import parse_read_options
 from peermean.files.results import export_result
 from peermean.files.submissions import describe_submission, preview_submission
 from peermean.files.templates import export_template
+from peermean.node.comparisons import ComparisonService
 from peermean.node.dashboard.routes import mount_dashboard
 from peermean.node.metrics import render_metrics
 from peermean.node.middleware import create_authentication, translate_errors
@@ -56,6 +61,7 @@ class _Handlers:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._sessions = node.sessions
+        self._comparisons = ComparisonService(node.sessions)
         self._request_numbers = itertools.count(1)
 
     async def get_health(self, request: web.Request) -> web.Response:
@@ -131,7 +137,12 @@ class _Handlers:
     async def get_input(self, request: web.Request) -> web.Response:
         session_id = request.match_info["id"]
         spec, submission = self._sessions.get_spec(session_id), self._sessions.get_submission(session_id)
-        return _encode_response(StoredInput(describe_submission(spec, submission)))
+        etag = f'"{compute_digest("input-etag", submission.to_bytes()).hex()}"'
+        if request.headers.get("If-None-Match") == etag:
+            return web.Response(status=HTTPStatus.NOT_MODIFIED, headers={"ETag": etag})
+        response = _encode_response(StoredInput(describe_submission(spec, submission)))
+        response.headers["ETag"] = etag
+        return response
 
     async def close_session(self, request: web.Request) -> web.Response:
         await self._sessions.close_session(request.match_info["id"])
@@ -143,6 +154,16 @@ class _Handlers:
         if file_format != "json":
             body = await asyncio.to_thread(export_result, msgspec.json.decode(body), file_format)
         return web.Response(body=body, content_type=MEDIA_TYPES[file_format])
+
+    async def get_comparison(self, request: web.Request) -> web.Response:
+        query = _parse_query(request, ComparisonQuery, "filter")
+        comparison = await self._comparisons.compare_session(request.match_info["id"], query)
+        return await _encode_comparison(request, comparison)
+
+    async def get_history(self, request: web.Request) -> web.Response:
+        history, query = _parse_query(request, HistoryQuery), _parse_query(request, ComparisonQuery, "filter")
+        comparison = await self._comparisons.compare_topic(history.topic, history.periods, query)
+        return await _encode_comparison(request, comparison)
 
     async def get_outcome(self, request: web.Request) -> web.Response:
         return web.Response(body=self._sessions.get_outcome(request.match_info["id"]))
@@ -165,9 +186,16 @@ def _decode_submission(data: bytes) -> Submission:
         raise InvalidInputError(f"the body is not {SUBMISSION_MEDIA_TYPE}: {error}") from error
 
 
-def _parse_query(request: web.Request, query_type: type[Query]) -> Query:
+async def _encode_comparison(request: web.Request, comparison: Comparison) -> web.Response:
+    file_format = _parse_query(request, ResultQuery).format
+    body = await asyncio.to_thread(export_comparison, comparison, file_format)
+    return web.Response(body=body, content_type=MEDIA_TYPES[file_format])
+
+
+def _parse_query(request: web.Request, query_type: type[Query], *repeatable_names: str) -> Query:
+    lists = {name: request.query.getall(name, []) for name in repeatable_names}
     try:
-        return msgspec.convert(dict(request.query), query_type, strict=False)
+        return msgspec.convert({**request.query, **lists}, query_type, strict=False)
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"invalid query parameter: {error}") from error
 

@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 
 from peermean.api import documents
+from peermean.files.comparisons import Comparison
 from peermean.files.export import MEDIA_TYPES
 from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
@@ -111,6 +112,22 @@ ENDPOINTS = (
         "The result, once the session is done.",
         (SessionResult, *_SPREADSHEETS),
         queries=(documents.ResultQuery,),
+    ),
+    Endpoint(
+        "GET",
+        f"{_SESSION}/comparison",
+        "get_comparison",
+        "This member's costs beside the result, and the change since the previous period. Confidential.",
+        (Comparison, *_SPREADSHEETS),
+        queries=(documents.ResultQuery, documents.ComparisonQuery),
+    ),
+    Endpoint(
+        "GET",
+        "/v1/history",
+        "get_history",
+        "The comparison of a topic's latest periods. Confidential.",
+        (Comparison, *_SPREADSHEETS),
+        queries=(documents.HistoryQuery, documents.ResultQuery, documents.ComparisonQuery),
     ),
     Endpoint(
         "GET",

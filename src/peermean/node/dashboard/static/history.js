@@ -1,22 +1,10 @@
 // One lane's statistic and the member's own cost over the latest periods of a topic.
 
-import { getOwnLanes, getResult } from "./api.js";
+import { requestJson } from "./api.js";
 import { createElement, createNote, createSvgElement, formatIdentifier } from "./dom.js";
 
-const MAX_PERIOD_COUNT = 12;
 const MAX_PERIOD_LABELS = 4;
 const CHART = { width: 340, height: 190, left: 62, right: 312, top: 10, bottom: 164 };
-const collator = new Intl.Collator(undefined, { numeric: true });
-
-async function loadPoint(session, laneName, statistic) {
-  const [result, ownLanes] = await Promise.all([getResult(session), getOwnLanes(session)]);
-  const findLane = (lanes) => lanes.find(({ lane }) => lane === laneName);
-  return {
-    period: session.period,
-    value: findLane(result.lanes)?.[statistic],
-    ownCost: findLane(ownLanes)?.cost,
-  };
-}
 
 /** Return round axis values that enclose `values`. */
 function computeTicks(values) {
@@ -69,11 +57,12 @@ function createChart(points, ticks, formatCost) {
   );
 }
 
-/** `sessions` are the finished sessions of one topic. They are ordered by period, in natural order. */
-export async function createLaneHistory(sessions, laneName, statistic, formatCost) {
-  const ordered = [...sessions].sort((first, second) => collator.compare(first.period, second.period));
-  const latest = ordered.slice(-MAX_PERIOD_COUNT);
-  const points = await Promise.all(latest.map((session) => loadPoint(session, laneName, statistic)));
+export async function createLaneHistory(topic, lane, statistic, formatCost) {
+  const history = await requestJson("/history", { query: { topic, lane, statistic } });
+  const points = history.periods.map(({ period }) => {
+    const row = history.lanes.find((candidate) => candidate.period === period);
+    return { period, value: row?.benchmark, ownCost: row?.own_cost };
+  });
   const values = points.flatMap(({ value, ownCost }) => [value, ownCost]).filter((value) => value != null);
   if (values.length === 0) return createNote("The lane was withheld in every period.");
   const legend = createElement(

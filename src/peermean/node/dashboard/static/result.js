@@ -153,11 +153,8 @@ export async function createResultCards(session, spec, getState) {
 
   function selectLane(lane) {
     selectedLane = lane;
-    const sessions = getState().sessions.filter(
-      ({ topic, status }) => topic === session.topic && status === "done",
-    );
     const history = createAsyncContainer(() =>
-      createLaneHistory(sessions, lane, statisticSelect.value, formatCost),
+      createLaneHistory(session.topic, lane, statisticSelect.value, formatCost),
     );
     historyContainer.replaceChildren(createCard(`History of ${lane}`, history));
   }
