@@ -83,5 +83,7 @@ What it costs:
 - **The assumption of two cheaters covers 26 neighbors.** The sum stays right with up to 8 of them, but privacy does not scale that way. With 5% cheating, 2.4% of the dealers have three
   cheating holders, against 0.55% with 8 Shamir holders. Such a member's input is exposed if it deals and is then excluded. A counted one is still hidden by the masks that it received.
   If that is unacceptable, the wide Shamir committee is the alternative that keeps degree 8.
+- **Triangles.** The generator avoids triangles only from `8 * degree` members on, which is 208. Below that, neighbors share more than F neighbors,
+  so the stronger form of promise 4, in which all other neighbors hand over their keys, does not hold. The promise itself does.
 - **Time.** An estimated 10 ms per member and session more than with 5 roles, or 1.6 s in a burst of 40.
 - The further goals of 35% absent and 1e-6 are missed.
