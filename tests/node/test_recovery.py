@@ -18,6 +18,7 @@ from tests.node.support import (
     run_cluster,
     wait_until,
 )
+from tests.node.test_database_damage import flip_bit, read_index
 
 
 @pytest.fixture(scope="module")
@@ -59,7 +60,44 @@ def test_lost_and_corrupt_stores_are_rebuilt_from_peers(cluster, clients):
     assert [client.wait_for_result(session_id, TIMEOUT_SECONDS) for client in clients[3:5]] == [result] * 2
     assert "store is corrupt; rebuilding it from peers" in read_log_events(corrupt)
     assert Path(corrupt.state_directory, "corrupt", DATABASE_FILE_NAME).exists()
+    assert "damaged beyond repair" in clients[4].get_node().warnings[0]
     assert len(finish_session(clients, *open_session(clients, seed=3)).counted) == len(clients)
+
+
+def test_damaged_records_are_repaired_fetched_or_reported(cluster, clients):
+    finished_id, market = open_session(clients, seed=6)
+    result = finish_session(clients, finished_id, market)
+    market = generate_market(len(clients), 200, seed=7, dense=True)
+    specs = (market.get_spec_document("damage", period) for period in ("intact copy", "no intact copy"))
+    repaired_id, lost_id = map(clients[0].create_session, specs)
+    node, client = cluster.nodes[5], clients[5]
+    for session_id in (repaired_id, lost_id):
+        client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
+        client.submit_file(session_id, market.get_csv(5), allow_repeat=True)
+
+    def damage_value(key_suffix, copy_count):
+        directory = Path(node.state_directory)
+        (location,) = (entry for key, entry in read_index(directory).items() if key.endswith(key_suffix))
+        for offset, _ in location.extent.split_copies(location.copy_count)[:copy_count]:
+            flip_bit(directory / DATABASE_FILE_NAME, offset)
+
+    stop_node(node, signal.SIGKILL)
+    damage_value(f"submission/{repaired_id}", 1)
+    damage_value(f"submission/{lost_id}", 2)
+    cluster.start()
+    assert [client.get_session(session_id).has_input for session_id in (repaired_id, lost_id)] == [
+        True,
+        False,
+    ]
+    assert "damaged" in client.get_session(lost_id).reason
+    warnings = " ".join(client.get_node().warnings)
+    assert "1 damaged records, which were restored" in warnings
+    assert f"the submission to session {lost_id} is damaged" in warnings
+    damage_value(f"outcome/{finished_id}", 1)
+    assert wait_until(lambda: client.get_outcome(finished_id))
+    assert client.get_result(finished_id) == result
+    assert "stored value is damaged; restarting" in read_log_events(node)
+    assert client.get_session(repaired_id).has_input
 
 
 def test_failing_disk_answers_503_until_it_recovers(cluster, clients):

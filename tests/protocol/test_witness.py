@@ -13,7 +13,7 @@ from peermean.testing.cheaters.trials import get_first_leader, get_roster
 from peermean.testing.frame_recorder import FrameRecorder
 from peermean.testing.history import History
 from peermean.testing.scenario import FreightSession
-from peermean.testing.simulator import Simulation
+from peermean.testing.simulator import DAMAGED_VALUE, Simulation
 
 MEMBER_COUNT = 12
 MEMBER = 5
@@ -80,7 +80,7 @@ def remove_restart_checks(monkeypatch):
 
 
 @pytest.mark.parametrize("has_bug", [False, True])
-@pytest.mark.parametrize("disk_name", ["current", "old", "empty"])
+@pytest.mark.parametrize("disk_name", ["current", "old", "empty", "damaged"])
 def test_crash_right_after_a_prepare_vote_causes_no_second_vote(monkeypatch, disk_name, has_bug):
     if has_bug:
         remove_restart_checks(monkeypatch)
@@ -109,6 +109,9 @@ def test_crash_right_after_a_prepare_vote_causes_no_second_vote(monkeypatch, dis
     transmit(leader, node.index, first_proposal)
     simulation.run_until(lambda: vote_digests, step_seconds=0.00001)
     simulation.crash(node.index)
+    disks["damaged"] = {
+        key: DAMAGED_VALUE if "scratch/" in key else value for key, value in node.disk.items()
+    }
     node.disk = disks[disk_name]
     simulation.restart(node.index)
     simulation.run_until(lambda: node.engine.running_session_count, step_seconds=0.001)

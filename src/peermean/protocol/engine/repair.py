@@ -14,7 +14,7 @@ import msgspec
 from peermean.errors import UnavailableError
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import OutcomeReply, OutcomeRequest, encode
-from peermean.protocol.core.host import Host
+from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.liveness.rollback_detector import Witness
 from peermean.protocol.sessions.catch_up import MAX_OUTCOME_FETCHES
@@ -25,7 +25,8 @@ from peermean.protocol.status import SessionStatus
 _SCRATCH_PREFIX = "scratch/"
 _OUTCOME_PREFIX = "outcome/"
 _SUBMISSION_PREFIX = "submission/"
-_NODE_PREFIX = "node/"
+_RETAINED_PREFIXES = ("node/", LOCK_PREFIX)
+_REPAIRABLE_PREFIXES = (_SCRATCH_PREFIX, _OUTCOME_PREFIX, _SUBMISSION_PREFIX, LOCK_PREFIX)
 _LOST_SUBMISSION_REASON = "this node's submission was damaged on its disk; submit it again before the close"
 _ABSTENTION_REASON = "this node lost data after it may have joined the session, so it abstains"
 
@@ -33,9 +34,9 @@ _ABSTENTION_REASON = "this node lost data after it may have joined the session, 
 def reset_unrepairable_store(host: Host) -> None:
     """Delete the roster version's keys if one is lost that `StoreRepair` cannot handle."""
     lost_keys = host.list_lost_keys("")
-    if not all(key.startswith((_SCRATCH_PREFIX, _OUTCOME_PREFIX, _SUBMISSION_PREFIX)) for key in lost_keys):
+    if not all(key.startswith(_REPAIRABLE_PREFIXES) for key in lost_keys):
         for key in [*lost_keys, *host.list_keys("")]:
-            if not key.startswith(_NODE_PREFIX):
+            if not key.startswith(_RETAINED_PREFIXES):
                 host.delete_prefix(key)
 
 
