@@ -11,19 +11,19 @@ from peermean.crypto.field import add_vectors, encode_vector
 from peermean.crypto.signatures import SIGNATURE_SIZE
 from peermean.protocol.core.certificates import compute_complaint_statement, verify_receipts
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.core.timeouts import ESCALATION_TICKS, OFFER_TIMEOUT_TICKS
 from peermean.protocol.dealing.builder import DealingBuilder, derive_seeds
 from peermean.protocol.dealing.headers import compute_header_digests
 from peermean.protocol.dealing.records import HeldMasks, OwnDealing, load_record
 from peermean.protocol.dealing.structures import EntryRequest, Excerpt
 from peermean.protocol.manifest.model import get_lane_mask_candidates
-from peermean.protocol.phases.contribution.dealer import OFFER_TIMEOUT_TICKS, Dealer
+from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.encryption import (
     SEED_ROLE,
     SHARES_ROLE,
     decrypt_payload,
     encrypt_payload,
 )
-from peermean.protocol.phases.contribution.entry_sender import ESCALATION_TICKS
 from peermean.protocol.phases.contribution.messages import (
     Abstention,
     Dealing,

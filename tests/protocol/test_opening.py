@@ -11,13 +11,13 @@ from msgspec.structs import replace
 from peermean.crypto.field import MODULUS
 from peermean.protocol.core.certificates import compute_dealing_statement
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.core.timeouts import DEALER_TIMEOUT_TICKS, HOLDER_TIMEOUT_TICKS, ISSUER_TIMEOUT_TICKS
 from peermean.protocol.dealing.builder import DealingBuilder
 from peermean.protocol.dealing.headers import compute_header_digests
 from peermean.protocol.dealing.records import HeldMasks, load_record
 from peermean.protocol.delivery.backlog import MAX_MESSAGES_PER_SENDER
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.messages import Dealing, DealingReceipt, EntryReceipt
-from peermean.protocol.phases.lane_opening.committee import ISSUER_TIMEOUT_TICKS
 from peermean.protocol.phases.lane_opening.evidence import apply_lane_evidence
 from peermean.protocol.phases.opening import LaneEvidence, verify_opening_evidence
 from peermean.protocol.phases.opening.messages import (
@@ -27,7 +27,6 @@ from peermean.protocol.phases.opening.messages import (
     ShareRequest,
     VertexShares,
 )
-from peermean.protocol.phases.opening.phase import DEALER_TIMEOUT_TICKS, HOLDER_TIMEOUT_TICKS
 from peermean.statistics.submission import Submission
 from tests.protocol.contribution_harness import (
     SESSION_ID,

@@ -30,9 +30,7 @@ from peermean.protocol.consensus.views import MAX_VIEW, VIEW_WINDOW, ViewClock
 from peermean.protocol.consensus.voter import Voter
 from peermean.protocol.core.quorum import verify_quorum
 from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
-
-VALUE_REQUEST_TICKS = 3
-"""How long the first sender of a certificate has to supply its value, before all neighbors are asked."""
+from peermean.protocol.core.timeouts import VALUE_REQUEST_TICKS
 
 
 class Consensus(Step, Generic[Value]):

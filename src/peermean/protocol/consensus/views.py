@@ -18,8 +18,8 @@ from peermean.crypto.signatures import verify_signature
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.quorum import format_member_names, get_leader
 from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
+from peermean.protocol.core.timeouts import VIEW_TIMEOUT_TICKS
 
-VIEW_TIMEOUT_TICKS = 80
 MAX_BACKOFF_FACTOR = 16
 VIEW_WINDOW = 8
 """Messages for this many views beyond the current one are retained."""

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from peermean.protocol.core.step import ProtocolViolationError
+from peermean.decoding import decode_peer_data
 
 
 class _Frame(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -197,7 +197,4 @@ class LazyFrame(msgspec.Struct, frozen=True, gc=False):
 
 
 def decode_frame(data: bytes) -> Frame:
-    try:
-        return _frame_decoder.decode(data)
-    except (ValueError, RecursionError) as error:
-        raise ProtocolViolationError(f"malformed frame: {error}") from error
+    return decode_peer_data(data, _frame_decoder, "frame")

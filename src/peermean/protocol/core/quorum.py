@@ -19,17 +19,12 @@ from peermean.crypto.multisignatures import VOTE_SIGNATURE_SIZE
 from peermean.membership.roster import Roster
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
+from peermean.protocol.core.timeouts import COVERAGE_STALL_TICKS, GRACE_TICKS, STALL_TICKS
 
 MemberMask = NDArray[np.bool_]
 CoverageRule = Callable[[MemberMask], list[int]]
 """Maps a mask of signers to the uncovered vertices that are worth waiting for."""
 
-STALL_TICKS = 8
-"""Time without a new vote, below the quorum, after which the missing members are polled."""
-COVERAGE_STALL_TICKS = 2
-"""The same above the quorum, for the neighbors of uncovered vertices."""
-GRACE_TICKS = 8
-"""The longest wait for coverage since the quorum, or since the number of uncovered vertices last halved."""
 TOLERATED_SHARE_PER_TICK = 0.002
 """Every member receives and verifies the evidence, so each tick of grace is worth only a few vertices."""
 RETAINED_VOTES_PER_MEMBER = 4

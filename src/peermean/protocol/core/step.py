@@ -5,6 +5,8 @@ from typing import TYPE_CHECKING, Any, Protocol
 
 import msgspec
 
+from peermean.decoding import ProtocolViolationError as ProtocolViolationError
+
 if TYPE_CHECKING:
     from peermean.crypto.signature_batches import SignatureBatch
     from peermean.membership.identity import Identity
@@ -17,10 +19,6 @@ Handlers = Mapping[type["Message"], Callable[[int, Any], None]]
 
 class Message(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """Base class of peer messages. Each subclass declares a unique integer `tag`."""
-
-
-class ProtocolViolationError(Exception):
-    """A peer sent a message that no honest member sends. The session counts and drops the message."""
 
 
 class Context(Protocol):

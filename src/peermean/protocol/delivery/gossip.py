@@ -21,6 +21,7 @@ from peermean.protocol.core.frames import (
     encode_gossip_prefix,
 )
 from peermean.protocol.core.step import Context, ProtocolViolationError
+from peermean.protocol.core.timeouts import GOSSIP_REQUEST_TICKS
 from peermean.protocol.delivery.outbox import Outbox
 
 MAX_FLOODED_BYTES = 1024
@@ -28,7 +29,6 @@ MAX_SHORTCUT_BYTES = 2**20
 """Sending more than this to the grandchildren together takes longer than the hop that it saves."""
 MAX_DIGESTS_PER_PEER = 8192
 MAX_DIGESTS_PER_TWO_HOP_PEER = 256
-REQUEST_AFTER_TICKS = 1
 
 
 class Broadcaster:
@@ -157,7 +157,7 @@ class Broadcaster:
         self._missing.pop(digest, None)
 
     def _schedule_request(self, digest: bytes) -> None:
-        self._context.call_after_ticks(REQUEST_AFTER_TICKS, partial(self._handle_request_timeout, digest))
+        self._context.call_after_ticks(GOSSIP_REQUEST_TICKS, partial(self._handle_request_timeout, digest))
 
     def _handle_request_timeout(self, digest: bytes) -> None:
         if digest in self._missing and self._request_message(digest):

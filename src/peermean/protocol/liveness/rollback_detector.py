@@ -18,6 +18,7 @@ import msgspec
 
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.signatures import verify_signature
+from peermean.decoding import decode_peer_data
 from peermean.membership.identity import Identity
 from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
@@ -191,10 +192,7 @@ class Witness:
     def _decode_own_record(self, record: bytes) -> Progress:
         if not record:
             return Progress()
-        try:
-            signed = msgspec.msgpack.decode(record, type=_SignedProgress)
-        except ValueError as error:
-            raise ProtocolViolationError(f"malformed progress record: {error}") from error
+        signed = decode_peer_data(record, msgspec.msgpack.Decoder(_SignedProgress), "progress record")
         signing_key = self._roster.members[self._own_index].signing_key
         if not verify_signature(signing_key, self._compute_statement(signed.progress), signed.signature):
             raise ProtocolViolationError("progress record has a wrong signature")

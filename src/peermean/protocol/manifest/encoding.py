@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 
 from peermean.crypto.hashing import DIGEST_SIZE
+from peermean.decoding import decode_peer_data
 from peermean.membership.roster import Roster
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.manifest.mixing_schedule import check_schedule_limits
@@ -27,10 +28,7 @@ def encode_manifest(manifest: Manifest) -> bytes:
 
 def decode_manifest(roster: Roster, data: bytes) -> Manifest:
     """Decode `data`. Raise ProtocolViolationError if it breaks a rule of the module docstring."""
-    try:
-        columns = _decoder.decode(data)
-    except (msgspec.DecodeError, RecursionError) as error:
-        raise ProtocolViolationError(f"malformed manifest: {error}") from error
+    columns = decode_peer_data(data, _decoder, "manifest")
     _require_condition(msgspec.msgpack.encode(columns) == data, "the encoding is not canonical")
     _require_condition(0 <= columns.coordinator < roster.member_count, "the coordinator is not a member")
     if columns.refusal is not None:

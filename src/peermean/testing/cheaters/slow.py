@@ -9,31 +9,37 @@ from functools import cached_property, partial
 
 from peermean.protocol.consensus.messages import Certificate, Proposal
 from peermean.protocol.consensus.proposer import Proposer
-from peermean.protocol.consensus.views import VIEW_TIMEOUT_TICKS
-from peermean.protocol.core.quorum import GRACE_TICKS, Vote
+from peermean.protocol.core import timeouts
+from peermean.protocol.core.quorum import Vote
 from peermean.protocol.core.step import Message
+from peermean.protocol.core.timeouts import (
+    DEALER_TIMEOUT_TICKS,
+    GRACE_TICKS,
+    ISSUER_TIMEOUT_TICKS,
+    REPORT_TIMEOUT_TICKS,
+    ROUND_DEADLINE_BASE_TICKS,
+    ROUND_DEADLINE_STEP_TICKS,
+    TAKEOVER_TICKS,
+    VIEW_TIMEOUT_TICKS,
+)
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.context import SessionContext
 from peermean.protocol.instance.state_machine import Session
 from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.phases.agreement.collection import REPORT_TIMEOUT_TICKS
 from peermean.protocol.phases.agreement.messages import Report
-from peermean.protocol.phases.audit.auditor import TAKEOVER_TICKS, Auditor
-from peermean.protocol.phases.contribution import dealer, entry_sender, messages
-from peermean.protocol.phases.lane_opening.committee import ISSUER_TIMEOUT_TICKS
-from peermean.protocol.phases.mixing.fetching import EXCUSE_BASE_TICKS, EXCUSE_TICKS_PER_ROUND
+from peermean.protocol.phases.audit.auditor import Auditor
+from peermean.protocol.phases.contribution import messages
 from peermean.protocol.phases.mixing.messages import MixingState
 from peermean.protocol.phases.opening.messages import LaneShare, VertexShares
-from peermean.protocol.phases.opening.phase import DEALER_TIMEOUT_TICKS
 from peermean.testing.cheaters._leadership import create_agreement_class
 
 MARGIN_TICKS = 2
 """A timer fires at the end of a round of the clock, up to 1.5 ticks late."""
 TIMEOUT_TICKS: dict[type[Message], float] = {
-    messages.MaskOffer: dealer.OFFER_TIMEOUT_TICKS,
-    messages.MaskChallenge: dealer.CHALLENGE_TIMEOUT_TICKS - dealer.OFFER_TIMEOUT_TICKS,
-    messages.DealingCertified: dealer.CERTIFICATE_TIMEOUT_TICKS,
-    messages.EntryReceipt: entry_sender.ESCALATION_TICKS,
+    messages.MaskOffer: timeouts.OFFER_TIMEOUT_TICKS,
+    messages.MaskChallenge: timeouts.CHALLENGE_TIMEOUT_TICKS - timeouts.OFFER_TIMEOUT_TICKS,
+    messages.DealingCertified: timeouts.CERTIFICATE_TIMEOUT_TICKS,
+    messages.EntryReceipt: timeouts.ESCALATION_TICKS,
     Report: REPORT_TIMEOUT_TICKS / 2,
     Vote: GRACE_TICKS,
     VertexShares: DEALER_TIMEOUT_TICKS,
@@ -49,7 +55,9 @@ class SlowContext(SessionContext):
     def get_delay_ticks(self, message: Message) -> float:
         if isinstance(message, MixingState):
             deadline = (
-                self._mixing_start_ticks + EXCUSE_BASE_TICKS + EXCUSE_TICKS_PER_ROUND * message.round_index
+                self._mixing_start_ticks
+                + ROUND_DEADLINE_BASE_TICKS
+                + ROUND_DEADLINE_STEP_TICKS * message.round_index
             )
             return deadline - DEALER_TIMEOUT_TICKS - self._services.clock.now_ticks - MARGIN_TICKS
         return TIMEOUT_TICKS.get(type(message), 0) - MARGIN_TICKS

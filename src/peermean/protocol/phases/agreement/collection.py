@@ -20,23 +20,24 @@ import numpy as np
 
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.certificates import Entry, Receipt, compute_complaint_statement, verify_receipts
-from peermean.protocol.core.quorum import STALL_TICKS, compute_coverage, describe_missing_quorum
+from peermean.protocol.core.quorum import compute_coverage, describe_missing_quorum
 from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
+from peermean.protocol.core.timeouts import (
+    ASK_ALL_AFTER_TICKS,
+    ASK_NEIGHBORS_AFTER_TICKS,
+    CERTIFICATE_FETCH_TICKS,
+    DEALING_DEADLINE_TICKS,
+    POLL_AFTER_IDLE_TICKS,
+    REPORT_TIMEOUT_TICKS,
+    STALL_TICKS,
+)
 from peermean.protocol.manifest.model import AbsenceCause, Accusation, find_dealings_without_entry
 from peermean.protocol.phases.agreement.attestation import UnverifiedEntries
 from peermean.protocol.phases.agreement.evidence import EvidenceStore, check_evidence_size
 from peermean.protocol.phases.agreement.messages import EvidenceRequest, ProgressQuery, ProgressReply, Report
 
-POLL_AFTER_IDLE_TICKS = 3
 EARLY_POLL_SHARE = 0.005
 """In a large roster, resuming members keep reports arriving, so idleness alone would start the polls late."""
-ASK_NEIGHBORS_AFTER_TICKS = 12
-"""In idle ticks: under load, many members are late, and each would cost F + 2 connections."""
-REPORT_TIMEOUT_TICKS = 40
-DEALING_DEADLINE_TICKS = 230
-"""From the start of the session, so that a false `ProgressReply` wastes two views rather than all."""
-ASK_ALL_AFTER_TICKS = 2
-FETCH_TIMEOUT_TICKS = 12
 
 CollectionCallback = Callable[[list[Entry], list[Accusation]], None]
 
@@ -245,7 +246,7 @@ class ReportCollector(Step):
         self._unverified.resolve_certificates()
         entries = {member: certificates[0].entry for member, certificates in self._store.entries.items()}
         uncertified = self._find_uncertified_dealings(entries)
-        if uncertified and attempt.fetch_ticks < FETCH_TIMEOUT_TICKS:
+        if uncertified and attempt.fetch_ticks < CERTIFICATE_FETCH_TICKS:
             for (issuer, digest), users in uncertified.items():
                 is_retry = attempt.fetch_ticks >= ASK_ALL_AFTER_TICKS
                 peers = [*users, *self._list_reported_neighbors(issuer)] if is_retry else users[:1]

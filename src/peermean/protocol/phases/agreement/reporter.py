@@ -6,12 +6,12 @@ each member that resumes and starts dealing, and in a large roster there is alwa
 """
 
 from peermean.protocol.core.step import Context, Handlers, Step
+from peermean.protocol.core.timeouts import REFRESH_INTERVAL_TICKS
 from peermean.protocol.phases.agreement.attestation import compute_attestation
 from peermean.protocol.phases.agreement.evidence import ContributionView, EvidenceStore
 from peermean.protocol.phases.agreement.messages import ProgressQuery, ProgressReply, Report
 from peermean.protocol.phases.contribution.messages import EntryCertified
 
-REFRESH_INTERVAL_TICKS = 2
 UNAWAITED_NEIGHBOR_COUNT = 1
 
 

@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 
 from peermean.crypto.hashing import DIGEST_SIZE
+from peermean.decoding import decode_peer_data
 from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.certificates import compute_complaint_statement, verify_receipts
 from peermean.protocol.core.quorum import (
@@ -113,8 +114,8 @@ class ManifestValidator:
     def verify_evidence(self, manifest: Manifest, certificate: QuorumCertificate, data: bytes) -> bool:
         roster = self._context.roster
         try:
-            self._store.add_evidence(_evidence_decoder.decode(data))
-        except (ValueError, RecursionError, ProtocolViolationError):
+            self._store.add_evidence(decode_peer_data(data, _evidence_decoder, "certificates"))
+        except ProtocolViolationError:
             return False
         if manifest.refusal is not None:
             return True

@@ -18,6 +18,12 @@ from peermean.protocol.core.quorum import (
     find_uncovered_vertices,
 )
 from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
+from peermean.protocol.core.timeouts import (
+    CANDIDATE_TIMEOUT_TICKS,
+    MIXING_TIMEOUT_TICKS,
+    ROW_CHECK_TICKS,
+    TAKEOVER_TICKS,
+)
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.audit.checks import (
     AUDIT_ROLE,
@@ -41,13 +47,7 @@ from peermean.protocol.phases.audit.messages import (
 )
 from peermean.protocol.phases.audit.value_fetcher import ValueFetcher
 
-TAKEOVER_TICKS = 16
-"""Per earlier auditor, counted from this member's own mixing result."""
-CANDIDATE_TIMEOUT_TICKS = 3
-"""The same while no auditor has started. It also runs under load, since a second audit is harmless."""
-MIXING_TIMEOUT_TICKS = 140
 WATCHING_RANK_COUNT = 4
-ROW_CHECK_TICKS = 2
 MAX_ROW_CHECKS = 8
 MAX_FETCHED_ROW_SHARE = 0.02
 

@@ -7,13 +7,13 @@ from functools import partial
 from peermean.crypto.field import FieldVector
 from peermean.protocol.core.quorum import format_member_names
 from peermean.protocol.core.step import Callback, Context, ProtocolViolationError
+from peermean.protocol.core.timeouts import VALUE_RETRY_TICKS
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.audit.messages import ValueReply, ValueRequest
 from peermean.protocol.phases.opening import verify_opening_evidence
 
 MAX_FETCHES = 3
 """Per auditor: missing rows, the direct sum, and the evidence for the certificate."""
-RETRY_TICKS = 2
 SOURCES_PER_ATTEMPT = 2
 
 
@@ -117,4 +117,4 @@ class ValueFetcher:
                     self._context.send(source, ValueRequest(vertex, fetch.number))
                 del sources[:SOURCES_PER_ATTEMPT]
         fetch.has_progressed = False
-        self._context.call_after_ticks(RETRY_TICKS, partial(self._request_missing, fetch))
+        self._context.call_after_ticks(VALUE_RETRY_TICKS, partial(self._request_missing, fetch))

@@ -23,6 +23,7 @@ from peermean.crypto.hashing import compute_digest
 from peermean.crypto.signatures import verify_signature
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
+from peermean.protocol.core.timeouts import ACCUSATION_TICKS, BLAME_LIFETIME_TICKS
 from peermean.protocol.phases.audit.checks import get_auditor
 from peermean.protocol.phases.blame.disputes import (
     check_accusation,
@@ -43,8 +44,6 @@ from peermean.protocol.phases.mixing.recurrence import replay_columns, select_po
 TRACING_VIEW_COUNT = 8
 """Only the auditors of the first views can flood a trace and a verdict, one each."""
 MAX_TRACED_POSITIONS = 4
-COLLECTION_TICKS = 8
-LIFETIME_TICKS = 4 * COLLECTION_TICKS
 
 _SignedT = TypeVar("_SignedT", Trace, Verdict)
 
@@ -72,7 +71,7 @@ class Blame(Step):
             columns[vertex] = value[positions]
         trace = Trace(context.own_index, tuple(positions), encode_vector(columns.ravel()), b"")
         self.handle_trace(context.own_index, self._sign_message(trace))
-        context.call_after_ticks(COLLECTION_TICKS, self._poll_accused_members)
+        context.call_after_ticks(ACCUSATION_TICKS, self._poll_accused_members)
 
     def handle_certified_sum(self, total: FieldVector) -> None:
         if self._certified_sum is not None:
@@ -80,7 +79,7 @@ class Blame(Step):
         self._certified_sum = total
         age_distrusted_members(self.context)
         if self._mixing.result is not None and not np.array_equal(self._mixing.result, total):
-            self.context.extend_lifetime(LIFETIME_TICKS)
+            self.context.extend_lifetime(BLAME_LIFETIME_TICKS)
         for verdict in self._verdicts.values():
             self._apply_verdict(verdict)
 
@@ -90,7 +89,7 @@ class Blame(Step):
         columns = self._decode_columns(trace)
         self._check_signature(trace)
         self._traced_auditors.add(trace.auditor)
-        self.context.extend_lifetime(LIFETIME_TICKS)
+        self.context.extend_lifetime(BLAME_LIFETIME_TICKS)
         self.context.broadcast(trace, trace.auditor)
         self.context.call_soon(partial(self._send_accusation, trace, columns))
 
@@ -188,7 +187,7 @@ class Blame(Step):
         accused = {origin.source for report in self._accusations.values() for origin in report.wrong_states}
         for member in sorted(accused - self._accusations.keys() - {self.context.own_index}):
             self.context.poll_member(member)
-        self.context.call_after_ticks(COLLECTION_TICKS, self._send_verdict)
+        self.context.call_after_ticks(ACCUSATION_TICKS, self._send_verdict)
 
     def _send_verdict(self) -> None:
         own_index = self.context.own_index

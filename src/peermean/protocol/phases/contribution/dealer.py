@@ -27,6 +27,13 @@ from peermean.protocol.core.certificates import (
     compute_entry_statement,
 )
 from peermean.protocol.core.step import Callback, Context, Handlers, Message, ProtocolViolationError, Step
+from peermean.protocol.core.timeouts import (
+    CERTIFICATE_TIMEOUT_TICKS,
+    CHALLENGE_TIMEOUT_TICKS,
+    ENTRY_TIMEOUT_TICKS,
+    ISOLATION_CHECK_TICKS,
+    OFFER_TIMEOUT_TICKS,
+)
 from peermean.protocol.dealing.builder import (
     CompleteDealing,
     DealingBuilder,
@@ -73,13 +80,6 @@ from peermean.protocol.phases.contribution.messages import (
 from peermean.protocol.phases.contribution.receipts import ReceiptCollector
 from peermean.protocol.phases.contribution.rounds import Round, is_responsive, require_neighbor
 from peermean.statistics.submission import Submission
-
-OFFER_TIMEOUT_TICKS = 6
-CHALLENGE_TIMEOUT_TICKS = 12
-CERTIFICATE_TIMEOUT_TICKS = 18
-ISOLATION_CHECK_TICKS = 2
-"""Until an isolated member abstains, its neighbors wait for it, and the coordinator for them."""
-ENTRY_TIMEOUT_TICKS = 60
 
 
 class Dealer(Step):

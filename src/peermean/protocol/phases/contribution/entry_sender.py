@@ -13,11 +13,10 @@ from peermean.protocol.core.certificates import (
     compute_entry_statement,
 )
 from peermean.protocol.core.step import Context
+from peermean.protocol.core.timeouts import ESCALATION_TICKS
 from peermean.protocol.dealing.structures import EntryRequest
 from peermean.protocol.phases.contribution.receipts import ReceiptCollector
 from peermean.protocol.phases.contribution.rounds import is_responsive
-
-ESCALATION_TICKS = 4
 
 
 class EntrySender:

@@ -13,6 +13,7 @@ import msgspec
 
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.signature_batches import SignatureBatch
+from peermean.decoding import decode_peer_data
 from peermean.protocol.core.certificates import (
     Receipt,
     compute_complaint_statement,
@@ -97,10 +98,7 @@ class Holder(Step):
     def _store_dealing(self, dealer: int, message: Dealing) -> HeldDealing:
         dealing = PublicDealing(self.scheme, dealer, message.header)
         plaintext = decrypt_payload(self.context, SHARES_ROLE, dealer, message.encrypted_shares)
-        try:
-            payloads = _payloads_decoder.decode(plaintext)
-        except msgspec.DecodeError as error:
-            raise ProtocolViolationError(f"malformed shares: {error}") from error
+        payloads = decode_peer_data(plaintext, _payloads_decoder, "shares")
         self.verify_dealing(dealing, payloads, message.lane_table)
         held = HeldDealing(message.header, dealing.digests, payloads[0])
         store_record(self.context, dealer, held)

@@ -10,6 +10,7 @@ from contextlib import suppress
 
 from peermean.protocol.core.certificates import Receipt
 from peermean.protocol.core.step import Context, ProtocolViolationError
+from peermean.protocol.core.timeouts import ATTESTATION_TIMEOUT_TICKS, ISSUER_TIMEOUT_TICKS, TURN_TICKS
 from peermean.protocol.dealing.builder import derive_seeds
 from peermean.protocol.dealing.lane_masks import GroupMask
 from peermean.protocol.dealing.records import HeldDealing, HeldMasks, OwnDealing, load_record
@@ -20,10 +21,6 @@ from peermean.protocol.phases.contribution.rounds import is_responsive
 from peermean.protocol.phases.lane_opening.evidence import compute_opening_statement
 from peermean.protocol.phases.lane_opening.group_shares import GroupAssembler
 from peermean.protocol.phases.opening.messages import GroupOpening, GroupShare, LaneAttestation, LaneShare
-
-ISSUER_TIMEOUT_TICKS = 5
-ATTESTATION_TIMEOUT_TICKS = 6
-TURN_TICKS = 1.5
 
 
 class CommitteeMember:

@@ -10,6 +10,7 @@ from functools import partial
 
 from peermean.crypto.field import FieldVector
 from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
+from peermean.protocol.core.timeouts import DELAY_REPORT_TICKS
 from peermean.protocol.dealing.scheme import get_scheme
 from peermean.protocol.delivery.backlog import Backlog, require_neighborhood
 from peermean.protocol.manifest.model import Manifest
@@ -22,8 +23,6 @@ from peermean.protocol.phases.opening.messages import (
     LaneRelease,
     LaneShare,
 )
-
-DELAY_REPORT_TICKS = 30
 
 
 class LaneOpening(Step):

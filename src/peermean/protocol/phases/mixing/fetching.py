@@ -28,6 +28,15 @@ from dataclasses import dataclass, field
 from functools import partial
 
 from peermean.protocol.core.step import Context
+from peermean.protocol.core.timeouts import (
+    CHECK_INTERVAL_TICKS,
+    CONNECT_TIMEOUT_TICKS,
+    FIRST_STATE_TIMEOUT_TICKS,
+    REPLACEMENT_INTERVAL_TICKS,
+    REPLY_TIMEOUT_TICKS,
+    ROUND_DEADLINE_BASE_TICKS,
+    ROUND_DEADLINE_STEP_TICKS,
+)
 from peermean.protocol.phases.mixing.distrust import (
     SILENT_SESSION_COUNT,
     STALLER_SESSION_COUNT,
@@ -38,13 +47,6 @@ from peermean.protocol.phases.mixing.messages import MAX_FAILED_SOURCES, StallQu
 from peermean.protocol.phases.mixing.streams import Stream
 
 NONCE_SIZE = 8
-FIRST_STATE_TIMEOUT_TICKS = 2
-CHECK_INTERVAL_TICKS = 1
-REPLY_TIMEOUT_TICKS = 3
-CONNECT_TIMEOUT_TICKS = 3
-EXCUSE_BASE_TICKS = 16
-EXCUSE_TICKS_PER_ROUND = 3
-EXCUSE_INTERVAL_TICKS = 8
 DISTRUSTED_LAG_ROUNDS = 3
 
 
@@ -57,7 +59,7 @@ class _Wait:
     is_queried: bool = False
     is_excused: bool = False
     can_expire: bool = False
-    """Whether the source has had `EXCUSE_INTERVAL_TICKS` since the query."""
+    """Whether the source has had `REPLACEMENT_INTERVAL_TICKS` since the query."""
 
 
 @dataclass(slots=True)
@@ -92,7 +94,9 @@ class StreamFetcher:
         self._is_expiry_suspended = False
 
     def start_deadlines(self, round_count: int) -> None:
-        self._context.call_after_idle_ticks(EXCUSE_BASE_TICKS, partial(self._schedule_deadlines, round_count))
+        self._context.call_after_idle_ticks(
+            ROUND_DEADLINE_BASE_TICKS, partial(self._schedule_deadlines, round_count)
+        )
 
     def fetch_stream(self, stream: Stream, sources: list[int], is_subscribed: bool) -> None:
         """Start filling `stream`. `is_subscribed` says that the vertex sends its states without a request."""
@@ -275,7 +279,7 @@ class StreamFetcher:
         context.send(wait.source, StallQuery(fetch.stream.vertex, wait.round_index))
         tick_count = REPLY_TIMEOUT_TICKS + (0 if wait.source in context.neighbors else CONNECT_TIMEOUT_TICKS)
         context.call_after_ticks(tick_count, partial(self._handle_reply_timeout, fetch, wait))
-        context.call_after_idle_ticks(EXCUSE_INTERVAL_TICKS, partial(self._allow_expiry, wait))
+        context.call_after_idle_ticks(REPLACEMENT_INTERVAL_TICKS, partial(self._allow_expiry, wait))
 
     def _handle_reply_timeout(self, fetch: _Fetch, wait: _Wait) -> None:
         if fetch.is_pending(wait) and not wait.is_excused:
@@ -288,7 +292,7 @@ class StreamFetcher:
         self._handle_deadline(0)
         for round_index in range(1, round_count):
             self._context.call_after_idle_ticks(
-                EXCUSE_TICKS_PER_ROUND * round_index, partial(self._handle_deadline, round_index)
+                ROUND_DEADLINE_STEP_TICKS * round_index, partial(self._handle_deadline, round_index)
             )
 
     def _handle_deadline(self, round_index: int) -> None:
@@ -306,7 +310,7 @@ class StreamFetcher:
                 self._replace_overdue_source(fetch, wait)
                 self._expired_excuse_count += 1
                 self._is_expiry_suspended = True
-                tick_count = EXCUSE_INTERVAL_TICKS * self._expired_excuse_count
+                tick_count = REPLACEMENT_INTERVAL_TICKS * self._expired_excuse_count
                 self._context.call_after_idle_ticks(tick_count, self._resume_expiry)
                 return
 

@@ -16,6 +16,7 @@ import numpy as np
 
 from peermean.crypto.field import FieldVector, add_vectors, subtract_vectors
 from peermean.crypto.secret_sharing import interpolate_share
+from peermean.decoding import decode_peer_data
 from peermean.membership.roster import Roster
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.dealing.items import INPUT_ITEM, SHARE_THRESHOLD, get_secret_point
@@ -175,7 +176,7 @@ def verify_opening_evidence(
         return None
     assembler = VertexAssembler(Scheme(roster, session_id, layout), manifest, vertex)
     try:
-        assembler.add_shares(_evidence_decoder.decode(evidence))
-    except (msgspec.DecodeError, ProtocolViolationError):
+        assembler.add_shares(decode_peer_data(evidence, _evidence_decoder, "shares"))
+    except ProtocolViolationError:
         return None
     return assembler.compute_value() if assembler.export_evidence() == evidence else None

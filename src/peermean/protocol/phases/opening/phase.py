@@ -13,6 +13,7 @@ from itertools import islice
 
 from peermean.crypto.field import FieldVector
 from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
+from peermean.protocol.core.timeouts import DEALER_TIMEOUT_TICKS, HOLDER_TIMEOUT_TICKS
 from peermean.protocol.dealing.items import INPUT_ITEM, SHARE_THRESHOLD
 from peermean.protocol.dealing.records import release_records
 from peermean.protocol.dealing.scheme import get_scheme
@@ -23,8 +24,6 @@ from peermean.protocol.phases.opening.assembler import VertexAssembler, list_ope
 from peermean.protocol.phases.opening.messages import ShareRequest, VertexShares
 from peermean.protocol.phases.opening.stored_shares import StoredShares
 
-DEALER_TIMEOUT_TICKS = 4
-HOLDER_TIMEOUT_TICKS = 3
 SPARE_HOLDER_COUNT = 2
 """Further holders asked at once. Most are not neighbors, so this member does not know which are down."""
 RESPONSE_LIMIT = 8

@@ -1,0 +1,68 @@
+"""Every timeout that counts ticks of the logical clock; see `Context`."""
+
+# Contribution
+OFFER_TIMEOUT_TICKS = 6
+CHALLENGE_TIMEOUT_TICKS = 2 * OFFER_TIMEOUT_TICKS
+CERTIFICATE_TIMEOUT_TICKS = 3 * OFFER_TIMEOUT_TICKS
+"""The timeouts grow, so that a neighbor that waited out one round is in time for the next."""
+ESCALATION_TICKS = 4
+ISOLATION_CHECK_TICKS = 2
+"""Until an isolated member abstains, its neighbors wait for it, and the coordinator for them."""
+ENTRY_TIMEOUT_TICKS = CERTIFICATE_TIMEOUT_TICKS + CHALLENGE_TIMEOUT_TICKS + 5 * OFFER_TIMEOUT_TICKS
+"""The three rounds, and four times the first as slack for the receipts."""
+
+# Collection of votes and reports
+STALL_TICKS = 8
+"""Time without a new vote, below the quorum, after which the missing members are polled."""
+COVERAGE_STALL_TICKS = 2
+"""The same above the quorum, for the neighbors of uncovered vertices."""
+GRACE_TICKS = 8
+"""The longest wait for coverage since the quorum, or since the number of uncovered vertices last halved."""
+REFRESH_INTERVAL_TICKS = 2
+POLL_AFTER_IDLE_TICKS = 3
+ASK_NEIGHBORS_AFTER_TICKS = 12
+"""In idle ticks: under load, many members are late, and each would cost F + 2 connections."""
+REPORT_TIMEOUT_TICKS = 40
+ASK_ALL_AFTER_TICKS = 2
+CERTIFICATE_FETCH_TICKS = 12
+
+# Consensus
+VALUE_REQUEST_TICKS = 3
+"""How long the first sender of a certificate has to supply its value, before all neighbors are asked."""
+VIEW_TIMEOUT_TICKS = 2 * REPORT_TIMEOUT_TICKS
+"""A coordinator that waits out the report timeout has as long again to fetch, plan and propose."""
+DEALING_DEADLINE_TICKS = 3 * VIEW_TIMEOUT_TICKS - REPORT_TIMEOUT_TICKS // 4
+"""From the start of the session, so that a false `ProgressReply` wastes two views rather than all."""
+
+# Opening
+DEALER_TIMEOUT_TICKS = 4
+HOLDER_TIMEOUT_TICKS = 3
+
+# Mixing
+FIRST_STATE_TIMEOUT_TICKS = 2
+CHECK_INTERVAL_TICKS = 1
+REPLY_TIMEOUT_TICKS = 3
+CONNECT_TIMEOUT_TICKS = 3
+ROUND_DEADLINE_BASE_TICKS = 16
+ROUND_DEADLINE_STEP_TICKS = 3
+REPLACEMENT_INTERVAL_TICKS = 8
+
+# Audit and blame
+MIXING_TIMEOUT_TICKS = 140
+TAKEOVER_TICKS = 16
+"""Per earlier auditor, counted from this member's own mixing result."""
+CANDIDATE_TIMEOUT_TICKS = 3
+"""The same while no auditor has started. It also runs under load, since a second audit is harmless."""
+ROW_CHECK_TICKS = 2
+VALUE_RETRY_TICKS = 2
+ACCUSATION_TICKS = 8
+BLAME_LIFETIME_TICKS = 4 * ACCUSATION_TICKS
+
+# Lane opening
+ISSUER_TIMEOUT_TICKS = 5
+ATTESTATION_TIMEOUT_TICKS = 6
+TURN_TICKS = 1.5
+DELAY_REPORT_TICKS = 30
+
+# Gossip
+GOSSIP_REQUEST_TICKS = 1
