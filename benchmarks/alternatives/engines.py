@@ -8,6 +8,7 @@ from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.context import SessionContext
 from peermean.protocol.instance.state_machine import Session
 from peermean.protocol.phases.audit.auditor import Auditor
+from peermean.protocol.phases.audit.phase import Audit
 from peermean.protocol.phases.mixing.phase import Mixing
 
 
@@ -37,9 +38,13 @@ class _DirectSumAuditor(Auditor):
         self._advance_rotation(0)
 
 
+class _DirectSumAudit(Audit):
+    auditor_class = _DirectSumAuditor
+
+
 class _DirectSumSession(Session):
     mixing_class = _NoMixing
-    auditor_class = _DirectSumAuditor
+    audit_class = _DirectSumAudit
 
 
 class DirectSumEngine(Engine):

@@ -9,8 +9,9 @@ from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.instance.state_machine import decode_message
 from peermean.protocol.liveness.clock import MAX_LOAD_LEVEL
 from peermean.protocol.phases.audit.messages import Candidate, Table
+from peermean.protocol.phases.blame.messages import Accusation
 from peermean.protocol.phases.contribution.messages import Dealing
-from peermean.protocol.phases.mixing.messages import Accusation, MixingState, StallReply
+from peermean.protocol.phases.mixing.messages import MixingState, StallReply
 
 OBSERVATIONS = {
     "out-of-range": "the range proof is invalid",

@@ -4,7 +4,8 @@ from collections import defaultdict
 
 import pytest
 
-from peermean.protocol.phases.mixing.messages import Accusation, MixingState
+from peermean.protocol.phases.blame.messages import Accusation
+from peermean.protocol.phases.mixing.messages import MixingState
 from peermean.testing.cheaters import trials
 from tests.cheaters.support import (
     AUDITOR,

@@ -5,8 +5,9 @@ import pytest
 from peermean.protocol.dealing.structures import EntryRequest
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.state_machine import Session
-from peermean.protocol.phases.opening import Opening
-from peermean.protocol.phases.opening.messages import LaneShare, ShareRequest, VertexShares
+from peermean.protocol.phases.lane_opening.messages import LaneShare
+from peermean.protocol.phases.opening.messages import ShareRequest, VertexShares
+from peermean.protocol.phases.opening.phase import Opening
 from peermean.testing.placement import place_cheaters
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation, create_members

@@ -17,9 +17,9 @@ from peermean.protocol.dealing.items import SHARE_THRESHOLD, get_basis_points
 from peermean.protocol.dealing.scheme import PublicDealing
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.state_machine import Session
-from peermean.protocol.phases.contribution import Contribution
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.holder import Holder
+from peermean.protocol.phases.contribution.phase import Contribution
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation, create_members
 

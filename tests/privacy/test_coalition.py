@@ -11,7 +11,7 @@ import pytest
 
 from peermean.crypto.field import MODULUS, encode_vector
 from peermean.protocol.dealing.items import SHARE_THRESHOLD
-from peermean.protocol.phases.opening.messages import LaneShare
+from peermean.protocol.phases.lane_opening.messages import LaneShare
 from peermean.statistics.layout import PUBLIC_GROUP
 from tests.privacy.linear_algebra import reduce_rows
 

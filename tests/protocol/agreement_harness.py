@@ -24,7 +24,8 @@ from peermean.protocol.core.certificates import (
 )
 from peermean.protocol.core.quorum import get_leader
 from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
-from peermean.protocol.phases.agreement import MESSAGE_TYPES, ManifestAgreement
+from peermean.protocol.phases.agreement.messages import MESSAGE_TYPES
+from peermean.protocol.phases.agreement.phase import ManifestAgreement
 from tests.protocol.harness_context import HarnessContext
 
 SESSION_ID = bytes(range(32))

@@ -16,10 +16,12 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import create_local_roster
 from peermean.protocol.core.certificates import verify_entry_certificate
 from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
+from peermean.protocol.instance.state_machine import MESSAGE_TYPES
 from peermean.protocol.manifest.model import build_manifest, get_lane_mask_centers
-from peermean.protocol.phases import contribution, opening
+from peermean.protocol.phases.contribution.phase import Contribution
 from peermean.protocol.phases.lane_opening.evidence import verify_lane_evidence
 from peermean.protocol.phases.lane_opening.phase import LaneOpening
+from peermean.protocol.phases.opening.phase import Opening
 from peermean.statistics.layout import BLINDING_GROUP, PUBLIC_GROUP, build_layout
 from peermean.statistics.spec import decode_spec
 from peermean.testing.freight import generate_market
@@ -27,7 +29,7 @@ from tests.protocol.harness_context import HarnessContext
 
 SESSION_ID = b"s" * 32
 ROTATION_SEED = b"r" * 32
-DECODER = msgspec.msgpack.Decoder(reduce(or_, contribution.MESSAGE_TYPES + opening.MESSAGE_TYPES))
+DECODER = msgspec.msgpack.Decoder(reduce(or_, MESSAGE_TYPES))
 
 
 @cache
@@ -39,7 +41,7 @@ def create_members(member_count):
 
 
 def create_contribution_class(dealer_class):
-    return type("CustomContribution", (contribution.Contribution,), {"dealer_class": dealer_class})
+    return type("CustomContribution", (Contribution,), {"dealer_class": dealer_class})
 
 
 def mutate_message(value, generator):
@@ -77,10 +79,12 @@ class Member(HarnessContext):
         self.report_ticks = []
         self.opened_vertices = []
         self.lane_evidence = None
-        contribution_class = network.contribution_classes.get(index, contribution.Contribution)
+        contribution_class = network.contribution_classes.get(index, Contribution)
         self.contribution = contribution_class(self, lambda: self.report_ticks.append(network.now))
-        self.opening = opening.Opening(self, self.opened_vertices.append)
-        self.lane_opening = LaneOpening(self, partial(setattr, self, "lane_evidence"))
+        self.opening = Opening(self, self.contribution.records, self.opened_vertices.append)
+        self.lane_opening = LaneOpening(
+            self, self.contribution.records, partial(setattr, self, "lane_evidence")
+        )
         self.steps = (*self.contribution.steps, self.opening, self.lane_opening)
         self.handlers = {key: handler for step in self.steps for key, handler in step.get_handlers().items()}
 

@@ -16,11 +16,12 @@ from peermean.crypto.field import MODULUS
 from peermean.membership.identity import Identity
 from peermean.membership.roster import create_local_roster
 from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
+from peermean.protocol.instance.state_machine import MESSAGE_TYPES
 from peermean.protocol.manifest.mixing_schedule import MAX_CODE, plan_schedule
 from peermean.protocol.phases.audit.checks import get_auditor
 from peermean.protocol.phases.blame.phase import TRACING_VIEW_COUNT, Blame
 from peermean.protocol.phases.mixing.codec import decode_codes, encode_codes
-from peermean.protocol.phases.mixing.messages import MESSAGE_TYPES, MixingState
+from peermean.protocol.phases.mixing.messages import MixingState
 from peermean.protocol.phases.mixing.phase import Mixing
 from peermean.testing.cheaters._states import InterceptingMixing
 from tests.protocol.harness_context import HarnessContext

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.phases.agreement import verify_decision
+from peermean.protocol.phases.agreement.phase import verify_decision
 from peermean.protocol.phases.agreement.validation import FIRST_REFUSAL_VIEW
 from tests.protocol.agreement_harness import SESSION_ID, Network, create_entry, get_dealing_digest
 

@@ -10,6 +10,8 @@ from peermean.crypto.multisignatures import aggregate_signatures
 from peermean.protocol.consensus.decision import compute_value_digest, compute_vote_statement
 from peermean.protocol.consensus.messages import Certificate, CertifiedValue, Phase, Proposal
 from peermean.protocol.consensus.proposer import Proposer
+from peermean.protocol.consensus.replica import Consensus
+from peermean.protocol.consensus.subject import Subject
 from peermean.protocol.consensus.views import SkipNotice, ViewNotice
 from peermean.protocol.consensus.voter import Voter
 from peermean.protocol.core.quorum import QuorumCertificate, encode_bitmap
@@ -25,8 +27,8 @@ from peermean.protocol.manifest.model import (
     get_lane_mask_candidates,
 )
 from peermean.protocol.manifest.planning import select_lane_mask_issuers
-from peermean.protocol.phases.agreement import Consensus, ManifestAgreement, Subject
 from peermean.protocol.phases.agreement.messages import Evidence
+from peermean.protocol.phases.agreement.phase import ManifestAgreement
 from peermean.protocol.phases.agreement.validation import COMMITTEE_COUNT
 from tests.protocol.agreement_harness import SESSION_ID, MemoryContext, Network, create_entry
 

@@ -3,6 +3,7 @@ import pytest
 
 from peermean.crypto.field import encode_vector
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.phases.blame.messages import Accusation, StateOrigin, Trace, Verdict
 from peermean.protocol.phases.blame.phase import Blame
 from peermean.protocol.phases.mixing.distrust import (
     LIAR_SESSION_COUNT,
@@ -10,7 +11,7 @@ from peermean.protocol.phases.mixing.distrust import (
     age_distrusted_members,
     get_distrust_limit,
 )
-from peermean.protocol.phases.mixing.messages import Accusation, MixingState, StateOrigin, Trace, Verdict
+from peermean.protocol.phases.mixing.messages import MixingState
 from peermean.protocol.phases.mixing.streams import list_sources
 from peermean.testing.placement import place_cheaters
 from tests.protocol.mixing_harness import Drifter, MixingNetwork, add_bias, create_alliance, create_cheater

@@ -14,7 +14,7 @@ from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import ESCALATION_TICKS, OFFER_TIMEOUT_TICKS
 from peermean.protocol.dealing.builder import DealingBuilder, derive_seeds
 from peermean.protocol.dealing.headers import compute_header_digests
-from peermean.protocol.dealing.records import HeldMasks, OwnDealing, load_record
+from peermean.protocol.dealing.records import HeldMasks, OwnDealing
 from peermean.protocol.dealing.structures import EntryRequest, Excerpt
 from peermean.protocol.manifest.model import get_lane_mask_candidates
 from peermean.protocol.phases.contribution.dealer import Dealer
@@ -222,7 +222,7 @@ def test_invalid_contribution_excludes_only_its_member(dealer_class, builder_cla
 def test_header_with_a_padded_proof_commitment_is_rejected():
     network = Network()
     network.run_contribution()
-    header = load_record(network.members[0], 0, OwnDealing).header
+    header = network.members[0].contribution.records.load_record(0, OwnDealing).header
     padded_header = replace(header, commitment=replace(header.commitment, proof_commitment=bytes(33)))
     with pytest.raises(ProtocolViolationError, match="does not fit degree 8"):
         compute_header_digests(SESSION_ID, 0, padded_header, 8)
@@ -390,10 +390,10 @@ def test_no_seed_or_share_is_sent_in_plaintext():
     network = Network()
     network.run_contribution()
     traffic = b"".join(msgspec.msgpack.encode(message) for _, _, message in network.sent_messages)
-    own = load_record(network.members[0], 0, OwnDealing)
+    own = network.members[0].contribution.records.load_record(0, OwnDealing)
     secrets = [own.master_seed, own.masked_input, derive_seeds(own.master_seed, 1)[0]]
     for holder in ROSTER.neighbors[0]:
-        secrets += load_record(network.members[holder], 0, HeldMasks).payloads
+        secrets += network.members[holder].contribution.records.load_record(0, HeldMasks).payloads
     assert own.header.fingerprints in traffic
     assert not any(secret in traffic for secret in secrets)
     for _, _, request in network.get_sent_messages(EntryRequest):

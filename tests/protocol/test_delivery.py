@@ -13,7 +13,7 @@ from peermean.protocol.core.frames import (
     GossipOffer,
     GossipRequest,
     LazyFrame,
-    RelayAdvice,
+    RouteUpdate,
     decode_frame,
     encode,
 )
@@ -138,9 +138,9 @@ def test_relay_routes_around_an_unusable_neighbor_and_advises_the_others(member,
         member.peers[first_hop].is_suspected = True
     member.relay.handle_round()
     member.relay.handle_round()
-    resent, *advice = member.pop_frames()
+    resent, *update = member.pop_frames()
     assert first_hop not in trace_route(*resent)
-    assert advice == [(neighbor, RelayAdvice((first_hop,))) for neighbor in NEIGHBORS]
+    assert update == [(neighbor, RouteUpdate((first_hop,))) for neighbor in NEIGHBORS]
 
 
 @pytest.mark.parametrize(("round_count", "resend_count"), [(RETENTION_ROUNDS, 1), (RETENTION_ROUNDS + 1, 0)])
@@ -151,7 +151,7 @@ def test_relay_routes_recent_frames_again_once_on_advice(member, round_count, re
     member.relay.handle_round()
     for unusable_members in [(first_hop,), (), (first_hop,)]:
         for neighbor in NEIGHBORS:
-            member.relay.handle_advice(neighbor, RelayAdvice(unusable_members))
+            member.relay.handle_route_update(neighbor, RouteUpdate(unusable_members))
     assert [first_hop in trace_route(*resent) for resent in member.pop_frames()] == [False] * resend_count
 
 

@@ -30,7 +30,7 @@ INVENTORY = frames.Inventory(announcement_counts={0: 1}, unfinished_ids=(), fork
     ("valid_frame", "changes"),
     [
         (frames.Poll(UNKNOWN_ID), {"session_id": UNKNOWN_ID + b"\0"}),
-        (frames.RelayAdvice(()), {"unusable_members": tuple(range(ROSTER.member_count))}),
+        (frames.RouteUpdate(()), {"unusable_members": tuple(range(ROSTER.member_count))}),
         (frames.WitnessStore(0, b""), {"record": bytes(MAX_RECORD_BYTES + 1)}),
         (INVENTORY, {"announcement_counts": {NEIGHBOR: 1}}),
         (INVENTORY, {"unfinished_ids": (UNKNOWN_ID,) * (MAX_UNFINISHED_SESSIONS + 1)}),

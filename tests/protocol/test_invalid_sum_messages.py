@@ -16,10 +16,11 @@ from peermean.protocol.phases.audit.messages import (
     ValueRequest,
 )
 from peermean.protocol.phases.audit.value_fetcher import MAX_FETCHES
+from peermean.protocol.phases.blame.messages import Accusation, StateOrigin, Trace
 from peermean.protocol.phases.blame.phase import MAX_TRACED_POSITIONS
 from peermean.protocol.phases.mixing.codec import decode_codes, encode_codes, get_payload_limit
 from peermean.protocol.phases.mixing.fetching import NONCE_SIZE
-from peermean.protocol.phases.mixing.messages import Accusation, StateOrigin, StreamRequest, Trace
+from peermean.protocol.phases.mixing.messages import StreamRequest
 from peermean.testing.cheaters import get_engine_class
 from tests.protocol.injection_harness import (
     IDENTITIES,

@@ -14,19 +14,19 @@ from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import DEALER_TIMEOUT_TICKS, HOLDER_TIMEOUT_TICKS, ISSUER_TIMEOUT_TICKS
 from peermean.protocol.dealing.builder import DealingBuilder
 from peermean.protocol.dealing.headers import compute_header_digests
-from peermean.protocol.dealing.records import HeldMasks, load_record
+from peermean.protocol.dealing.records import HeldMasks
 from peermean.protocol.delivery.backlog import MAX_MESSAGES_PER_SENDER
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.messages import Dealing, DealingReceipt, EntryReceipt
 from peermean.protocol.phases.lane_opening.evidence import apply_lane_evidence
-from peermean.protocol.phases.opening import LaneEvidence, verify_opening_evidence
-from peermean.protocol.phases.opening.messages import (
+from peermean.protocol.phases.lane_opening.messages import (
     LaneAttestation,
+    LaneEvidence,
     LaneRelease,
     LaneShare,
-    ShareRequest,
-    VertexShares,
 )
+from peermean.protocol.phases.opening.assembler import verify_opening_evidence
+from peermean.protocol.phases.opening.messages import ShareRequest, VertexShares
 from peermean.statistics.submission import Submission
 from tests.protocol.contribution_harness import (
     SESSION_ID,
@@ -286,7 +286,11 @@ def test_thin_lane_stays_masked_even_in_a_recovery():
     _, opened_groups = apply_lane_evidence(network.layout, network.masked_sum, evidence)
     assert opened_groups.tolist() == [False] + [True] * 11
     traffic = b"".join(msgspec.msgpack.encode(message) for _, _, message in network.sent_messages)
-    share = load_record(network.members[network.roster.neighbors[issuer][7]], issuer, HeldMasks).payloads[-1]
+    share = (
+        network.members[network.roster.neighbors[issuer][7]]
+        .contribution.records.load_record(issuer, HeldMasks)
+        .payloads[-1]
+    )
     group_size = 4 * (4 + np.count_nonzero(network.layout.position_groups == 0))
     assert share[group_size : group_size + 16] in traffic
     assert share[:16] not in traffic

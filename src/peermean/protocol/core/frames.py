@@ -65,7 +65,7 @@ class Relayed(_Frame, tag=6, frozen=True):
     body: msgspec.Raw
 
 
-class RelayAdvice(_Frame, tag=25, frozen=True):
+class RouteUpdate(_Frame, tag=25, frozen=True):
     """The sender's neighbors that would not forward a `Relayed` frame."""
 
     unusable_members: tuple[int, ...]
@@ -157,7 +157,7 @@ Frame = (
     SessionFrame
     | ProbeFrame
     | Relayed
-    | RelayAdvice
+    | RouteUpdate
     | Close
     | Finished
     | OutcomeRequest

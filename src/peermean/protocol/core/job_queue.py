@@ -8,7 +8,7 @@ from peermean.protocol.core.host import Host
 from peermean.protocol.core.step import Callback
 
 
-class Scheduler:
+class JobQueue:
     def __init__(self, host: Host) -> None:
         self._host = host
         self._queues: dict[int, deque[Callback]] = {}

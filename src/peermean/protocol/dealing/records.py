@@ -1,20 +1,17 @@
 """What the contribution step stores, and what the openings read back.
 
-The records that every opening needs also stay in memory until `release_records`.
+The records that every opening needs also stay in memory until `DealingStore.release_records`.
 """
 
-from functools import cache
-from typing import Any, TypeVar
-from weakref import WeakKeyDictionary
+from typing import TypeVar
 
 import msgspec
 
 from peermean.protocol.core.certificates import DealingCertificate, EntryCertificate
 from peermean.protocol.core.step import Context
 from peermean.protocol.dealing.headers import HeaderDigests
+from peermean.protocol.dealing.scheme import Scheme
 from peermean.protocol.dealing.structures import DealingHeader, Record
-
-_encoder = msgspec.msgpack.Encoder()
 
 
 class OwnStart(Record, frozen=True):
@@ -59,34 +56,33 @@ class SignedEntry(Record, frozen=True):
 
 RecordType = TypeVar("RecordType", bound=Record)
 _CACHED_TYPES = (OwnDealing, HeldDealing, SignedEntry)
-_caches: WeakKeyDictionary[Context, dict[str, Record]] = WeakKeyDictionary()
 
 
-def store_record(context: Context, member: int, record: Record) -> None:
-    key = _get_key(type(record), member)
-    context.store(key, _encoder.encode(record))
-    if isinstance(record, _CACHED_TYPES):
-        _caches.setdefault(context, {})[key] = record
+class DealingStore:
+    """The scheme and the records of one session, which contribution and both openings share."""
 
+    def __init__(self, context: Context) -> None:
+        self.scheme = Scheme(context.roster, context.session_id, context.layout)
+        self._context = context
+        self._cache: dict[str, Record] = {}
 
-def load_record(context: Context, member: int, record_type: type[RecordType]) -> RecordType | None:
-    key = _get_key(record_type, member)
-    if isinstance(cached_record := _caches.get(context, {}).get(key), record_type):
-        return cached_record
-    data = context.load(key)
-    record: RecordType | None = None if data is None else _get_decoder(record_type).decode(data)
-    return record
+    def store_record(self, member: int, record: Record) -> None:
+        key = _get_key(type(record), member)
+        self._context.store(key, msgspec.msgpack.encode(record))
+        if isinstance(record, _CACHED_TYPES):
+            self._cache[key] = record
 
+    def load_record(self, member: int, record_type: type[RecordType]) -> RecordType | None:
+        key = _get_key(record_type, member)
+        if isinstance(cached_record := self._cache.get(key), record_type):
+            return cached_record
+        data = self._context.load(key)
+        return None if data is None else msgspec.msgpack.decode(data, type=record_type)
 
-def release_records(context: Context) -> None:
-    """Free the records in memory. Later loads read them from the store."""
-    _caches.pop(context, None)
+    def release_records(self) -> None:
+        """Free the records in memory. Later loads read them from the store."""
+        self._cache.clear()
 
 
 def _get_key(record_type: type[Record], member: int) -> str:
     return f"contribution/{record_type.__name__}/{member}"
-
-
-@cache
-def _get_decoder(record_type: type[Record]) -> msgspec.msgpack.Decoder[Any]:
-    return msgspec.msgpack.Decoder(record_type)

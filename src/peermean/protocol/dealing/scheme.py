@@ -8,12 +8,11 @@ open the same value.
 
 from collections.abc import Sequence
 from functools import cached_property
-from weakref import WeakKeyDictionary
 
 from peermean.crypto.field import FieldMatrix, FieldVector
 from peermean.crypto.fingerprint import FINGERPRINT_LENGTH, Challenge, compute_paired_fingerprints
 from peermean.membership.roster import Roster
-from peermean.protocol.core.step import Context, ProtocolViolationError
+from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.dealing.headers import (
     HeaderDigests,
     compute_header_digests,
@@ -71,16 +70,6 @@ class Scheme:
     def scatter_item(self, item: int, dealt_vector: FieldVector) -> FieldVector:
         """Return `dealt_vector` at the layout's positions."""
         return self.lane_geometry.scatter_values(dealt_vector) if item == self.lane_item else dealt_vector
-
-
-_schemes: WeakKeyDictionary[Context, Scheme] = WeakKeyDictionary()
-
-
-def get_scheme(context: Context) -> Scheme:
-    """Return the scheme that all steps of `context` share, and with it the lane geometry."""
-    if context not in _schemes:
-        _schemes[context] = Scheme(context.roster, context.session_id, context.layout)
-    return _schemes[context]
 
 
 class PublicDealing:

@@ -17,7 +17,7 @@ import numpy as np
 from peermean.crypto.hashing import compute_digest
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
-from peermean.protocol.core.frames import RelayAdvice, Relayed, encode
+from peermean.protocol.core.frames import Relayed, RouteUpdate, encode
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
 from peermean.protocol.liveness.clock import LogicalClock
@@ -50,15 +50,15 @@ class Relay:
         self._clock = clock
         self._memory = memory
         self._neighbors = roster.neighbors[self._own_index]
-        self._advisers = dict.fromkeys(self._neighbors, self._own_index)
+        self._route_reporters = dict.fromkeys(self._neighbors, self._own_index)
         """Per linked member, neighbors first: the member that knows whether it is usable."""
         for neighbor in self._neighbors:
             for member in roster.neighbors[neighbor]:
                 is_dialable = roster.members[member].address or roster.members[self._own_index].address
                 if member != self._own_index and is_dialable:
-                    self._advisers.setdefault(member, neighbor)
-        self._linked_members = np.array(list(self._advisers))
-        self._advice = dict.fromkeys((self._own_index, *self._neighbors), RelayAdvice(()))
+                    self._route_reporters.setdefault(member, neighbor)
+        self._linked_members = np.array(list(self._route_reporters))
+        self._route_updates = dict.fromkeys((self._own_index, *self._neighbors), RouteUpdate(()))
         self._recent_frames: deque[_SentFrame] = deque(maxlen=MAX_RETAINED_FRAME_COUNT)
         self._members_without_key = iter(roster.members)
 
@@ -84,24 +84,24 @@ class Relay:
             raise ProtocolViolationError("relayed frame has a wrong authenticator")
         return True
 
-    def handle_advice(self, peer: int, advice: RelayAdvice) -> None:
-        if peer not in self._neighbors or len(advice.unusable_members) > len(self._neighbors):
-            raise ProtocolViolationError("relay advice from a non-neighbor or past the size limit")
-        self._apply_advice(peer, advice)
+    def handle_route_update(self, peer: int, update: RouteUpdate) -> None:
+        if peer not in self._neighbors or len(update.unusable_members) > len(self._neighbors):
+            raise ProtocolViolationError("route update from a non-neighbor or past the size limit")
+        self._apply_route_update(peer, update)
 
-    def send_advice(self, neighbor: int) -> None:
-        self._host.send_frame(neighbor, encode(self._advice[self._own_index]))
+    def send_route_update(self, neighbor: int) -> None:
+        self._host.send_frame(neighbor, encode(self._route_updates[self._own_index]))
 
     def handle_round(self) -> None:
         frames = self._recent_frames
         while frames and frames[0].round_count < self._clock.round_count - RETENTION_ROUNDS:
             frames.popleft()
-        advice = RelayAdvice(tuple(itertools.filterfalse(self._is_usable, self._neighbors)))
-        if advice != self._advice[self._own_index]:
-            self._apply_advice(self._own_index, advice)
+        update = RouteUpdate(tuple(itertools.filterfalse(self._is_usable, self._neighbors)))
+        if update != self._route_updates[self._own_index]:
+            self._apply_route_update(self._own_index, update)
             for neighbor in self._neighbors:
                 if not self._clock.peers[neighbor].is_down:
-                    self.send_advice(neighbor)
+                    self.send_route_update(neighbor)
 
     def derive_keys(self) -> None:
         """Derive a batch of pairwise keys, which would otherwise delay this member's first collection."""
@@ -113,21 +113,23 @@ class Relay:
         key = self._identity.get_shared_key(self._roster.members[other].exchange_key)
         return compute_digest("relay", key, session_id, source, destination, body)[:AUTHENTICATOR_SIZE]
 
-    def _apply_advice(self, adviser: int, advice: RelayAdvice) -> None:
-        """Record `advice`, and route again what was recently sent to the members that it newly names."""
-        named_members = set(advice.unusable_members).difference(self._advice[adviser].unusable_members)
-        failed_hops = {member for member in named_members if self._advisers.get(member) == adviser}
-        self._advice[adviser] = advice
+    def _apply_route_update(self, reporter: int, update: RouteUpdate) -> None:
+        """Record `update`, and route again what was recently sent to the members that it newly names."""
+        named_members = set(update.unusable_members).difference(
+            self._route_updates[reporter].unusable_members
+        )
+        failed_hops = {member for member in named_members if self._route_reporters.get(member) == reporter}
+        self._route_updates[reporter] = update
         for sent in [sent for sent in self._recent_frames if sent.hop in failed_hops]:
             frame, failed_hop = _relayed_decoder.decode(sent.data), sent.hop
             sent.hop = self._own_index
             self._relay_frame(frame, failed_hop)
 
     def _is_usable(self, member: int) -> bool:
-        adviser, peers = self._advisers[member], self._clock.peers
-        if adviser == self._own_index:
+        reporter, peers = self._route_reporters[member], self._clock.peers
+        if reporter == self._own_index:
             return not peers[member].is_suspected and not self._memory.is_unreliable(member)
-        return not peers[adviser].is_down and member not in self._advice[adviser].unusable_members
+        return not peers[reporter].is_down and member not in self._route_updates[reporter].unusable_members
 
     def _relay_frame(self, frame: Relayed, excluded_hop: int) -> None:
         if frame.remaining_hops > 0:
@@ -136,7 +138,7 @@ class Relay:
 
     def _forward_frame(self, frame: Relayed, excluded_hop: int | None) -> None:
         data = encode(frame)
-        if frame.destination in self._advisers:
+        if frame.destination in self._route_reporters:
             self._host.send_frame(frame.destination, data)
             return
         hop_counts = (self._roster.get_distances(frame.destination)[self._linked_members] + 1) // 2

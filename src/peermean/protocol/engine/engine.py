@@ -12,7 +12,7 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.core import frames
 from peermean.protocol.core.host import Host
-from peermean.protocol.core.job_queue import Scheduler
+from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
 from peermean.protocol.delivery.relay import Relay
 from peermean.protocol.engine.instance_pool import SessionPool
@@ -53,19 +53,19 @@ class Engine:
         self._is_caught_up = False
         reset_unrepairable_store(host)
         memory = PeerMemory()
-        scheduler = self._scheduler = Scheduler(host)
+        job_queue = self._job_queue = JobQueue(host)
         clock = self._clock = LogicalClock(
             host,
             self._neighbors,
             memory.late_members,
-            scheduler.get_backlog_seconds,
+            job_queue.get_backlog_seconds,
             self._handle_round,
             self._handle_peer_change,
         )
         self._relay = Relay(roster, identity, host, clock, memory)
-        self._witness = Witness(roster, identity, host, scheduler, self._handle_storage_checked)
+        self._witness = Witness(roster, identity, host, job_queue, self._handle_storage_checked)
         self._services = Services(
-            roster, identity, host, clock, scheduler, self._relay, self._witness, memory, self.counters
+            roster, identity, host, clock, job_queue, self._relay, self._witness, memory, self.counters
         )
         self._registry = Registry(roster, host)
         self._unreported_ids = set(self._registry.unfinished)
@@ -92,7 +92,7 @@ class Engine:
             frames.AnnouncementRequest: self._catch_up.handle_announcement_request,
             frames.AnnouncementReply: self._catch_up.handle_announcement_reply,
             frames.ForkRequest: self._catch_up.handle_fork_request,
-            frames.RelayAdvice: self._relay.handle_advice,
+            frames.RouteUpdate: self._relay.handle_route_update,
             frames.WitnessStore: self._witness.handle_store,
             frames.WitnessAcknowledgement: self._witness.handle_acknowledgement,
             frames.WitnessQuery: self._witness.handle_query,
@@ -142,7 +142,7 @@ class Engine:
 
     def run_job(self) -> bool:
         """Run the next job, and return whether there was one."""
-        job = self._scheduler.pop_job()
+        job = self._job_queue.pop_job()
         if job is None:
             return False
         try:
@@ -347,7 +347,7 @@ class Engine:
         elif peer in self._unsynchronized_neighbors:
             self._unsynchronized_neighbors.remove(peer)
             self._witness.handle_link_restored(peer)
-            self._relay.send_advice(peer)
+            self._relay.send_route_update(peer)
             self._catch_up.send_inventory(peer)
         self._pool.handle_peer_change(peer)
 

@@ -144,7 +144,7 @@ class SessionPool:
             self._services.host.delete_prefix(get_scratch_prefix(record.session_id))
         else:
             session.context.extend_lifetime(LINGER_TICKS)
-        self._services.scheduler.call_when_durable(partial(self._publish_finish, record))
+        self._services.job_queue.call_when_durable(partial(self._publish_finish, record))
         self._admit_sessions()
 
     def _publish_finish(self, record: SessionRecord) -> None:
@@ -168,7 +168,7 @@ class SessionPool:
         self._services.counters["ended_sessions"] += 1
 
     def _queue_inbox(self, priority: int, inbox: _Inbox) -> None:
-        self._services.scheduler.add_job(priority, partial(self._deliver_frames, priority, inbox))
+        self._services.job_queue.add_job(priority, partial(self._deliver_frames, priority, inbox))
 
     def _deliver_frames(self, priority: int, inbox: _Inbox) -> None:
         while inbox:

@@ -9,7 +9,7 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import LazyFrame, Poll, encode, encode_direct_prefix
 from peermean.protocol.core.host import Host
-from peermean.protocol.core.job_queue import Scheduler
+from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.core.step import Callback, Message, PeerMemory
 from peermean.protocol.delivery.gossip import Broadcaster
 from peermean.protocol.delivery.outbox import Outbox
@@ -31,7 +31,7 @@ class Services:
     identity: Identity
     host: Host
     clock: LogicalClock
-    scheduler: Scheduler
+    job_queue: JobQueue
     relay: Relay
     witness: Witness
     memory: PeerMemory
@@ -138,7 +138,7 @@ class SessionContext:
         self._services.clock.call_after_idle_ticks(tick_count, self._defer_callback(callback))
 
     def call_soon(self, callback: Callback) -> None:
-        self._services.scheduler.add_job(self.priority, partial(self._run_job, callback))
+        self._services.job_queue.add_job(self.priority, partial(self._run_job, callback))
 
     def store(self, key: str, value: bytes) -> None:
         key = self._scratch_prefix + key
@@ -150,7 +150,7 @@ class SessionContext:
         return self._services.host.read(key) if key in self._stored_keys else None
 
     def call_when_durable(self, callback: Callback) -> None:
-        self._services.scheduler.call_when_durable(self._defer_callback(callback))
+        self._services.job_queue.call_when_durable(self._defer_callback(callback))
 
     def call_when_witnessed(self, callback: Callback) -> None:
         record = self._record
@@ -180,7 +180,7 @@ class SessionContext:
         key = object()
         self._deferred_callbacks[key] = callback
         return partial(
-            _queue_deferred, self._services.scheduler, self.priority, self._deferred_callbacks, key
+            _queue_deferred, self._services.job_queue, self.priority, self._deferred_callbacks, key
         )
 
     def _run_job(self, callback: Callback) -> None:
@@ -189,10 +189,10 @@ class SessionContext:
 
 
 def _queue_deferred(
-    scheduler: Scheduler, priority: int, callbacks: dict[object, Callback], key: object
+    job_queue: JobQueue, priority: int, callbacks: dict[object, Callback], key: object
 ) -> None:
     if key in callbacks:
-        scheduler.add_job(priority, partial(_run_deferred, callbacks, key))
+        job_queue.add_job(priority, partial(_run_deferred, callbacks, key))
 
 
 def _run_deferred(callbacks: dict[object, Callback], key: object) -> None:

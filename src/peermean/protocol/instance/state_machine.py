@@ -10,6 +10,8 @@ import msgspec
 import numpy as np
 
 from peermean.crypto.field import FieldVector
+from peermean.decoding import decode_peer_data
+from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.frames import (
     Direct,
     Gossip,
@@ -19,19 +21,27 @@ from peermean.protocol.core.frames import (
     Relayed,
     SessionFrame,
 )
-from peermean.protocol.core.step import Message, ProtocolViolationError, Step
+from peermean.protocol.core.step import Message, Step
 from peermean.protocol.instance.context import Services, SessionContext
 from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.phases import agreement, contribution, opening
+from peermean.protocol.phases.agreement import messages as agreement_messages
+from peermean.protocol.phases.agreement.phase import ManifestAgreement
 from peermean.protocol.phases.audit import messages as audit_messages
-from peermean.protocol.phases.audit.auditor import Auditor
 from peermean.protocol.phases.audit.messages import CertifiedSum
-from peermean.protocol.phases.audit.participant import AuditParticipant
+from peermean.protocol.phases.audit.phase import Audit
+from peermean.protocol.phases.blame import messages as blame_messages
 from peermean.protocol.phases.blame.phase import Blame
+from peermean.protocol.phases.contribution import messages as contribution_messages
+from peermean.protocol.phases.contribution.phase import Contribution
+from peermean.protocol.phases.lane_opening import messages as lane_opening_messages
 from peermean.protocol.phases.lane_opening.evidence import apply_lane_evidence
+from peermean.protocol.phases.lane_opening.messages import LaneEvidence
 from peermean.protocol.phases.lane_opening.phase import LaneOpening
 from peermean.protocol.phases.mixing import messages as mixing_messages
 from peermean.protocol.phases.mixing.phase import Mixing
+from peermean.protocol.phases.opening import messages as opening_messages
+from peermean.protocol.phases.opening.phase import Opening
+from peermean.protocol.phases.prices import messages as prices_messages
 from peermean.protocol.phases.prices.phase import PriceAgreement
 from peermean.protocol.sessions.announcement import Announcement
 from peermean.protocol.sessions.outcome import Outcome
@@ -39,27 +49,29 @@ from peermean.protocol.sessions.registry import SessionRecord
 from peermean.statistics.layout import Layout
 from peermean.statistics.submission import Submission
 
-MESSAGE_TYPES: tuple[type[Message], ...] = (
-    *contribution.MESSAGE_TYPES,
-    *agreement.MESSAGE_TYPES,
-    *opening.MESSAGE_TYPES,
-    *mixing_messages.MESSAGE_TYPES,
-    *audit_messages.MESSAGE_TYPES,
+_MESSAGE_MODULES = (
+    contribution_messages,
+    agreement_messages,
+    opening_messages,
+    mixing_messages,
+    audit_messages,
+    blame_messages,
+    lane_opening_messages,
+    prices_messages,
+)
+MESSAGE_TYPES: tuple[type[Message], ...] = tuple(
+    dict.fromkeys(kind for module in _MESSAGE_MODULES for kind in module.MESSAGE_TYPES)
+)
+_message_decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
+    reduce(operator.or_, MESSAGE_TYPES)
 )
 MAX_RESENDS_PER_PEER = 16
 MAX_EARLY_MESSAGES_PER_PEER = 32
 _MESSAGE_FRAMES = (Direct, Relayed)
 
-_message_decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
-    reduce(operator.or_, MESSAGE_TYPES)
-)
-
 
 def decode_message(body: msgspec.Raw | bytes) -> Message:
-    try:
-        return _message_decoder.decode(body)
-    except (ValueError, RecursionError) as error:
-        raise ProtocolViolationError(f"malformed message: {error}") from error
+    return decode_peer_data(body, _message_decoder, "message")
 
 
 class Session:
@@ -69,13 +81,12 @@ class Session:
     """
 
     context_class = SessionContext
-    contribution_class = contribution.Contribution
-    agreement_class = agreement.ManifestAgreement
-    opening_class = opening.Opening
+    contribution_class = Contribution
+    agreement_class = ManifestAgreement
+    opening_class = Opening
     mixing_class = Mixing
     blame_class = Blame
-    auditor_class = Auditor
-    participant_class = AuditParticipant
+    audit_class = Audit
     lane_opening_class = LaneOpening
     price_agreement_class = PriceAgreement
 
@@ -101,16 +112,19 @@ class Session:
         )
         self.contribution = self.contribution_class(context, self._handle_report)
         self.agreement = self.agreement_class(context, self.contribution, self._handle_decision)
-        self.opening = self.opening_class(context, self._handle_value)
+        self.opening = self.opening_class(context, self.contribution.records, self._handle_value)
         self.mixing = self.mixing_class(context, self.opening.get_value, self._handle_mixing_result)
         self.blame = self.blame_class(context, self.mixing)
-        self.participant = self.participant_class(context, self.opening, self._handle_certified_sum)
-        self.auditor = self.auditor_class(context, self.blame.start_trace, self.participant.has_attempts)
-        self.lane_opening = self.lane_opening_class(context, self._handle_lane_evidence)
+        self.audit = self.audit_class(
+            context, self.opening, self._handle_certified_sum, self.blame.start_trace
+        )
+        self.lane_opening = self.lane_opening_class(
+            context, self.contribution.records, self._handle_lane_evidence
+        )
         self._steps: list[Step] = []
         self._handlers: defaultdict[type[Message], list[Callable[[int, Any], None]]] = defaultdict(list)
         self._add_steps(*self.contribution.steps, *self.agreement.steps, self.opening, self.lane_opening)
-        self._add_steps(self.mixing, self.blame, self.auditor, self.auditor.collector)
+        self._add_steps(self.mixing, self.blame, *self.audit.steps)
         self.price_agreement = None
         if layout.needs_price_agreement:
             self.price_agreement = self.price_agreement_class(context, self._handle_prices)
@@ -136,7 +150,7 @@ class Session:
     def end(self) -> None:
         """Break the reference cycles, which frees the session without a garbage collection."""
         self.context.end()
-        for part in (*self._steps, self.participant, self.agreement, self.context.broadcaster, self):
+        for part in (*self._steps, self.audit.participant, self.agreement, self.context.broadcaster, self):
             vars(part).clear()
 
     def handle_frame(self, peer: int, frame: SessionFrame | Relayed) -> None:
@@ -205,7 +219,7 @@ class Session:
             self._enter_phase("agreement")
         self.agreement.submit_report()
 
-    def _handle_decision(self, decision: agreement.Decision) -> None:
+    def _handle_decision(self, decision: Decision) -> None:
         manifest = self.agreement.manifest
         assert manifest is not None
         self._manifest = manifest
@@ -217,22 +231,20 @@ class Session:
             return
         self._enter_phase("mixing")
         self.context.watched_peers.clear()
-        self.participant.start(manifest)
-        self._add_steps(self.participant)
+        self._add_steps(self.audit.participant)
         self._deliver_early_messages()
-        self.auditor.start(manifest)
+        self.audit.start(manifest)
         self.mixing.start(manifest)
         self.opening.start(manifest)
 
     def _handle_value(self, vertex: int) -> None:
         self.mixing.handle_value(vertex)
-        self.participant.handle_value(vertex)
+        self.audit.handle_value(vertex)
 
     def _handle_mixing_result(self, result: FieldVector) -> None:
         if self.phase == "mixing":
             self._enter_phase("audit")
-            self.participant.handle_mixing_result(result)
-            self.auditor.handle_mixing_result(result)
+            self.audit.handle_mixing_result(result)
 
     def _handle_certified_sum(self, certified: CertifiedSum, masked_sum: FieldVector) -> None:
         self._enter_phase("lanes")
@@ -242,11 +254,11 @@ class Session:
             self.context.call_soon(self.mixing.stop)  # After any accusation that `blame` has queued.
         elif mixing_result is not None:
             self._services.counters["wrong_mixing_results"] += 1
-        self.auditor.stop()
+        self.audit.stop()
         self.blame.handle_certified_sum(masked_sum)
         self.lane_opening.start(self._manifest, masked_sum)
 
-    def _handle_lane_evidence(self, evidence: opening.LaneEvidence) -> None:
+    def _handle_lane_evidence(self, evidence: LaneEvidence) -> None:
         self._outcome.lane_evidence = evidence
         if self.price_agreement is None:
             self._finish_session()
@@ -255,7 +267,7 @@ class Session:
             totals = apply_lane_evidence(self.context.layout, self._masked_sum, evidence)
             self.price_agreement.start(*totals)
 
-    def _handle_prices(self, decision: agreement.Decision) -> None:
+    def _handle_prices(self, decision: Decision) -> None:
         self._outcome.prices = decision
         self._finish_session()
 

@@ -30,7 +30,7 @@ from peermean.protocol.core.frames import (
     encode,
 )
 from peermean.protocol.core.host import Host
-from peermean.protocol.core.job_queue import Scheduler
+from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.core.step import Callback, ProtocolViolationError
 
 _PEERS_PREFIX = "witness/peers/"
@@ -78,7 +78,7 @@ class Witness:
         roster: Roster,
         identity: Identity,
         host: Host,
-        scheduler: Scheduler,
+        job_queue: JobQueue,
         on_ready: Callback,
     ) -> None:
         self.is_ready = False
@@ -87,7 +87,7 @@ class Witness:
         self._own_index = roster.get_index(identity.name)
         self._neighbors = roster.neighbors[self._own_index]
         self._host = host
-        self._scheduler = scheduler
+        self._job_queue = job_queue
         self._on_ready = on_ready
         stored = host.read(_OWN_KEY)
         self._has_own_record = stored is not None
@@ -146,7 +146,7 @@ class Witness:
                 self._peer_records[peer] = frame
                 self._host.write(f"{_PEERS_PREFIX}{peer}", encode(frame))
             acknowledgement = encode(WitnessAcknowledgement(frame.counter))
-            self._scheduler.call_when_durable(lambda: self._host.send_frame(peer, acknowledgement))
+            self._job_queue.call_when_durable(lambda: self._host.send_frame(peer, acknowledgement))
 
     def handle_acknowledgement(self, peer: int, frame: WitnessAcknowledgement) -> None:
         counters = self._acknowledged_counters
@@ -235,11 +235,11 @@ class Witness:
         progress.counter += 1
         self._recorded_actions.append((progress.counter, on_witnessed))
         self._host.write(_OWN_KEY, encode(progress))
-        self._scheduler.call_when_durable(partial(self._handle_durable_counter, progress.counter))
+        self._job_queue.call_when_durable(partial(self._handle_durable_counter, progress.counter))
 
     def _handle_durable_counter(self, counter: int) -> None:
         if self._durable_counter == self._sent_counter:
-            self._scheduler.add_job(RECORD_PRIORITY, self._send_record)
+            self._job_queue.add_job(RECORD_PRIORITY, self._send_record)
         self._durable_counter = counter
 
     def _send_record(self) -> None:

@@ -4,6 +4,7 @@ import msgspec
 
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.signatures import verify_signature
+from peermean.decoding import decode_peer_data
 from peermean.errors import PeermeanError
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
@@ -38,10 +39,7 @@ def sign_announcement(roster: Roster, identity: Identity, sequence: int, encoded
 
 
 def decode_announcement(data: bytes) -> Announcement:
-    try:
-        return msgspec.msgpack.decode(data, type=Announcement)
-    except ValueError as error:
-        raise ProtocolViolationError(f"malformed announcement: {error}") from error
+    return decode_peer_data(data, msgspec.msgpack.Decoder(Announcement), "announcement")
 
 
 def verify_announcement(roster: Roster, announcement: Announcement) -> SessionSpec:
@@ -54,7 +52,7 @@ def verify_announcement(roster: Roster, announcement: Announcement) -> SessionSp
         raise ProtocolViolationError("the announcement is not signed by an organizer of this roster")
     try:
         return verify_encoded_spec(announcement.encoded_spec, roster.member_count)
-    except (ValueError, PeermeanError) as error:
+    except (ValueError, RecursionError, PeermeanError) as error:
         raise ProtocolViolationError(f"the announced specification is invalid: {error}") from error
 
 

@@ -7,14 +7,15 @@ import msgspec
 from peermean.crypto.field import decode_vector
 from peermean.errors import ConflictError
 from peermean.membership.roster import Roster
+from peermean.protocol.consensus.decision import Decision, verify_commit
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.manifest.encoding import decode_manifest
 from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.phases.agreement import Decision, verify_commit, verify_decision
+from peermean.protocol.phases.agreement.phase import verify_decision
 from peermean.protocol.phases.audit.checks import verify_certified_sum
 from peermean.protocol.phases.audit.messages import CertifiedSum
 from peermean.protocol.phases.lane_opening.evidence import apply_lane_evidence, verify_lane_evidence
-from peermean.protocol.phases.opening import LaneEvidence
+from peermean.protocol.phases.lane_opening.messages import LaneEvidence
 from peermean.protocol.phases.prices.phase import PRICES_ROLE
 from peermean.protocol.sessions.announcement import Announcement, verify_announcement
 from peermean.statistics.layout import build_layout

@@ -14,9 +14,9 @@ from peermean.protocol.dealing.scheme import PublicDealing
 from peermean.protocol.dealing.structures import EntryRequest, Excerpt
 from peermean.protocol.instance.context import SessionContext
 from peermean.protocol.instance.state_machine import Session
-from peermean.protocol.phases.contribution import Contribution
 from peermean.protocol.phases.contribution.holder import Holder
 from peermean.protocol.phases.contribution.messages import Dealing, DealingReceipt, EntryReceipt
+from peermean.protocol.phases.contribution.phase import Contribution
 from peermean.protocol.phases.mixing.messages import StallReply
 
 GREETING = StallReply(vertex=-1, round_index=-1)

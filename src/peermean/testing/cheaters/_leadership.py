@@ -6,11 +6,12 @@ import numpy as np
 
 from peermean.crypto.field import FieldVector
 from peermean.protocol.consensus.proposer import Proposer
+from peermean.protocol.consensus.replica import Consensus
 from peermean.protocol.core.step import Context
 from peermean.protocol.manifest.mixing_schedule import plan_schedule
 from peermean.protocol.manifest.model import Accusation, Manifest, build_manifest
 from peermean.protocol.manifest.planning import select_lane_mask_issuers
-from peermean.protocol.phases.agreement import Consensus, ManifestAgreement
+from peermean.protocol.phases.agreement.phase import ManifestAgreement
 from peermean.protocol.phases.audit.auditor import Auditor
 
 

@@ -17,8 +17,8 @@ from peermean.protocol.dealing.builder import DealingBuilder, Sharing
 from peermean.protocol.dealing.items import INPUT_ITEM
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.phases.contribution.dealer import Dealer
-from peermean.protocol.phases.opening import Opening
 from peermean.protocol.phases.opening.messages import DealingShares, VertexShares
+from peermean.protocol.phases.opening.phase import Opening
 from peermean.statistics.submission import Submission
 from peermean.testing.cheaters._collusion import ColludingContribution, ColludingSession, get_accomplices
 from peermean.testing.cheaters._vectors import add_offset_to_payload

@@ -13,6 +13,7 @@ from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.state_machine import Session
 from peermean.protocol.phases.audit.checks import CandidateCheck, Rows
 from peermean.protocol.phases.audit.messages import Table
+from peermean.protocol.phases.audit.phase import Audit
 from peermean.testing.cheaters._leadership import EagerAuditor
 from peermean.testing.cheaters._vectors import add_offset
 
@@ -54,8 +55,12 @@ class _Auditor(EagerAuditor):
         return rows
 
 
-class _Session(Session):
+class _Audit(Audit):
     auditor_class = _Auditor
+
+
+class _Session(Session):
+    audit_class = _Audit
 
 
 class CheatingEngine(Engine):

@@ -9,6 +9,7 @@ from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.state_machine import Session
 from peermean.protocol.phases.audit.checks import CandidateCheck
 from peermean.protocol.phases.audit.messages import Candidate
+from peermean.protocol.phases.audit.phase import Audit
 from peermean.testing.cheaters._leadership import EagerAuditor
 from peermean.testing.cheaters._vectors import add_offset
 
@@ -25,8 +26,12 @@ class _Auditor(EagerAuditor):
         return super().publish_candidate(vector, is_direct)
 
 
-class _Session(Session):
+class _Audit(Audit):
     auditor_class = _Auditor
+
+
+class _Session(Session):
+    audit_class = _Audit
 
 
 class CheatingEngine(Engine):

@@ -11,13 +11,13 @@ from msgspec.structs import replace
 
 from peermean.protocol.dealing.builder import DealingBuilder, Sharing
 from peermean.protocol.dealing.items import INPUT_ITEM
-from peermean.protocol.dealing.records import OwnDealing, load_record
+from peermean.protocol.dealing.records import OwnDealing
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.state_machine import Session
-from peermean.protocol.phases.contribution import Contribution
 from peermean.protocol.phases.contribution.dealer import Dealer
-from peermean.protocol.phases.opening import Opening
+from peermean.protocol.phases.contribution.phase import Contribution
 from peermean.protocol.phases.opening.messages import Share, VertexShares
+from peermean.protocol.phases.opening.phase import Opening
 from peermean.testing.cheaters._vectors import add_offset_to_payload
 
 
@@ -40,7 +40,7 @@ class _Contribution(Contribution):
 class _Opening(Opening):
     def send_shares(self, peers: Sequence[int], message: VertexShares) -> None:
         context = self.context
-        own = load_record(context, context.own_index, OwnDealing)
+        own = self.records.load_record(context.own_index, OwnDealing)
         if own is not None and message.vertex == context.own_index and message.dealings:
             dealing = message.dealings[0]
             false_input = Share(INPUT_ITEM, 0, add_offset_to_payload(own.masked_input, context.layout.length))

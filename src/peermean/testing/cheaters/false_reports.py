@@ -16,7 +16,7 @@ from peermean.protocol.core.quorum import Vote
 from peermean.protocol.core.step import Context, Message
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.manifest.model import Accusation, Manifest
-from peermean.protocol.phases.agreement import ManifestAgreement
+from peermean.protocol.phases.agreement.phase import ManifestAgreement
 from peermean.protocol.phases.audit.messages import RowReport
 from peermean.protocol.phases.contribution.messages import Dealing
 from peermean.testing.cheaters._collusion import (

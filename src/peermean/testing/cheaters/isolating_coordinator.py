@@ -7,7 +7,7 @@ from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.state_machine import Session
 from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.phases.agreement import ManifestAgreement
+from peermean.protocol.phases.agreement.phase import ManifestAgreement
 from peermean.testing.cheaters._leadership import omit_entries
 
 

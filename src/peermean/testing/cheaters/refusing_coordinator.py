@@ -7,7 +7,7 @@ from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.state_machine import Session
 from peermean.protocol.manifest.encoding import encode_manifest
 from peermean.protocol.manifest.model import Manifest, ManifestColumns, Refusal, RefusalCause
-from peermean.protocol.phases.agreement import ManifestAgreement
+from peermean.protocol.phases.agreement.phase import ManifestAgreement
 
 
 class _Agreement(ManifestAgreement):

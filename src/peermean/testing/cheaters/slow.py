@@ -28,9 +28,11 @@ from peermean.protocol.instance.state_machine import Session
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.agreement.messages import Report
 from peermean.protocol.phases.audit.auditor import Auditor
+from peermean.protocol.phases.audit.phase import Audit
 from peermean.protocol.phases.contribution import messages
+from peermean.protocol.phases.lane_opening.messages import LaneShare
 from peermean.protocol.phases.mixing.messages import MixingState
-from peermean.protocol.phases.opening.messages import LaneShare, VertexShares
+from peermean.protocol.phases.opening.messages import VertexShares
 from peermean.testing.cheaters._leadership import create_agreement_class
 
 MARGIN_TICKS = 2
@@ -89,10 +91,14 @@ class _Auditor(Auditor):
         self.context.call_after_ticks(TAKEOVER_TICKS - MARGIN_TICKS, super()._begin_audit)
 
 
+class _Audit(Audit):
+    auditor_class = _Auditor
+
+
 class _Session(Session):
     context_class = SlowContext
     agreement_class = create_agreement_class(_Proposer)
-    auditor_class = _Auditor
+    audit_class = _Audit
 
 
 class CheatingEngine(Engine):

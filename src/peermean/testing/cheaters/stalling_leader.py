@@ -16,6 +16,7 @@ from peermean.protocol.instance.state_machine import Session
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.audit.auditor import Auditor
 from peermean.protocol.phases.audit.messages import AuditCertificate
+from peermean.protocol.phases.audit.phase import Audit
 from peermean.protocol.phases.lane_opening.committee import CommitteeMember
 from peermean.protocol.phases.lane_opening.phase import LaneOpening
 from peermean.testing.cheaters._frames import InterceptingEngine
@@ -43,9 +44,13 @@ class _LaneOpening(LaneOpening):
     committee_class = _CommitteeMember
 
 
+class _Audit(Audit):
+    auditor_class = _Auditor
+
+
 class _Session(Session):
     agreement_class = create_agreement_class(_Proposer)
-    auditor_class = _Auditor
+    audit_class = _Audit
     lane_opening_class = _LaneOpening
 
 

@@ -14,6 +14,7 @@ from typing import Any, cast
 
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.step import Callback, Context, Handlers, Message, ProtocolViolationError, Step
+from peermean.protocol.dealing.records import DealingStore
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.directory import CertificateDirectory
@@ -76,8 +77,9 @@ class _Contribution(ColludingContribution):
         self._second_context = _PartialContext(context, "second/")
         super().__init__(context, on_report)
         self.dealer.context = cast(Context, self._first_context)
+        second_context = cast(Context, self._second_context)
         self._second_dealer = Dealer(
-            cast(Context, self._second_context), self.dealer.scheme, CertificateDirectory(context), on_report
+            second_context, DealingStore(second_context), CertificateDirectory(context), on_report
         )
         self.steps = (_Multiplexer(context, (self.dealer, self._second_dealer)), self.holder)
 

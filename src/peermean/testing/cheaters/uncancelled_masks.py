@@ -20,8 +20,7 @@ from peermean.protocol.dealing.scheme import PublicDealing
 from peermean.protocol.dealing.structures import Commitment, Excerpt
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.manifest.model import Accusation
-from peermean.protocol.phases.agreement import ManifestAgreement
-from peermean.protocol.phases.agreement.phase import Plan
+from peermean.protocol.phases.agreement.phase import ManifestAgreement, Plan
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.messages import DealingCertified
 from peermean.statistics.submission import Submission

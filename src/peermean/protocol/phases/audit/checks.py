@@ -12,7 +12,7 @@ from peermean.protocol.core.quorum import find_uncovered_vertices, get_leader, v
 from peermean.protocol.core.step import Context, ProtocolViolationError
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.audit.messages import AuditCertificate, CertifiedSum
-from peermean.protocol.phases.opening import verify_opening_evidence
+from peermean.protocol.phases.opening.assembler import verify_opening_evidence
 from peermean.statistics.layout import Layout
 
 AUDIT_ROLE = "audit"

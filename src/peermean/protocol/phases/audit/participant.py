@@ -37,7 +37,7 @@ from peermean.protocol.phases.audit.messages import (
     ValueRequest,
 )
 from peermean.protocol.phases.audit.value_fetcher import MAX_FETCHES
-from peermean.protocol.phases.opening import Opening
+from peermean.protocol.phases.opening.phase import Opening
 
 PROMPT_VIEW_COUNT = 8
 """Later auditors are answered after a delay, so that they cannot add work to a session that runs well."""

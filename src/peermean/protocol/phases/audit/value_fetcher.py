@@ -10,7 +10,7 @@ from peermean.protocol.core.step import Callback, Context, ProtocolViolationErro
 from peermean.protocol.core.timeouts import VALUE_RETRY_TICKS
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.audit.messages import ValueReply, ValueRequest
-from peermean.protocol.phases.opening import verify_opening_evidence
+from peermean.protocol.phases.opening.assembler import verify_opening_evidence
 
 MAX_FETCHES = 3
 """Per auditor: missing rows, the direct sum, and the evidence for the certificate."""

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.step import Context, ProtocolViolationError
-from peermean.protocol.phases.mixing.messages import Accusation, StateOrigin
+from peermean.protocol.phases.blame.messages import Accusation, StateOrigin
 from peermean.protocol.phases.mixing.streams import list_sources
 from peermean.protocol.phases.mixing.subscriptions import is_within_two_hops
 

@@ -31,13 +31,13 @@ from peermean.protocol.phases.blame.disputes import (
     get_state_order,
     list_suspects,
 )
+from peermean.protocol.phases.blame.messages import Accusation, StateOrigin, Trace, Verdict
 from peermean.protocol.phases.mixing.distrust import (
     LIAR_SESSION_COUNT,
     add_distrusted_members,
     age_distrusted_members,
     get_distrust_limit,
 )
-from peermean.protocol.phases.mixing.messages import Accusation, StateOrigin, Trace, Verdict
 from peermean.protocol.phases.mixing.phase import Mixing
 from peermean.protocol.phases.mixing.recurrence import replay_columns, select_positions
 

@@ -4,8 +4,3 @@ Member j deals its masked input y = x + (received masks) - (issued masks) - (lan
 its lane mask to its neighbors, and proves to them that x is in range. `items` defines the sharings, `headers`
 the transcript, `dealer` the rounds and `holder` the neighbors' duties.
 """
-
-from peermean.protocol.phases.contribution.messages import MESSAGE_TYPES
-from peermean.protocol.phases.contribution.phase import Contribution
-
-__all__ = ["MESSAGE_TYPES", "Contribution"]

@@ -49,14 +49,13 @@ from peermean.protocol.dealing.entries import (
 from peermean.protocol.dealing.headers import compute_challenge_seed, create_excerpt
 from peermean.protocol.dealing.items import FIRST_MASK_ITEM, SEED_SIZE
 from peermean.protocol.dealing.records import (
+    DealingStore,
     OwnDealing,
     OwnEntry,
     OwnStart,
     SignedEntry,
-    load_record,
-    store_record,
 )
-from peermean.protocol.dealing.scheme import PublicDealing, Scheme
+from peermean.protocol.dealing.scheme import PublicDealing
 from peermean.protocol.dealing.structures import Commitment, EntryRequest, Excerpt
 from peermean.protocol.manifest.model import get_lane_mask_candidates
 from peermean.protocol.phases.contribution.directory import CertificateDirectory
@@ -88,10 +87,11 @@ class Dealer(Step):
     builder_class: type[DealingBuilder] = DealingBuilder
 
     def __init__(
-        self, context: Context, scheme: Scheme, directory: CertificateDirectory, on_report: Callback
+        self, context: Context, records: DealingStore, directory: CertificateDirectory, on_report: Callback
     ) -> None:
         super().__init__(context)
-        self.scheme = scheme
+        self.records = records
+        self.scheme = records.scheme
         self._directory = directory
         self._on_report = on_report
         self._offers: dict[int, OfferedMask] = {}
@@ -136,11 +136,11 @@ class Dealer(Step):
         context = self.context
         if self._is_stopped:
             return
-        if load_record(context, context.own_index, OwnStart) is not None:
+        if self.records.load_record(context.own_index, OwnStart) is not None:
             self.resume()
             return
         self._has_started = True
-        store_record(context, context.own_index, OwnStart())
+        self.records.store_record(context.own_index, OwnStart())
         context.call_when_witnessed(self._handle_witnessed)
         context.call_after_ticks(ISOLATION_CHECK_TICKS, self._check_isolation)
         context.call_after_idle_ticks(ENTRY_TIMEOUT_TICKS, self._report_abstention)
@@ -148,8 +148,8 @@ class Dealer(Step):
 
     def resume(self) -> None:
         """Announce the stored entry certificate, or abstain."""
-        own_entry = load_record(self.context, self.context.own_index, OwnEntry)
-        own_dealing = load_record(self.context, self.context.own_index, OwnDealing)
+        own_entry = self.records.load_record(self.context.own_index, OwnEntry)
+        own_dealing = self.records.load_record(self.context.own_index, OwnDealing)
         if own_entry is None or own_dealing is None:
             self._schedule_job(self._report_abstention)
             return
@@ -239,7 +239,7 @@ class Dealer(Step):
         record = OwnDealing(
             dealing.header, dealing.digests, complete.lane_table, builder.master_seed, masked_input
         )
-        store_record(context, context.own_index, record)
+        self.records.store_record(context.own_index, record)
         self._dealing_receipts = ReceiptCollector(
             context.roster,
             compute_dealing_statement(context.session_id, context.own_index, dealing.digest),
@@ -274,7 +274,7 @@ class Dealer(Step):
         request = EntryRequest(dealing.digest, evidence, self._proof)
         self._proof = b""
         statement = compute_entry_statement(context.session_id, entry)
-        store_record(context, context.own_index, SignedEntry(statement, get_disclosed_seeds(request)))
+        self.records.store_record(context.own_index, SignedEntry(statement, get_disclosed_seeds(request)))
         certificates = (certificate, *used.values())
         self._entry_sender = EntrySender(
             context,
@@ -288,7 +288,7 @@ class Dealer(Step):
     def _finish_entry(self, own_entry: OwnEntry) -> None:
         if self._entry_sender is not None:
             self._entry_sender.stop()
-        store_record(self.context, self.context.own_index, own_entry)
+        self.records.store_record(self.context.own_index, own_entry)
         self._announce_entry(own_entry.certificate)
 
     def _announce_entry(self, certificate: EntryCertificate) -> None:

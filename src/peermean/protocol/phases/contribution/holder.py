@@ -23,13 +23,12 @@ from peermean.protocol.core.certificates import (
 from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.dealing.entries import get_disclosed_seeds, verify_entry
 from peermean.protocol.dealing.records import (
+    DealingStore,
     HeldDealing,
     HeldMasks,
     SignedEntry,
-    load_record,
-    store_record,
 )
-from peermean.protocol.dealing.scheme import PublicDealing, Scheme
+from peermean.protocol.dealing.scheme import PublicDealing
 from peermean.protocol.dealing.structures import EntryRequest
 from peermean.protocol.manifest.model import get_lane_mask_candidates
 from peermean.protocol.phases.contribution.directory import CertificateDirectory
@@ -46,9 +45,10 @@ _payloads_decoder = msgspec.msgpack.Decoder(tuple[bytes, ...])
 
 
 class Holder(Step):
-    def __init__(self, context: Context, scheme: Scheme, directory: CertificateDirectory) -> None:
+    def __init__(self, context: Context, records: DealingStore, directory: CertificateDirectory) -> None:
         super().__init__(context)
-        self.scheme = scheme
+        self.records = records
+        self.scheme = records.scheme
         self.complaints: dict[int, Receipt] = {}
         self._directory = directory
         self._answered_dealers: set[int] = set()
@@ -85,7 +85,7 @@ class Holder(Step):
         require_neighbor(context, sender)
         if sender in self._answered_dealers or sender in self.complaints:
             return
-        held = load_record(context, sender, HeldDealing)
+        held = self.records.load_record(sender, HeldDealing)
         if held is None:
             with self._complain_on_violation(sender, "dealing"):
                 held = self._store_dealing(sender, message)
@@ -101,24 +101,24 @@ class Holder(Step):
         payloads = decode_peer_data(plaintext, _payloads_decoder, "shares")
         self.verify_dealing(dealing, payloads, message.lane_table)
         held = HeldDealing(message.header, dealing.digests, payloads[0])
-        store_record(self.context, dealer, held)
-        store_record(self.context, dealer, HeldMasks(payloads[1:], message.lane_table))
+        self.records.store_record(dealer, held)
+        self.records.store_record(dealer, HeldMasks(payloads[1:], message.lane_table))
         return held
 
     def _handle_entry_request(self, sender: int, message: EntryRequest) -> None:
         require_neighbor(self.context, sender)
         if self._is_stopped or sender in self._answered_entrants or sender in self.complaints:
             return
-        signed_entry = load_record(self.context, sender, SignedEntry)
+        signed_entry = self.records.load_record(sender, SignedEntry)
         if signed_entry is None:
-            held = load_record(self.context, sender, HeldDealing)
+            held = self.records.load_record(sender, HeldDealing)
             if held is None:
                 self._early_requests[sender] = message
                 return
             dealing = PublicDealing(self.scheme, sender, held.header, held.digests)
             with self._complain_on_violation(sender, "entry"):
                 signed_entry = self.verify_request(dealing, message)
-            store_record(self.context, sender, signed_entry)
+            self.records.store_record(sender, signed_entry)
         self._answered_entrants.add(sender)
         self._sign_when_durable(sender, EntryReceipt, signed_entry.statement)
 

@@ -2,7 +2,7 @@
 
 from peermean.protocol.core.certificates import DealingCertificate, EntryCertificate, Receipt
 from peermean.protocol.core.step import Callback, Context, Step
-from peermean.protocol.dealing.scheme import get_scheme
+from peermean.protocol.dealing.records import DealingStore
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.directory import CertificateDirectory
 from peermean.protocol.phases.contribution.holder import Holder
@@ -16,11 +16,11 @@ class Contribution:
     holder_class: type[Holder] = Holder
 
     def __init__(self, context: Context, on_report: Callback) -> None:
-        scheme = get_scheme(context)
+        self.records = DealingStore(context)
         self._own_index = context.own_index
         self._directory = CertificateDirectory(context)
-        self.dealer = self.dealer_class(context, scheme, self._directory, on_report)
-        self.holder = self.holder_class(context, scheme, self._directory)
+        self.dealer = self.dealer_class(context, self.records, self._directory, on_report)
+        self.holder = self.holder_class(context, self.records, self._directory)
         self.steps: tuple[Step, ...] = (self.dealer, self.holder)
 
     def start(self, submission: Submission | None) -> None:

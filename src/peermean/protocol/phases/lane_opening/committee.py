@@ -13,14 +13,19 @@ from peermean.protocol.core.step import Context, ProtocolViolationError
 from peermean.protocol.core.timeouts import ATTESTATION_TIMEOUT_TICKS, ISSUER_TIMEOUT_TICKS, TURN_TICKS
 from peermean.protocol.dealing.builder import derive_seeds
 from peermean.protocol.dealing.lane_masks import GroupMask
-from peermean.protocol.dealing.records import HeldDealing, HeldMasks, OwnDealing, load_record
-from peermean.protocol.dealing.scheme import PublicDealing, Scheme
+from peermean.protocol.dealing.records import DealingStore, HeldDealing, HeldMasks, OwnDealing
+from peermean.protocol.dealing.scheme import PublicDealing
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.contribution.receipts import ReceiptCollector
 from peermean.protocol.phases.contribution.rounds import is_responsive
 from peermean.protocol.phases.lane_opening.evidence import compute_opening_statement
 from peermean.protocol.phases.lane_opening.group_shares import GroupAssembler
-from peermean.protocol.phases.opening.messages import GroupOpening, GroupShare, LaneAttestation, LaneShare
+from peermean.protocol.phases.lane_opening.messages import (
+    GroupOpening,
+    GroupShare,
+    LaneAttestation,
+    LaneShare,
+)
 
 
 class CommitteeMember:
@@ -29,7 +34,7 @@ class CommitteeMember:
     def __init__(
         self,
         context: Context,
-        scheme: Scheme,
+        records: DealingStore,
         manifest: Manifest,
         issuer: int,
         stage: int,
@@ -37,7 +42,8 @@ class CommitteeMember:
         on_release: Callable[[GroupOpening], None],
     ) -> None:
         self._context = context
-        self._scheme = scheme
+        self.records = records
+        self._scheme = records.scheme
         self._manifest = manifest
         self._issuer = issuer
         self._stage = stage
@@ -92,16 +98,15 @@ class CommitteeMember:
             self._collector.add_signature(signer, signature)
 
     def _load_dealing(self) -> None:
-        context = self._context
         if self._is_issuer:
-            own = load_record(context, self._issuer, OwnDealing)
+            own = self.records.load_record(self._issuer, OwnDealing)
             if own is None:
                 return
             header, digests, lane_table = own.header, own.digests, own.lane_table
             self._payload = derive_seeds(own.master_seed, self._scheme.lane_item)[0]
         else:
-            held = load_record(context, self._issuer, HeldDealing)
-            masks = load_record(context, self._issuer, HeldMasks)
+            held = self.records.load_record(self._issuer, HeldDealing)
+            masks = self.records.load_record(self._issuer, HeldMasks)
             if held is None or masks is None:
                 return
             header, digests, lane_table = held.header, held.digests, masks.lane_table

@@ -12,7 +12,7 @@ from peermean.protocol.dealing.lane_masks import GroupMask, get_group_positions
 from peermean.protocol.dealing.scheme import PublicDealing, Scheme
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.lane_opening.group_shares import GroupAssembler
-from peermean.protocol.phases.opening.messages import GroupOpening, LaneEvidence
+from peermean.protocol.phases.lane_opening.messages import GroupOpening, LaneEvidence
 from peermean.statistics.layout import Layout
 
 

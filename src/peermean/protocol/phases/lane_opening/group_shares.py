@@ -25,7 +25,7 @@ from peermean.protocol.dealing.lane_masks import (
     derive_salts,
 )
 from peermean.protocol.dealing.scheme import PublicDealing
-from peermean.protocol.phases.opening.messages import GroupProof, GroupShare
+from peermean.protocol.phases.lane_opening.messages import GroupProof, GroupShare
 
 
 class GroupAssembler:

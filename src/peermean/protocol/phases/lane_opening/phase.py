@@ -11,12 +11,12 @@ from functools import partial
 from peermean.crypto.field import FieldVector
 from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import DELAY_REPORT_TICKS
-from peermean.protocol.dealing.scheme import get_scheme
+from peermean.protocol.dealing.records import DealingStore
 from peermean.protocol.delivery.backlog import Backlog, require_neighborhood
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.lane_opening.committee import CommitteeMember
 from peermean.protocol.phases.lane_opening.evidence import LaneProgress, verify_group_opening
-from peermean.protocol.phases.opening.messages import (
+from peermean.protocol.phases.lane_opening.messages import (
     GroupOpening,
     LaneAttestation,
     LaneEvidence,
@@ -33,10 +33,13 @@ class LaneOpening(Step):
     _manifest: Manifest
     _progress: LaneProgress
 
-    def __init__(self, context: Context, on_complete: Callable[[LaneEvidence], None]) -> None:
+    def __init__(
+        self, context: Context, records: DealingStore, on_complete: Callable[[LaneEvidence], None]
+    ) -> None:
         super().__init__(context)
         self._on_complete = on_complete
-        self._scheme = get_scheme(context)
+        self.records = records
+        self._scheme = records.scheme
         self._backlog = Backlog(context)
         self._stage = -1
         self._overdue_stage: int | None = None
@@ -80,7 +83,7 @@ class LaneOpening(Step):
             if issuer == context.own_index or issuer in context.neighbors:
                 on_release = partial(self._release_opening, issuer, stage)
                 self._committees[issuer] = self.committee_class(
-                    context, self._scheme, self._manifest, issuer, stage, progress.groups, on_release
+                    context, self.records, self._manifest, issuer, stage, progress.groups, on_release
                 )
                 self._committees[issuer].start()
                 if issuer in self._replaced_issuers:

@@ -1,1 +1,1 @@
-"""Laplacian consensus on the opened values, with a neighbor filter, recomputation and blame."""
+"""Laplacian consensus on the opened values, with a neighbor filter and recomputation."""

@@ -1,4 +1,4 @@
-"""Messages of mixing and blame. Tags 70 to 89."""
+"""Wire format of mixing."""
 
 from typing import Annotated
 
@@ -41,44 +41,4 @@ class StallReply(Message, tag=73, frozen=True):
     round_index: int
 
 
-class Trace(Message, tag=80, frozen=True):
-    """An auditor's copy of every dealer's value at `positions`, where its mixing result was wrong."""
-
-    auditor: int
-    positions: tuple[int, ...]
-    columns: bytes
-    """A field vector with one row per member and one column per position."""
-    signature: bytes
-
-
-class StateOrigin(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """Names a received state and the member that sent it."""
-
-    round_index: int
-    vertex: int
-    source: int
-
-
-class Accusation(Message, tag=81, frozen=True):
-    """The first wrong states that the sender received, at the positions of the collector's trace."""
-
-    wrong_states: tuple[StateOrigin, ...]
-
-
-class Verdict(Message, tag=82, frozen=True):
-    """The parties to the root disputes that an auditor found. Some of them may be honest."""
-
-    auditor: int
-    suspects: tuple[int, ...]
-    signature: bytes
-
-
-MESSAGE_TYPES: tuple[type[Message], ...] = (
-    MixingState,
-    StreamRequest,
-    StallQuery,
-    StallReply,
-    Trace,
-    Accusation,
-    Verdict,
-)
+MESSAGE_TYPES: tuple[type[Message], ...] = (MixingState, StreamRequest, StallQuery, StallReply)

@@ -15,8 +15,7 @@ from peermean.crypto.field import FieldVector
 from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import DEALER_TIMEOUT_TICKS, HOLDER_TIMEOUT_TICKS
 from peermean.protocol.dealing.items import INPUT_ITEM, SHARE_THRESHOLD
-from peermean.protocol.dealing.records import release_records
-from peermean.protocol.dealing.scheme import get_scheme
+from peermean.protocol.dealing.records import DealingStore
 from peermean.protocol.delivery.backlog import Backlog, require_neighborhood
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.contribution.rounds import is_responsive
@@ -45,10 +44,11 @@ class Opening(Step):
     _manifest: Manifest
     _stored: StoredShares
 
-    def __init__(self, context: Context, on_value: Callable[[int], None]) -> None:
+    def __init__(self, context: Context, records: DealingStore, on_value: Callable[[int], None]) -> None:
         super().__init__(context)
         self._on_value = on_value
-        self._scheme = get_scheme(context)
+        self.records = records
+        self._scheme = records.scheme
         self._backlog: Backlog | None = Backlog(context)
         self._values: dict[int, FieldVector] = {}
         self._assemblers: dict[int, VertexAssembler] = {}
@@ -61,7 +61,7 @@ class Opening(Step):
 
     def start(self, manifest: Manifest) -> None:
         self._manifest = manifest
-        self._stored = StoredShares(self.context, self._scheme, manifest)
+        self._stored = StoredShares(self.context, self.records, manifest)
         if manifest.dealer_mask[self.context.own_index]:
             for receivers, opening in self._stored.create_openings():
                 self.send_shares(receivers, opening)
@@ -109,7 +109,7 @@ class Opening(Step):
         for vertex in (self.context.own_index, *self.context.neighbors):
             self._assemblers[vertex] = VertexAssembler(self._scheme, self._manifest, vertex)
             self._add_stored_shares(vertex, include_masks=vertex == self.context.own_index)
-        release_records(self.context)
+        self.records.release_records()
         backlog, self._backlog = self._backlog, None
         if backlog is not None:
             backlog.replay_messages(self.get_handlers())

@@ -9,22 +9,23 @@ from peermean.protocol.core.step import Context
 from peermean.protocol.dealing.builder import derive_seeds
 from peermean.protocol.dealing.items import INPUT_ITEM, get_basis_points
 from peermean.protocol.dealing.records import (
+    DealingStore,
     HeldDealing,
     HeldMasks,
     OwnDealing,
     SignedEntry,
-    load_record,
 )
-from peermean.protocol.dealing.scheme import PublicDealing, Scheme
+from peermean.protocol.dealing.scheme import PublicDealing
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.opening.assembler import list_opened_items
 from peermean.protocol.phases.opening.messages import DealingShares, Share, VertexShares
 
 
 class StoredShares:
-    def __init__(self, context: Context, scheme: Scheme, manifest: Manifest) -> None:
+    def __init__(self, context: Context, records: DealingStore, manifest: Manifest) -> None:
         self._context = context
-        self._scheme = scheme
+        self.records = records
+        self._scheme = records.scheme
         self._manifest = manifest
 
     def load_dealing(self, vertex: int) -> PublicDealing | None:
@@ -41,14 +42,14 @@ class StoredShares:
             return ()
         if isinstance(record, OwnDealing):
             return tuple(self._list_basis_shares(record, item)[0] for item in items)
-        masks = load_record(self._context, vertex, HeldMasks) if set(items) - {INPUT_ITEM} else None
+        masks = self.records.load_record(vertex, HeldMasks) if set(items) - {INPUT_ITEM} else None
         payloads = (record.input_payload, *(() if masks is None else masks.payloads))
         point = self._scheme.get_point(vertex, self._context.own_index)
         return tuple(Share(item, point, payloads[item]) for item in items if item < len(payloads))
 
     def load_disclosed_seeds(self, vertex: int) -> tuple[bytes, ...]:
         has_entry = self._manifest.entry_mask[vertex]
-        signed_entry = load_record(self._context, vertex, SignedEntry) if has_entry else None
+        signed_entry = self.records.load_record(vertex, SignedEntry) if has_entry else None
         return () if signed_entry is None else signed_entry.disclosed_seeds
 
     def create_response(self, vertex: int) -> VertexShares:
@@ -67,7 +68,7 @@ class StoredShares:
         """
         own_index, neighbors = self._context.own_index, self._context.neighbors
         response = self.create_response(own_index)
-        own = load_record(self._context, own_index, OwnDealing)
+        own = self.records.load_record(own_index, OwnDealing)
         if own is None or not response.dealings:
             return [(neighbors, response)]
 
@@ -85,8 +86,8 @@ class StoredShares:
 
     def _load_record(self, vertex: int) -> OwnDealing | HeldDealing | None:
         if vertex == self._context.own_index:
-            return load_record(self._context, vertex, OwnDealing)
-        return load_record(self._context, vertex, HeldDealing)
+            return self.records.load_record(vertex, OwnDealing)
+        return self.records.load_record(vertex, HeldDealing)
 
     def _list_basis_shares(self, own: OwnDealing, item: int) -> list[Share]:
         payloads = derive_seeds(own.master_seed, item)

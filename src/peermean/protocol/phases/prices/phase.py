@@ -8,8 +8,10 @@ it.
 from collections.abc import Callable
 
 from peermean.crypto.field import FieldVector
+from peermean.protocol.consensus.decision import Decision
+from peermean.protocol.consensus.replica import Consensus
+from peermean.protocol.consensus.subject import Subject
 from peermean.protocol.core.step import Callback, Context, ProtocolViolationError
-from peermean.protocol.phases.agreement import Consensus, Decision, Subject
 from peermean.statistics.spec import BooleanArray
 
 PRICES_ROLE = "prices"
