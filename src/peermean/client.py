@@ -146,10 +146,14 @@ class Client:
         return self.submit_input(session_id, tabulate_curves(self.get_spec(session_id), curves), allow_repeat)
 
     def preview_file(
-        self, session_id: str, file: FileSource, options: ReadOptions = DEFAULT_OPTIONS
+        self,
+        session_id: str,
+        file: FileSource,
+        options: ReadOptions = DEFAULT_OPTIONS,
+        allow_repeat: bool = False,
     ) -> SubmissionPreview:
-        """Return what `submit_file` would submit, without submitting it."""
-        query = msgspec.to_builtins(options)
+        """Return what `submit_file` would submit, or raise what it would raise. Nothing is stored."""
+        query = msgspec.to_builtins(options) | {"allow_repeat": allow_repeat}
         body = self._request_bytes(
             "POST", f"/v1/sessions/{session_id}/preview", _read_source(file), query=query
         )

@@ -59,7 +59,8 @@ def test_unknown_format_is_rejected():
 def test_filled_csv_template_is_a_valid_submission():
     template = export_template(SPEC, "csv")
     assert template.decode("utf-8-sig").splitlines()[:2] == ["lane,cost,min,max", "00123,,400.00,6000.50"]
-    assert not read_submission(template, SPEC).present.any()
+    with pytest.raises(InvalidInputError, match="no cost for any lane"):
+        read_submission(template, SPEC)
     assert read_submission(template.replace(b",,", b",500,"), SPEC).costs.tolist() == [50000] * 4
 
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from peermean.errors import InvalidInputError, LimitExceededError
 from peermean.files.options import ReadOptions, get_option_descriptions, parse_read_options
 from peermean.files.plain import read_plain_submission
-from peermean.files.submissions import describe_submission, preview_submission, read_submission
+from peermean.files.submissions import build_preview, describe_submission, parse_file, read_submission
 from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.spec import Objective, SessionSpec
 
@@ -53,8 +53,18 @@ def test_spreadsheet_variants_give_the_same_costs(text):
     assert read_costs(text) == EXPECTED_COSTS
 
 
-def test_header_without_rows_serves_no_lane():
-    assert read_costs("lane,cost\n") == {}
+@pytest.mark.parametrize(
+    "text",
+    [
+        "lane,cost\n",
+        "lane,cost,min,max\nCHI-ATL,,400,6000\nDAL-LAX,,400,6000\n",
+        "lane,cost\nNYC-BOS,900\n",
+        "lane,cost\nCHI-ATL,N/A\nTotal,0\n",
+    ],
+)
+def test_file_without_any_cost_is_rejected(text):
+    with pytest.raises(InvalidInputError, match="no cost for any lane"):
+        read_costs(text, unknown_lanes="skip")
 
 
 @pytest.mark.parametrize(
@@ -84,7 +94,8 @@ def test_error_names_row_lane_and_value(row, message):
         (b"", "the file is empty"),
         (b"lane;rate\nCHI-ATL;900\n", "no header row has the column 'cost'; row 1 has 'lane', 'rate'"),
         (b"lane,cost,Cost\nCHI-ATL,900,901\n", "the header has column 'cost' more than once"),
-        ("lane,cost\n".encode("utf-16"), "set encoding"),
+        (b"lane,cost\n\x81\x8d,900\n\x90", "set encoding"),
+        (b"\xd0\xcf\x11\xe0", "xls or password-protected"),
         (b"PK\x03\x04 truncated", "not a readable xlsx workbook"),
     ],
 )
@@ -146,7 +157,9 @@ EXPORT_OPTIONS = ReadOptions(
     ],
 )
 def test_column_mapping_and_duplicate_rules(rule, cost, volume):
-    preview = preview_submission(EXPORT, WEIGHTED_SPEC, replace(EXPORT_OPTIONS, duplicates=rule))
+    preview = build_preview(
+        WEIGHTED_SPEC, parse_file(EXPORT, WEIGHTED_SPEC, replace(EXPORT_OPTIONS, duplicates=rule))
+    )
     assert [(lane.lane, lane.cost, lane.volume) for lane in preview.lanes] == [("CHI-ATL", cost, volume)]
     assert (preview.row_count, preview.skipped_row_count, preview.merged_row_count) == (5, 1, 3)
 
@@ -233,7 +246,7 @@ def test_curve_session_reads_points_and_previews_the_minimizer():
     spec = replace(SPEC, objective=Objective("curve", max_slope=10))
     data = b"lane,price,cost\nCHI-ATL,500,900\nCHI-ATL,1500,100\nCHI-ATL,3000,700\n"
     assert read_costs(data, spec) == {"CHI-ATL": 1500}
-    preview = preview_submission(data, spec)
+    preview = build_preview(spec, parse_file(data, spec))
     assert (preview.row_count, preview.lanes[0].cost) == (3, 1500)
 
 

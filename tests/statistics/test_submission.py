@@ -3,7 +3,7 @@ import numpy as np
 import pytest
 
 from peermean.errors import InvalidInputError
-from peermean.files.curves import read_curve_submission
+from peermean.files.submissions import read_submission
 from peermean.statistics.curves import tabulate_curves
 from peermean.statistics.differencing import RepeatFilter, is_repeat, summarize_submission
 from peermean.statistics.spec import Objective
@@ -66,7 +66,7 @@ def test_points_and_functions_give_the_same_slopes():
 
 
 def test_a_curve_file_has_a_row_per_point():
-    submission = read_curve_submission(b"lane,price,cost\nL1,40,20\nL1,50,0\nL1,60,30\n", CURVE_SPEC)
+    submission = read_submission(b"lane,price,cost\nL1,40,20\nL1,50,0\nL1,60,30\n", CURVE_SPEC)
     assert submission == tabulate_curves(CURVE_SPEC, {"L1": [(40, 20), (50, 0), (60, 30)]})
 
 

@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Meta
 
 from peermean import errors
-from peermean.files.previews import SubmittedLane
+from peermean.files.previews import ReadReport, SubmittedLane
 from peermean.protocol.status import SessionStatus
 
 MAX_WAIT_SECONDS = 300.0
@@ -49,8 +49,8 @@ class SessionList(msgspec.Struct, frozen=True):
     sessions: list[SessionInfo]
 
 
-class SubmissionReceipt(msgspec.Struct, frozen=True):
-    """Confirms that a submission of `lane_count` served lanes is on stable storage."""
+class SubmissionReceipt(ReadReport, frozen=True):
+    """Confirms that a submission of `lane_count` served lanes is on stable storage, and reports its rows."""
 
     id: str
     lane_count: int

@@ -23,8 +23,8 @@ from peermean.cli.common import (
 from peermean.cli.progress import describe_state, watch_session
 from peermean.client import Client, check_not_refused, read_file
 from peermean.errors import InvalidInputError, NotFoundError
-from peermean.files.options import ReadOptions, get_option_descriptions, parse_read_options
-from peermean.files.previews import SubmissionPreview
+from peermean.files.options import ReadOptions, get_option_descriptions, parse_option_pairs
+from peermean.files.previews import ReadReport, SubmissionPreview
 
 SESSION_ID_LENGTH = 64
 SHORT_ID_LENGTH = 12
@@ -55,12 +55,14 @@ def _add_read_options(command: Callable[..., None]) -> Callable[..., None]:
 
     @functools.wraps(command, assigned=("__name__", "__doc__"))
     def run_command(**arguments: Any) -> None:
-        options = parse_read_options({name: arguments.pop(name) for name in descriptions})
-        command(**arguments, options=options)
+        pairs = [(name, value) for name in descriptions for value in arguments.pop(name) or ()]
+        command(**arguments, options=parse_option_pairs(pairs))
 
     parameters = [value for name, value in inspect.signature(command).parameters.items() if name != "options"]
     for name, description in descriptions.items():
-        annotation = Annotated[str | None, typer.Option(help=description, rich_help_panel="Reading the file")]
+        annotation = Annotated[
+            list[str] | None, typer.Option(help=description, rich_help_panel="Reading the file")
+        ]
         parameters.append(
             inspect.Parameter(name, inspect.Parameter.KEYWORD_ONLY, default=None, annotation=annotation)
         )
@@ -142,7 +144,8 @@ def submit_file(
     with Client.from_config(config_file) as client:
         session_id = resolve_session_id(client, session)
         if is_dry_run:
-            (print_json if as_json else _print_preview)(client.preview_file(session_id, file, options))
+            preview = client.preview_file(session_id, file, options, allow_repeat)
+            (print_json if as_json else _print_preview)(preview)
             return
         receipt = client.submit_file(session_id, file, options, allow_repeat)
     if as_json:
@@ -151,6 +154,7 @@ def submit_file(
         print(
             f"Submitted {_format_count(receipt.lane_count, 'lane')} to session {session_id[:SHORT_ID_LENGTH]}"
         )
+        _print_report(receipt)
 
 
 @app.command("close")
@@ -213,3 +217,34 @@ def _print_preview(preview: SubmissionPreview) -> None:
         f"({preview.skipped_row_count} skipped, {preview.merged_row_count} merged, "
         f"{preview.rounded_value_count} rounded). Nothing was submitted."
     )
+    _print_report(preview)
+
+
+def _print_report(report: ReadReport) -> None:
+    """Print what the owner should check: saved options, and every row that does not count as it stands."""
+    lines = []
+    if report.saved_options:
+        lines.append(f"Used the topic's saved options: {msgspec.json.encode(report.saved_options).decode()}")
+    if report.filtered_row_count:
+        lines.append(f"Left out {_format_count(report.filtered_row_count, 'row')} by filter or date.")
+    if report.empty_row_count:
+        lines.append(f"Left out {_format_count(report.empty_row_count, 'row')} with an empty cost.")
+    skipped = [f"row {item.row} ({item.text}): {item.reason}" for item in report.skipped_rows]
+    lines += _format_list(
+        f"Skipped {_format_count(report.skipped_row_count, 'row')}", skipped, report.skipped_row_count
+    )
+    outliers = [
+        f"row {item.row}, lane {item.lane!r}: cost {item.cost:,.10g}, median {item.median:,.10g} "
+        f"({'counted' if item.is_counted else 'skipped'})"
+        for item in report.outliers
+    ]
+    lines += _format_list(
+        f"Check {_format_count(report.outlier_count, 'outlier')}", outliers, report.outlier_count
+    )
+    for line in lines:
+        print(escape_text(line.replace("\n", " ")))
+
+
+def _format_list(title: str, items: list[str], total_count: int) -> list[str]:
+    remainder = [f"and {total_count - len(items):,} more"] if total_count > len(items) else []
+    return [f"{title}:", *(f"  {item}" for item in items + remainder)] if items else []

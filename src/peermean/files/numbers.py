@@ -12,11 +12,14 @@ from collections.abc import Iterable
 from decimal import Decimal
 from functools import cached_property
 
+from peermean.files.cells import Cell, Number
+from peermean.files.currencies import CurrencyChecker, CurrencyError, find_currency_code
 from peermean.files.options import DecimalSeparator
 
 MAX_CELL_LENGTH = 64
 
-_CURRENCY = r"[A-Z]{0,2}\$|[€£¥₹]|USD|EUR|GBP|CAD|AUD|MXN|BRL|CHF|JPY|CNY|INR|PLN|CZK|SEK|NOK|DKK"
+# A candidate, which `find_currency_code` confirms.
+_CURRENCY = r"[^\d\s.,()+\u2212-][^\d\s,()+\u2212-]{0,4}"
 _SIGN = r"[-+\u2212]"
 _SPACE_OR_APOSTROPHE = r" \u00a0\u2009\u202f'\u2019"
 _DECORATED_NUMBER = re.compile(
@@ -26,6 +29,12 @@ _DECORATED_NUMBER = re.compile(
 )
 # Exactly three decimals are excluded because they may be a digit group.
 _PLAIN_NUMBER = re.compile(r"[0-9]{1,18}(\.[0-9]{1,2})?")
+_PLACEHOLDER = re.compile(
+    rf"(?P<prefix>{_CURRENCY})?\s*[-\u2010-\u2015\u2212]{{1,3}}\s*(?P<suffix>{_CURRENCY})?"
+    r"|#?n/a|n\.?a\.?|none|null|no (?:bid|quote|rate|service)|not served",
+    re.IGNORECASE,
+)
+_WHOLE_AMOUNT_SUFFIX = re.compile(r"(?<=[0-9][.,])[-\u2013]{1,2}(?![0-9])")
 _NON_DIGIT = re.compile(r"[^0-9]")
 
 
@@ -48,12 +57,33 @@ class NumberFormatError(ValueError):
     """The cell is not a number. The message continues a sentence whose subject is the cell."""
 
 
+def is_number(cell: Cell) -> bool:
+    return isinstance(cell, Number) or bool(_parse_readings(cell.strip())[0])
+
+
+def is_placeholder(cell: Cell) -> bool:
+    """Whether `cell` states that there is no amount, as `-`, `$-` and `N/A` do."""
+    if isinstance(cell, Number):
+        return cell.value == 0 and cell.format.shows_zero_as_dash
+    match = _PLACEHOLDER.fullmatch(cell) if len(cell) <= MAX_CELL_LENGTH else None
+    return match is not None and _has_valid_currency(match)
+
+
+def _has_valid_currency(match: re.Match[str]) -> bool:
+    """A cell may have both a sign and a code, as in `$950 CAD`."""
+    prefix, suffix = match.group("prefix", "suffix")
+    is_known = all(find_currency_code(mark) for mark in (prefix, suffix) if mark)
+    return is_known and (not prefix or not suffix or (prefix == "$" and suffix.isalpha()))
+
+
 def _parse_readings(text: str) -> tuple[dict[DecimalSeparator, Decimal], str | None]:
     """Return the value of `text` under each decimal separator that fits it, and its currency."""
     if text.startswith("(") and text.endswith(")"):
         text = "-" + text[1:-1]
-    match = _DECORATED_NUMBER.fullmatch(text) if len(text) <= MAX_CELL_LENGTH else None
-    if match is None:
+    if len(text) > MAX_CELL_LENGTH:
+        return {}, None
+    match = _DECORATED_NUMBER.fullmatch(_WHOLE_AMOUNT_SUFFIX.sub("00", text))
+    if match is None or not _has_valid_currency(match):
         return {}, None
     signs = [sign for sign in match.group("sign", "inner_sign", "parenthesis") if sign]
     if len(signs) > 1:
@@ -70,28 +100,36 @@ def _parse_readings(text: str) -> tuple[dict[DecimalSeparator, Decimal], str | N
     if match["prefix"] in ("$", "£") and "," in match["digits"] and len(readings) == 2:
         # "$1,234" is the whole-dollar currency format; no locale's format gives it three decimals.
         del readings[","]
-    return readings, match["prefix"] or match["suffix"]
+    return readings, match["suffix"] or match["prefix"]
 
 
 class NumberParser:
     """Parses the numeric cells of one file, which share a decimal separator and a currency."""
 
-    def __init__(self, cells: Iterable[str | Decimal], decimal_separator: DecimalSeparator | None) -> None:
+    def __init__(self, cells: Iterable[Cell], decimal_separator: DecimalSeparator | None) -> None:
         """`cells` is consumed only if a cell turns out to be ambiguous."""
         self._cells = cells
         self._decimal_separator = decimal_separator
-        self._currency: str | None = None
+        self._currency_checker = CurrencyChecker()
 
-    def parse_cell(self, cell: str | Decimal) -> Decimal:
-        if isinstance(cell, Decimal):
-            return cell
-        if self._decimal_separator != "," and _PLAIN_NUMBER.fullmatch(cell):
-            return Decimal(cell)
-        readings, currency = _parse_readings(cell)
-        if not readings:
-            raise NumberFormatError("is not a number")
-        self._check_currency(currency)
-        return self._select_reading(readings)
+    def parse_cell(self, cell: Cell, row_currency: str = "") -> Decimal:
+        """`row_currency` is the content of the row's currency column."""
+        if isinstance(cell, Number):
+            if cell.format.is_percentage:
+                raise NumberFormatError("is formatted as a percentage")
+            value, currency = cell.value, cell.format.currency
+        elif self._decimal_separator != "," and _PLAIN_NUMBER.fullmatch(cell):
+            value, currency = Decimal(cell), None
+        else:
+            readings, currency = _parse_readings(cell)
+            if not readings:
+                raise NumberFormatError("is not a number")
+            value = self._select_reading(readings)
+        try:
+            self._currency_checker.check_marks(currency, row_currency)
+        except CurrencyError as error:
+            raise NumberFormatError(str(error)) from None
+        return value
 
     def _select_reading(self, readings: dict[DecimalSeparator, Decimal]) -> Decimal:
         if self._decimal_separator is not None:
@@ -111,12 +149,6 @@ class NumberParser:
         """The separator that the file's unambiguous cells use, or None if they use neither or both."""
         separators: set[DecimalSeparator] = set()
         for cell in self._cells:
-            if isinstance(cell, str) and len(readings := _parse_readings(cell)[0]) == 1:
+            if isinstance(cell, str) and len(readings := _parse_readings(cell.strip())[0]) == 1:
                 separators.update(readings)
         return separators.pop() if len(separators) == 1 else None
-
-    def _check_currency(self, currency: str | None) -> None:
-        if self._currency is None:
-            self._currency = currency
-        elif currency not in (None, self._currency):
-            raise NumberFormatError(f"has currency {currency}, but an earlier row has {self._currency}")

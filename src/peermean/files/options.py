@@ -1,10 +1,11 @@
 """Options that map a member's file onto a session's catalog.
 
-Every option is a scalar, so that query parameters, command-line flags and configuration files share the
-same names.
+Every option is a string, or a list of strings for one that may be repeated, so that query parameters,
+command-line flags and configuration files share the same names.
 """
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
+from datetime import date
 from typing import Annotated, Literal, get_type_hints
 
 import msgspec
@@ -14,24 +15,66 @@ from peermean.errors import InvalidInputError
 
 DuplicateRule = Literal["error", "mean", "weighted-mean", "min", "max", "first", "last"]
 DecimalSeparator = Literal[".", ","]
+DateOrder = Literal["mdy", "dmy"]
+Repeatable = str | tuple[str, ...] | None
+
+REPEATABLE_OPTIONS = ("origin_column", "destination_column", "filter_column", "filter_value")
+_DEFAULT_LANE_COLUMNS = (
+    (("origin city", "origin state"), ("destination city", "destination state")),
+    (("origin city", "origin state"), ("dest city", "dest state")),
+    (("origin",), ("destination",)),
+    (("origin",), ("dest",)),
+    (("from",), ("to",)),
+)
 
 
 class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     lane_column: Annotated[str, Meta(description="Column with the lane name.")] = "lane"
     origin_column: Annotated[
-        str | None, Meta(description="Column with the origin; with destination_column, replaces lane_column.")
+        Repeatable,
+        Meta(
+            description="Column with the origin, in place of lane_column. Repeat it to join city and state."
+        ),
     ] = None
-    destination_column: Annotated[str | None, Meta(description="Column with the destination.")] = None
+    destination_column: Annotated[
+        Repeatable, Meta(description="Column with the destination. Repeat it to join city and state.")
+    ] = None
     lane_separator: Annotated[
         str, Meta(description="Text between origin and destination in the catalog's lane names.")
     ] = "-"
     cost_column: Annotated[str, Meta(description="Column with the cost.")] = "cost"
     volume_column: Annotated[str, Meta(description="Column with the volume.")] = "volume"
+    volume_source: Annotated[
+        Literal["column", "rows"],
+        Meta(description="With rows, each row is one load: a lane's volume is its number of rows."),
+    ] = "column"
     filter_column: Annotated[
-        str | None, Meta(description="Read only the rows in which this column equals filter_value.")
+        Repeatable,
+        Meta(description="Read only the rows in which this column equals filter_value. May be repeated."),
     ] = None
-    filter_value: Annotated[str | None, Meta(description="Value that filter_column must have.")] = None
+    filter_value: Annotated[
+        Repeatable, Meta(description="Value that filter_column must have; one for each filter_column.")
+    ] = None
+    date_column: Annotated[
+        str | None, Meta(description="Read only the rows whose date in this column is in the date range.")
+    ] = None
+    date_from: Annotated[
+        str | None,
+        Meta(description="First day, as YYYY-MM-DD. Without a range, the session's period applies."),
+    ] = None
+    date_to: Annotated[str | None, Meta(description="Last day, as YYYY-MM-DD.")] = None
+    date_order: Annotated[
+        DateOrder | None, Meta(description="Order in dates such as 01/02/2027; by default inferred.")
+    ] = None
     duplicates: Annotated[DuplicateRule, Meta(description="Rule for several rows on one lane.")] = "error"
+    outliers: Annotated[
+        Literal["error", "skip", "keep"],
+        Meta(description="Rule for a row whose cost is far from those of the lane's other rows."),
+    ] = "error"
+    total_rows: Annotated[
+        Literal["skip", "keep"],
+        Meta(description="Rule for total and subtotal rows that name a catalog lane."),
+    ] = "skip"
     unknown_lanes: Annotated[
         Literal["error", "skip"], Meta(description="Rule for rows whose lane is not in the catalog.")
     ] = "error"
@@ -44,39 +87,84 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     delimiter: Annotated[
         str | None, Meta(description="Field delimiter; by default comma, semicolon, tab or vertical bar.")
     ] = None
-    encoding: Annotated[str, Meta(description="Text encoding, such as cp1252 or utf-16.")] = "utf-8-sig"
+    encoding: Annotated[
+        str | None, Meta(description="Text encoding; by default UTF-8, UTF-16 or Windows-1252.")
+    ] = None
     sheet: Annotated[
         str | None, Meta(description="Worksheet of an xlsx file; by default the only one with the columns.")
     ] = None
+    saved_options: Annotated[
+        Literal["use", "ignore"],
+        Meta(description="Whether the options of the topic's last submission apply."),
+    ] = "use"
 
     def __post_init__(self) -> None:
-        if (self.origin_column is None) != (self.destination_column is None):
+        if bool(self.origin_column) != bool(self.destination_column):
             raise InvalidInputError("origin_column and destination_column must be set together")
-        if (self.filter_column is None) != (self.filter_value is None):
-            raise InvalidInputError("filter_column and filter_value must be set together")
+        if len(_to_tuple(self.filter_column)) != len(_to_tuple(self.filter_value)):
+            raise InvalidInputError("filter_column and filter_value must be set together, and equally often")
+        first_date, last_date = self.date_range
+        if first_date > last_date:
+            raise InvalidInputError(f"date_from {self.date_from} is after date_to {self.date_to}")
         if self.delimiter is not None and (len(self.delimiter) != 1 or self.delimiter in '"\r\n'):
             raise InvalidInputError(
                 f"delimiter must be one character other than a quote or line break, not {self.delimiter!r}"
             )
 
     @property
-    def lane_columns(self) -> tuple[str, ...]:
-        """The columns whose cells, joined by `lane_separator`, form the lane name."""
-        if self.origin_column is None or self.destination_column is None:
-            return (self.lane_column,)
-        return (self.origin_column, self.destination_column)
+    def lane_layouts(self) -> list[tuple[tuple[str, ...], ...]]:
+        """The accepted ways to name a lane, in order of preference. Each lists the columns of each end."""
+        if self.origin_column:
+            return [(_to_tuple(self.origin_column), _to_tuple(self.destination_column))]
+        return [((self.lane_column,),), *(_DEFAULT_LANE_COLUMNS if self.lane_column == "lane" else ())]
+
+    @property
+    def filters(self) -> list[tuple[str, str]]:
+        return list(zip(_to_tuple(self.filter_column), _to_tuple(self.filter_value), strict=True))
+
+    @property
+    def date_range(self) -> tuple[date, date]:
+        return _parse_date("date_from", self.date_from, date.min), _parse_date(
+            "date_to", self.date_to, date.max
+        )
+
+
+def _to_tuple(value: Repeatable) -> tuple[str, ...]:
+    return (value,) if isinstance(value, str) else tuple(value or ())
+
+
+def _parse_date(name: str, text: str | None, default: date) -> date:
+    try:
+        return default if text is None else date.fromisoformat(text)
+    except ValueError:
+        raise InvalidInputError(f"{name} {text!r} is not a date of the form YYYY-MM-DD") from None
 
 
 DEFAULT_OPTIONS = ReadOptions()
 
 
 def parse_read_options(parameters: Mapping[str, object]) -> ReadOptions:
-    """Build options from query parameters or flags. A value of None selects the default."""
+    """Build options from values by name. A value of None selects the default."""
     specified = {name: value for name, value in parameters.items() if value is not None}
     try:
         return msgspec.convert(specified, ReadOptions)
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"invalid read option: {error}") from error
+
+
+def parse_option_pairs(pairs: Iterable[tuple[str, str]]) -> ReadOptions:
+    """Build options from query parameters or flags. A second value never replaces the first."""
+    values: dict[str, list[str]] = {}
+    for name, value in pairs:
+        values.setdefault(name, []).append(value)
+        if value != values[name][0] and name not in REPEATABLE_OPTIONS:
+            raise InvalidInputError(f"{name} is set twice, to {values[name][0]!r} and {value!r}")
+    return parse_read_options(
+        {
+            name: items if len(items) > 1 and name in REPEATABLE_OPTIONS else items[0]
+            for name, items in values.items()
+        }
+    )
 
 
 def get_option_descriptions() -> dict[str, str]:

@@ -1,6 +1,10 @@
 """A submission as its owner sees it. Clients import this module, so it does not load numpy."""
 
+from typing import Any
+
 import msgspec
+
+MAX_LISTED_ROWS = 100
 
 
 class SubmittedLane(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -9,11 +13,45 @@ class SubmittedLane(msgspec.Struct, frozen=True, omit_defaults=True):
     volume: int | None = None
 
 
-class SubmissionPreview(msgspec.Struct, frozen=True):
-    """What a file would submit, and what the options did to its rows."""
+class SkippedRow(msgspec.Struct, frozen=True):
+    """`text` is the start of the row's content."""
 
-    row_count: int
-    skipped_row_count: int
-    merged_row_count: int
-    rounded_value_count: int
+    row: int
+    text: str
+    reason: str
+
+
+class Outlier(msgspec.Struct, frozen=True):
+    """A row whose `cost` is far from the `median` of the member's own rows on `lane`."""
+
+    row: int
+    lane: str
+    cost: float
+    median: float
+    is_counted: bool
+
+
+class ReadReport(msgspec.Struct, frozen=True, kw_only=True):
+    """What became of a file's rows. Each list holds at most 100 of the rows that its count covers.
+
+    `row_count` excludes the `filtered_row_count` rows outside the filters and the date range. It includes the
+    `empty_row_count` rows with an empty cost. `saved_options` are the options that came from the topic's last
+    submission.
+    """
+
+    row_count: int = 0
+    filtered_row_count: int = 0
+    empty_row_count: int = 0
+    skipped_row_count: int = 0
+    merged_row_count: int = 0
+    rounded_value_count: int = 0
+    outlier_count: int = 0
+    skipped_rows: list[SkippedRow] = []
+    outliers: list[Outlier] = []
+    saved_options: dict[str, Any] = {}
+
+
+class SubmissionPreview(ReadReport, frozen=True, kw_only=True):
+    """What a file would submit."""
+
     lanes: list[SubmittedLane]

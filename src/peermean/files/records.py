@@ -1,146 +1,297 @@
-"""Turns a file's rows into numeric records grouped by catalog lane, and collects the errors on the way."""
+"""Turns a table's rows into numeric records grouped by catalog lane. Every other row is accounted for."""
 
+import re
+from collections import defaultdict
 from collections.abc import Sequence
 from decimal import Decimal
-from functools import cached_property
+from typing import cast
 
-from peermean.errors import InvalidInputError
-from peermean.files.export import TEXT_PREFIX
-from peermean.files.numbers import NumberFormatError, NumberParser
+import msgspec
+
+from peermean.files import totals
+from peermean.files.alignment import AlignmentChecker, describe_misaligned_row
+from peermean.files.cells import Cell, Number, quote_cell
+from peermean.files.currencies import COMMON_CODES
+from peermean.files.dates import DateFormatError
+from peermean.files.filters import RowFilter, list_filter_columns
+from peermean.files.findings import Findings
+from peermean.files.lanes import LaneMatcher
+from peermean.files.numbers import NumberFormatError, NumberParser, is_number, is_placeholder
 from peermean.files.options import DecimalSeparator, ReadOptions
-from peermean.files.tables import Row, normalize_name, read_columns
-from peermean.files.workbooks import Cell
+from peermean.files.tables import normalize_column_name, open_table
 from peermean.statistics.spec import SessionSpec
 
-MAX_REPORTED_ERRORS = 20
-MAX_QUOTED_LENGTH = 80
+_CURRENCY_COLUMN = re.compile(
+    r"(?:.* )?(?:currency|curr?|ccy|währung|devise|moneda|waluta|valuta)(?: code| cd)?"
+)
+_NOTE = re.compile(
+    r"[*#]|.*:$|(?:notes?|source|report|created|generated|printed|exported|confidential|page [0-9])\b", re.I
+)
+_TOTAL_ROW = "a total row"
 
-Record = tuple[int, list[Decimal]]
-"""A row number, and that row's numbers in the order of the value columns."""
+
+class Record(msgspec.Struct, gc=False):
+    """A row's `cost` and its `quantity`, which is the volume or a curve's price.
+
+    `cost_decimals` and `quantity_decimals` are the decimals that a worksheet displays: 0 for a formula, whose
+    result may be rounded to any precision, and None for text. `empty_cell_count` and `label` mark totals.
+    """
+
+    row_number: int
+    cost: Decimal
+    quantity: Decimal
+    cost_decimals: int | None
+    quantity_decimals: int | None
+    empty_cell_count: int
+    label: str | None
 
 
 def describe_rows(records: Sequence[Record]) -> str:
-    numbers = ", ".join(str(row_number) for row_number, _ in records[:5])
+    numbers = ", ".join(str(record.row_number) for record in records[:5])
     if len(records) == 1:
         return f"row {numbers}"
     return f"rows {numbers}" + (f" and {len(records) - 5} more" if len(records) > 5 else "")
 
 
-def quote_cell(cell: Cell) -> str:
-    return repr(str(cell)[:MAX_QUOTED_LENGTH])
-
-
-class ErrorList:
-    """Collects the errors of a file, so that its owner can correct them together."""
-
-    def __init__(self) -> None:
-        self._messages: list[str] = []
-
-    def add_error(self, message: str) -> None:
-        self._messages.append(message)
-
-    def raise_errors(self) -> None:
-        if not self._messages:
-            return
-        lines = self._messages[:MAX_REPORTED_ERRORS]
-        if len(self._messages) > len(lines):
-            lines.append(f"and {len(self._messages) - len(lines):,} more errors")
-        raise InvalidInputError("\n".join(lines))
-
-
 class RecordReader:
-    """Reads the columns `value_columns`. A row whose first value is empty does not serve its lane."""
+    """Reads the cost column and `quantity_column`. Without one, every quantity is 1."""
 
     def __init__(
-        self, spec: SessionSpec, options: ReadOptions, value_columns: Sequence[str], errors: ErrorList
+        self, data: bytes, spec: SessionSpec, options: ReadOptions, quantity_column: str | None
     ) -> None:
+        self.findings = Findings()
         self._spec = spec
         self._options = options
-        self._value_columns = value_columns
-        self._errors = errors
-        self.row_count = 0
-        self.skipped_row_count = 0
-
-    def read_records(self, data: bytes) -> dict[int, list[Record]]:
-        """Return the records of each served lane, by catalog index, in file order."""
-        rows = self._read_rows(data)
-        self.row_count = len(rows)
-        value_count = len(self._value_columns)
-        lane_slice = slice(value_count, value_count + len(self._options.lane_columns))
-        value_cells = (cell for _, cells in rows for cell in cells[:value_count])
-        parser = NumberParser(value_cells, self._select_decimal_separator(data))
-        records: dict[int, list[Record]] = {}
-        for row_number, cells in rows:
-            if cells[0] == "":
-                continue
-            lane_index = self._resolve_lane(row_number, cells[lane_slice], cells[0])
-            if lane_index is None:
-                continue
-            values = self._parse_values(row_number, lane_index, parser, cells[:value_count])
-            if values is not None:
-                records.setdefault(lane_index, []).append((row_number, values))
-        return records
-
-    def _read_rows(self, data: bytes) -> list[Row]:
-        options = self._options
-        columns = [*self._value_columns, *options.lane_columns]
-        if options.filter_column is None or options.filter_value is None:
-            return read_columns(data, columns, options)
-        expected_value = normalize_name(options.filter_value)
-        rows = read_columns(data, [*columns, options.filter_column], options)
-        rows = [row for row in rows if normalize_name(str(row[1][-1])) == expected_value]
-        if not rows:
-            raise InvalidInputError(
-                f"no row has filter_value {options.filter_value!r} in column {options.filter_column!r}"
-            )
-        return rows
-
-    def _resolve_lane(self, row_number: int, lane_cells: list[Cell], first_value: Cell) -> int | None:
-        name = self._options.lane_separator.join(map(str, lane_cells))
-        index = self._spec.lane_indexes.get(name)
-        if index is None:
-            index = self._spec.lane_indexes.get(name.removeprefix(TEXT_PREFIX))
-        if index is None:
-            index = self._normalized_indexes.get(normalize_name(name))
-        if index is not None:
-            return index
-        if "" in lane_cells:
-            problem = f"{self._options.lane_columns[lane_cells.index('')]} is empty"
-        elif self._options.unknown_lanes == "skip":
-            self.skipped_row_count += 1
-            return None
-        else:
-            problem = "the lane is not in the session's catalog; correct it, or set unknown_lanes to skip"
-        self._errors.add_error(
-            f"row {row_number}, lane {quote_cell(name)}, "
-            f"{self._value_columns[0]} {quote_cell(first_value)}: {problem}"
+        value_columns = [options.cost_column, *([quantity_column] if quantity_column else [])]
+        layouts = {
+            (
+                *value_columns,
+                *(column for end in layout for column in end),
+                *list_filter_columns(options),
+            ): layout
+            for layout in options.lane_layouts
+        }
+        self.table = table = open_table(data, list(layouts), options)
+        part_counts = [len(end) for end in layouts[tuple(table.columns)]]
+        self._lane_slice = slice(len(value_columns), len(value_columns) + sum(part_counts))
+        self._value_indexes = table.indexes[: len(value_columns)]
+        self._lane_indexes = table.indexes[self._lane_slice]
+        self._required_length = max(table.indexes) + 1
+        self._lanes = LaneMatcher(spec, part_counts, options.lane_separator)
+        self._filter = RowFilter(table, options, spec.period)
+        self._alignment = AlignmentChecker(table, self.findings)
+        self._label_indexes = [index for index in range(len(table.names)) if index not in table.indexes]
+        self._currency_index = self._find_currency_column()
+        value_cells = (
+            cells[index]
+            for _, cells in table.read_rows()
+            for index in self._value_indexes
+            if index < len(cells)
         )
+        self._parser = NumberParser(value_cells, self._select_decimal_separator(data))
+        self._records: dict[int, list[Record]] = defaultdict(list)
+        self._cost_sum = Decimal(0)
+        self._unit_quantity = Decimal(1)
+
+    def read_records(self) -> dict[int, list[Record]]:
+        """Return the records of each served lane, by catalog index, in file order."""
+        counts = self.findings.counts
+        for row_number, cells in self.table.read_rows():
+            texts = [str(cell).strip() for cell in cells]
+            if any(texts):
+                counts["row_count" if self._read_row(row_number, cells, texts) else "filtered_row_count"] += 1
+        self._alignment.report_suspects()
+        if counts["filtered_row_count"] and not self._records and not counts["empty_row_count"]:
+            self.findings.raise_errors()
+            if counts["row_count"] == 0:
+                raise self._filter.create_no_match_error()
+        if self._options.total_rows == "keep":
+            return self._records
+        return {index: self._remove_totals(index, records) for index, records in self._records.items()}
+
+    def _read_row(self, row_number: int, row: Sequence[Cell], texts: list[str]) -> bool:
+        """Return False if the filters exclude the row."""
+        padding = [""] * (len(self.table.names) - len(row))
+        texts += padding
+        cells: Sequence[Cell] = texts
+        if self.table.delimiter is None:
+            cells = [cell.strip() if isinstance(cell, str) else cell for cell in (*row, *padding)]
+        name = self._lanes.join_name([texts[index] for index in self._lane_indexes])
+        lane_index = self._lanes.find_lane(name)
+        cost_cell = cells[self._value_indexes[0]]
+        if lane_index is None and (reason := self._classify_other_row(cells, texts, name)):
+            self.findings.skip_row(row_number, row, reason)
+            return True
+        if self.table.delimiter is not None and not self._check_alignment(row_number, row):
+            return True
+        if not self._filter.matches_values(cells):
+            return False
+        if cost_cell == "" and (lane_index is not None or not self._lanes.has_misplaced_lane(cells)):
+            self.findings.counts["empty_row_count"] += 1
+            return True
+        label = totals.find_total_label([texts[index] for index in self._label_indexes])
+        try:
+            if not self._filter.matches_date(cells):
+                return False
+        except DateFormatError as error:
+            self._handle_invalid_date(row_number, cells, label, error)
+            return True
+        if is_placeholder(cost_cell):
+            self.findings.skip_row(row_number, row, f"no {self._options.cost_column}")
+        elif lane_index is None:
+            self._handle_unknown_lane(row_number, cells, name)
+        elif values := self._parse_values(row_number, lane_index, cells):
+            self._add_record(row_number, lane_index, cells, values, label)
+        return True
+
+    def _check_alignment(self, row_number: int, row: Sequence[Cell]) -> bool:
+        if len(row) < self._required_length:
+            self.findings.add_error(describe_misaligned_row(row_number, row, len(self.table.names)))
+            return False
+        return self._alignment.check_row(row_number, row)
+
+    def _classify_other_row(self, cells: Sequence[Cell], texts: list[str], name: str) -> str | None:
+        """Return why a row without a catalog lane is no data row, or None if it may be one."""
+        cost_index = self._value_indexes[0]
+        has_cost = is_number(cells[cost_index])
+        if not has_cost and normalize_column_name(texts[cost_index]) == self.table.names[cost_index]:
+            return "a repeated header"
+        lane_texts = [texts[index] for index in self._lane_indexes]
+        if totals.find_total_label(lane_texts, allows_any_suffix=True):
+            return _TOTAL_ROW
+        if "" in lane_texts and totals.find_total_label(texts, allows_any_suffix=not any(lane_texts)):
+            return _TOTAL_ROW
+        if _NOTE.match(next(filter(None, texts))) and ("" in lane_texts or _NOTE.match(name)):
+            return "a note"
+        if not has_cost and not any(map(is_number, cells[:100])):
+            is_data_row = is_placeholder(cells[cost_index]) or self._lanes.has_misplaced_lane(cells)
+            return None if is_data_row else "a note"
         return None
 
-    @cached_property
-    def _normalized_indexes(self) -> dict[str, int | None]:
-        """None marks a normalized name that several catalog lanes share; those must match exactly."""
-        indexes: dict[str, int | None] = {}
-        for index, name in enumerate(map(normalize_name, self._spec.lane_names)):
-            indexes[name] = None if name in indexes else index
-        return indexes
+    def _handle_invalid_date(
+        self, row_number: int, cells: Sequence[Cell], label: str | None, error: DateFormatError
+    ) -> None:
+        cell = cells[cast(int, self._filter.date_index)]
+        if label or totals.find_total_label([str(cell)]):
+            self.findings.skip_row(row_number, cells, _TOTAL_ROW)
+        else:
+            self.findings.add_error(
+                f"row {row_number}: {self._options.date_column} {quote_cell(cell)} {error}"
+            )
+
+    def _handle_unknown_lane(self, row_number: int, cells: Sequence[Cell], name: str) -> None:
+        lane_cells = [cells[index] for index in self._lane_indexes]
+        cost_cell = cells[self._value_indexes[0]]
+        if not any(lane_cells) and self._is_grand_total(cost_cell):
+            self.findings.skip_row(row_number, cells, _TOTAL_ROW)
+            return
+        if "" in lane_cells:
+            problem = f"{self.table.columns[self._lane_slice][lane_cells.index('')]} is empty"
+        elif not is_number(cost_cell) and self._lanes.has_misplaced_lane(cells):
+            problem = "the row's cells are not in the header's columns"
+        elif self._options.unknown_lanes == "skip":
+            self.findings.skip_row(row_number, cells, "the lane is not in the session's catalog")
+            return
+        else:
+            problem = "the lane is not in the session's catalog; correct it, or set unknown_lanes to skip"
+        self.findings.add_error(
+            f"row {row_number}, lane {quote_cell(name)}, "
+            f"{self._options.cost_column} {quote_cell(cost_cell)}: {problem}"
+        )
+
+    def _is_grand_total(self, cell: Cell) -> bool:
+        try:
+            runs = [(self._cost_sum, self.findings.counts["row_count"])]
+            return totals.is_sum(self._parser.parse_cell(cell), runs, min_count=2)
+        except NumberFormatError:
+            return False
+
+    def _parse_values(self, row_number: int, lane_index: int, cells: Sequence[Cell]) -> list[Decimal] | None:
+        values: list[Decimal] = []
+        currency = self._get_row_currency(cells)
+        try:
+            for index in self._value_indexes:
+                cell = cells[index]
+                if values and isinstance(cell, Number) and cell.is_merged_copy:
+                    raise NumberFormatError("is in a merged cell; give each row its own value")
+                values.append(self._parser.parse_cell(cell, currency))
+        except NumberFormatError as error:
+            self.findings.add_error(
+                f"row {row_number}, lane {self._spec.lane_names[lane_index]!r}: "
+                f"{self.table.columns[len(values)]} {quote_cell(cell)} {error}"
+            )
+            return None
+        return values
+
+    def _add_record(
+        self,
+        row_number: int,
+        lane_index: int,
+        cells: Sequence[Cell],
+        values: list[Decimal],
+        label: str | None,
+    ) -> None:
+        self._cost_sum += values[0]
+        record = Record(
+            row_number,
+            values[0],
+            values[1] if len(values) > 1 else self._unit_quantity,
+            _get_displayed_decimals(cells[self._value_indexes[0]]),
+            _get_displayed_decimals(cells[self._value_indexes[-1]]),
+            cells.count(""),
+            label,
+        )
+        self._records[lane_index].append(record)
+
+    def _remove_totals(self, lane_index: int, records: list[Record]) -> list[Record]:
+        """An unlabelled subtotal has more empty cells than its lane's rows, and is the sum of two or more."""
+        if len(records) == 1 or all(record.label for record in records):
+            return records
+        usual_count = min(record.empty_cell_count for record in records if not record.label)
+        is_candidate = [bool(record.label) or record.empty_cell_count > usual_count for record in records]
+        all_runs = totals.summarize_runs([record.cost for record in records], is_candidate)
+        remaining = []
+        for record, may_be_total in zip(records, is_candidate, strict=True):
+            if may_be_total and self._is_total(lane_index, record, next(all_runs)):
+                cells = [self._spec.lane_names[lane_index], record.label or "", f"{record.cost:f}"]
+                self.findings.skip_row(record.row_number, cells, _TOTAL_ROW)
+            else:
+                remaining.append(record)
+        return remaining
+
+    def _is_total(self, lane_index: int, record: Record, runs: list[tuple[Decimal, int]]) -> bool:
+        if record.label is None:
+            return not self._spec.needs_curves and totals.is_sum(record.cost, runs, min_count=2)
+        is_confirmed = totals.is_sum(record.cost, runs) or totals.is_mean(record.cost, runs)
+        if not is_confirmed and not totals.is_certain_label(record.label):
+            self.findings.add_error(
+                f"row {record.row_number}, lane {self._spec.lane_names[lane_index]!r}: the row has the label "
+                f"{quote_cell(record.label)}, but {record.cost:f} is not the total of the lane's other rows; "
+                "delete the row, or set total_rows to keep"
+            )
+        return True
+
+    def _find_currency_column(self) -> int | None:
+        """Of several currency columns, the nearest to the cost applies."""
+        names, cost_index = self.table.names, self._value_indexes[0]
+        indexes = [index for index, name in enumerate(names) if _CURRENCY_COLUMN.fullmatch(name)]
+        return min(indexes, key=lambda index: abs(index - cost_index - 0.1), default=None)
+
+    def _get_row_currency(self, cells: Sequence[Cell]) -> str:
+        """Without a named currency column, a code right after the cost counts as the cost's currency."""
+        if self._currency_index is not None:
+            return str(cells[self._currency_index])
+        index = self._value_indexes[0] + 1
+        is_code = index < len(cells) and cells[index] in COMMON_CODES and index not in self.table.indexes
+        return str(cells[index]) if is_code else ""
 
     def _select_decimal_separator(self, data: bytes) -> DecimalSeparator | None:
         """In an unquoted `lane,cost` file, `1.234` is a fraction if the session admits three decimals."""
         is_plain_csv = data.startswith(b"lane,cost") and b'"' not in data
         return self._options.decimal_separator or ("." if is_plain_csv and self._spec.decimals >= 3 else None)
 
-    def _parse_values(
-        self, row_number: int, lane_index: int, parser: NumberParser, cells: list[Cell]
-    ) -> list[Decimal] | None:
-        values: list[Decimal] = []
-        try:
-            for cell in cells:
-                values.append(parser.parse_cell(cell))
-        except NumberFormatError as error:
-            self._errors.add_error(
-                f"row {row_number}, lane {self._spec.lane_names[lane_index]!r}: "
-                f"{self._value_columns[len(values)]} {quote_cell(cells[len(values)])} {error}"
-            )
-            return None
-        return values
+
+def _get_displayed_decimals(cell: Cell) -> int | None:
+    if isinstance(cell, str):
+        return None
+    return 0 if cell.is_formula else cell.format.decimals

@@ -1,182 +1,124 @@
-"""Reads a member's CSV, TSV or xlsx file into a submission.
+"""Reads a member's CSV, TSV or xlsx file into a submission, with a report of what became of its rows.
 
-Nothing is clipped, merged, skipped or rounded unless an option says so. Every error names the row, the lane
-and the value, and all errors of a file are reported together. Arithmetic is exact; where an option permits
-rounding, ties go to the even unit.
+Every error names the row, the lane and the value, and all errors of a file are reported together.
 """
 
-from collections.abc import Callable
-from decimal import Decimal
-from fractions import Fraction
+from dataclasses import dataclass, field
+from typing import Any
 
+import msgspec
 import numpy as np
 
-from peermean.files.options import DEFAULT_OPTIONS, ReadOptions
+from peermean.files.aggregation import LaneAggregator
+from peermean.files.options import DEFAULT_OPTIONS, ReadOptions, parse_read_options
 from peermean.files.plain import read_plain_submission
-from peermean.files.previews import SubmissionPreview, SubmittedLane
-from peermean.files.records import ErrorList, Record, RecordReader, describe_rows
-from peermean.statistics.spec import SessionSpec
+from peermean.files.previews import ReadReport, SubmissionPreview, SubmittedLane
+from peermean.files.records import Record, RecordReader
+from peermean.files.saved_options import SavedOptions, create_saved_options
+from peermean.files.tables import MissingColumnError
+from peermean.statistics.spec import SessionSpec, decode_encoded_spec
 from peermean.statistics.submission import Submission, validate_submission
 
-_COST, _VOLUME = 0, 1  # Indexes into a record's values.
+PRICE_COLUMN = "price"
 
-_SELECTORS: dict[str, Callable[[list[Record]], Record]] = {
-    "first": lambda records: records[0],
-    "last": lambda records: records[-1],
-    "min": lambda records: min(records, key=lambda record: record[1][_COST]),
-    "max": lambda records: max(records, key=lambda record: record[1][_COST]),
-}
+
+@dataclass(frozen=True)
+class ParsedFile:
+    """`options_to_save` is what the topic should remember once `submission` is accepted."""
+
+    submission: Submission
+    report: ReadReport = field(default_factory=ReadReport)
+    options_to_save: SavedOptions | None = None
+
+
+def parse_plain_file(data: bytes, spec: SessionSpec, options: ReadOptions) -> ParsedFile | None:
+    """Return what `parse_file` would, or None if the fast path declines `data`."""
+    submission = read_plain_submission(data, spec, options)
+    if submission is None:
+        return None
+    return ParsedFile(submission, ReadReport(row_count=int(submission.present.sum())))
+
+
+def parse_file(
+    data: bytes, spec: SessionSpec, options: ReadOptions = DEFAULT_OPTIONS, saved: SavedOptions | None = None
+) -> ParsedFile:
+    """Raise InvalidInputError or LimitExceededError unless `data` has a cost and no unacceptable row."""
+    if parsed := parse_plain_file(data, spec, options):
+        return parsed
+    reader, options, applied_options = _open_reader(data, spec, options, saved)
+    findings, records = reader.findings, reader.read_records()
+    if spec.needs_curves:
+        findings.raise_errors()
+        submission = _build_curve_submission(spec, records)
+    else:
+        submission = LaneAggregator(spec, options, findings).build_submission(records)
+        findings.raise_errors()
+    if not records:
+        raise findings.create_empty_file_error()
+    validate_submission(spec, submission)
+    report = msgspec.structs.replace(findings.build_report(), saved_options=applied_options)
+    return ParsedFile(submission, report, create_saved_options(options, reader.table.names, spec.period))
+
+
+def parse_file_for_encoded_spec(
+    data: bytes, encoded_spec: bytes, options: ReadOptions, saved: SavedOptions | None
+) -> ParsedFile:
+    """`parse_file` with arguments that can be pickled."""
+    return parse_file(data, decode_encoded_spec(encoded_spec), options, saved)
 
 
 def read_submission(data: bytes, spec: SessionSpec, options: ReadOptions = DEFAULT_OPTIONS) -> Submission:
-    """Raise InvalidInputError or LimitExceededError unless every row of `data` is acceptable."""
-    if spec.needs_curves:
-        from peermean.files.curves import read_curve_submission  # Loads the compiled kernels.
-
-        return read_curve_submission(data, spec, options)
-    return read_plain_submission(data, spec, options) or _SubmissionReader(spec, options).read_file(data)
+    return parse_file(data, spec, options).submission
 
 
-def preview_submission(
-    data: bytes, spec: SessionSpec, options: ReadOptions = DEFAULT_OPTIONS
-) -> SubmissionPreview:
-    """Read `data` as `read_submission` does, for a dry run."""
-    if spec.needs_curves:
-        return _preview_curves(data, spec, options)
-    reader = _SubmissionReader(spec, options)
-    submission = reader.read_file(data)
-    return SubmissionPreview(
-        row_count=reader.records.row_count,
-        skipped_row_count=reader.records.skipped_row_count,
-        merged_row_count=reader.merged_row_count,
-        rounded_value_count=reader.rounded_value_count,
-        lanes=describe_submission(spec, submission),
-    )
+def build_preview(spec: SessionSpec, parsed: ParsedFile) -> SubmissionPreview:
+    lanes = describe_submission(spec, parsed.submission)
+    return SubmissionPreview(**msgspec.structs.asdict(parsed.report), lanes=lanes)
 
 
 def describe_submission(spec: SessionSpec, submission: Submission) -> list[SubmittedLane]:
-    """List the served lanes in catalog order, with costs in the catalog's currency unit."""
+    """List the served lanes in catalog order. A curve's `cost` is the price that minimizes it."""
     indexes = np.flatnonzero(submission.present)
     costs = (submission.costs[indexes] / spec.scale).tolist()
     volumes = [None] * len(costs) if submission.volumes is None else submission.volumes[indexes].tolist()
     return list(map(SubmittedLane, (spec.lane_names[index] for index in indexes), costs, volumes))
 
 
-def _preview_curves(data: bytes, spec: SessionSpec, options: ReadOptions) -> SubmissionPreview:
-    """A lane's `cost` in the preview is the price that minimizes its curve."""
-    from peermean.files.curves import PRICE_COLUMN  # Loads the compiled kernels.
+def _open_reader(
+    data: bytes, spec: SessionSpec, options: ReadOptions, saved: SavedOptions | None
+) -> tuple[RecordReader, ReadOptions, dict[str, Any]]:
+    """Return the reader, its options, and those of them that come from `saved`."""
+    selected = saved.select_options(options) if saved else {}
+    hint = ""
+    if saved and selected:
+        combined = parse_read_options(selected | msgspec.to_builtins(options))
+        try:
+            reader = _create_reader(data, spec, combined)
+            if saved.matches_header(reader.table.names):
+                saved.check_period(selected, spec.period)
+                return reader, combined, selected
+        except MissingColumnError as error:
+            hint = f"\nWith the options saved for topic {spec.topic!r}: {error}"
+    try:
+        return _create_reader(data, spec, options), options, {}
+    except MissingColumnError as error:
+        raise MissingColumnError(f"{error}{hint}") from None
 
-    lanes = describe_submission(spec, read_submission(data, spec, options))
-    reader = RecordReader(spec, options, [options.cost_column, PRICE_COLUMN], ErrorList())
-    reader.read_records(data)
-    return SubmissionPreview(reader.row_count, reader.skipped_row_count, 0, 0, lanes)
+
+def _create_reader(data: bytes, spec: SessionSpec, options: ReadOptions) -> RecordReader:
+    if spec.needs_curves:
+        return RecordReader(data, spec, options, PRICE_COLUMN)
+    needs_volumes = spec.needs_volumes or options.duplicates == "weighted-mean"
+    has_column = needs_volumes and options.volume_source == "column"
+    return RecordReader(data, spec, options, options.volume_column if has_column else None)
 
 
-class _LaneError(Exception):
-    """A lane's records cannot be submitted. `records` are those to name in the message."""
+def _build_curve_submission(spec: SessionSpec, lane_records: dict[int, list[Record]]) -> Submission:
+    """Each record is one point. Raise InvalidInputError unless every lane's points form a convex curve."""
+    from peermean.statistics.curves import tabulate_curves  # Loads the compiled kernels.
 
-    def __init__(self, records: list[Record], message: str) -> None:
-        super().__init__(message)
-        self.records = records
-
-
-class _SubmissionReader:
-    def __init__(self, spec: SessionSpec, options: ReadOptions) -> None:
-        self._spec = spec
-        self._options = options
-        self._scale = spec.scale
-        self._needs_volumes = spec.needs_volumes
-        self._errors = ErrorList()
-        columns = [options.cost_column]
-        if spec.needs_volumes or options.duplicates == "weighted-mean":
-            columns.append(options.volume_column)
-        self.records = RecordReader(spec, options, columns, self._errors)
-        self.merged_row_count = 0
-        self.rounded_value_count = 0
-
-    def read_file(self, data: bytes) -> Submission:
-        spec = self._spec
-        present = np.zeros(spec.lane_count, np.bool_)
-        costs, volumes = np.zeros((2, spec.lane_count), np.int64)
-        for index, records in self.records.read_records(data).items():
-            try:
-                costs[index], volumes[index] = self._read_lane(index, records)
-                present[index] = True
-            except _LaneError as error:
-                self._errors.add_error(
-                    f"{describe_rows(error.records)}, lane {spec.lane_names[index]!r}: {error}"
-                )
-        self._errors.raise_errors()
-        submission = Submission(present, costs, volumes if self._needs_volumes else None)
-        validate_submission(spec, submission)
-        return submission
-
-    def _read_lane(self, index: int, records: list[Record]) -> tuple[int, int]:
-        """Return the lane's cost in fixed-point units, and its volume."""
-        if len(records) > 1:
-            records = self._apply_duplicate_rule(records)
-        cost = records[0][1][_COST] if len(records) == 1 else self._average_costs(records)
-        units = self._convert_to_integer(records, self._options.cost_column, cost, self._spec.decimals)
-        if not self._spec.minimums.item(index) <= units <= self._spec.maximums.item(index):
-            lane, decimals = self._spec.lanes[index], self._spec.decimals
-            raise _LaneError(
-                records,
-                f"{self._options.cost_column} {cost:f} is outside the range "
-                f"{lane.min:.{decimals}f} to {lane.max:.{decimals}f}",
-            )
-        return units, self._sum_volumes(records) if self._needs_volumes else 0
-
-    def _apply_duplicate_rule(self, records: list[Record]) -> list[Record]:
-        """Return the records that determine the lane's cost."""
-        rule = self._options.duplicates
-        if rule == "error":
-            costs = ", ".join(f"{values[_COST]:f}" for _, values in records[:5])
-            raise _LaneError(
-                records,
-                f"duplicate lane, with {self._options.cost_column} {costs}; keep one row, or set duplicates "
-                "to mean, weighted-mean, min, max, first or last",
-            )
-        for record in records:
-            if any(volume < 0 for volume in record[1][_VOLUME:]):
-                raise _LaneError(
-                    [record], f"{self._options.volume_column} {record[1][_VOLUME]:f} is negative"
-                )
-        self.merged_row_count += len(records) - 1
-        return [_SELECTORS[rule](records)] if rule in _SELECTORS else records
-
-    def _average_costs(self, records: list[Record]) -> Decimal:
-        """Return the mean or weighted mean, rounded to the session's decimals."""
-        is_weighted = self._options.duplicates == "weighted-mean"
-        weights = [Fraction(values[_VOLUME] if is_weighted else 1) for _, values in records]
-        if not any(weights):
-            raise _LaneError(records, f"{self._options.volume_column} is 0 on every row")
-        total = sum(
-            Fraction(values[_COST]) * weight for (_, values), weight in zip(records, weights, strict=True)
-        )
-        units = Fraction(total * self._scale, sum(weights))
-        self.rounded_value_count += units.denominator != 1
-        return Decimal(f"{round(units)}e-{self._spec.decimals}")
-
-    def _sum_volumes(self, records: list[Record]) -> int:
-        column = self._options.volume_column
-        total = sum((values[_VOLUME] for _, values in records), Decimal(0))
-        volume = self._convert_to_integer(records, column, total, decimals=0)
-        if not 1 <= volume <= (self._spec.max_volume or 1):
-            raise _LaneError(
-                records, f"{column} {total:f} is outside the range 1 to {self._spec.max_volume} (max_volume)"
-            )
-        return volume
-
-    def _convert_to_integer(self, records: list[Record], column: str, value: Decimal, decimals: int) -> int:
-        """Return `value` in units of 10^-decimals."""
-        numerator, denominator = value.as_integer_ratio()
-        numerator *= int(10**decimals)
-        if numerator % denominator == 0:
-            return numerator // denominator
-        if self._options.rounding == "error":
-            raise _LaneError(
-                records,
-                f"{column} {value:f} has more than {decimals} decimals; round it, or set rounding to nearest",
-            )
-        self.rounded_value_count += 1
-        return round(Fraction(numerator, denominator))
+    curves = {
+        spec.lane_names[index]: [(float(record.quantity), float(record.cost)) for record in records]
+        for index, records in lane_records.items()
+    }
+    return tabulate_curves(spec, curves)

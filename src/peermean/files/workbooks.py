@@ -1,79 +1,71 @@
-"""Reads the cells of an xlsx workbook. Numeric cells become Decimal, and all others text."""
+"""Recognizes an xlsx workbook, and bounds the work of reading it before any XML is parsed."""
 
 import io
-import warnings
 import zipfile
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
-from decimal import Decimal
-from functools import partial
-from itertools import zip_longest
-from typing import Any
 
 from peermean.errors import InvalidInputError, LimitExceededError, PeermeanError
 
 MAX_UNCOMPRESSED_BYTES = 256 * 2**20
-UNCALCULATED_FORMULA = "#UNCALCULATED_FORMULA"
+MAX_PART_COUNT = 5_000
+MAX_ELEMENT_COUNT = 10_000_000
+MAX_METADATA_ELEMENT_COUNT = 250_000
+"""For each part that openpyxl keeps in memory as objects. Excel's maximum of 65,490 cell formats fits."""
 
-Cell = str | Decimal
-RowReader = Callable[[], Iterator[list[Cell]]]
+_METADATA_SUFFIXES = ("styles.xml", "workbook.xml", "[Content_Types].xml", ".rels", "core.xml", "custom.xml")
+_CHUNK_BYTES = 2**20
+_ZIP_SIGNATURE = b"PK\x03\x04"
+_ZIP_DIRECTORY_SIGNATURE = b"PK\x01\x02"
+_COMPOUND_FILE_SIGNATURE = b"\xd0\xcf\x11\xe0"
 
 
 def is_workbook(data: bytes) -> bool:
-    return data.startswith(b"PK\x03\x04")
+    return data.startswith((_ZIP_SIGNATURE, _COMPOUND_FILE_SIGNATURE))
 
 
 @contextmanager
-def open_worksheets(data: bytes, sheet: str | None) -> Iterator[dict[str, RowReader]]:
-    """Yield a row reader, by title, for the worksheet `sheet`, or else for each visible worksheet."""
-    import openpyxl
-
-    warnings.filterwarnings("ignore", module="openpyxl")  # It warns about styles that it would not save.
+def translate_workbook_errors() -> Iterator[None]:
+    """A corrupt workbook surfaces as any of openpyxl's, zlib's or expat's errors."""
     try:
-        _check_uncompressed_size(data)
-        values = openpyxl.load_workbook(io.BytesIO(data), read_only=True, data_only=True)
-        formulas = openpyxl.load_workbook(io.BytesIO(data), read_only=True)
-        titles = _select_titles(values.worksheets, sheet)
-        yield {title: partial(_read_rows, values[title], formulas[title]) for title in titles}
-    except PeermeanError:
+        yield
+    except (PeermeanError, MemoryError):
         raise
-    except Exception as error:  # A corrupt workbook surfaces as any of openpyxl's, zlib's or expat's errors.
-        raise InvalidInputError(f"the file is not a readable xlsx workbook ({error})") from error
+    except Exception as error:
+        raise InvalidInputError(
+            f"the file is not a readable xlsx workbook ({str(error)[:200]}); save it as xlsx or CSV"
+        ) from error
 
 
-def _check_uncompressed_size(data: bytes) -> None:
-    with zipfile.ZipFile(io.BytesIO(data)) as archive:
-        size = sum(entry.file_size for entry in archive.infolist())
-    if size > MAX_UNCOMPRESSED_BYTES:
+def check_workbook_limits(data: bytes) -> None:
+    if data.startswith(_COMPOUND_FILE_SIGNATURE):
+        raise InvalidInputError("the file is an xls or password-protected workbook; save it as plain xlsx")
+    _check_count("the workbook", data.count(_ZIP_DIRECTORY_SIGNATURE), "parts", MAX_PART_COUNT)
+    with translate_workbook_errors(), zipfile.ZipFile(io.BytesIO(data)) as archive:
+        byte_count = sum(part.file_size for part in archive.infolist())
+        _check_count("the workbook", byte_count, "bytes uncompressed", MAX_UNCOMPRESSED_BYTES)
+        total_count = 0
+        for part in archive.infolist():
+            part_count = 0
+            for element_count in _count_elements(archive, part):
+                part_count += element_count
+                total_count += element_count
+                _check_count("the workbook", total_count, "XML elements", MAX_ELEMENT_COUNT)
+                if part.filename.endswith(_METADATA_SUFFIXES):
+                    subject = f"the workbook's part {part.filename[-80:]!r}"
+                    _check_count(subject, part_count, "XML elements", MAX_METADATA_ELEMENT_COUNT)
+
+
+def _count_elements(archive: zipfile.ZipFile, part: zipfile.ZipInfo) -> Iterator[int]:
+    """Yield the number of start tags in each chunk of an XML part."""
+    if part.filename.endswith((".xml", ".rels")):
+        with archive.open(part) as stream:
+            while chunk := stream.read(_CHUNK_BYTES):
+                yield chunk.count(b"<") - chunk.count(b"</")
+
+
+def _check_count(subject: str, count: int, unit: str, limit: int) -> None:
+    if count > limit:
         raise LimitExceededError(
-            f"the workbook expands to {size:,} bytes; the limit is {MAX_UNCOMPRESSED_BYTES:,}"
+            f"{subject} has more than {limit:,} {unit}; copy the table to a new workbook, or save it as CSV"
         )
-
-
-def _select_titles(worksheets: list[Any], sheet: str | None) -> list[str]:
-    if sheet is None:
-        return [worksheet.title for worksheet in worksheets if worksheet.sheet_state == "visible"]
-    titles = [worksheet.title for worksheet in worksheets]
-    if sheet not in titles:
-        raise InvalidInputError(f"sheet {sheet!r} does not exist; the workbook has {titles}")
-    return [sheet]
-
-
-def _read_rows(values: Any, formulas: Any) -> Iterator[list[Cell]]:
-    # Some exporters declare dimensions that omit rows.
-    values.reset_dimensions()
-    formulas.reset_dimensions()
-    for cells, formula_row in zip(values.iter_rows(), formulas.iter_rows(values_only=True), strict=True):
-        yield [_convert_cell(cell, formula) for cell, formula in zip_longest(cells, formula_row)]
-
-
-def _convert_cell(cell: Any, formula: object) -> Cell:
-    value = cell.value
-    if value is None:
-        # A formula without a cached result must not read as an empty cell, which means "not served".
-        is_empty = formula is None or cell.data_type == "str"
-        return "" if is_empty else UNCALCULATED_FORMULA
-    if type(value) in (int, float) and abs(value) < 1e100:
-        # Spreadsheets keep 15 significant digits; further ones are binary representation error.
-        return Decimal(f"{value:.15g}")
-    return str(value)

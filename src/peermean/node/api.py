@@ -1,7 +1,9 @@
 """The HTTP API through which a node serves its owner. `node/openapi.py` describes each route."""
 
 import asyncio
+import contextlib
 import itertools
+from collections.abc import AsyncIterator
 from http import HTTPStatus
 from typing import TypeVar
 
@@ -26,9 +28,9 @@ from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError, LimitExceededError
 from peermean.files.comparisons import Comparison, export_comparison
 from peermean.files.export import MEDIA_TYPES
-from peermean.files.options import parse_read_options
+from peermean.files.options import ReadOptions, parse_option_pairs
 from peermean.files.results import export_result
-from peermean.files.submissions import describe_submission, preview_submission
+from peermean.files.submissions import ParsedFile, describe_submission
 from peermean.files.templates import export_template
 from peermean.node.comparisons import ComparisonService
 from peermean.node.dashboard.routes import mount_dashboard
@@ -39,6 +41,11 @@ from peermean.node.openapi import ENDPOINTS, build_openapi_document
 from peermean.node.participation import build_participation_report
 from peermean.statistics.spec import decode_spec
 from peermean.statistics.submission import Submission
+
+LARGE_UPLOAD_BYTES = 2 * 2**20
+MAX_LARGE_UPLOAD_COUNT = 2
+"""Further large uploads wait unread, so that the bodies in memory are bounded."""
+UPLOAD_TIMEOUT_SECONDS = 300
 
 Query = TypeVar("Query", bound=msgspec.Struct)
 
@@ -63,6 +70,7 @@ class _Handlers:
         self._sessions = node.sessions
         self._comparisons = ComparisonService(node.sessions)
         self._request_numbers = itertools.count(1)
+        self._large_upload_semaphore = asyncio.Semaphore(MAX_LARGE_UPLOAD_COUNT)
 
     async def get_health(self, request: web.Request) -> web.Response:
         health = self._node.get_health()
@@ -114,24 +122,23 @@ class _Handlers:
         return web.Response(body=template, content_type=MEDIA_TYPES[file_format])
 
     async def preview_input(self, request: web.Request) -> web.Response:
-        options = parse_read_options(request.query)
-        data = await self._read_body(request)
-        spec = self._sessions.get_spec(request.match_info["id"])
-        return _encode_response(await asyncio.to_thread(preview_submission, data, spec, options))
+        options, allow_repeat = _parse_submission_query(request)
+        async with self._receive_upload(request) as data:
+            preview = await self._sessions.preview_file(request.match_info["id"], data, options, allow_repeat)
+        return _encode_response(preview)
 
     async def submit_input(self, request: web.Request) -> web.Response:
         request_number = next(self._request_numbers)
-        allow_repeat = _parse_query(request, SubmissionQuery).allow_repeat
-        options = parse_read_options({**request.query, "allow_repeat": None})
-        data = await self._read_body(request)
+        options, allow_repeat = _parse_submission_query(request)
         session_id = request.match_info["id"]
-        if request.content_type == SUBMISSION_MEDIA_TYPE:
-            submission = _decode_submission(data)
-            receipt = await self._sessions.submit_input(session_id, submission, allow_repeat, request_number)
-        else:
-            receipt = await self._sessions.submit_file(
-                session_id, data, options, allow_repeat, request_number
-            )
+        async with self._receive_upload(request) as data:
+            if request.content_type == SUBMISSION_MEDIA_TYPE:
+                parsed = ParsedFile(_decode_submission(data))
+                receipt = await self._sessions.submit_input(session_id, parsed, allow_repeat, request_number)
+            else:
+                receipt = await self._sessions.submit_file(
+                    session_id, data, options, allow_repeat, request_number
+                )
         return _encode_response(receipt)
 
     async def get_input(self, request: web.Request) -> web.Response:
@@ -168,6 +175,20 @@ class _Handlers:
     async def get_outcome(self, request: web.Request) -> web.Response:
         return web.Response(body=self._sessions.get_outcome(request.match_info["id"]))
 
+    @contextlib.asynccontextmanager
+    async def _receive_upload(self, request: web.Request) -> AsyncIterator[bytes]:
+        length, limit = request.content_length, self._node.config.max_upload_bytes
+        is_compressed = "Content-Encoding" in request.headers
+        if length is not None and not is_compressed and not LARGE_UPLOAD_BYTES < length <= limit:
+            yield await self._read_body(request)
+            return
+        async with self._large_upload_semaphore:
+            try:
+                data = await asyncio.wait_for(self._read_body(request), UPLOAD_TIMEOUT_SECONDS)
+            except TimeoutError:
+                raise LimitExceededError(f"the upload took more than {UPLOAD_TIMEOUT_SECONDS} s") from None
+            yield data
+
     async def _read_body(self, request: web.Request) -> bytes:
         limit = self._node.config.max_upload_bytes
         error = LimitExceededError(f"the request body exceeds max_upload_bytes ({limit})")
@@ -190,6 +211,12 @@ async def _encode_comparison(request: web.Request, comparison: Comparison) -> we
     file_format = _parse_query(request, ResultQuery).format
     body = await asyncio.to_thread(export_comparison, comparison, file_format)
     return web.Response(body=body, content_type=MEDIA_TYPES[file_format])
+
+
+def _parse_submission_query(request: web.Request) -> tuple[ReadOptions, bool]:
+    """Return the read options and `allow_repeat`."""
+    pairs = (pair for pair in request.query.items() if pair[0] not in SubmissionQuery.__struct_fields__)
+    return parse_option_pairs(pairs), _parse_query(request, SubmissionQuery).allow_repeat
 
 
 def _parse_query(request: web.Request, query_type: type[Query], *repeatable_names: str) -> Query:

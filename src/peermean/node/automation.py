@@ -96,6 +96,6 @@ class Automation:
         data = file.read_bytes()
         if abs(time.time() - file.stat().st_mtime) < MIN_FILE_AGE_SECONDS:
             return
-        options = parse_read_options(source.read_options)
+        options = parse_read_options(source.read_options | {"saved_options": "ignore"})
         # The owner's requests are numbered from 1, so one that arrives during parsing takes precedence.
         await self._sessions.submit_file(session.id, data, options, allow_repeat=False, request_number=0)

@@ -83,10 +83,10 @@ ENDPOINTS = (
         "POST",
         f"{_SESSION}/preview",
         "preview_input",
-        "Read a file without submitting it.",
+        "Check a file as a submission would, and store nothing.",
         (SubmissionPreview,),
         _SPREADSHEETS,
-        (ReadOptions,),
+        (documents.SubmissionQuery, ReadOptions),
     ),
     Endpoint(
         "PUT",

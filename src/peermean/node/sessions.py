@@ -9,9 +9,10 @@ import msgspec
 from peermean.api.documents import SessionInfo, SubmissionReceipt
 from peermean.errors import ConflictError, ForbiddenError, NotFoundError, UnavailableError
 from peermean.files.options import ReadOptions
-from peermean.files.plain import read_plain_submission
-from peermean.files.submissions import read_submission
+from peermean.files.previews import SubmissionPreview
+from peermean.files.submissions import ParsedFile, build_preview
 from peermean.node.engines import EngineGroup, RosterEngine
+from peermean.node.uploads import UploadParser
 from peermean.protocol.sessions.outcome import render_result
 from peermean.protocol.status import SessionStatus
 from peermean.statistics.spec import SessionSpec
@@ -19,7 +20,6 @@ from peermean.statistics.submission import Submission
 from peermean.storage.store import Store
 
 ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 120
-MAX_INLINE_FILE_BYTES = 100_000
 _STORAGE_POLL_SECONDS = 1
 
 T = TypeVar("T")
@@ -31,6 +31,7 @@ class SessionService:
     def __init__(self, engines: EngineGroup, store: Store) -> None:
         self._engines = engines
         self._store = store
+        self._uploads = UploadParser(store)
         self._status_events: dict[str, asyncio.Event] = {}
         self._applied_request_numbers: dict[bytes, int] = {}
         engines.status_listeners.append(self._handle_status_change)
@@ -49,16 +50,24 @@ class SessionService:
     async def submit_file(
         self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool, request_number: int
     ) -> SubmissionReceipt:
-        """Parse `data` and submit it. Only a small, plain file is parsed on the event loop."""
+        parsed = await self._uploads.parse_upload(data, self.get_spec(session_id), options)
+        return await self.submit_input(session_id, parsed, allow_repeat, request_number)
+
+    async def preview_file(
+        self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool
+    ) -> SubmissionPreview:
+        """Raise what `submit_file` would, and store nothing."""
         spec = self.get_spec(session_id)
-        submission = read_plain_submission(data, spec, options) if len(data) < MAX_INLINE_FILE_BYTES else None
-        submission = submission or await asyncio.to_thread(read_submission, data, spec, options)
-        return await self.submit_input(session_id, submission, allow_repeat, request_number)
+        parsed = await self._uploads.parse_upload(data, spec, options)
+        self._check_storage()
+        engine = self._find_version(session_id).engine
+        engine.submit_input(session_id, parsed.submission, allow_repeat, is_dry_run=True)
+        return build_preview(spec, parsed)
 
     async def submit_input(
-        self, session_id: str, submission: Submission, allow_repeat: bool, request_number: int
+        self, session_id: str, parsed: ParsedFile, allow_repeat: bool, request_number: int
     ) -> SubmissionReceipt:
-        """Make `submission` this member's input, in place of one with a lower `request_number`.
+        """Make `parsed` this member's input, in place of one with a lower `request_number`.
 
         Requests are numbered on arrival, because reading and parsing their bodies can end in any order.
         """
@@ -66,10 +75,13 @@ class SessionService:
         engine, key = self._find_version(session_id).engine, bytes.fromhex(session_id)
         if request_number < self._applied_request_numbers.get(key, 0):
             raise ConflictError(f"a later request has already submitted an input to session {session_id}")
-        engine.submit_input(session_id, submission, allow_repeat)
+        engine.submit_input(session_id, parsed.submission, allow_repeat)
+        if parsed.options_to_save is not None:
+            self._uploads.save_options(engine.get_status(session_id).topic, parsed.options_to_save)
         self._applied_request_numbers[key] = request_number
         await self._wait_until_durable()
-        return SubmissionReceipt(session_id, int(submission.present.sum()))
+        lane_count = int(parsed.submission.present.sum())
+        return SubmissionReceipt(session_id, lane_count, **msgspec.structs.asdict(parsed.report))
 
     async def close_session(self, session_id: str) -> None:
         """End the submission window."""

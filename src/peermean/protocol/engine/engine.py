@@ -182,7 +182,9 @@ class Engine:
             record = self._add_announcement(announcement, spec)
         self._host.call_when_durable(partial(on_done, record.session_id.hex()))
 
-    def submit_input(self, session_id: str, submission: Submission, allow_repeat: bool) -> None:
+    def submit_input(
+        self, session_id: str, submission: Submission, allow_repeat: bool, is_dry_run: bool = False
+    ) -> None:
         record = self._find_record(session_id)
         self._check_submission_allowed(record)
         if record.close_signature is not None or record.finished_at is not None:
@@ -192,6 +194,9 @@ class Engine:
             raise ConflictError(f"session {session_id} is closed, so its input can no longer change")
         spec = self.get_spec(session_id)
         validate_submission(spec, submission)
+        if is_dry_run:
+            self._submissions.check_locks(record, spec, submission, allow_repeat)
+            return
         self._submissions.save_submission(record, spec, submission, allow_repeat)
         record.has_input = True
         self._registry.save_record(record)

@@ -32,13 +32,20 @@ class SubmissionStore:
         self._host = host
         self._repeat_filter = RepeatFilter()
 
-    def save_submission(
+    def check_locks(
         self, record: SessionRecord, spec: SessionSpec, submission: Submission, allow_repeat: bool
-    ) -> None:
+    ) -> bytes:
+        """Raise ConflictError if a lock forbids `submission`. Return the summary that would lock its data."""
         summary = summarize_submission(spec, submission)
         if not allow_repeat:
             self._check_period(record)
             self._check_data(record, summary)
+        return summary
+
+    def save_submission(
+        self, record: SessionRecord, spec: SessionSpec, submission: Submission, allow_repeat: bool
+    ) -> None:
+        summary = self.check_locks(record, spec, submission, allow_repeat)
         lock_key, summary_prefix = _get_lock_key(record), _get_summary_prefix(record)
         revision = (self._read_lock(lock_key) or _Lock()).revision + 1
         self._host.write(lock_key, encode(_Lock(revision, allow_repeat)))

@@ -1,0 +1,163 @@
+"""Reduces each lane's records to one cost and volume. Arithmetic is exact."""
+
+from collections.abc import Callable, Mapping
+from decimal import MAX_PREC, ROUND_HALF_EVEN, ROUND_HALF_UP, Context, Decimal, localcontext
+from fractions import Fraction
+
+import numpy as np
+
+from peermean.files.findings import Findings
+from peermean.files.options import ReadOptions
+from peermean.files.outliers import find_outliers
+from peermean.files.previews import Outlier
+from peermean.files.records import Record, describe_rows
+from peermean.statistics.spec import SessionSpec
+from peermean.statistics.submission import Submission
+
+_EXACT = Context(prec=MAX_PREC)
+_SPREADSHEET_PRECISION = Context(prec=15)
+_SELECTORS: dict[str, Callable[[list[Record]], Record]] = {
+    "first": lambda records: records[0],
+    "last": lambda records: records[-1],
+    "min": lambda records: min(records, key=lambda record: record.cost),
+    "max": lambda records: max(records, key=lambda record: record.cost),
+}
+
+
+class _LaneError(Exception):
+    """A lane's records cannot be submitted. `records` are those to name in the message."""
+
+    def __init__(self, records: list[Record], message: str) -> None:
+        super().__init__(message)
+        self.records = records
+
+
+class LaneAggregator:
+    def __init__(self, spec: SessionSpec, options: ReadOptions, findings: Findings) -> None:
+        self._spec = spec
+        self._options = options
+        self._findings = findings
+        self._counts_rows = options.volume_source == "rows"
+        self._rule = "mean" if self._counts_rows and options.duplicates == "error" else options.duplicates
+        self._needs_volumes = spec.needs_volumes
+
+    def build_submission(self, lane_records: Mapping[int, list[Record]]) -> Submission:
+        """Lanes with an error are added to the findings and left out."""
+        spec = self._spec
+        present = np.zeros(spec.lane_count, np.bool_)
+        costs, volumes = np.zeros((2, spec.lane_count), np.int64)
+        for index, records in lane_records.items():
+            try:
+                costs[index], volumes[index] = self._read_lane(index, records)
+                present[index] = True
+            except _LaneError as error:
+                self._findings.add_error(
+                    f"{describe_rows(error.records)}, lane {spec.lane_names[index]!r}: {error}"
+                )
+        return Submission(present, costs, volumes if self._needs_volumes else None)
+
+    def _read_lane(self, index: int, records: list[Record]) -> tuple[int, int]:
+        """Return the lane's cost in fixed-point units, and its volume."""
+        selected = records
+        if len(records) > 1:
+            self._check_duplicates(records)
+            selected = records = self._apply_outlier_rule(index, records)
+            self._findings.counts["merged_row_count"] += len(records) - 1
+            if self._rule in _SELECTORS:
+                selected = [_SELECTORS[self._rule](records)]
+        cost = selected[0].cost if len(selected) == 1 else self._average_costs(selected)
+        units = self._convert_to_integer(
+            selected, self._options.cost_column, cost, self._spec.decimals, selected[0].cost_decimals
+        )
+        self._check_range(index, selected, cost, units)
+        return units, self._sum_volumes(
+            records if self._counts_rows else selected
+        ) if self._needs_volumes else 0
+
+    def _check_range(self, index: int, records: list[Record], cost: Decimal, units: int) -> None:
+        if not self._spec.minimums.item(index) <= units <= self._spec.maximums.item(index):
+            lane, decimals = self._spec.lanes[index], self._spec.decimals
+            raise _LaneError(
+                records,
+                f"{self._options.cost_column} {cost:f} is outside the range "
+                f"{lane.min:.{decimals}f} to {lane.max:.{decimals}f}",
+            )
+
+    def _check_duplicates(self, records: list[Record]) -> None:
+        if self._rule == "error":
+            costs = ", ".join(f"{record.cost:f}" for record in records[:5])
+            raise _LaneError(
+                records,
+                f"duplicate lane, with {self._options.cost_column} {costs}; keep one row, or set duplicates "
+                "to mean, weighted-mean, min, max, first or last",
+            )
+        for record in records:
+            if record.quantity < 0:
+                raise _LaneError([record], f"{self._options.volume_column} {record.quantity:f} is negative")
+
+    def _apply_outlier_rule(self, index: int, records: list[Record]) -> list[Record]:
+        """Report the lane's outliers, and return the records that count."""
+        median, indexes, typo_indexes = find_outliers([record.cost for record in records])
+        rule, lane = self._options.outliers, self._spec.lane_names[index]
+        typos = [records[index] for index in typo_indexes] if rule == "error" else []
+        if typos and (self._rule not in _SELECTORS or _SELECTORS[self._rule](records) in typos):
+            raise _LaneError(
+                typos,
+                f"{self._options.cost_column} {typos[0].cost:f} is an outlier: the median of the lane's "
+                f"{len(records)} rows is {median:f}; correct it, or set outliers to skip or keep",
+            )
+        # Of two rows, either may be the wrong one.
+        skipped_indexes = set(indexes if rule == "skip" and len(records) > 2 else ())
+        for record_index in indexes:
+            record, is_skipped = records[record_index], record_index in skipped_indexes
+            self._findings.add_outlier(
+                Outlier(record.row_number, lane, float(record.cost), float(median), not is_skipped)
+            )
+            if is_skipped:
+                self._findings.skip_row(record.row_number, [lane, f"{record.cost:f}"], "an outlier")
+        return [record for index, record in enumerate(records) if index not in skipped_indexes]
+
+    def _average_costs(self, records: list[Record]) -> Decimal:
+        """Return the mean or weighted mean, rounded to the session's decimals."""
+        is_weighted = self._rule == "weighted-mean"
+        with localcontext(_EXACT):
+            total = sum(record.cost * record.quantity if is_weighted else record.cost for record in records)
+            weight = sum(record.quantity for record in records) if is_weighted else len(records)
+        if not weight:
+            raise _LaneError(records, f"{self._options.volume_column} is 0 on every row")
+        units = Fraction(total) * self._spec.scale / Fraction(weight)
+        self._findings.counts["rounded_value_count"] += units.denominator != 1
+        return Decimal(f"{round(units)}e-{self._spec.decimals}")
+
+    def _sum_volumes(self, records: list[Record]) -> int:
+        column = "the row count" if self._counts_rows else self._options.volume_column
+        total = sum((record.quantity for record in records), Decimal(0))
+        volume = self._convert_to_integer(records, column, total, 0, records[0].quantity_decimals)
+        if not 1 <= volume <= (self._spec.max_volume or 1):
+            raise _LaneError(
+                records, f"{column} {total:f} is outside the range 1 to {self._spec.max_volume} (max_volume)"
+            )
+        return volume
+
+    def _convert_to_integer(
+        self,
+        records: list[Record],
+        column: str,
+        value: Decimal,
+        decimals: int,
+        displayed_decimals: int | None,
+    ) -> int:
+        """Return `value` in units of 10^-decimals. Digits that the owner never saw are rounded off."""
+        units = value.scaleb(decimals, _EXACT)
+        if units == (integer := int(units)):
+            return integer
+        is_hidden = displayed_decimals is not None and displayed_decimals <= decimals
+        nearest = units.to_integral_value(ROUND_HALF_UP if is_hidden else ROUND_HALF_EVEN)
+        is_binary_error = _SPREADSHEET_PRECISION.plus(units) == nearest
+        if self._options.rounding == "error" and not is_hidden and not is_binary_error:
+            raise _LaneError(
+                records,
+                f"{column} {value:f} has more than {decimals} decimals; round it, or set rounding to nearest",
+            )
+        self._findings.counts["rounded_value_count"] += 1
+        return int(nearest)

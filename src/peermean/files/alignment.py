@@ -1,0 +1,94 @@
+"""Detects rows of a text file whose cells a stray delimiter has shifted.
+
+A row with a value beyond the header is always shifted. One that ends in extra empty fields may be, or its
+exporter may end every row with a delimiter. That shows only at the end of the file.
+"""
+
+import re
+from collections.abc import Sequence
+from itertools import pairwise
+
+from peermean.files.cells import Cell, quote_cells
+from peermean.files.findings import MAX_REPORTED_ERRORS, Findings
+from peermean.files.numbers import is_number
+from peermean.files.tables import Table
+
+_SPLIT_THOUSANDS = re.compile(r"\D{0,4}[1-9][0-9]{0,2},[0-9]{3}(?:\.[0-9]+)?\D{0,4}")
+_SPLIT_DECIMALS = re.compile(r"\D{0,4}[0-9][0-9. \u00a0]*,[0-9]{1,2}\D{0,4}")
+_TEXT_COLUMN = re.compile(r"|notes?|comments?|remarks?|description|customer|currency")
+
+
+def describe_misaligned_row(row_number: int, cells: Sequence[Cell], width: int) -> str:
+    hint = "; quote values that contain the delimiter" if len(cells) > width else ""
+    fields = quote_cells(cells[:10])
+    return f"row {row_number}: the header has {width} fields, this row {len(cells)} ({fields}){hint}"
+
+
+class AlignmentChecker:
+    def __init__(self, table: Table, findings: Findings) -> None:
+        self._table = table
+        self._findings = findings
+        self._width = len(table.names)
+        self._cost_index = table.indexes[0]
+        next_names = table.names[self._cost_index + 1 : self._cost_index + 2]
+        self._is_next_column_unused = bool(next_names) and self._cost_index + 1 not in table.indexes
+        self._is_next_column_text = self._is_next_column_unused and bool(
+            _TEXT_COLUMN.fullmatch(next_names[0])
+        )
+        self._lengths: set[int] = set()
+        self._has_intact_long_row = False
+        self._suspects: list[tuple[int, Sequence[Cell]]] = []
+
+    def check_row(self, row_number: int, cells: Sequence[Cell]) -> bool:
+        """Return False, after adding an error, if the row is certainly shifted."""
+        self._lengths.add(len(cells))
+        if len(cells) > self._width:
+            if any(str(cell).strip() for cell in cells[self._width :]):
+                self._findings.add_error(describe_misaligned_row(row_number, cells, self._width))
+                return False
+            is_split = self._is_cost_displaced(cells) or any(map(self._is_split_number, pairwise(cells)))
+            self._has_intact_long_row |= not is_split
+            # If the last column is in use, an intact value in it shows that nothing has shifted.
+            is_suspect = is_split or self._width - 1 not in self._table.indexes
+        elif self._is_next_column_text and self._is_cost_displaced(cells):
+            self._findings.add_error(self._describe_displaced_cost(row_number, cells))
+            return False
+        else:
+            is_suspect = self._is_next_column_unused and self._is_split_number(self._get_cost_pair(cells))
+        if is_suspect and len(self._suspects) < MAX_REPORTED_ERRORS + len(self._lengths):
+            self._suspects.append((row_number, cells))
+        return True
+
+    def report_suspects(self) -> None:
+        """Add an error for each row that is longer than others and that a stray delimiter explains."""
+        is_uniform = len(self._lengths) == 1
+        for row_number, cells in self._suspects:
+            if len(cells) > self._width and not (is_uniform and self._has_intact_long_row):
+                self._findings.add_error(describe_misaligned_row(row_number, cells, self._width))
+            elif len(cells) > min(self._lengths):
+                self._findings.add_error(self._describe_displaced_cost(row_number, cells))
+
+    def _get_cost_pair(self, cells: Sequence[Cell]) -> Sequence[Cell]:
+        return cells[self._cost_index : self._cost_index + 2]
+
+    def _is_split_number(self, pair: Sequence[Cell]) -> bool:
+        return self._table.delimiter == "," and bool(_SPLIT_THOUSANDS.fullmatch(",".join(map(str, pair))))
+
+    def _is_cost_displaced(self, cells: Sequence[Cell]) -> bool:
+        """Whether the cost, or its end, may be in the next field."""
+        pair = self._get_cost_pair(cells)
+        if len(pair) < 2 or pair[1] == "":
+            return False
+        if pair[0] == "":
+            return is_number(pair[1])
+        has_split_decimals = self._table.delimiter == "," and _SPLIT_DECIMALS.fullmatch(
+            f"{pair[0]},{pair[1]}"
+        )
+        return bool(has_split_decimals) or self._is_split_number(pair)
+
+    def _describe_displaced_cost(self, row_number: int, cells: Sequence[Cell]) -> str:
+        return (
+            f"row {row_number}: a stray delimiter may have moved the {self._table.columns[0]} (fields "
+            f"{quote_cells(self._get_cost_pair(cells))}); quote values that contain the delimiter, or save "
+            "the file as xlsx"
+        )

@@ -1,0 +1,61 @@
+"""Recognizes currency signs and codes. Costs are never converted, so a file must keep to one currency."""
+
+_ISO_4217_CODES = """
+    AED AFN ALL AMD ANG AOA ARS AUD AWG AZN BAM BBD BDT BGN BHD BIF BMD BND BOB BRL BSD BTN BWP BYN BZD CAD
+    CDF CHF CLP CNY COP CRC CUP CVE CZK DJF DKK DOP DZD EGP ERN ETB EUR FJD FKP GBP GEL GHS GIP GMD GNF GTQ
+    GYD HKD HNL HTG HUF IDR ILS INR IQD IRR ISK JMD JOD JPY KES KGS KHR KMF KPW KRW KWD KYD KZT LAK LBP LKR
+    LRD LSL LYD MAD MDL MGA MKD MMK MNT MOP MRU MUR MVR MWK MXN MYR MZN NAD NGN NIO NOK NPR NZD OMR PAB PEN
+    PGK PHP PKR PLN PYG QAR RON RSD RUB RWF SAR SBD SCR SDG SEK SGD SHP SLE SOS SRD SSP STN SVC SYP SZL THB
+    TJS TMT TND TOP TRY TTD TWD TZS UAH UGX USD UYU UZS VES VND VUV WST XAF XCD XCG XOF XPF YER ZAR ZMW ZWG
+"""
+# Each entry lists a code and its signs, in lower case and without a final period.
+_SIGN_TABLE = """
+    USD $ us$ u$s $us; EUR € euro euros; GBP £; JPY ¥ ￥ 円; CNY cn¥ 元 rmb; INR ₹ rs; CAD c$ ca$ can$ $ca;
+    AUD a$ au$; NZD nz$; MXN mx$ mex$; BRL r$; HKD hk$; SGD s$; TWD nt$; DOP rd$; UYU $u; CHF fr sfr;
+    PLN zł zl; CZK kč; HUF ft; RON lei; BGN лв; RSD din дин; MKD ден; SEK kr; DKK dkr; NOK nkr;
+    RUB ₽ руб р; UAH ₴ грн; TRY ₺ tl; ILS ₪; KRW ₩ ￦ 원; THB ฿; VND ₫ đ; PHP ₱; NGN ₦; KZT ₸; GEL ₾; AZN ₼;
+    AMD ֏; BDT ৳; CRC ₡; PYG ₲ gs; GHS ₵ gh₵; LAK ₭; MNT ₮; KHR ៛; ZAR r; MYR rm; IDR rp; PEN s/; KES ksh;
+    GTQ q; BOB bs; EGP e£; AED د.إ; SAR ر.س ﷼; MAD dh; XOF cfa; XAF fcfa
+"""  # noqa: RUF001
+_SIGN_ENTRIES = [entry.split() for entry in _SIGN_TABLE.split(";")]
+_SHARED_SIGNS = frozenset({"$", "£", "¥", "￥", "kr", "fr", "rs", "cfa", "dh", "lei"})
+"""Signs of several currencies. Each stands for its code in the table, unless its row states another."""
+_CODES = {code.casefold(): code for code in _ISO_4217_CODES.split()} | {
+    sign: code for code, *signs in _SIGN_ENTRIES for sign in signs
+}
+
+COMMON_CODES = frozenset(code for code, *_ in _SIGN_ENTRIES)
+
+
+class CurrencyError(ValueError):
+    """The message continues a sentence whose subject is the cell."""
+
+
+def find_currency_code(mark: str) -> str | None:
+    """Return the ISO 4217 code for a sign or code, or None if `mark` is neither."""
+    return _CODES.get(mark.casefold().removesuffix("."))
+
+
+class CurrencyChecker:
+    """Checks that all amounts of one file are in one currency."""
+
+    def __init__(self) -> None:
+        self._first_mark = ""
+        self._first_code = ""
+
+    def check_marks(self, cell_mark: str | None, column_mark: str = "") -> None:
+        """`cell_mark` is from the amount's text or format, and `column_mark` from a currency column."""
+        mark = column_mark or cell_mark
+        if not mark:
+            return
+        code = find_currency_code(mark) or mark.upper()
+        is_specific = cell_mark and cell_mark.casefold().removesuffix(".") not in _SHARED_SIGNS
+        if cell_mark and is_specific and (find_currency_code(cell_mark) or cell_mark.upper()) != code:
+            raise CurrencyError(f"has currency {cell_mark}, but its currency column has {column_mark[:20]}")
+        if not self._first_code:
+            self._first_mark, self._first_code = mark, code
+        elif code != self._first_code:
+            raise CurrencyError(
+                f"has currency {mark[:20]}, but an earlier row has {self._first_mark[:20]}; "
+                "convert all costs to the session's currency"
+            )

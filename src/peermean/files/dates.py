@@ -1,0 +1,94 @@
+"""Parses the dates of a load export, and the names of calendar periods."""
+
+import calendar
+import contextlib
+import re
+from collections.abc import Iterable
+from datetime import date, timedelta
+from functools import cached_property, lru_cache
+
+from peermean.files.cells import Cell, Number
+from peermean.files.options import DateOrder
+
+_MONTH_NAMES = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
+_DATE = re.compile(
+    r"(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? )?"
+    r"([0-9]{1,4}|[a-z]{3,9})[-/., ]+([0-9]{1,2}|[a-z]{3,9})[-/., ]+([0-9]{1,4})(?:,?[t ] ?[0-9]{1,2}:.*)?"
+)
+_COMPACT_DATE = re.compile(r"([12][0-9]{3})([0-9]{2})([0-9]{2})")
+_PERIOD = re.compile(r"([0-9]{4})(?:[- ]?q([1-4])|-w([0-9]{2})|-([0-9]{2})(?:-([0-9]{2}))?)?")
+_ORDERS: tuple[DateOrder, ...] = ("mdy", "dmy")
+
+
+class DateFormatError(ValueError):
+    """The message continues a sentence whose subject is the cell."""
+
+
+def parse_period(period: str) -> tuple[date, date] | None:
+    """Return the first and last day of `2027`, `2027-Q1`, `2027-01`, `2027-W05` or `2027-01-31`."""
+    match = _PERIOD.fullmatch(period.strip().lower())
+    if match is None:
+        return None
+    year, quarter, week, month, day = (int(group or 0) for group in match.groups())
+    try:
+        if match[3]:
+            monday = date.fromisocalendar(year, week, 1)
+            return monday, monday + timedelta(days=6)
+        if match[5]:
+            return date(year, month, day), date(year, month, day)
+        first, last = (month, month) if match[4] else (3 * quarter - 2, 3 * quarter) if quarter else (1, 12)
+        return date(year, first, 1), date(year, last, calendar.monthrange(year, last)[1])
+    except (ValueError, OverflowError):
+        return None
+
+
+@lru_cache(maxsize=4096)
+def _parse_readings(text: str) -> dict[DateOrder, date]:
+    """Return the date under each order that fits `text`. A time of day and its zone are ignored."""
+    match = _COMPACT_DATE.fullmatch(text) or _DATE.fullmatch(text.lower())
+    if match is None:
+        return {}
+    first, second, third = match.groups()
+    readings = {}
+    for order in _ORDERS:
+        if first.isdigit() and len(first) == 4:
+            year, month, day = first, second, third
+        elif second.isalpha() or (order == "dmy" and first.isdigit()):
+            year, month, day = third, second, first
+        else:
+            year, month, day = third, first, second
+        with contextlib.suppress(ValueError):
+            month_number = _MONTH_NAMES.index(month[:3]) + 1 if month.isalpha() else int(month)
+            if len(year) in (2, 4):
+                readings[order] = date(int(year) + 2000 * (len(year) == 2), month_number, int(day))
+    return readings
+
+
+class DateParser:
+    """Parses the dates of one column, which share an order of month and day."""
+
+    def __init__(self, cells: Iterable[Cell], order: DateOrder | None) -> None:
+        """`cells` is consumed only if a cell turns out to be ambiguous."""
+        self._cells = cells
+        self._order = order
+
+    def parse_cell(self, cell: Cell) -> date:
+        readings = _parse_readings(str(cell).strip()[:64])
+        if not readings:
+            hint = "; format the column as dates" if isinstance(cell, Number) else ""
+            raise DateFormatError(f"is not a date{hint}")
+        dates = set(readings.values())
+        order = self._order or (next(iter(readings)) if len(dates) == 1 else self._inferred_order)
+        if order is None:
+            candidates = " or ".join(map(str, sorted(dates)))
+            raise DateFormatError(f"is ambiguous ({candidates}); set date_order to mdy or dmy")
+        if order not in readings:
+            raise DateFormatError(f"is not a date with date_order {order}")
+        return readings[order]
+
+    @cached_property
+    def _inferred_order(self) -> DateOrder | None:
+        """The order that the column's unambiguous dates use, or None if they use neither or both."""
+        all_readings = (_parse_readings(str(cell).strip()[:64]) for cell in self._cells)
+        orders = {order for readings in all_readings if len(readings) == 1 for order in readings}
+        return orders.pop() if len(orders) == 1 else None

@@ -1,0 +1,111 @@
+"""Parses the owner's files without stalling the node's sessions or exhausting its memory.
+
+| File | Parsed |
+|---|---|
+| Plain CSV below MAX_INLINE_BYTES | On the event loop |
+| Plain CSV below MAX_PLAIN_THREAD_BYTES, other text below MAX_THREAD_BYTES | On a thread, one at a time |
+| Larger text, and every workbook, because its size bounds nothing | In a worker process, one at a time |
+"""
+
+import asyncio
+import contextlib
+import os
+import pickle
+import sys
+from collections.abc import Callable, Sequence
+from functools import partial
+from typing import TypeVar, cast
+
+import msgspec
+
+from peermean.crypto.hashing import compute_digest
+from peermean.errors import LimitExceededError, PeermeanError, UnavailableError
+from peermean.files.options import ReadOptions
+from peermean.files.saved_options import SavedOptions
+from peermean.files.submissions import ParsedFile, parse_file, parse_file_for_encoded_spec, parse_plain_file
+from peermean.files.workbooks import is_workbook
+from peermean.files.worker import LIMIT_HINT, MAX_DURATION_SECONDS, MAX_MEMORY_BYTES, WorkerRequest
+from peermean.statistics.spec import SessionSpec, encode_spec
+from peermean.storage.store import Store
+
+MAX_INLINE_BYTES = 100_000
+MAX_THREAD_BYTES = 256 * 1024
+MAX_PLAIN_THREAD_BYTES = 2 * 2**20
+_SAVED_OPTIONS_PREFIX = "node/read-options/"
+
+T = TypeVar("T")
+
+
+class UploadParser:
+    """It also keeps each topic's saved read options in `store`."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._thread_lock = asyncio.Lock()
+        self._worker_lock = asyncio.Lock()
+
+    async def parse_upload(self, data: bytes, spec: SessionSpec, options: ReadOptions) -> ParsedFile:
+        if len(data) < MAX_INLINE_BYTES and (parsed := parse_plain_file(data, spec, options)):
+            return parsed
+        saved = self._read_saved_options(spec.topic)
+        if len(data) < MAX_PLAIN_THREAD_BYTES and not is_workbook(data):
+            async with self._thread_lock:
+                if len(data) < MAX_THREAD_BYTES:
+                    return await asyncio.to_thread(parse_file, data, spec, options, saved)
+                if parsed := await asyncio.to_thread(parse_plain_file, data, spec, options):
+                    return parsed
+        call = partial(parse_file_for_encoded_spec, data, encode_spec(spec), options, saved)
+        return await self.run_in_worker(call, ["peermean.statistics.curves"] if spec.needs_curves else [])
+
+    async def run_in_worker(self, call: Callable[[], T], module_names: Sequence[str] = ()) -> T:
+        """Wait for the node's one worker, and `run_worker`."""
+        async with self._worker_lock:
+            return await run_worker(call, module_names)
+
+    def save_options(self, topic: str, saved: SavedOptions) -> None:
+        self._store.write(_get_options_key(topic), msgspec.json.encode(saved))
+
+    def _read_saved_options(self, topic: str) -> SavedOptions | None:
+        stored = self._store.read(_get_options_key(topic))
+        return msgspec.json.decode(stored, type=SavedOptions) if stored else None
+
+
+async def run_worker(
+    call: Callable[[], T],
+    module_names: Sequence[str] = (),
+    max_memory_bytes: int = MAX_MEMORY_BYTES,
+    timeout_seconds: float = MAX_DURATION_SECONDS,
+) -> T:
+    """Run the picklable `call` in a new process, and return its result or raise its PeermeanError."""
+    request = pickle.dumps(WorkerRequest(call, module_names, max_memory_bytes))
+    try:
+        process = await asyncio.create_subprocess_exec(
+            *(sys.executable, "-P", "-m", "peermean.files.worker"),
+            stdin=asyncio.subprocess.PIPE,
+            stdout=asyncio.subprocess.PIPE,
+            stderr=asyncio.subprocess.DEVNULL,  # A traceback can quote a cost, so it stays out of the log.
+            env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+        )
+    except OSError as error:
+        raise UnavailableError(f"the node cannot start a process to read the file: {error}") from error
+    try:
+        async with asyncio.timeout(timeout_seconds):
+            output, _ = await process.communicate(request)
+    except TimeoutError:
+        raise LimitExceededError(
+            f"reading the file takes more than {timeout_seconds:g} s; {LIMIT_HINT}"
+        ) from None
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            process.kill()
+        await process.wait()
+    if process.returncode != 0:
+        raise UnavailableError(f"the process that read the file ended with status {process.returncode}")
+    response = pickle.loads(output)
+    if isinstance(response, PeermeanError):
+        raise response
+    return cast(T, response)
+
+
+def _get_options_key(topic: str) -> str:
+    return _SAVED_OPTIONS_PREFIX + compute_digest("read-options", topic)[:16].hex()
