@@ -4,7 +4,9 @@ A constraint on one lane narrows that lane's bounds. The others, and the equatio
 the rows of a sparse system that links lanes; only linked lanes need a solver.
 """
 
+import copy
 from functools import cached_property
+from typing import Self
 
 import numpy as np
 
@@ -27,14 +29,17 @@ class PriceConstraints:
 
     def __init__(self, spec: SessionSpec) -> None:
         objective = spec.objective or Objective("quadratic")
+        self._spec = spec
         self.min_prices = spec.minimums.astype(np.float64)
         self.max_prices = spec.maximums.astype(np.float64)
         linking = [Constraint({**item.terms, item.lane: -1}, 0, 0) for item in objective.couplings]
-        for constraint in objective.constraints:
+        self._labels = [f"couplings[{index}]" for index in range(len(linking))]
+        for index, constraint in enumerate(objective.constraints):
             if len(constraint.terms) == 1:
                 self._narrow_bounds(spec, constraint)
             else:
                 linking.append(constraint)
+                self._labels.append(f"constraints[{index}]")
         terms = [
             (row, spec.lane_indexes[name], coefficient)
             for row, constraint in enumerate(linking)
@@ -52,6 +57,32 @@ class PriceConstraints:
         limits = np.array([_get_limits(constraint, spec.scale) for constraint in linking]).reshape(-1, 2)
         self.lower_limits: FloatArray = limits[:, 0] / row_scales
         self.upper_limits: FloatArray = limits[:, 1] / row_scales
+
+    def drop_unapplied_rows(self, is_published: BooleanArray) -> Self:
+        """Return a copy without limits on the rows that `list_unapplied_rows` names."""
+        is_unapplied = self._find_unapplied_rows(is_published)
+        constraints = copy.copy(self)
+        constraints.lower_limits = np.where(is_unapplied, -np.inf, self.lower_limits)
+        constraints.upper_limits = np.where(is_unapplied, np.inf, self.upper_limits)
+        return constraints
+
+    def list_unapplied_rows(self, is_published: BooleanArray) -> list[str]:
+        """Name the constraints and couplings that depend on a price that nobody can know.
+
+        A withheld lane has no cost, so it would absorb such a row at a price that is never published.
+        """
+        return [self._labels[row] for row in np.flatnonzero(self._find_unapplied_rows(is_published))]
+
+    def _find_unapplied_rows(self, is_published: BooleanArray) -> BooleanArray:
+        spec = self._spec
+        # Results of version 1 specifications are final, and their certificates cover every row.
+        if spec.catalog.is_legacy or spec.objective is None:
+            return np.zeros(self.row_count, np.bool_)
+        is_known = is_published.copy()
+        for coupling in spec.objective.couplings:
+            if all(is_known[spec.lane_indexes[name]] for name in coupling.terms):
+                is_known[spec.lane_indexes[coupling.lane]] = True
+        return np.bincount(self.rows, ~is_known[self.lanes[self.columns]], self.row_count) > 0
 
     def multiply_prices(self, prices: FloatArray) -> FloatArray:
         """Return `A @ prices`. Unlike BLAS, bincount adds in one order on every machine."""

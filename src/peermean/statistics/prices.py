@@ -1,8 +1,7 @@
 """The prices that minimize the members' summed costs under the public constraints, with their bounds.
 
 An independent lane's price is its cost's minimizer, cut to its bounds. Linked lanes take their prices
-from an agreed Solution. A withheld lane has no cost: its price is free within its bounds and is not
-published.
+from an agreed Solution. A constraint that depends on a withheld lane's price does not apply.
 """
 
 from abc import ABC, abstractmethod
@@ -38,7 +37,8 @@ class SummedCost(ABC):
     @cached_property
     def problem(self) -> JointProblem:
         knots, slopes = self._tabulate_slopes()
-        return JointProblem(self._constraints, knots[:, self._linked], self._select_linked(slopes))
+        constraints = self._constraints.drop_unapplied_rows(self._totals.is_published)
+        return JointProblem(constraints, knots[:, self._linked], self._select_linked(slopes))
 
     def compute_columns(self, solution: Solution | None, byzantine_bound: int) -> Columns:
         """Return the `price` columns. Without a `solution`, they are NaN on the linked lanes."""
