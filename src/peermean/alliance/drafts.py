@@ -11,6 +11,7 @@ from peermean.addresses import parse_address
 from peermean.errors import InvalidInputError
 from peermean.membership.graph import get_max_independent_count
 from peermean.membership.member import Member
+from peermean.membership.policy import SessionPolicy
 from peermean.membership.roster import FAULT_BOUND, Policy, Roster, RosterDraft, verify_draft
 
 _WILDCARD_HOSTS = ("0.0.0.0", "::")
@@ -29,6 +30,8 @@ class RosterChanges:
 
 
 def create_first_draft(alliance: str, requests: Iterable[Member], policy: Policy) -> RosterDraft:
+    if policy.sessions is msgspec.UNSET:
+        policy = msgspec.structs.replace(policy, sessions=SessionPolicy())
     draft = RosterDraft(alliance, 1, b"", policy, _sort_members(requests))
     review_draft(draft, None)
     return draft
@@ -97,8 +100,9 @@ def describe_changes(previous: Roster | None, draft: RosterDraft) -> list[str]:
         lines += _describe_record_change(old_records.get(name), member)
         if (name in old_suspended) != (name in new_suspended):
             lines.append(f"{'suspend' if name in new_suspended else 'reinstate'} {name}")
-    for name, value in msgspec.structs.asdict(draft.policy).items():
-        if previous is None or value != getattr(previous.policy, name):
+    old_settings = previous.policy.list_settings() if previous else {}
+    for name, value in draft.policy.list_settings().items():
+        if value != old_settings.get(name):
             lines.append(f"set {name} to {', '.join(value) if isinstance(value, tuple) else value}")
     return lines
 

@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 from typing import Annotated, Any
 
+import msgspec
 import typer
 
 from peermean.alliance.approvals import Approval, assemble_roster
@@ -23,6 +24,7 @@ from peermean.cli.common import DEFAULT_CONFIG_FILE, ConfigOption, JsonOption, p
 from peermean.documents import load_document, save_document
 from peermean.errors import NotFoundError
 from peermean.membership.member import Member
+from peermean.membership.policy import SessionPolicy, update_session_policy
 from peermean.membership.roster import Policy, Roster, RosterDraft, load_roster, save_roster
 from peermean.membership.roster_directory import get_roster_path, load_roster_directory
 
@@ -47,6 +49,14 @@ ThresholdOption = Annotated[
     int | None, typer.Option(help="Fewest contributors of a published lane; initially 5.")
 ]
 MinimumInputsOption = Annotated[int | None, typer.Option(help="Fewest inputs of a session; initially 5.")]
+SessionPolicyOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--policy",
+        metavar="NAME=VALUE",
+        help=f"A limit on sessions: {', '.join(SessionPolicy.__struct_fields__)}. Repeatable.",
+    ),
+]
 
 
 @app.command("draft")
@@ -57,10 +67,12 @@ def draft_first_roster(
     degree: DegreeOption = None,
     contributor_threshold: ThresholdOption = None,
     minimum_inputs: MinimumInputsOption = None,
+    assignments: SessionPolicyOption = None,
     output_file: DraftFileOption = DEFAULT_DRAFT_FILE,
 ) -> None:
     """Draft roster version 1. Every member must approve it."""
     settings = _collect_policy(organizers, degree, contributor_threshold, minimum_inputs)
+    settings["sessions"] = update_session_policy(SessionPolicy(), assignments or [])
     draft = create_first_draft(alliance, _load_requests(request_files), Policy(**settings))
     save_document(draft, output_file)
     _print_draft(draft, None)
@@ -88,6 +100,7 @@ def draft_next_roster(
     degree: DegreeOption = None,
     contributor_threshold: ThresholdOption = None,
     minimum_inputs: MinimumInputsOption = None,
+    assignments: SessionPolicyOption = None,
     seed_signers: Annotated[
         list[str] | None,
         typer.Option(
@@ -100,13 +113,16 @@ def draft_next_roster(
 ) -> None:
     """Draft the next version. Membership options are repeatable; --organizer replaces the whole list."""
     previous = _load_current_roster(previous_file, config_file)
+    settings = _collect_policy(organizers, degree, contributor_threshold, minimum_inputs)
+    if assignments:
+        settings["sessions"] = update_session_policy(previous.policy.session_policy, assignments)
     changes = RosterChanges(
         added=_load_requests(added or []),
         updated=_load_requests(updated or []),
         suspended=suspended or (),
         reinstated=reinstated or (),
         expelled=expelled or (),
-        policy=_collect_policy(organizers, degree, contributor_threshold, minimum_inputs),
+        policy=settings,
     )
     draft = create_next_draft(previous, changes, seed_signers or ())
     save_document(draft, output_file)
@@ -202,7 +218,8 @@ def show_roster(
     suspended_names = [member.name for member in roster.draft.suspended]
     if as_json:
         header = {"alliance": roster.draft.alliance, "version": roster.version, "id": roster.roster_id.hex()}
-        print_json({**header, "policy": roster.policy, "members": members, "suspended": suspended_names})
+        settings = roster.policy.list_settings()
+        print_json({**header, "policy": settings, "members": members, "suspended": suspended_names})
         return
     policy = roster.policy
     print(_describe_roster(roster))
@@ -210,6 +227,8 @@ def show_roster(
         f"Degree {policy.degree}, contributor threshold {policy.contributor_threshold}, "
         f"minimum inputs {policy.minimum_inputs}"
     )
+    limits = msgspec.structs.asdict(policy.session_policy)
+    print(f"Sessions: {', '.join(f'{name}={value}' for name, value in limits.items())}")
     print(f"Organizers: {', '.join(policy.organizers)}")
     print(f"Suspended: {', '.join(suspended_names) or 'none'}\n")
     rows = [

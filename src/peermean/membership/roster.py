@@ -34,20 +34,11 @@ from peermean.membership.graph import (
 from peermean.membership.identity import Identity
 from peermean.membership.member import MAX_MEMBER_COUNT, validate_name, verify_member
 from peermean.membership.member import Member as Member
+from peermean.membership.policy import MIN_DEGREE, validate_session_policy
+from peermean.membership.policy import Policy as Policy
 
-MIN_DEGREE = 8
 MAX_DEGREE = 32
 MIN_CONTRIBUTOR_THRESHOLD = 2
-
-
-class Policy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    degree: int = MIN_DEGREE
-    contributor_threshold: int = 5
-    """A lane with fewer contributors is withheld."""
-    minimum_inputs: int = 5
-    """A session with fewer non-empty inputs is refused."""
-    organizers: tuple[str, ...] = ()
-    """The members that may announce and close sessions."""
 
 
 class RosterDraft(
@@ -160,6 +151,7 @@ def _validate_policy(policy: Policy, names: set[str], member_count: int) -> None
             raise InvalidInputError(
                 f"{field} is {value}, expected {MIN_CONTRIBUTOR_THRESHOLD} to {member_count}"
             )
+    validate_session_policy(policy.session_policy)
     if not policy.organizers:
         raise InvalidInputError("the policy needs at least one organizer")
     if unknown := sorted(set(policy.organizers) - names):

@@ -1,0 +1,87 @@
+"""The rules that members sign with the roster. They bound what an organizer, a competitor, may ask."""
+
+import math
+from typing import Any
+
+import msgspec
+from msgspec import UNSET, UnsetType
+
+from peermean.errors import InvalidInputError
+
+MIN_DEGREE = 8
+
+
+class SessionPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The defaults are those of a new alliance. `statistics.policy` checks specifications against them."""
+
+    allow_exact: bool = False
+    min_period_hours: float = 144.0
+    """Between the announcements of two sessions to which a node contributes one topic or the same data."""
+    min_history_share: float = 0.5
+    """A result that counts a smaller share of the members does not serve as history."""
+    min_range_share: float = 0.5
+    """A range's width divided by its larger magnitude. At 0.5, `max` is at least twice `min`."""
+    max_split_step: float = 1.0
+    """The coarsest step, in units of cost, of the separately opened high part of a wide sum."""
+    max_volume: int = 100_000
+    max_bucket_count: int = 16
+    max_grid_size: int = 16
+    max_linked_grid_size: int = 0
+    """Applies if constraints or couplings link lanes, because the whole slope table is then opened."""
+
+
+IMPLIED_SESSION_POLICY = SessionPolicy(
+    allow_exact=True,
+    min_period_hours=0.0,
+    min_history_share=0.25,
+    min_range_share=0.0,
+    max_split_step=25.0,
+    max_volume=10**7,
+    max_bucket_count=64,
+    max_grid_size=64,
+    max_linked_grid_size=12,
+)
+"""Applies to a roster without `sessions`: a local cluster's, or one that version 0.1.0 wrote."""
+
+
+class Policy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    degree: int = MIN_DEGREE
+    contributor_threshold: int = 5
+    """A lane with fewer contributors is withheld."""
+    minimum_inputs: int = 5
+    """A session with fewer non-empty inputs is refused."""
+    organizers: tuple[str, ...] = ()
+    """The members that may announce and close sessions."""
+    sessions: SessionPolicy | UnsetType = UNSET
+    """UNSET is not encoded, so a roster without this field keeps its ID and signatures."""
+
+    @property
+    def session_policy(self) -> SessionPolicy:
+        return IMPLIED_SESSION_POLICY if self.sessions is UNSET else self.sessions
+
+    def list_settings(self) -> dict[str, Any]:
+        """Return every effective setting by name, with those of `session_policy` at the top level."""
+        settings = msgspec.structs.asdict(self) | msgspec.structs.asdict(self.session_policy)
+        del settings["sessions"]
+        return settings
+
+
+def validate_session_policy(policy: SessionPolicy) -> None:
+    for name, value in msgspec.structs.asdict(policy).items():
+        maximum = 1 if name.endswith("_share") else 10**9
+        if not (math.isfinite(value) and 0 <= value <= maximum):
+            raise InvalidInputError(f"{name} is {value}, expected 0 to {maximum}")
+
+
+def update_session_policy(policy: SessionPolicy, assignments: list[str]) -> SessionPolicy:
+    """Return `policy` with `assignments` of the form `NAME=VALUE` applied."""
+    values = {
+        name.strip().replace("-", "_"): value for name, _, value in (a.partition("=") for a in assignments)
+    }
+    try:
+        return msgspec.convert(msgspec.structs.asdict(policy) | values, SessionPolicy, strict=False)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(
+            f"invalid session policy: {error}; expected NAME=VALUE with one of "
+            f"{', '.join(SessionPolicy.__struct_fields__)}"
+        ) from error
