@@ -80,7 +80,7 @@ def test_stream_of_an_absent_member_cannot_be_requested():
     injector.assert_exact_result()
 
 
-def test_auditor_accepts_a_value_only_from_its_holders():
+def test_auditor_accepts_a_value_only_from_its_holders_and_with_evidence():
     liar = max(ROSTER.neighbors[AUDITOR])
     injector, requests = Injector(AUDITOR, {liar: get_engine_class("drift")}), []
 
@@ -94,6 +94,7 @@ def test_auditor_accepts_a_value_only_from_its_holders():
     injector.simulation.run_until(lambda: requests, step_seconds=STEP_SECONDS)
     sender = max(set(range(MEMBER_COUNT)) - {liar, *ROSTER.neighbors[liar]})
     assert "does not hold it" in injector.inject_message(sender, ValueReply(liar, b""))
+    assert "invalid evidence" in injector.inject_message(liar, ValueReply(liar, b""))
     injector.assert_exact_result()
 
 
