@@ -72,7 +72,8 @@ def test_proofs_of_forged_witnesses_do_not_verify(name, row, value):
 
 
 @pytest.mark.parametrize("slopes", [[1.0, -1.0, 1.0], [0.0, 0.0, 1.01], [-1.01, 0.0, 0.0]])
-def test_a_concave_or_too_steep_curve_has_no_valid_witness(slopes):
+def test_a_concave_or_too_steep_curve_has_no_valid_witness(slopes, monkeypatch):
+    monkeypatch.setattr("peermean.statistics.layout.limit_submission", lambda spec, submission: submission)
     spec = create_spec([(0, 9)], statistics=(), objective=Objective("curve", max_slope=1, grid_size=3))
     layout = build_layout(spec, 1000, 5)
     submission = create_extreme_submission(spec)

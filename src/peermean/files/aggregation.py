@@ -12,7 +12,7 @@ from peermean.files.outliers import find_outliers
 from peermean.files.previews import Outlier
 from peermean.files.records import Record, describe_rows
 from peermean.statistics.spec import SessionSpec
-from peermean.statistics.submission import Submission
+from peermean.statistics.submission import MAX_SUBMITTED_VOLUME, Submission
 
 _EXACT = Context(prec=MAX_PREC)
 _SPREADSHEET_PRECISION = Context(prec=15)
@@ -133,7 +133,9 @@ class LaneAggregator:
         column = "the row count" if self._counts_rows else self._options.volume_column
         total = sum((record.quantity for record in records), Decimal(0))
         volume = self._convert_to_integer(records, column, total, 0, records[0].quantity_decimals)
-        if not 1 <= volume <= (self._spec.max_volume or 1):
+        # A protected session limits the volume instead.
+        max_volume = (self._spec.max_volume or 1) if self._spec.mode == "exact" else MAX_SUBMITTED_VOLUME
+        if not 1 <= volume <= max_volume:
             raise _LaneError(
                 records, f"{column} {total:f} is outside the range 1 to {self._spec.max_volume} (max_volume)"
             )

@@ -4,6 +4,8 @@ from typing import Any
 
 import msgspec
 
+from peermean.statistics.contribution import Limit
+
 MAX_LISTED_ROWS = 100
 
 
@@ -36,7 +38,7 @@ class ReadReport(msgspec.Struct, frozen=True, kw_only=True):
 
     `row_count` excludes the `filtered_row_count` rows outside the filters and the date range. It includes the
     `empty_row_count` rows with an empty cost. `saved_options` are the options that came from the topic's last
-    submission.
+    submission. `limits` lists every value that counts as another than the one submitted.
     """
 
     row_count: int = 0
@@ -49,6 +51,7 @@ class ReadReport(msgspec.Struct, frozen=True, kw_only=True):
     skipped_rows: list[SkippedRow] = []
     outliers: list[Outlier] = []
     saved_options: dict[str, Any] = {}
+    limits: list[Limit] = []
 
 
 class SubmissionPreview(ReadReport, frozen=True, kw_only=True):

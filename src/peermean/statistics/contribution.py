@@ -1,11 +1,16 @@
 """What a node makes of its owner's submission. Only the owner may see these values."""
 
+from __future__ import annotations
+
 from dataclasses import dataclass
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 
 import msgspec
 
-from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
+if TYPE_CHECKING:  # Clients import Limit, and must not load numpy.
+    from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
+
+LimitedField = Literal["cost", "volume", "slope"]
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -26,6 +31,6 @@ class Limit(msgspec.Struct, frozen=True, gc=False):
     """The `submitted` value of `field` on `lane` counts as `limited`. Costs are not in fixed point."""
 
     lane: str
-    field: Literal["cost", "volume", "slope"]
+    field: LimitedField
     submitted: float
     limited: float

@@ -5,11 +5,13 @@ therefore keeps a summary of each submission and compares new ones against it. A
 member's own node and is as private as the submission.
 
 Lanes are matched by name and costs by value, so reordering the catalog, changing `decimals`, or adding
-and removing lanes does not hide a repeat.
+and removing lanes does not hide a repeat. Nor does respelling a lane or narrowing its range: names are
+normalized as the file reader does, and a curve's minimizer that the range has clipped matches any cost.
 """
 
 import sys
 from array import array
+from functools import lru_cache
 from hashlib import blake2s
 
 import numba
@@ -17,6 +19,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermean.crypto.modular import compile_kernel
+from peermean.statistics.names import normalize_name
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 
@@ -26,18 +29,29 @@ _RECORD_TYPE = np.dtype([("lane_key", "<u8"), ("cost", "<f8")])
 _BUCKET_WIDTH = 1.1 * RELATIVE_TOLERANCE
 """The logarithms of two costs within the tolerance are in equal or adjacent buckets."""
 _ABSENT = -1
+_BUCKET_COUNT = 255
+_UNKNOWN = _BUCKET_COUNT
+"""The bucket of a NaN cost."""
 
 
 def summarize_submission(spec: SessionSpec, submission: Submission) -> bytes:
     """Return a record of 16 bytes for each served lane, sorted by the hash of the lane's name."""
     indexes = np.flatnonzero(submission.present)
     names = map(spec.lane_names.__getitem__, indexes.tolist())
-    keys = b"".join([blake2s(name.strip().casefold().encode()).digest()[:8] for name in names])
+    keys = b"".join(map(_compute_lane_key, names))
     lane_keys, first_indexes = np.unique(np.frombuffer(keys, "<u8"), return_index=True)
     records = np.empty(len(lane_keys), _RECORD_TYPE)
     records["lane_key"] = lane_keys
-    records["cost"] = submission.costs[indexes[first_indexes]] / spec.scale
+    costs = submission.costs / spec.scale
+    if spec.needs_curves:
+        costs[(submission.costs <= spec.minimums) | (submission.costs >= spec.maximums)] = np.nan
+    records["cost"] = costs[indexes[first_indexes]]
     return records.tobytes()
+
+
+@lru_cache(maxsize=2**16)
+def _compute_lane_key(name: str) -> bytes:
+    return blake2s(normalize_name(name).replace(" ", "-").encode()).digest()[:8]
 
 
 def is_repeat(summary: bytes, earlier_summary: bytes) -> bool:
@@ -47,14 +61,14 @@ def is_repeat(summary: bytes, earlier_summary: bytes) -> bool:
         records["lane_key"], earlier["lane_key"], assume_unique=True, return_indices=True
     )
     costs, earlier_costs = records["cost"][indexes], earlier["cost"][earlier_indexes]
-    is_close = np.abs(costs - earlier_costs) <= RELATIVE_TOLERANCE * np.abs(earlier_costs)
+    is_close = ~(np.abs(costs - earlier_costs) > RELATIVE_TOLERANCE * np.abs(earlier_costs))  # Or NaN.
     return 2 * int(is_close.sum()) > len(is_close)
 
 
 class RepeatFilter:
     """Finds the summaries that a new one may repeat, with 5 bytes of memory for each of their records.
 
-    It keeps each record's lane exactly, and its cost as a bucket modulo 256. It therefore counts the shared
+    It keeps each record's lane exactly, and its cost as a bucket modulo 255. It therefore counts the shared
     lanes as `is_repeat` does and at least as many close costs, so it has no false negatives.
     """
 
@@ -94,7 +108,7 @@ class RepeatFilter:
             self._known_ids = np.insert(self._known_ids, positions[is_new], new_ids)
             positions = self._known_keys.searchsorted(keys)
         logarithms = np.log(np.maximum(np.abs(records["cost"]), sys.float_info.min))
-        buckets = np.floor(logarithms / _BUCKET_WIDTH).astype(np.int64)
+        buckets = np.nan_to_num(np.floor(logarithms / _BUCKET_WIDTH) % _BUCKET_COUNT, nan=_UNKNOWN)
         return self._known_ids[positions], buckets.astype(np.uint8)
 
 
@@ -114,7 +128,10 @@ def _compare_buckets(
         for index in range(len(summary_ids)):
             bucket = buckets_by_id[summary_ids[index]]
             shared_count += bucket != _ABSENT
-            close_count += (bucket != _ABSENT) & ((bucket - summary_buckets[index] + 1) & 255 <= 2)
+            distance = abs(bucket - summary_buckets[index])
+            is_close = (distance <= 1) | (distance == _BUCKET_COUNT - 1)
+            is_unknown = (bucket == _UNKNOWN) | (summary_buckets[index] == _UNKNOWN)
+            close_count += (bucket != _ABSENT) & (is_close | is_unknown)
         is_candidate[summary_index] = 2 * close_count > shared_count
         start = end
     return is_candidate

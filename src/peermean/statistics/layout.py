@@ -25,7 +25,7 @@ from peermean.statistics.ranks import BucketCounts
 from peermean.statistics.results import LaneResult
 from peermean.statistics.slopes import SlopeSums
 from peermean.statistics.spec import BooleanArray, IntegerArray, SessionSpec
-from peermean.statistics.submission import Submission, create_extreme_submission
+from peermean.statistics.submission import Submission, create_extreme_submission, limit_submission
 
 PUBLIC_GROUP = -1
 BLINDING_GROUP = -2
@@ -79,6 +79,7 @@ class Layout:
         self, submission: Submission, random_seed: bytes, member_secret: bytes
     ) -> Contribution:
         """Return what `build_witness` encodes for the same arguments."""
+        submission = limit_submission(self.spec, submission)
         volumes = submission.volumes if self.spec.needs_volumes and submission.volumes is not None else 1
         return Contribution(
             present=submission.present,

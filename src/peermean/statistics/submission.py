@@ -1,5 +1,6 @@
 """One member's private input to a session, as arrays in catalog order."""
 
+import sys
 from dataclasses import dataclass
 from typing import Annotated, Self
 
@@ -7,8 +8,10 @@ import msgspec
 import numpy as np
 
 from peermean.errors import InvalidInputError
+from peermean.statistics.contribution import Limit, LimitedField
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 
+MAX_SUBMITTED_VOLUME = 10**18
 # More than any valid session has; it bounds what a malformed encoding can allocate.
 _MAX_VALUE_COUNT = 1_000_000
 _Count = Annotated[int, msgspec.Meta(ge=0, le=_MAX_VALUE_COUNT)]
@@ -92,20 +95,83 @@ def create_extreme_submission(spec: SessionSpec) -> Submission:
 
 
 def validate_submission(spec: SessionSpec, submission: Submission) -> None:
-    """Raise InvalidInputError, naming the lane and value, unless `submission` can be proved in range."""
+    """Raise InvalidInputError, naming the lane and value, if `submission` is malformed or out of range.
+
+    A protected session limits a volume above `max_volume`, so that is no error there.
+    """
+    validate_structure(spec, submission)
+    for limit in list_limits(spec, submission):
+        lane = spec.lanes[spec.lane_indexes[limit.lane]]
+        if limit.field == "cost":
+            raise InvalidInputError(
+                f"lane {lane.lane!r}: cost {limit.submitted:.{spec.decimals}f} is outside "
+                f"the range {lane.min:.{spec.decimals}f} to {lane.max:.{spec.decimals}f}"
+            )
+        if limit.field == "slope":
+            raise InvalidInputError(
+                f"lane {lane.lane!r}: the curve's slope reaches {limit.submitted:g}, "
+                f"beyond max_slope {limit.limited:g}"
+            )
+        if spec.mode == "exact":
+            raise _create_volume_error(spec, lane.lane, int(limit.submitted))
+
+
+def validate_structure(spec: SessionSpec, submission: Submission) -> None:
+    """Raise InvalidInputError unless the result of `limit_submission` can be proved in range."""
     _check_array("present", submission.present, (spec.lane_count,), np.bool_)
     _check_array("costs", submission.costs, (spec.lane_count,), np.integer)
-    is_outside = (submission.costs < spec.minimums) | (submission.costs > spec.maximums)
-    for index in np.flatnonzero(submission.present & is_outside)[:1]:
-        lane = spec.lanes[index]
-        raise InvalidInputError(
-            f"lane {lane.lane!r}: cost {submission.costs[index] / spec.scale:.{spec.decimals}f} is outside "
-            f"the range {lane.min:.{spec.decimals}f} to {lane.max:.{spec.decimals}f}"
-        )
     if spec.needs_volumes and submission.present.any():
         _check_volumes(spec, submission)
-    if spec.objective is not None and spec.objective.max_slope is not None and submission.present.any():
-        _check_slopes(spec, submission, spec.objective.grid_size, spec.objective.max_slope)
+    if spec.objective is not None and spec.needs_curves and submission.present.any():
+        _check_slopes(spec, submission, spec.objective.grid_size)
+
+
+def limit_submission(spec: SessionSpec, submission: Submission) -> Submission:
+    """Return `submission` with every value within its range, `max_volume` or `max_slope`."""
+    volumes, slopes = submission.volumes, submission.slopes
+    if volumes is not None and spec.needs_volumes:
+        volumes = np.minimum(volumes, spec.max_volume or 1)
+    if slopes is not None and spec.objective is not None and spec.objective.max_slope is not None:
+        slopes = np.clip(slopes, -spec.objective.max_slope, spec.objective.max_slope)
+    costs = np.clip(submission.costs, spec.minimums, spec.maximums)
+    return Submission(submission.present, costs, volumes, slopes)
+
+
+def list_limits(spec: SessionSpec, submission: Submission) -> list[Limit]:
+    """Return the values that `limit_submission` changes. A curve is listed with its steepest slope."""
+    limited, limits = limit_submission(spec, submission), list[Limit]()
+
+    def add_limits(
+        field: LimitedField, values: np.ndarray, limited_values: np.ndarray, scale: int = 1
+    ) -> None:
+        for index in np.flatnonzero(submission.present & (values != limited_values)).tolist():
+            lane = spec.lane_names[index]
+            limits.append(Limit(lane, field, values.item(index) / scale, limited_values.item(index) / scale))
+
+    add_limits("cost", submission.costs, limited.costs, spec.scale)
+    if spec.needs_volumes and submission.volumes is not None and limited.volumes is not None:
+        add_limits("volume", submission.volumes, limited.volumes)
+    if spec.needs_curves and submission.slopes is not None and limited.slopes is not None:
+        add_limits("slope", np.abs(submission.slopes).max(axis=1), np.abs(limited.slopes).max(axis=1))
+    return limits
+
+
+def remove_limits(spec: SessionSpec) -> SessionSpec:
+    """Return a specification under which a file reads as under `spec`, but with no value out of range."""
+    spec = msgspec.structs.replace(spec, max_volume=MAX_SUBMITTED_VOLUME if spec.needs_volumes else None)
+    if spec.objective is not None and spec.needs_curves:
+        # The ranges define the grid, and never reject a curve.
+        objective = msgspec.structs.replace(spec.objective, max_slope=sys.float_info.max)
+        return msgspec.structs.replace(spec, objective=objective)
+    bound = 10**18 // spec.scale
+    lanes = tuple(msgspec.structs.replace(lane, min=-bound, max=bound) for lane in spec.lanes)
+    return msgspec.structs.replace(spec, lanes=lanes)
+
+
+def _create_volume_error(spec: SessionSpec, lane: str, volume: int) -> InvalidInputError:
+    return InvalidInputError(
+        f"lane {lane!r}: volume {volume} is outside the range 1 to {spec.max_volume} (max_volume)"
+    )
 
 
 def _check_array(name: str, array: np.ndarray, shape: tuple[int, ...], dtype: type) -> None:
@@ -120,27 +186,18 @@ def _check_volumes(spec: SessionSpec, submission: Submission) -> None:
     if volumes is None:
         raise InvalidInputError("this session weights costs by volume, so the input needs a volume column")
     _check_array("volumes", volumes, (spec.lane_count,), np.integer)
-    for index in np.flatnonzero(submission.present & ((volumes < 1) | (volumes > (spec.max_volume or 1))))[
-        :1
-    ]:
-        raise InvalidInputError(
-            f"lane {spec.lanes[index].lane!r}: volume {volumes[index]} is outside "
-            f"the range 1 to {spec.max_volume} (max_volume)"
-        )
+    for index in np.flatnonzero(submission.present & (volumes < 1))[:1]:
+        raise _create_volume_error(spec, spec.lane_names[index], volumes[index])
 
 
-def _check_slopes(spec: SessionSpec, submission: Submission, grid_size: int, max_slope: float) -> None:
+def _check_slopes(spec: SessionSpec, submission: Submission, grid_size: int) -> None:
     slopes = submission.slopes
     if slopes is None:
         raise InvalidInputError(
             "this session minimizes curves, so the input needs lane, price and cost points"
         )
     _check_array("slopes", slopes, (spec.lane_count, grid_size), np.floating)
-    steepest = np.abs(slopes).max(axis=1)
-    for index in np.flatnonzero(submission.present & ~(steepest <= max_slope))[:1]:
-        raise InvalidInputError(
-            f"lane {spec.lanes[index].lane!r}: the curve's slope reaches {steepest[index]:g}, "
-            f"beyond max_slope {max_slope:g}"
-        )
+    for index in np.flatnonzero(submission.present & ~np.isfinite(slopes).all(axis=1))[:1]:
+        raise InvalidInputError(f"lane {spec.lane_names[index]!r}: the curve's slope is not finite")
     for index in np.flatnonzero(submission.present & (slopes[:, 1:] < slopes[:, :-1]).any(axis=1))[:1]:
         raise InvalidInputError(f"lane {spec.lanes[index].lane!r}: the curve is not convex")
