@@ -3,14 +3,14 @@ import pytest
 
 from peermean.crypto.field import encode_vector
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.phases.blame.messages import Accusation, StateOrigin, Trace, Verdict
-from peermean.protocol.phases.blame.phase import Blame
-from peermean.protocol.phases.mixing.distrust import (
+from peermean.protocol.liveness.failure_detector import (
     LIAR_SESSION_COUNT,
     add_distrusted_members,
     age_distrusted_members,
     get_distrust_limit,
 )
+from peermean.protocol.phases.blame.messages import Accusation, StateOrigin, Trace, Verdict
+from peermean.protocol.phases.blame.phase import Blame
 from peermean.protocol.phases.mixing.messages import MixingState
 from peermean.protocol.phases.mixing.streams import list_sources
 from peermean.testing.placement import place_cheaters

@@ -150,7 +150,7 @@ def test_peer_is_suspected_within_one_round_of_the_last_expected_frame(host, pee
 def test_false_suspicions_raise_the_threshold_of_suspicion_for_a_while(host):
     durations = [measure_seconds_until_suspected(host) for _ in range(12)]
     assert durations[3] > 3 * durations[0]
-    queue_seconds = 2 * host.clock.peers[1].round_trip_seconds
+    queue_seconds = 2 * host.clock.deadlines.get_mean_round_trip_seconds(1)
     assert max(durations) < (DOWN_AFTER_ROUNDS + 1) * ACTIVE_INTERVAL_SECONDS + queue_seconds
     host.run_for(30)
     assert measure_seconds_until_suspected(host) == pytest.approx(durations[0], abs=0.025)

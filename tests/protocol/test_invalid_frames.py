@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from peermean.protocol.core import frames
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.delivery.backlog import MAX_BYTES_PER_SENDER, Backlog
+from peermean.protocol.delivery.early_messages import MAX_BYTES_PER_SENDER, Backlog
 from peermean.protocol.liveness.rollback_detector import MAX_RECORD_BYTES, Progress
 from peermean.protocol.phases.mixing.messages import MixingState
 from peermean.protocol.sessions.announcement import compute_close_statement, sign_announcement

@@ -3,8 +3,8 @@ from functools import partial
 import pytest
 
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.liveness.failure_detector import SILENT_SESSION_COUNT, STALLED_SESSION_COUNT
 from peermean.protocol.manifest.mixing_schedule import MAX_ROUND_COUNT
-from peermean.protocol.phases.mixing.distrust import SILENT_SESSION_COUNT, STALLER_SESSION_COUNT
 from peermean.protocol.phases.mixing.messages import MixingState, StallQuery, StreamRequest
 from peermean.protocol.phases.mixing.streams import list_sources
 from peermean.protocol.phases.mixing.subscriptions import MAX_REQUESTS_PER_STREAM, is_within_two_hops
@@ -94,7 +94,7 @@ def test_only_the_cheater_is_recomputed(cheater_class):
 
 
 @pytest.mark.parametrize(
-    ("cheater_class", "session_count"), [(Withholder, SILENT_SESSION_COUNT), (Staller, STALLER_SESSION_COUNT)]
+    ("cheater_class", "session_count"), [(Withholder, SILENT_SESSION_COUNT), (Staller, STALLED_SESSION_COUNT)]
 )
 def test_neighbors_do_not_wait_twice_for_a_cheater(cheater_class, session_count):
     network = MixingNetwork(MEMBER_COUNT, mixing_classes={5: cheater_class}).run_events()

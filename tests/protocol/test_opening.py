@@ -15,7 +15,7 @@ from peermean.protocol.core.timeouts import DEALER_TIMEOUT_TICKS, HOLDER_TIMEOUT
 from peermean.protocol.dealing.builder import DealingBuilder
 from peermean.protocol.dealing.headers import compute_header_digests
 from peermean.protocol.dealing.records import HeldMasks
-from peermean.protocol.delivery.backlog import MAX_MESSAGES_PER_SENDER
+from peermean.protocol.delivery.early_messages import MAX_MESSAGES_PER_SENDER
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.messages import Dealing, DealingReceipt, EntryReceipt
 from peermean.protocol.phases.lane_opening.evidence import apply_lane_evidence

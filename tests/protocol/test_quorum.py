@@ -6,7 +6,6 @@ import pytest
 from peermean.protocol.core.quorum import (
     QuorumCertificate,
     Vote,
-    VoteCollector,
     compute_coverage,
     decode_bitmap,
     encode_bitmap,
@@ -16,6 +15,7 @@ from peermean.protocol.core.quorum import (
     verify_quorum,
 )
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.delivery.collector import VoteCollector
 from tests.protocol.agreement_harness import MemoryContext, Network, create_members
 
 DIGEST = bytes(32)
@@ -75,7 +75,7 @@ def test_only_valid_votes_of_the_role_count(network):
     network.contexts[16].send(0, Vote("audit", DIGEST, network.identities[16].sign_vote(b"another digest")))
     network.contexts[17].send(0, Vote("audit", DIGEST, b"short"))
     network.run_for(1)
-    network.collector.collect(DIGEST, certificates.append)
+    network.collector.collect_votes(DIGEST, certificates.append)
     network.run_for(30)
     assert certificates == []
     assert network.collector.describe_delay().startswith("no quorum: 15 of the required 16")
@@ -94,7 +94,7 @@ def test_collector_polls_for_coverage(network):
     def find_uncovered(signers):
         return np.flatnonzero(~compute_coverage(network.roster, signers)).tolist()
 
-    network.collector.collect(DIGEST, certificates.append, find_uncovered)
+    network.collector.collect_votes(DIGEST, certificates.append, find_uncovered)
     lost_voters = [member for member in range(1, 24) if member not in network.roster.neighbors[0]][:8]
     cast_votes(network, set(network.members) - set(lost_voters))
     network.relay_loss = 1.0

@@ -13,8 +13,9 @@ from peermean.protocol.consensus.messages import Certificate, Phase, Proposal
 from peermean.protocol.consensus.subject import Subject, Value
 from peermean.protocol.consensus.views import ViewClock
 from peermean.protocol.consensus.voter import Voter
-from peermean.protocol.core.quorum import CoverageRule, QuorumCertificate, VoteCollector
+from peermean.protocol.core.quorum import CoverageRule, QuorumCertificate
 from peermean.protocol.core.step import Context
+from peermean.protocol.delivery.collector import VoteCollector
 
 
 class Proposer(Generic[Value]):
@@ -37,7 +38,7 @@ class Proposer(Generic[Value]):
         self._proposed_view = -1
 
     def lead_view(self, view: int) -> None:
-        """Start leading. After a restart in the same view, abdicate: the reports and votes are lost."""
+        """Start leading. After a restart in the same view, skip it: the reports and votes are lost."""
         key = f"{self.subject.role}/led-view"
         stored_view = self.context.load(key)
         if stored_view is not None and int(stored_view) >= view:
@@ -80,7 +81,7 @@ class Proposer(Generic[Value]):
             self.subject.build_proposal(view, partial(self._propose_value, view))
 
     def _propose_value(self, view: int, value: bytes | None) -> None:
-        """Propose the locked value if there is one by now, or else `value`; abdicate without either."""
+        """Propose the locked value if there is one by now, or else `value`; skip `view` without either."""
         if not self._may_propose(view):
             return
         self._proposed_view = view
@@ -107,4 +108,4 @@ class Proposer(Generic[Value]):
             self.send_certificate(Certificate(role, view, phase, value_digest, quorum, evidence))
 
         statement = compute_vote_statement(self.context.session_id, role, view, phase, value_digest)
-        self.collector.collect(statement, certify, find_awaited)
+        self.collector.collect_votes(statement, certify, find_awaited)

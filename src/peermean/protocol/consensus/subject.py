@@ -22,7 +22,7 @@ class Subject(ABC, Generic[Value]):
 
     @abstractmethod
     def build_proposal(self, view: int, propose: Callable[[bytes | None], None]) -> None:
-        """As the leader of `view`, call `propose` now or later with an encoded value, or None to abdicate."""
+        """As the leader of `view`, call `propose` now or later with an encoded value, or None to skip it."""
 
     @abstractmethod
     def validate_value(self, value: Value, view: int, leader: int, on_valid: Callback) -> None:

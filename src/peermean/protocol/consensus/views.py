@@ -5,7 +5,7 @@ A member moves to a higher view when
 - F + 1 neighbors announce it, since one of them is honest, or a certificate proves it (`join_view`);
 - its timeout expires. The timer starts only once this member and most of its neighbors are ready in the
   view, so a minority cannot run ahead and slow earlier steps cause no timeout. Each expiry doubles it;
-- the leader of its current view abdicates, or F + 1 neighbors of that leader report it as faulty.
+- the leader of its current view skips it, or F + 1 neighbors of that leader report it as faulty.
   These notices are signed and flooded.
 
 Views affect only liveness. No rule here is needed for safety.
@@ -33,7 +33,7 @@ class ViewNotice(Message, tag=41, frozen=True):
 
 
 class SkipNotice(Message, tag=42, frozen=True):
-    """The leader of `view` abdicates, or one of its neighbors reports it as faulty."""
+    """The leader of `view` skips it, or one of its neighbors reports it as faulty."""
 
     role: str
     view: int
@@ -109,7 +109,7 @@ class ViewClock(Step):
         self._start_timer()
 
     def request_skip(self, view: int) -> None:
-        """Abdicate as the leader of `view`, or report it as faulty as its neighbor. Others do nothing."""
+        """Skip `view` as its leader, or report it as faulty as its neighbor. Others do nothing."""
         context, leader = self.context, self.get_leader(view)
         is_entitled = leader == context.own_index or leader in context.neighbors
         if is_entitled and self._is_notice_needed(view, context.own_index):

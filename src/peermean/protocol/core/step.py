@@ -127,9 +127,6 @@ class PeerMemory:
         self.failure_reports: dict[int, tuple[int, ...]] = {}
         """Per member, the `failed_sources` of the last mixing state that was accepted from it."""
 
-    def is_unreliable(self, member: int) -> bool:
-        return member in self.late_members or member in self.distrusted_members
-
 
 class Step:
     """Base class of the state machines that make up a session."""

@@ -6,7 +6,7 @@ from typing import Generic, TypeVar
 
 import msgspec
 
-from peermean.protocol.core.step import Context, ProtocolViolationError
+from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError
 
 MAX_MESSAGES_PER_SENDER = 1024
 MAX_BYTES_PER_SENDER = 16 * 2**20
@@ -55,10 +55,14 @@ class EarlyMessageBuffer(Generic[Item]):
             popped += [(peer, message) for message in self._messages.pop(peer, ())]
         return popped
 
-    def replay_messages(self, context: Context, handler: Callable[[int, Item], None]) -> None:
+    def replay_messages(self, context: Context, handler: Callable[[int, Item], None], subject: str) -> None:
         """Pass each message to `handler`, which may add it again, and record violations as observations."""
         for sender, message in self.pop_messages():
             try:
                 handler(sender, message)
             except ProtocolViolationError as error:
-                context.record_observation(sender, str(error))
+                context.record_observation(sender, f"sent an invalid {subject}: {error}")
+
+
+def dispatch_message(handlers: Handlers, sender: int, message: Message) -> None:
+    handlers[type(message)](sender, message)

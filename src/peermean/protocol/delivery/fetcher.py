@@ -3,7 +3,7 @@
 from collections.abc import Callable, Hashable, Iterable
 from typing import Generic, TypeVar
 
-from peermean.protocol.core.step import Callback
+from peermean.protocol.core.step import Callback, Context, Message
 
 Source = TypeVar("Source", bound=Hashable)
 
@@ -67,3 +67,21 @@ class Fetcher(Generic[Source]):
     def _handle_timeout(self, attempt: int) -> None:
         if attempt == self.attempt:
             self.start_next_attempt()
+
+
+MessageFetcher = Fetcher[tuple[int, Message]]
+
+
+def create_message_fetcher(
+    context: Context,
+    timeout_ticks: float,
+    choose_requests: Callable[[int], Iterable[tuple[int, Message]]],
+    attempt_count: float = 2,
+) -> MessageFetcher:
+    """Return a fetcher of several items, whose sources are pairs of a member and the request to it."""
+
+    def send_requests(requests: list[tuple[int, Message]]) -> None:
+        for member, request in requests:
+            context.send(member, request)
+
+    return Fetcher(context.call_after_ticks, timeout_ticks, choose_requests, send_requests, attempt_count)

@@ -21,6 +21,7 @@ from peermean.protocol.core.frames import Relayed, RouteUpdate, encode
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
 from peermean.protocol.liveness.clock import LogicalClock
+from peermean.protocol.liveness.failure_detector import RELAY_RULE
 
 MAX_HOPS = 8
 MAX_RELAYED_BYTES = 65_536
@@ -128,7 +129,7 @@ class Relay:
     def _is_usable(self, member: int) -> bool:
         reporter, peers = self._route_reporters[member], self._clock.peers
         if reporter == self._own_index:
-            return not peers[member].is_suspected and not self._memory.is_unreliable(member)
+            return not peers[member].is_suspected and not RELAY_RULE.is_remembered(self._memory, member)
         return not peers[reporter].is_down and member not in self._route_updates[reporter].unusable_members
 
     def _relay_frame(self, frame: Relayed, excluded_hop: int) -> None:

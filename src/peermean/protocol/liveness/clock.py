@@ -1,4 +1,4 @@
-"""The logical clock and the failure detector.
+"""The logical clock, and the probes that mark a peer as down.
 
 Steps count timeouts in ticks. The clock advances in probe rounds: after an interval it probes the peers
 that have been silent, and the round ends once most neighbors have been heard. So it follows the round-trip
@@ -20,7 +20,7 @@ from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.frames import LoadReport, Probe, ProbeFrame, ProbeReply, encode
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.step import Callback
-from peermean.protocol.liveness.probe_deadlines import MAX_ROUND_TRIP_SECONDS, ProbeDeadlines
+from peermean.protocol.liveness.probe_deadlines import ProbeDeadlines
 
 ACTIVE_INTERVAL_SECONDS = 0.12
 LOADED_INTERVAL_SECONDS = 0.2
@@ -63,7 +63,6 @@ class PeerState:
     """This member's level as the peer last heard it."""
     incarnation: bytes = b""
     probed_at_seconds: float | None = None
-    round_trip_seconds: float = 0.0
     watched_until_round: int | None = None
     """None for a neighbor, which is always probed."""
 
@@ -194,8 +193,6 @@ class LogicalClock:
         if isinstance(frame, Probe):
             self._send_level(peer, state, ProbeReply)
         elif isinstance(frame, ProbeReply) and state.probed_at_seconds is not None:
-            sample = self._host.get_monotonic_seconds() - state.probed_at_seconds
-            state.round_trip_seconds += (min(sample, MAX_ROUND_TRIP_SECONDS) - state.round_trip_seconds) / 8
             self.deadlines.record_reply(peer)
             state.probed_at_seconds = None
         state.load_level = min(frame.load_level, MAX_LOAD_LEVEL)
@@ -320,16 +317,16 @@ class LogicalClock:
                 del self.peers[peer]
                 self.deadlines.remove_peer(peer)
             elif not state.was_heard and not state.is_down:
-                self._record_missed_round(state, is_neighborhood_loaded)
+                self._record_missed_round(peer, state, is_neighborhood_loaded)
                 if state.is_down:
                     changed_peers.append(peer)
         return changed_peers
 
-    def _record_missed_round(self, state: PeerState, is_neighborhood_loaded: bool) -> None:
+    def _record_missed_round(self, peer: int, state: PeerState, is_neighborhood_loaded: bool) -> None:
         is_loaded = is_neighborhood_loaded or state.load_level == MAX_LOAD_LEVEL
         state.silent_rounds += LOADED_SILENCE_WEIGHT if is_loaded and state.silent_rounds else 1.0
         state.has_stalled_round |= self._last_wait_seconds >= STALLED_ROUND_SECONDS
-        queue_rounds = int(2 * state.round_trip_seconds / self._interval_seconds)
+        queue_rounds = int(2 * self.deadlines.get_mean_round_trip_seconds(peer) / self._interval_seconds)
         state.is_down = state.silent_rounds >= DOWN_AFTER_ROUNDS + queue_rounds
         state.is_suspected |= state.is_down
 

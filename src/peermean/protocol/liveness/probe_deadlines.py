@@ -1,4 +1,4 @@
-"""Early suspicion of a silent peer, from the deadline of a probe.
+"""The estimate of round trips, and the early suspicion of a peer whose probe is overdue.
 
 Mixing runs in lockstep, so everyone waits until a paused member is suspected (journal/clock.md). A probe is
 overdue after the peer's minimum round trip, plus a multiple of the longest recent queueing delay of any peer.
@@ -31,6 +31,7 @@ class _Timing:
     heard_at_seconds: float = -math.inf
     probed_at_seconds: float | None = None
     min_round_trip_seconds: float | None = None
+    mean_round_trip_seconds: float = 0.0
     is_expected: bool = False
 
 
@@ -71,9 +72,13 @@ class ProbeDeadlines:
             return
         sample_seconds = min(now_seconds - timing.probed_at_seconds, MAX_ROUND_TRIP_SECONDS)
         timing.min_round_trip_seconds = min(sample_seconds, timing.min_round_trip_seconds or sample_seconds)
+        timing.mean_round_trip_seconds += (sample_seconds - timing.mean_round_trip_seconds) / 8
         delay_seconds = max(sample_seconds - timing.min_round_trip_seconds, self._get_delay_seconds())
         self._peak_delay_seconds, self._peak_at_seconds = delay_seconds, now_seconds
         self.cancel_probe(peer)
+
+    def get_mean_round_trip_seconds(self, peer: int) -> float:
+        return self._timings[peer].mean_round_trip_seconds
 
     def cancel_probe(self, peer: int) -> None:
         self._timings[peer].probed_at_seconds = None

@@ -41,7 +41,7 @@ class _Auditor(EagerAuditor):
             context.send(neighbor, neighbor_table)
         self.publish_table(candidate, first_rows, is_direct=False)
 
-    def publish(self, message: Message) -> None:
+    def publish_message(self, message: Message) -> None:
         """Send directly, because the neighbors would not forward the invalid certificate."""
         for member in range(self.context.roster.member_count):
             if member not in self.context.neighbors or not isinstance(message, Table):

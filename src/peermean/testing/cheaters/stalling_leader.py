@@ -30,9 +30,9 @@ class _Proposer(Proposer[Manifest]):
 
 
 class _Auditor(Auditor):
-    def publish(self, message: Message) -> None:
+    def publish_message(self, message: Message) -> None:
         if not isinstance(message, AuditCertificate):
-            super().publish(message)
+            super().publish_message(message)
 
 
 class _CommitteeMember(CommitteeMember):

@@ -12,7 +12,7 @@
 """
 
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -21,7 +21,7 @@ import numpy as np
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.certificates import Entry, Receipt, compute_complaint_statement, verify_receipts
 from peermean.protocol.core.quorum import compute_coverage, describe_missing_quorum
-from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
+from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import (
     ASK_ALL_AFTER_TICKS,
     ASK_NEIGHBORS_AFTER_TICKS,
@@ -29,8 +29,9 @@ from peermean.protocol.core.timeouts import (
     DEALING_DEADLINE_TICKS,
     POLL_AFTER_IDLE_TICKS,
     REPORT_TIMEOUT_TICKS,
-    STALL_TICKS,
 )
+from peermean.protocol.delivery.collector import Collector
+from peermean.protocol.delivery.fetcher import MessageFetcher, create_message_fetcher
 from peermean.protocol.manifest.model import AbsenceCause, Accusation, find_dealings_without_entry
 from peermean.protocol.phases.agreement.attestation import UnverifiedEntries
 from peermean.protocol.phases.agreement.evidence import EvidenceStore, check_evidence_size
@@ -45,16 +46,15 @@ CollectionCallback = Callable[[list[Entry], list[Accusation]], None]
 @dataclass
 class _Attempt:
     on_complete: CollectionCallback
-    idle_ticks: int = 0
     had_outage: bool = False
     are_timers_started: bool = False
     are_reports_overdue: bool = False
     is_report_timeout_over: bool = False
     fetch_ticks: int | None = None
     """None until the wait for reports is over."""
-    polled_members: set[int] = field(default_factory=set)
-    sent_requests: set[tuple[int, EvidenceRequest]] = field(default_factory=set)
-    is_evaluation_queued: bool = False
+    uncertified_dealings: dict[tuple[int, bytes], list[int]] = field(default_factory=dict)
+    fetcher: MessageFetcher | None = None
+    asked_holders: set[tuple[int, int]] = field(default_factory=set)
 
 
 class ReportCollector(Step):
@@ -65,7 +65,8 @@ class ReportCollector(Step):
         self._store = store
         self._unverified = UnverifiedEntries(context, store)
         self._attempt: _Attempt | None = None
-        self._has_reported = np.zeros(context.roster.member_count, dtype=np.bool_)
+        self._reports = Collector(context)
+        self._has_reported = self._reports.has_answered
         self._is_suspected = np.zeros(context.roster.member_count, dtype=np.bool_)
         self._queried_members: set[int] = set()
         self._dealing_members: set[int] = set()
@@ -80,28 +81,29 @@ class ReportCollector(Step):
         expire = partial(setattr, self, "_is_dealing_overdue", True)
         self.context.call_after_idle_ticks(DEALING_DEADLINE_TICKS, expire)
 
-    def collect(self, on_complete: CollectionCallback) -> None:
+    def collect_reports(self, on_complete: CollectionCallback) -> None:
         """Call `on_complete(entries, accusations)` once, never synchronously, unless cancelled."""
+        self.cancel()
         attempt = self._attempt = _Attempt(on_complete)
-        self.context.call_after_ticks(1, partial(self._handle_tick, attempt))
+        self._reports.start(partial(self._handle_tick, attempt), partial(self._evaluate_attempt, attempt))
         self.queue_evaluation()
 
     def cancel(self) -> None:
         if self._attempt is not None:
+            if self._attempt.fetcher is not None:
+                self._attempt.fetcher.stop()
+            self._reports.stop()
             self._attempt = None
             self.context.withdraw(EvidenceRequest)
 
     def queue_evaluation(self) -> None:
-        attempt = self._attempt
-        if attempt is not None and not attempt.is_evaluation_queued and self._has_quorum():
-            attempt.is_evaluation_queued = True
-            self.context.call_soon(partial(self._evaluate_attempt, attempt))
+        self._reports.queue_evaluation()
 
     def handle_peer_change(self) -> None:
         self.queue_evaluation()
 
     def describe_delay(self) -> str | None:
-        if self._attempt is None or self._has_quorum() or not self._attempt.had_outage:
+        if self._attempt is None or self._reports.has_quorum or not self._attempt.had_outage:
             return None
         return describe_missing_quorum(self.context.roster, self._has_reported)
 
@@ -117,9 +119,6 @@ class ReportCollector(Step):
             else:
                 absences[member] = AbsenceCause.TIMED_OUT
         return absences
-
-    def _has_quorum(self) -> bool:
-        return int(np.count_nonzero(self._has_reported)) >= self.context.roster.quorum
 
     def _handle_report(self, sender: int, report: Report) -> None:
         roster = self.context.roster
@@ -140,9 +139,7 @@ class ReportCollector(Step):
         for suspect in report.suspects:
             self._suspicions[suspect].add(sender)
             self._is_suspected[suspect] = len(self._suspicions[suspect]) > FAULT_BOUND
-        if self._attempt is not None and not self._has_reported[sender]:
-            self._attempt.idle_ticks = 0
-        self._has_reported[sender] = True
+        self._reports.record_answer(sender)
         self.queue_evaluation()
 
     def _handle_progress_reply(self, sender: int, _reply: ProgressReply) -> None:
@@ -150,30 +147,27 @@ class ReportCollector(Step):
 
     def _list_awaited_members(self, attempt: _Attempt) -> list[int]:
         if attempt.had_outage:
-            missing_members: list[int] = np.flatnonzero(~self._has_reported).tolist()
-            return [member for member in missing_members if member not in self._store.entries]
+            return [
+                member for member in self._reports.list_missing_members() if member not in self._store.entries
+            ]
         is_certifiable = compute_coverage(self.context.roster, self._has_reported | ~self._is_suspected)
         return [
             member
             for member in np.flatnonzero(is_certifiable & ~(self._has_reported | self._is_suspected)).tolist()
             if member not in self._store.entries
-            and not (member in attempt.polled_members and self.context.is_down(member))
+            and not (member in self._reports.polled_members and self.context.is_down(member))
         ]
 
     def _handle_tick(self, attempt: _Attempt) -> None:
-        if attempt is not self._attempt:
-            return
-        self.context.call_after_ticks(1, partial(self._handle_tick, attempt))
         self._unverified.resolve_certificates(len(self.context.neighbors) - 1)
         if attempt.fetch_ticks is not None:
             attempt.fetch_ticks += 1
-        elif self._has_quorum():
+        elif self._reports.has_quorum:
             self._query_awaited_members(attempt)
         elif self._is_dealing_over():
-            attempt.idle_ticks += 1
-            if attempt.idle_ticks >= STALL_TICKS:
-                self._poll_members(attempt, np.flatnonzero(~self._has_reported).tolist())
-            attempt.had_outage |= attempt.idle_ticks >= REPORT_TIMEOUT_TICKS
+            self._reports.idle_ticks += 1
+            self._reports.poll_if_stalled()
+            attempt.had_outage |= self._reports.idle_ticks >= REPORT_TIMEOUT_TICKS
         self.queue_evaluation()
 
     def _is_dealing_over(self) -> bool:
@@ -185,7 +179,7 @@ class ReportCollector(Step):
         )
 
     def _query_awaited_members(self, attempt: _Attempt) -> None:
-        attempt.idle_ticks += 1
+        self._reports.idle_ticks += 1
         if not attempt.are_timers_started:
             attempt.are_timers_started = True
             self._start_report_timer(attempt)
@@ -194,12 +188,14 @@ class ReportCollector(Step):
         is_overdue = attempt.are_reports_overdue
         awaited_members = self._list_awaited_members(attempt)
         are_few = len(awaited_members) <= EARLY_POLL_SHARE * self.context.roster.member_count
-        if is_overdue or are_few or attempt.idle_ticks >= POLL_AFTER_IDLE_TICKS:
-            self._poll_members(attempt, awaited_members)
+        if is_overdue or are_few or self._reports.idle_ticks >= POLL_AFTER_IDLE_TICKS:
+            self._reports.poll_members(awaited_members)
         if is_overdue:
             for member in awaited_members:
-                holders = self._list_reported_neighbors(member)[: FAULT_BOUND + 1]
-                self._request_evidence(attempt, holders, EvidenceRequest(member, ()))
+                for holder in self._list_reported_neighbors(member)[: FAULT_BOUND + 1]:
+                    if (holder, member) not in attempt.asked_holders:
+                        attempt.asked_holders.add((holder, member))
+                        self.context.send(holder, EvidenceRequest(member, ()))
                 if member not in self._queried_members:
                     self._queried_members.add(member)
                     self.context.send(member, ProgressQuery())
@@ -218,27 +214,18 @@ class ReportCollector(Step):
         else:
             attempt.is_report_timeout_over = True
 
-    def _poll_members(self, attempt: _Attempt, members: list[int]) -> None:
-        for member in members:
-            if member not in attempt.polled_members and member != self.context.own_index:
-                attempt.polled_members.add(member)
-                self.context.poll_member(member)
-
     def _list_reported_neighbors(self, member: int) -> list[int]:
         return [
             neighbor for neighbor in self.context.roster.neighbors[member] if self._has_reported[neighbor]
         ]
 
-    def _request_evidence(self, attempt: _Attempt, peers: list[int], request: EvidenceRequest) -> None:
-        for peer in peers:
-            if (peer, request) not in attempt.sent_requests:
-                attempt.sent_requests.add((peer, request))
-                self.context.send(peer, request)
+    def _choose_requests(self, attempt: _Attempt, fetch_attempt: int) -> Iterator[tuple[int, Message]]:
+        """Ask one user of each uncertified dealing, and then all its users and holders."""
+        for (issuer, digest), users in attempt.uncertified_dealings.items():
+            peers = [*users, *self._list_reported_neighbors(issuer)] if fetch_attempt else users[:1]
+            yield from ((peer, EvidenceRequest(issuer, (digest,))) for peer in peers)
 
     def _evaluate_attempt(self, attempt: _Attempt) -> None:
-        attempt.is_evaluation_queued = False
-        if attempt is not self._attempt:
-            return
         if attempt.fetch_ticks is None:
             if not attempt.is_report_timeout_over and self._list_awaited_members(attempt):
                 return
@@ -247,10 +234,14 @@ class ReportCollector(Step):
         entries = {member: certificates[0].entry for member, certificates in self._store.entries.items()}
         uncertified = self._find_uncertified_dealings(entries)
         if uncertified and attempt.fetch_ticks < CERTIFICATE_FETCH_TICKS:
-            for (issuer, digest), users in uncertified.items():
-                is_retry = attempt.fetch_ticks >= ASK_ALL_AFTER_TICKS
-                peers = [*users, *self._list_reported_neighbors(issuer)] if is_retry else users[:1]
-                self._request_evidence(attempt, peers, EvidenceRequest(issuer, (digest,)))
+            attempt.uncertified_dealings = uncertified
+            if attempt.fetcher is None:
+                attempt.fetcher = create_message_fetcher(
+                    self.context, ASK_ALL_AFTER_TICKS, partial(self._choose_requests, attempt)
+                )
+                attempt.fetcher.start()
+            else:
+                attempt.fetcher.send_requests()
             return
         for user in {user for users in uncertified.values() for user in users}:
             del entries[user]

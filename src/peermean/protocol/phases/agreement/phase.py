@@ -1,8 +1,8 @@
 """Step 5 of a session: the consensus instance that decides the manifest.
 
 Members report to the coordinator (`reporter`), which collects certified entries (`collection`) and plans a
-manifest (`planning`). If it finds no valid one, it abdicates, or proposes a refusal from `FIRST_REFUSAL_VIEW`
-on. Voters check the proposal as `validation` describes.
+manifest (`planning`). If it finds no valid one, it skips its view, or proposes a refusal from
+`FIRST_REFUSAL_VIEW` on. Voters check the proposal as `validation` describes.
 """
 
 from collections.abc import Callable, Generator
@@ -79,7 +79,7 @@ class ManifestAgreement(Subject[Manifest]):
             self._plan = self.create_plan(entries, accusations)
             self.context.call_soon(partial(self._advance_plan, self._plan, view, propose))
 
-        self.collector.collect(start_planning)
+        self.collector.collect_reports(start_planning)
 
     def create_plan(self, entries: list[Entry], accusations: list[Accusation]) -> Plan:
         context, absences = self.context, self.collector.explain_absences(entries)
@@ -88,7 +88,7 @@ class ManifestAgreement(Subject[Manifest]):
         )
 
     def encode_proposal(self, manifest: Manifest, view: int) -> bytes | None:
-        """Return the value to propose in `view`, or None to abdicate."""
+        """Return the value to propose in `view`, or None to skip `view`."""
         is_early_refusal = manifest.refusal is not None and view < FIRST_REFUSAL_VIEW
         return None if is_early_refusal else encode_manifest(manifest)
 

@@ -13,7 +13,6 @@ from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.quorum import (
     MemberMask,
     QuorumCertificate,
-    VoteCollector,
     compute_coverage,
     find_uncovered_vertices,
 )
@@ -24,6 +23,7 @@ from peermean.protocol.core.timeouts import (
     ROW_CHECK_TICKS,
     TAKEOVER_TICKS,
 )
+from peermean.protocol.delivery.collector import Collector, VoteCollector
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.audit.checks import (
     AUDIT_ROLE,
@@ -79,7 +79,8 @@ class Auditor(Step):
         self._missing_rows: dict[int, list[bytes]] = {}
         """Per vertex without a confirmed row: the rows that its neighbors have reported."""
         self._confirmed_rows: dict[int, bytes] = {}
-        self._counted_reporters: set[int] = set()
+        self._row_collector = Collector(context)
+        self._row_check_count = self._previous_missing_count = 0
 
     def get_handlers(self) -> Handlers:
         return {RowReport: self._handle_row_report, ValueReply: self._handle_value_reply}
@@ -116,7 +117,7 @@ class Auditor(Step):
     def describe_delay(self) -> str | None:
         return self._fetcher.describe_delay() if self._fetcher else None
 
-    def publish(self, message: Message) -> None:
+    def publish_message(self, message: Message) -> None:
         self.context.broadcast(message, self.context.own_index)
         self.context.send(self.context.own_index, message)
 
@@ -152,9 +153,8 @@ class Auditor(Step):
             return
         self._candidate = self.publish_candidate(self._mixing_result, is_direct=False)
         self._missing_rows = {vertex: [] for vertex in np.flatnonzero(self._manifest.dealer_mask).tolist()}
-        self.context.call_after_ticks(
-            ROW_CHECK_TICKS, partial(self._check_row_progress, 1, len(self._missing_rows))
-        )
+        self._previous_missing_count = len(self._missing_rows)
+        self._row_collector.start(self._check_row_progress, interval_ticks=ROW_CHECK_TICKS)
         for sender, report in self._reports.items():
             self._count_report(sender, report)
 
@@ -162,7 +162,7 @@ class Auditor(Step):
         assert self._view is not None
         context, masked_sum = self.context, encode_vector(vector)
         signature = self._sign_statement("candidate", self._view, is_direct, masked_sum)
-        self.publish(Candidate(self._view, is_direct, masked_sum, signature))
+        self.publish_message(Candidate(self._view, is_direct, masked_sum, signature))
         self._rows = np.zeros((context.roster.member_count, ROW_LENGTH), dtype=np.uint32)
         return CandidateCheck(context.session_id, context.layout, self._manifest, masked_sum)
 
@@ -178,10 +178,9 @@ class Auditor(Step):
         if (
             candidate is None
             or report.candidate_digest != candidate.digest
-            or sender in self._counted_reporters
+            or not self._row_collector.record_answer(sender)
         ):
             return
-        self._counted_reporters.add(sender)
         for index, vertex in enumerate(self.context.roster.neighbors[sender]):
             reported_rows = self._missing_rows.get(vertex)
             if reported_rows is not None:
@@ -194,24 +193,25 @@ class Auditor(Step):
         if self._fetcher is not None and self._has_started:
             self._fetcher.handle_reply(sender, reply)
 
-    def _check_row_progress(self, check_count: int, previous_missing_count: int) -> None:
+    def _check_row_progress(self) -> None:
         """Fetch the values of the remaining rows, once reports stall on a few of them or are overdue."""
         candidate, missing_count = self._candidate, len(self._missing_rows)
         if candidate is None or self._fetcher is None:
+            self._row_collector.stop()
             return
+        self._row_check_count += 1
         are_few = missing_count <= MAX_FETCHED_ROW_SHARE * self.context.roster.member_count + FAULT_BOUND
-        is_converging = FAULT_BOUND < missing_count <= previous_missing_count // 2
-        if (are_few or check_count >= MAX_ROW_CHECKS) and not is_converging:
-            self._fetcher.fetch(
+        is_converging = FAULT_BOUND < missing_count <= self._previous_missing_count // 2
+        self._previous_missing_count = missing_count
+        if (are_few or self._row_check_count >= MAX_ROW_CHECKS) and not is_converging:
+            self._row_collector.stop()
+            self._fetcher.fetch_values(
                 sorted(self._missing_rows),
                 lambda vertex, value, _: self._confirm_row(
                     vertex, encode_vector(candidate.compute_row(value))
                 ),
                 on_complete=lambda: None,
             )
-        else:
-            next_check = partial(self._check_row_progress, check_count + 1, missing_count)
-            self.context.call_after_ticks(ROW_CHECK_TICKS, next_check)
 
     def _confirm_row(self, vertex: int, row: bytes) -> None:
         candidate = self._candidate
@@ -234,8 +234,8 @@ class Auditor(Step):
         assert self._view is not None
         assert self._fetcher is not None
         values: dict[int, FieldVector] = {}
-        self.publish(DirectSumRequest(self._view, self._sign_statement("direct sum", self._view)))
-        self._fetcher.fetch(
+        self.publish_message(DirectSumRequest(self._view, self._sign_statement("direct sum", self._view)))
+        self._fetcher.fetch_values(
             np.flatnonzero(self._manifest.dealer_mask).tolist(),
             lambda vertex, value, _: values.__setitem__(vertex, value),
             partial(self._audit_direct_sum, values),
@@ -254,9 +254,9 @@ class Auditor(Step):
         assert self._view is not None
         encoded_rows = encode_vector(rows.ravel())
         signature = self._sign_statement("table", self._view, is_direct, encoded_rows)
-        self.publish(Table(self._view, is_direct, encoded_rows, signature))
+        self.publish_message(Table(self._view, is_direct, encoded_rows, signature))
         digests = (candidate.digest, compute_table_digest(encoded_rows))
-        self.collector.collect(
+        self.collector.collect_votes(
             compute_vote_digest(*digests), partial(self._handle_quorum, *digests), self._find_uncovered
         )
 
@@ -265,7 +265,7 @@ class Auditor(Step):
         assert self._fetcher is not None
         roster = self.context.roster
         uncovered = self._manifest.dealer_mask & ~compute_coverage(roster, signers)
-        for vertex in self._fetcher.volunteered_values:
+        for vertex in self._fetcher.unsolicited_values:
             live_count = sum(
                 member in self._reports or signers[member] for member in roster.neighbors[vertex]
             )
@@ -282,8 +282,10 @@ class Auditor(Step):
 
         def publish_certificate() -> None:
             ordered_evidence = tuple(evidence[vertex] for vertex in vertices)
-            self.publish(AuditCertificate(view, candidate_digest, table_digest, quorum, ordered_evidence))
+            self.publish_message(
+                AuditCertificate(view, candidate_digest, table_digest, quorum, ordered_evidence)
+            )
 
-        self._fetcher.fetch(
+        self._fetcher.fetch_values(
             vertices, lambda vertex, _, data: evidence.__setitem__(vertex, data), publish_certificate
         )

@@ -11,6 +11,7 @@ from peermean.crypto.signatures import verify_signature
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.quorum import send_vote
 from peermean.protocol.core.step import Callback, Context, Handlers, Message, ProtocolViolationError, Step
+from peermean.protocol.liveness.failure_detector import COVERAGE_RULE
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.audit.checks import (
     AUDIT_ROLE,
@@ -107,7 +108,7 @@ class AuditParticipant(Step):
 
     def handle_peer_change(self) -> None:
         for view, _ in self._attempts:
-            self._volunteer_value(get_auditor(self.context, view))
+            self._send_unsolicited_value(get_auditor(self.context, view))
 
     def _get_candidate(self, masked_sum: bytes) -> CandidateCheck:
         if self._own_candidate is not None and self._own_candidate.masked_sum == masked_sum:
@@ -129,13 +130,10 @@ class AuditParticipant(Step):
             self._sent_reports.add((auditor, candidate.digest))
             self.context.send_to_collector(auditor, RowReport(candidate.digest, encode_vector(rows.ravel())))
 
-    def _volunteer_value(self, auditor: int) -> None:
+    def _send_unsolicited_value(self, auditor: int) -> None:
         """Spare `auditor` a fetch if this member has so few live neighbors that it may stay uncovered."""
         context = self.context
-        live_count = sum(
-            not context.is_down(neighbor) and not context.memory.is_unreliable(neighbor)
-            for neighbor in context.neighbors
-        )
+        live_count = sum(not COVERAGE_RULE.is_failed(context, neighbor) for neighbor in context.neighbors)
         if live_count <= RECEIPT_THRESHOLD:
             self._supply_own_value(auditor)
 
@@ -172,7 +170,7 @@ class AuditParticipant(Step):
             self._supply_own_value(auditor)
         else:
             self._advance_attempt((message.view, message.is_direct))
-            self._volunteer_value(auditor)
+            self._send_unsolicited_value(auditor)
 
     def _handle_candidate(self, _: int, message: Candidate) -> None:
         key = (message.view, message.is_direct)

@@ -1,13 +1,15 @@
 """An auditor's retrieval of opened values, with their evidence, from each vertex or its neighbors."""
 
+import math
 from collections.abc import Callable, Container, Iterable
 from dataclasses import dataclass, field
 from functools import partial
 
 from peermean.crypto.field import FieldVector
 from peermean.protocol.core.quorum import format_member_names
-from peermean.protocol.core.step import Callback, Context, ProtocolViolationError
+from peermean.protocol.core.step import Callback, Context, Message, ProtocolViolationError
 from peermean.protocol.core.timeouts import VALUE_RETRY_TICKS
+from peermean.protocol.delivery.fetcher import MessageFetcher, create_message_fetcher
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.audit.messages import ValueReply, ValueRequest
 from peermean.protocol.phases.opening.assembler import verify_opening_evidence
@@ -32,16 +34,17 @@ class ValueFetcher:
     """Asks the sources among `responsive_members` first. The caller keeps that container current."""
 
     def __init__(self, context: Context, manifest: Manifest, responsive_members: Container[int]) -> None:
-        self.volunteered_values: dict[int, tuple[FieldVector, bytes]] = {}
+        self.unsolicited_values: dict[int, tuple[FieldVector, bytes]] = {}
         """The verified value and evidence of each vertex that sent them before they were needed."""
         self._context = context
         self._manifest = manifest
         self._responsive_members = responsive_members
-        self._volunteers: set[int] = set()
+        self._unsolicited_senders: set[int] = set()
         self._fetch: _Fetch | None = None
+        self._fetcher: MessageFetcher | None = None
         self._fetch_count = 0
 
-    def fetch(
+    def fetch_values(
         self,
         vertices: Iterable[int],
         on_value: Callable[[int, FieldVector, bytes], None],
@@ -49,17 +52,23 @@ class ValueFetcher:
         is_already_requested: bool = False,
     ) -> None:
         """Replace the current fetch. With `is_already_requested`, first wait for unsolicited replies."""
+        self.cancel()
         sources = {vertex: self._list_sources(vertex) for vertex in vertices}
         fetch = self._fetch = _Fetch(self._fetch_count, sources, on_value, on_complete, is_already_requested)
         self._fetch_count += 1
-        for vertex in sorted(sources.keys() & self.volunteered_values.keys()):
+        for vertex in sorted(sources.keys() & self.unsolicited_values.keys()):
             del sources[vertex]
-            on_value(vertex, *self.volunteered_values[vertex])
-        self._request_missing(fetch)
+            on_value(vertex, *self.unsolicited_values[vertex])
+        self._fetcher = create_message_fetcher(
+            self._context, VALUE_RETRY_TICKS, partial(self._choose_requests, fetch), math.inf
+        )
+        self._fetcher.start()
         self._complete_if_done(fetch)
 
     def cancel(self) -> None:
         self._fetch = None
+        if self._fetcher is not None:
+            self._fetcher.stop()
 
     def describe_delay(self) -> str | None:
         if self._fetch is None:
@@ -73,9 +82,9 @@ class ValueFetcher:
         if fetch is not None and vertex in fetch.unasked_sources:
             if (sender, vertex) not in fetch.answered:
                 self._handle_awaited_reply(fetch, sender, reply)
-        elif sender == vertex and sender not in self._volunteers:
-            self._volunteers.add(sender)
-            self.volunteered_values[vertex] = (self._verify_reply(reply), reply.evidence)
+        elif sender == vertex and sender not in self._unsolicited_senders:
+            self._unsolicited_senders.add(sender)
+            self.unsolicited_values[vertex] = (self._verify_reply(reply), reply.evidence)
 
     def _list_sources(self, vertex: int) -> list[int]:
         holders = (*self._context.roster.neighbors[vertex], vertex)
@@ -104,17 +113,17 @@ class ValueFetcher:
 
     def _complete_if_done(self, fetch: _Fetch) -> None:
         if fetch is self._fetch and not fetch.unasked_sources:
-            self._fetch = None
+            self.cancel()
             fetch.on_complete()
 
-    def _request_missing(self, fetch: _Fetch) -> None:
-        """Ask further sources, unless replies are still arriving."""
-        if fetch is not self._fetch:
-            return
+    def _choose_requests(self, fetch: _Fetch, _attempt: int) -> list[tuple[int, Message]]:
+        """Return the requests to further sources, unless replies are still arriving."""
+        requests: list[tuple[int, Message]] = []
         if not fetch.has_progressed:
             for vertex, sources in fetch.unasked_sources.items():
-                for source in sources[:SOURCES_PER_ATTEMPT]:
-                    self._context.send(source, ValueRequest(vertex, fetch.number))
+                requests += [
+                    (source, ValueRequest(vertex, fetch.number)) for source in sources[:SOURCES_PER_ATTEMPT]
+                ]
                 del sources[:SOURCES_PER_ATTEMPT]
         fetch.has_progressed = False
-        self._context.call_after_ticks(VALUE_RETRY_TICKS, partial(self._request_missing, fetch))
+        return requests

@@ -8,7 +8,7 @@
 4. A member distrusts them, unless its own mixing result equals the certified sum.
 
 Nothing here is proof, and nobody is named in a result or an observation. A Byzantine auditor can have honest
-members distrusted, but only in a session whose mixing failed, and that costs only traffic (see `distrust`).
+members distrusted, but only in a session whose mixing failed, and that costs only traffic.
 """
 
 from collections.abc import Mapping
@@ -24,6 +24,12 @@ from peermean.crypto.signatures import verify_signature
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import ACCUSATION_TICKS, BLAME_LIFETIME_TICKS
+from peermean.protocol.liveness.failure_detector import (
+    LIAR_SESSION_COUNT,
+    add_distrusted_members,
+    age_distrusted_members,
+    get_distrust_limit,
+)
 from peermean.protocol.phases.audit.checks import get_auditor
 from peermean.protocol.phases.blame.disputes import (
     check_accusation,
@@ -32,12 +38,6 @@ from peermean.protocol.phases.blame.disputes import (
     list_suspects,
 )
 from peermean.protocol.phases.blame.messages import Accusation, StateOrigin, Trace, Verdict
-from peermean.protocol.phases.mixing.distrust import (
-    LIAR_SESSION_COUNT,
-    add_distrusted_members,
-    age_distrusted_members,
-    get_distrust_limit,
-)
 from peermean.protocol.phases.mixing.phase import Mixing
 from peermean.protocol.phases.mixing.recurrence import replay_columns, select_positions
 

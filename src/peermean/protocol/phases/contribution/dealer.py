@@ -57,6 +57,7 @@ from peermean.protocol.dealing.records import (
 )
 from peermean.protocol.dealing.scheme import PublicDealing
 from peermean.protocol.dealing.structures import Commitment, EntryRequest, Excerpt
+from peermean.protocol.liveness.failure_detector import is_responsive
 from peermean.protocol.manifest.model import get_lane_mask_candidates
 from peermean.protocol.phases.contribution.directory import CertificateDirectory
 from peermean.protocol.phases.contribution.encryption import (
@@ -77,7 +78,7 @@ from peermean.protocol.phases.contribution.messages import (
     MaskOffer,
 )
 from peermean.protocol.phases.contribution.receipts import ReceiptCollector
-from peermean.protocol.phases.contribution.rounds import Round, is_responsive, require_neighbor
+from peermean.protocol.phases.contribution.rounds import Round, require_neighbor
 from peermean.statistics.submission import Submission
 
 

@@ -15,8 +15,9 @@ from peermean.protocol.core.certificates import (
 from peermean.protocol.core.step import Context
 from peermean.protocol.core.timeouts import ESCALATION_TICKS
 from peermean.protocol.dealing.structures import EntryRequest
+from peermean.protocol.delivery.fetcher import Fetcher
+from peermean.protocol.liveness.failure_detector import is_responsive
 from peermean.protocol.phases.contribution.receipts import ReceiptCollector
-from peermean.protocol.phases.contribution.rounds import is_responsive
 
 
 class EntrySender:
@@ -29,8 +30,12 @@ class EntrySender:
         on_certificate: Callable[[EntryCertificate], None],
     ) -> None:
         self._context = context
-        self._request: EntryRequest | None = request
-        self._verifiers: set[int] = set()
+        self._fetcher = Fetcher(
+            context.call_after_ticks,
+            ESCALATION_TICKS,
+            self._choose_verifiers,
+            lambda verifiers: context.multicast(verifiers, request),
+        )
         self._candidates = list(dict.fromkeys([*dealing_signers, *context.neighbors]))
         self._collector = ReceiptCollector(
             context.roster,
@@ -39,28 +44,24 @@ class EntrySender:
         )
 
     def start(self) -> None:
-        self.add_verifiers()
-        self._context.call_after_ticks(ESCALATION_TICKS, lambda: self._send_request(self._candidates))
+        self._fetcher.start()
 
     def stop(self) -> None:
-        self._request = None
+        self._fetcher.stop()
         self._context.withdraw(EntryRequest)
 
     def add_verifiers(self) -> None:
         """Send the request to further neighbors until 2F + 1 verifiers have signed or are likely to."""
-        if self._request is None:
-            return
-        context, signers = self._context, self._collector.receipts
-        usable = [peer for peer in self._candidates if peer in signers or is_responsive(context, peer)]
-        usable.sort(key=lambda peer: peer not in signers and context.is_suspected(peer))
-        self._send_request(usable[:RECEIPT_THRESHOLD])
+        self._fetcher.send_requests()
 
     def add_signature(self, signer: int, signature: bytes) -> None:
         self._collector.add_signature(signer, signature)
         self._context.withdraw(EntryRequest, signer)
 
-    def _send_request(self, neighbors: list[int]) -> None:
-        new_verifiers = [neighbor for neighbor in neighbors if neighbor not in self._verifiers]
-        if self._request is not None and new_verifiers:
-            self._verifiers.update(new_verifiers)
-            self._context.multicast(new_verifiers, self._request)
+    def _choose_verifiers(self, attempt: int) -> list[int]:
+        if attempt > 0:
+            return self._candidates
+        context, signers = self._context, self._collector.receipts
+        usable = [peer for peer in self._candidates if peer in signers or is_responsive(context, peer)]
+        usable.sort(key=lambda peer: peer not in signers and context.is_suspected(peer))
+        return usable[:RECEIPT_THRESHOLD]

@@ -30,6 +30,7 @@ from peermean.protocol.dealing.records import (
 )
 from peermean.protocol.dealing.scheme import PublicDealing
 from peermean.protocol.dealing.structures import EntryRequest
+from peermean.protocol.delivery.early_messages import EarlyMessageBuffer
 from peermean.protocol.manifest.model import get_lane_mask_candidates
 from peermean.protocol.phases.contribution.directory import CertificateDirectory
 from peermean.protocol.phases.contribution.encryption import SHARES_ROLE, decrypt_payload
@@ -53,7 +54,7 @@ class Holder(Step):
         self._directory = directory
         self._answered_dealers: set[int] = set()
         self._answered_entrants: set[int] = set()
-        self._early_requests: dict[int, EntryRequest] = {}
+        self._early_requests: EarlyMessageBuffer[EntryRequest] = EarlyMessageBuffer(1, evicts_oldest=True)
         """The requests that arrived before their dealing."""
         self._lane_mask_candidates = get_lane_mask_candidates(context.roster, context.rotation_seed)
         self._is_stopped = False
@@ -68,7 +69,7 @@ class Holder(Step):
     def stop(self) -> None:
         """Ignore further entries. Late dealings are still stored, because the opening can use them."""
         self._is_stopped = True
-        self._early_requests.clear()
+        self._early_requests.pop_messages()
 
     def verify_dealing(self, dealing: PublicDealing, payloads: tuple[bytes, ...], lane_table: bytes) -> None:
         if dealing.has_lane_mask != (dealing.dealer in self._lane_mask_candidates):
@@ -92,8 +93,8 @@ class Holder(Step):
         self._answered_dealers.add(sender)
         statement = compute_dealing_statement(context.session_id, sender, held.digests.dealing_digest)
         self._sign_when_durable(sender, DealingReceipt, statement)
-        if sender in self._early_requests:
-            self._handle_entry_request(sender, self._early_requests.pop(sender))
+        for _, request in self._early_requests.pop_messages(sender):
+            self._handle_entry_request(sender, request)
 
     def _store_dealing(self, dealer: int, message: Dealing) -> HeldDealing:
         dealing = PublicDealing(self.scheme, dealer, message.header)
@@ -113,7 +114,7 @@ class Holder(Step):
         if signed_entry is None:
             held = self.records.load_record(sender, HeldDealing)
             if held is None:
-                self._early_requests[sender] = message
+                self._early_requests.add_message(sender, message)
                 return
             dealing = PublicDealing(self.scheme, sender, held.header, held.digests)
             with self._complain_on_violation(sender, "entry"):

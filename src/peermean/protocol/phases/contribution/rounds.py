@@ -8,6 +8,7 @@ neighbor that had to wait out one round's timeout is still in time for the next.
 
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.step import Callback, Context, ProtocolViolationError
+from peermean.protocol.liveness.failure_detector import is_responsive
 
 
 def require_neighbor(context: Context, sender: int) -> None:
@@ -15,8 +16,12 @@ def require_neighbor(context: Context, sender: int) -> None:
         raise ProtocolViolationError(f"member {sender} is not a neighbor")
 
 
-def is_responsive(context: Context, member: int) -> bool:
-    return member not in context.memory.late_members and not context.is_down(member)
+def require_neighborhood(context: Context, vertex: int, sender: int) -> None:
+    """Raise unless `sender` and this member are each `vertex` or one of its neighbors."""
+    if not 0 <= vertex < context.roster.member_count:
+        raise ProtocolViolationError(f"vertex {vertex} is not a member")
+    if not {sender, context.own_index} <= {vertex, *context.roster.neighbors[vertex]}:
+        raise ProtocolViolationError(f"member {sender} shares no dealing of vertex {vertex} with this member")
 
 
 class Round:

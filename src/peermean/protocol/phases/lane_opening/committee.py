@@ -15,9 +15,10 @@ from peermean.protocol.dealing.builder import derive_seeds
 from peermean.protocol.dealing.lane_masks import GroupMask
 from peermean.protocol.dealing.records import DealingStore, HeldDealing, HeldMasks, OwnDealing
 from peermean.protocol.dealing.scheme import PublicDealing
+from peermean.protocol.delivery.early_messages import EarlyMessageBuffer
+from peermean.protocol.liveness.failure_detector import ISSUER_RULE, is_responsive
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.contribution.receipts import ReceiptCollector
-from peermean.protocol.phases.contribution.rounds import is_responsive
 from peermean.protocol.phases.lane_opening.evidence import compute_opening_statement
 from peermean.protocol.phases.lane_opening.group_shares import GroupAssembler
 from peermean.protocol.phases.lane_opening.messages import (
@@ -53,7 +54,7 @@ class CommitteeMember:
         self._is_issuer = issuer == context.own_index
         self._assembler: GroupAssembler | None = None
         self._payload = b""
-        self._early_signatures: dict[int, bytes] = {}
+        self._early_signatures: EarlyMessageBuffer[bytes] = EarlyMessageBuffer(1, evicts_oldest=True)
         self._collector: ReceiptCollector | None = None
         self._attestation: LaneAttestation | None = None
         self._is_recovering = False
@@ -72,7 +73,7 @@ class CommitteeMember:
         self._payload = b""
 
     def check_issuer(self) -> None:
-        if self._context.is_suspected(self._issuer) or not is_responsive(self._context, self._issuer):
+        if ISSUER_RULE.is_failed(self._context, self._issuer):
             self.start_recovery()
 
     def start_recovery(self) -> None:
@@ -93,7 +94,7 @@ class CommitteeMember:
         if signer not in self._holders:
             raise ProtocolViolationError(f"member {signer} holds no share of member {self._issuer}")
         if self._collector is None:
-            self._early_signatures[signer] = signature
+            self._early_signatures.add_message(signer, signature)
         else:
             self._collector.add_signature(signer, signature)
 
@@ -137,7 +138,7 @@ class CommitteeMember:
             self._attestation = LaneAttestation(self._issuer, self._stage, context.identity.sign(statement))
             context.send(self._issuer, self._attestation)
             self._share_attestation()
-        for signer, signature in self._early_signatures.items():
+        for signer, signature in self._early_signatures.pop_messages():
             with suppress(ProtocolViolationError):
                 self._collector.add_signature(signer, signature)
 

@@ -9,11 +9,16 @@ from collections.abc import Callable
 from functools import partial
 
 from peermean.crypto.field import FieldVector
-from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
+from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import DELAY_REPORT_TICKS
 from peermean.protocol.dealing.records import DealingStore
-from peermean.protocol.delivery.backlog import Backlog, require_neighborhood
+from peermean.protocol.delivery.early_messages import (
+    MAX_BYTES_PER_SENDER,
+    EarlyMessageBuffer,
+    dispatch_message,
+)
 from peermean.protocol.manifest.model import Manifest
+from peermean.protocol.phases.contribution.rounds import require_neighborhood
 from peermean.protocol.phases.lane_opening.committee import CommitteeMember
 from peermean.protocol.phases.lane_opening.evidence import LaneProgress, verify_group_opening
 from peermean.protocol.phases.lane_opening.messages import (
@@ -40,7 +45,7 @@ class LaneOpening(Step):
         self._on_complete = on_complete
         self.records = records
         self._scheme = records.scheme
-        self._backlog = Backlog(context)
+        self._early_messages: EarlyMessageBuffer[Message] = EarlyMessageBuffer(max_bytes=MAX_BYTES_PER_SENDER)
         self._stage = -1
         self._overdue_stage: int | None = None
         self._missing_issuers: set[int] = set()
@@ -89,7 +94,9 @@ class LaneOpening(Step):
                 if issuer in self._replaced_issuers:
                     self._committees[issuer].start_recovery()
         context.call_after_ticks(DELAY_REPORT_TICKS, partial(self._mark_overdue, stage))
-        self._backlog.replay_messages(self.get_handlers())
+        self._early_messages.replay_messages(
+            self.context, partial(dispatch_message, self.get_handlers()), "opening"
+        )
 
     def _mark_overdue(self, stage: int) -> None:
         self._overdue_stage = stage
@@ -116,7 +123,7 @@ class LaneOpening(Step):
     def _is_awaited(self, sender: int, message: LaneShare | LaneAttestation | LaneRelease) -> bool:
         """Return whether `message` concerns a missing opening. Keep it if it belongs to a later stage."""
         if message.stage > self._stage:
-            self._backlog.add_message(sender, message)
+            self._early_messages.add_message(sender, message)
         return message.stage == self._stage and message.issuer in self._missing_issuers
 
     def _handle_share(self, sender: int, message: LaneShare) -> None:

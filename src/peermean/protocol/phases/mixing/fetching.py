@@ -10,7 +10,7 @@ make all members recompute all neighbors. Two timeouts keep the reaction local:
 
 - A member queries an idle source that owes the earliest missing round, and replaces it quickly only if it
   does not reply. Honest sources reply.
-- A reply excuses the source until a deadline that grows with the round. The neighbors of a stalled vertex
+- A reply extends the wait until a deadline that grows with the round. The neighbors of a stalled vertex
   wait for the earliest round, so their deadline comes first, and their recomputation unblocks the others.
   Such replacements happen one at a time, at growing intervals.
 
@@ -37,9 +37,11 @@ from peermean.protocol.core.timeouts import (
     ROUND_DEADLINE_BASE_TICKS,
     ROUND_DEADLINE_STEP_TICKS,
 )
-from peermean.protocol.phases.mixing.distrust import (
+from peermean.protocol.liveness.failure_detector import (
     SILENT_SESSION_COUNT,
-    STALLER_SESSION_COUNT,
+    SOURCE_REPLACEMENT_RULE,
+    SOURCE_RULE,
+    STALLED_SESSION_COUNT,
     add_distrusted_members,
     remove_distrusted_member,
 )
@@ -57,7 +59,7 @@ class _Wait:
     source: int
     round_index: int
     is_queried: bool = False
-    is_excused: bool = False
+    has_replied: bool = False
     can_expire: bool = False
     """Whether the source has had `REPLACEMENT_INTERVAL_TICKS` since the query."""
 
@@ -90,7 +92,7 @@ class StreamFetcher:
         self._new_waits: list[tuple[_Fetch, _Wait]] = []
         self._is_check_scheduled = False
         self._last_expired_round = -1
-        self._expired_excuse_count = 0
+        self._expired_wait_count = 0
         self._is_expiry_suspended = False
 
     def start_deadlines(self, round_count: int) -> None:
@@ -154,8 +156,8 @@ class StreamFetcher:
             return
         wait = fetch.wait
         if wait is not None and (sender, reply.round_index) == (wait.source, wait.round_index):
-            wait.is_excused = True
-        elif sender in fetch.overdue_sources and not fetch.overdue_sources[sender].is_excused:
+            wait.has_replied = True
+        elif sender in fetch.overdue_sources and not fetch.overdue_sources[sender].has_replied:
             del fetch.overdue_sources[sender]
         if sender in self._silent_sources:
             self._restore_trust(sender)
@@ -163,7 +165,7 @@ class StreamFetcher:
     def replace_failed_sources(self) -> None:
         """Replace every source that is known to be down or late."""
         for fetch, wait in self._list_waits():
-            if not self._is_responsive(wait.source):
+            if SOURCE_REPLACEMENT_RULE.is_failed(self._context, wait.source):
                 self._replace_source(fetch)
         for source in list(filter(self._context.is_down, self._silent_sources)):
             self._restore_trust(source)
@@ -182,8 +184,8 @@ class StreamFetcher:
 
     def _distrust_source(self, wait: _Wait) -> None:
         context, source = self._context, wait.source
-        if wait.is_excused:
-            add_distrusted_members(context, [source], STALLER_SESSION_COUNT)
+        if wait.has_replied:
+            add_distrusted_members(context, [source], STALLED_SESSION_COUNT)
         elif not context.is_suspected(source):
             self._silent_sources.add(source)
             add_distrusted_members(context, [source], SILENT_SESSION_COUNT)
@@ -196,13 +198,8 @@ class StreamFetcher:
         fetches = self._fetches.values()
         return [(fetch, fetch.wait) for fetch in fetches if fetch.wait and not fetch.stream.is_complete]
 
-    def _is_responsive(self, source: int) -> bool:
-        memory = self._context.memory
-        is_late = source in memory.late_members or source in memory.late_openers
-        return not is_late and not self._context.is_suspected(source)
-
     def _is_failed(self, source: int) -> bool:
-        return source in self._context.memory.distrusted_members or not self._is_responsive(source)
+        return SOURCE_RULE.is_failed(self._context, source)
 
     def _is_reported_failed(self, source: int) -> bool:
         reports = self._context.memory.failure_reports
@@ -271,7 +268,7 @@ class StreamFetcher:
                 fetch.wait = _Wait(wait.source, fetch.stream.next_round)
             elif not wait.is_queried and wait.round_index == earliest_round:
                 self._query_source(fetch, wait)
-        self._expire_excuse()
+        self._replace_expired_source()
 
     def _query_source(self, fetch: _Fetch, wait: _Wait) -> None:
         context = self._context
@@ -282,7 +279,7 @@ class StreamFetcher:
         context.call_after_idle_ticks(REPLACEMENT_INTERVAL_TICKS, partial(self._allow_expiry, wait))
 
     def _handle_reply_timeout(self, fetch: _Fetch, wait: _Wait) -> None:
-        if fetch.is_pending(wait) and not wait.is_excused:
+        if fetch.is_pending(wait) and not wait.has_replied:
             self._replace_overdue_source(fetch, wait)
 
     def _allow_expiry(self, wait: _Wait) -> None:
@@ -297,9 +294,9 @@ class StreamFetcher:
 
     def _handle_deadline(self, round_index: int) -> None:
         self._last_expired_round = max(self._last_expired_round, round_index)
-        self._expire_excuse()
+        self._replace_expired_source()
 
-    def _expire_excuse(self) -> None:
+    def _replace_expired_source(self) -> None:
         """Replace one source that owes the earliest missing round, if that round's deadline has passed."""
         waits = self._list_waits()
         earliest_round = min((fetch.stream.next_round for fetch, _ in waits), default=0)
@@ -308,9 +305,9 @@ class StreamFetcher:
         for fetch, wait in sorted(waits, key=lambda item: len(item[0].accepted_sources)):
             if wait.can_expire and wait.round_index == earliest_round and fetch.is_pending(wait):
                 self._replace_overdue_source(fetch, wait)
-                self._expired_excuse_count += 1
+                self._expired_wait_count += 1
                 self._is_expiry_suspended = True
-                tick_count = REPLACEMENT_INTERVAL_TICKS * self._expired_excuse_count
+                tick_count = REPLACEMENT_INTERVAL_TICKS * self._expired_wait_count
                 self._context.call_after_idle_ticks(tick_count, self._resume_expiry)
                 return
 

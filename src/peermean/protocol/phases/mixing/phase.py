@@ -14,7 +14,6 @@ if its own filter discards the vertex. A wrong state inside the band is not dete
 the resulting sum, and `blame` finds the sender.
 """
 
-from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -22,6 +21,7 @@ from typing import TYPE_CHECKING
 
 from peermean.crypto.field import FieldVector
 from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
+from peermean.protocol.delivery.early_messages import EarlyMessageBuffer
 from peermean.protocol.manifest.mixing_schedule import MAX_ROUND_COUNT
 from peermean.protocol.phases.mixing.codec import get_payload_limit
 from peermean.protocol.phases.mixing.fetching import StreamFetcher
@@ -68,7 +68,9 @@ class Mixing(Step):
         self._ready_replicas: list[_Replica] = []
         self._fetcher = StreamFetcher(context, self._schedule_recomputation)
         self._subscriptions = Subscriptions(context)
-        self._early_states: defaultdict[int, dict[int, MixingState]] = defaultdict(dict)
+        self._early_states: EarlyMessageBuffer[MixingState] = EarlyMessageBuffer(
+            MAX_ROUND_COUNT, evicts_oldest=True
+        )
 
     def get_handlers(self) -> Handlers:
         return {
@@ -90,7 +92,7 @@ class Mixing(Step):
         for vertex in list(self._subscriptions.first_rounds):
             if manifest.dealer_mask[vertex]:
                 self._open_stream(vertex)
-        self._handle_early_states()
+        self._early_states.replay_messages(self.context, self.handle_state, "mixing state")
 
     def stop(self) -> None:
         """Free every state, once `result` is certified. Slower members receive the certified sum instead."""
@@ -161,15 +163,7 @@ class Mixing(Step):
         size_limit = get_payload_limit(self.context.layout.length)
         if not 0 < state.round_index < MAX_ROUND_COUNT or len(state.payload) > size_limit:
             raise ProtocolViolationError(f"mixing state for round {state.round_index} exceeds the limits")
-        self._early_states[sender].setdefault(state.round_index, state)
-
-    def _handle_early_states(self) -> None:
-        for sender in list(self._early_states):
-            try:
-                for _, state in sorted(self._early_states.pop(sender).items()):
-                    self.handle_state(sender, state)
-            except ProtocolViolationError as error:
-                self.context.record_observation(sender, str(error))
+        self._early_states.add_message(sender, state)
 
     def _list_dealer_neighbors(self, vertex: int) -> list[int]:
         return [other for other in self.context.roster.neighbors[vertex] if self.manifest.dealer_mask[other]]

@@ -6,19 +6,26 @@ all of them. The same recovers the own value after a disk loss. A holder serves 
 neighbors.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from itertools import islice
 
 from peermean.crypto.field import FieldVector
-from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
+from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import DEALER_TIMEOUT_TICKS, HOLDER_TIMEOUT_TICKS
 from peermean.protocol.dealing.items import INPUT_ITEM, SHARE_THRESHOLD
 from peermean.protocol.dealing.records import DealingStore
-from peermean.protocol.delivery.backlog import Backlog, require_neighborhood
+from peermean.protocol.delivery.early_messages import (
+    MAX_BYTES_PER_SENDER,
+    EarlyMessageBuffer,
+    dispatch_message,
+)
+from peermean.protocol.delivery.fetcher import Fetcher
+from peermean.protocol.liveness.failure_detector import SOURCE_RULE, is_responsive
 from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.phases.contribution.rounds import is_responsive
+from peermean.protocol.phases.contribution.rounds import require_neighborhood
 from peermean.protocol.phases.opening.assembler import VertexAssembler, list_opened_items
 from peermean.protocol.phases.opening.messages import ShareRequest, VertexShares
 from peermean.protocol.phases.opening.stored_shares import StoredShares
@@ -27,15 +34,6 @@ SPARE_HOLDER_COUNT = 2
 """Further holders asked at once. Most are not neighbors, so this member does not know which are down."""
 RESPONSE_LIMIT = 8
 """Responses per requester and vertex. A requester asks again after each restart."""
-
-
-class _Recovery:
-    """The requests for one vertex."""
-
-    def __init__(self) -> None:
-        self.asked: set[int] = set()
-        self.answered: set[int] = set()
-        self.is_escalated = False
 
 
 class Opening(Step):
@@ -49,10 +47,13 @@ class Opening(Step):
         self._on_value = on_value
         self.records = records
         self._scheme = records.scheme
-        self._backlog: Backlog | None = Backlog(context)
+        self._early_messages: EarlyMessageBuffer[Message] | None = EarlyMessageBuffer(
+            max_bytes=MAX_BYTES_PER_SENDER
+        )
         self._values: dict[int, FieldVector] = {}
         self._assemblers: dict[int, VertexAssembler] = {}
-        self._recoveries: dict[int, _Recovery] = {}
+        self._recoveries: dict[int, Fetcher[int]] = {}
+        self._answered_sources: defaultdict[int, set[int]] = defaultdict(set)
         self._useful_messages: dict[int, list[VertexShares]] = {}
         self._response_counts: Counter[tuple[int, int]] = Counter()
 
@@ -87,32 +88,27 @@ class Opening(Step):
     def handle_peer_change(self) -> None:
         for vertex in list(self._assemblers):
             if vertex in self._recoveries:
-                self._request_shares(vertex)
-            elif vertex == self.context.own_index or not self._is_opening_expected(vertex):
+                self._recoveries[vertex].send_requests()
+            elif vertex == self.context.own_index or SOURCE_RULE.is_failed(self.context, vertex):
                 self._start_recovery(vertex)
 
     def describe_delay(self) -> str | None:
         members = self.context.roster.members
-        names = [members[vertex].name for vertex, state in self._recoveries.items() if state.is_escalated]
+        names = [members[vertex].name for vertex, fetcher in self._recoveries.items() if fetcher.attempt > 0]
         if not names:
             return None
         return f"too few neighbors of {', '.join(names)} are reachable to open its shares"
-
-    def _is_opening_expected(self, vertex: int) -> bool:
-        context = self.context
-        is_doubtful = context.is_suspected(vertex) or vertex in context.memory.distrusted_members
-        return (
-            is_responsive(context, vertex) and not is_doubtful and vertex not in context.memory.late_openers
-        )
 
     def _assemble_values(self) -> None:
         for vertex in (self.context.own_index, *self.context.neighbors):
             self._assemblers[vertex] = VertexAssembler(self._scheme, self._manifest, vertex)
             self._add_stored_shares(vertex, include_masks=vertex == self.context.own_index)
         self.records.release_records()
-        backlog, self._backlog = self._backlog, None
-        if backlog is not None:
-            backlog.replay_messages(self.get_handlers())
+        early_messages, self._early_messages = self._early_messages, None
+        if early_messages is not None:
+            early_messages.replay_messages(
+                self.context, partial(dispatch_message, self.get_handlers()), "opening"
+            )
         self.handle_peer_change()
         self.context.call_after_ticks(DEALER_TIMEOUT_TICKS, self._handle_dealer_timeout)
 
@@ -132,7 +128,8 @@ class Opening(Step):
         if value is not None:
             self._values[vertex] = value
             del self._assemblers[vertex]
-            self._recoveries.pop(vertex, None)
+            if vertex in self._recoveries:
+                self._recoveries.pop(vertex).stop()
             self._on_value(vertex)
 
     def _handle_dealer_timeout(self) -> None:
@@ -145,35 +142,32 @@ class Opening(Step):
             return
         self._add_stored_shares(vertex, include_masks=True)
         if vertex in self._assemblers:
-            self._recoveries[vertex] = _Recovery()
-            self._request_shares(vertex)
-            self.context.call_after_ticks(HOLDER_TIMEOUT_TICKS, lambda: self._escalate_recovery(vertex))
+            fetcher = self._recoveries[vertex] = Fetcher(
+                self.context.call_after_ticks,
+                HOLDER_TIMEOUT_TICKS,
+                partial(self._choose_sources, vertex),
+                lambda peers: self.context.multicast(peers, ShareRequest(vertex)),
+            )
+            fetcher.start()
 
-    def _escalate_recovery(self, vertex: int) -> None:
-        self._add_stored_shares(vertex, include_masks=True)
-        if vertex in self._recoveries:
-            self._recoveries[vertex].is_escalated = True
-            self._request_shares(vertex)
-
-    def _request_shares(self, vertex: int) -> None:
-        """Ask the dealer and the first holders, whose shares of the masked input are seeds, or everyone."""
-        context, recovery = self.context, self._recoveries[vertex]
+    def _choose_sources(self, vertex: int, attempt: int) -> list[int]:
+        """Return the dealer and the first holders, whose shares of the masked input are seeds, or all."""
+        context = self.context
         holders = [holder for holder in context.roster.neighbors[vertex] if holder != context.own_index]
-        if not recovery.is_escalated:
+        if attempt == 0:
             holder_count = SHARE_THRESHOLD + SPARE_HOLDER_COUNT - (vertex != context.own_index)
             holders = list(islice((peer for peer in holders if is_responsive(context, peer)), holder_count))
-        for peer in (vertex, *holders):
-            if peer != context.own_index and peer not in recovery.asked:
-                recovery.asked.add(peer)
-                context.send(peer, ShareRequest(vertex))
+        else:
+            self._add_stored_shares(vertex, include_masks=True)  # The dealing may have arrived since.
+        return holders if vertex == context.own_index else [vertex, *holders]
 
     def _handle_shares(self, sender: int, message: VertexShares) -> None:
         vertex = message.vertex
         require_neighborhood(self.context, vertex, sender)
         if sender == vertex:
             self.context.memory.late_openers.discard(vertex)
-        if self._backlog is not None:
-            self._backlog.add_message(sender, message)
+        if self._early_messages is not None:
+            self._early_messages.add_message(sender, message)
             return
         assembler = self._assemblers.get(vertex)
         if assembler is None:
@@ -193,14 +187,14 @@ class Opening(Step):
             if sender == vertex:
                 self._start_recovery(vertex)
             return
-        recovery.answered.add(sender)
-        if not recovery.is_escalated and recovery.asked - {vertex} <= recovery.answered:
-            self._escalate_recovery(vertex)
+        self._answered_sources[vertex].add(sender)
+        if recovery.asked_sources - {vertex} <= self._answered_sources[vertex]:
+            recovery.start_next_attempt()
 
     def _handle_request(self, sender: int, message: ShareRequest) -> None:
         require_neighborhood(self.context, message.vertex, sender)
-        if self._backlog is not None:
-            self._backlog.add_message(sender, message)
+        if self._early_messages is not None:
+            self._early_messages.add_message(sender, message)
         elif self._response_counts[sender, message.vertex] < RESPONSE_LIMIT:
             self._response_counts[sender, message.vertex] += 1
             self.send_shares((sender,), self._stored.create_response(message.vertex))

@@ -1,0 +1,207 @@
+"""A leader's collection of one answer per member, and of votes in particular."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+import numpy as np
+
+from peermean.crypto.hashing import DIGEST_SIZE
+from peermean.crypto.multisignatures import VOTE_SIGNATURE_SIZE
+from peermean.protocol.core.quorum import (
+    CoverageRule,
+    MemberMask,
+    QuorumCertificate,
+    Vote,
+    describe_missing_quorum,
+    encode_bitmap,
+)
+from peermean.protocol.core.step import Callback, Context, Handlers, ProtocolViolationError, Step
+from peermean.protocol.core.timeouts import COVERAGE_STALL_TICKS, GRACE_TICKS, STALL_TICKS
+from peermean.protocol.delivery.early_messages import EarlyMessageBuffer
+
+TOLERATED_SHARE_PER_TICK = 0.002
+"""Every member receives and verifies the evidence, so each tick of grace is worth only a few vertices."""
+RETAINED_VOTES_PER_MEMBER = 4
+
+
+class Collector:
+    """Tracks who has answered, and polls the others. Answers can be recorded before `start`.
+
+    Until `stop`, it calls `on_tick` periodically, and `on_evaluation` as a job after `queue_evaluation`.
+    """
+
+    def __init__(self, context: Context) -> None:
+        self.has_answered: MemberMask = np.zeros(context.roster.member_count, dtype=np.bool_)
+        self.idle_ticks = 0
+        """Counted by the caller's `on_tick`, and reset by each new answer."""
+        self.polled_members: set[int] = set()
+        self._context = context
+        self._callbacks: tuple[Callback, Callback | None] | None = None
+        self._is_evaluation_queued = False
+
+    @property
+    def has_quorum(self) -> bool:
+        return int(np.count_nonzero(self.has_answered)) >= self._context.roster.quorum
+
+    def start(
+        self, on_tick: Callback, on_evaluation: Callback | None = None, interval_ticks: float = 1
+    ) -> None:
+        """Replace the callbacks, and keep the answers."""
+        callbacks = self._callbacks = (on_tick, on_evaluation)
+        self.idle_ticks, self.polled_members = 0, set()
+        self._context.call_after_ticks(interval_ticks, partial(self._handle_tick, callbacks, interval_ticks))
+
+    def stop(self) -> None:
+        self._callbacks = None
+
+    def record_answer(self, member: int) -> bool:
+        """Return whether this is the first answer of `member`."""
+        is_new = not self.has_answered[member]
+        if is_new:
+            self.has_answered[member], self.idle_ticks = True, 0
+        return is_new
+
+    def queue_evaluation(self) -> None:
+        """Evaluate once for all answers that are already queued, if there is a quorum."""
+        if self._callbacks is not None and not self._is_evaluation_queued and self.has_quorum:
+            self._is_evaluation_queued = True
+            self._context.call_soon(self._run_evaluation)
+
+    def list_missing_members(self) -> list[int]:
+        members: list[int] = np.flatnonzero(~self.has_answered).tolist()
+        return members
+
+    def poll_members(self, members: list[int]) -> None:
+        for member in members:
+            if member not in self.polled_members and member != self._context.own_index:
+                self.polled_members.add(member)
+                self._context.poll_member(member)
+
+    def poll_if_stalled(self) -> None:
+        if self.idle_ticks >= STALL_TICKS:
+            self.poll_members(self.list_missing_members())
+
+    def _handle_tick(self, callbacks: tuple[Callback, Callback | None], interval_ticks: float) -> None:
+        if callbacks is self._callbacks:
+            self._context.call_after_ticks(
+                interval_ticks, partial(self._handle_tick, callbacks, interval_ticks)
+            )
+            callbacks[0]()
+
+    def _run_evaluation(self) -> None:
+        self._is_evaluation_queued = False
+        if self._callbacks is not None and (on_evaluation := self._callbacks[1]):
+            on_evaluation()
+
+
+@dataclass
+class _Tally:
+    digest: bytes
+    on_certificate: Callable[[QuorumCertificate], None]
+    find_uncovered: CoverageRule | None
+    votes: Collector
+    uncovered_count: int
+    """When `grace_ticks` was last reset."""
+    signatures: dict[int, bytes] = field(default_factory=dict)
+    invalid_voters: set[int] = field(default_factory=set)
+    grace_ticks: int = 0
+
+
+class VoteCollector(Step):
+    """Turns the votes of `role` for one digest at a time into a certificate.
+
+    Signatures are verified in aggregate, and a member whose signature is invalid gets no second attempt.
+    """
+
+    def __init__(self, context: Context, role: str) -> None:
+        super().__init__(context)
+        self.role = role
+        self._tally: _Tally | None = None
+        self._early_votes: EarlyMessageBuffer[Vote] = EarlyMessageBuffer(
+            RETAINED_VOTES_PER_MEMBER, evicts_oldest=True
+        )
+
+    def get_handlers(self) -> Handlers:
+        return {Vote: self._handle_vote}
+
+    def collect_votes(
+        self,
+        digest: bytes,
+        on_certificate: Callable[[QuorumCertificate], None],
+        find_uncovered: CoverageRule | None = None,
+    ) -> None:
+        """Replace the current collection. `on_certificate` is called once, and never synchronously.
+
+        With `find_uncovered`, the collector waits a bounded time after the quorum for an empty list.
+        """
+        self.cancel()
+        context = self.context
+        tally = self._tally = _Tally(
+            digest, on_certificate, find_uncovered, Collector(context), context.roster.member_count
+        )
+        tally.votes.start(partial(self._check_progress, tally), partial(self._evaluate_tally, tally))
+        self._early_votes.replay_messages(context, self._handle_vote, "vote")
+
+    def cancel(self) -> None:
+        if self._tally is not None:
+            self._tally.votes.stop()
+            self._tally = None
+
+    def describe_delay(self) -> str | None:
+        tally = self._tally
+        if tally is None or tally.votes.has_quorum or tally.votes.idle_ticks < 2 * STALL_TICKS:
+            return None
+        return describe_missing_quorum(self.context.roster, tally.votes.has_answered)
+
+    def _handle_vote(self, sender: int, vote: Vote) -> None:
+        if vote.role != self.role:
+            return
+        if len(vote.digest) != DIGEST_SIZE or len(vote.signature) > VOTE_SIGNATURE_SIZE:
+            raise ProtocolViolationError("a vote has a field of the wrong size")
+        tally = self._tally
+        if tally is None or vote.digest != tally.digest:
+            self._early_votes.add_message(sender, vote)
+        elif sender not in tally.invalid_voters and tally.votes.record_answer(sender):
+            tally.signatures[sender] = vote.signature
+            tally.votes.queue_evaluation()
+
+    def _check_progress(self, tally: _Tally) -> None:
+        tally.votes.idle_ticks += 1
+        if tally.votes.has_quorum:
+            tally.grace_ticks += 1
+            self._evaluate_tally(tally)
+        else:
+            tally.votes.poll_if_stalled()
+
+    def _evaluate_tally(self, tally: _Tally) -> None:
+        if not self._is_complete(tally):
+            return
+        signers, signature = self.context.roster.vote_keys.select_valid(tally.digest, tally.signatures)
+        for voter in np.flatnonzero(tally.votes.has_answered & ~signers).tolist():
+            del tally.signatures[voter]
+            tally.invalid_voters.add(voter)
+            self.context.record_observation(voter, "sent a vote with an invalid signature")
+        tally.votes.has_answered &= signers
+        if self._is_complete(tally):
+            self.cancel()
+            tally.on_certificate(QuorumCertificate(encode_bitmap(signers), signature))
+
+    def _is_complete(self, tally: _Tally) -> bool:
+        """Return whether to stop waiting. If votes stall short of coverage, poll for the useful ones."""
+        roster, votes = self.context.roster, tally.votes
+        if not votes.has_quorum:
+            return False
+        if tally.find_uncovered is None:
+            return True
+        uncovered_vertices = tally.find_uncovered(votes.has_answered)
+        if 2 * len(uncovered_vertices) <= tally.uncovered_count:
+            tally.uncovered_count, tally.grace_ticks = len(uncovered_vertices), 0
+        tolerated_count = tally.grace_ticks * math.ceil(TOLERATED_SHARE_PER_TICK * roster.member_count)
+        if len(uncovered_vertices) <= tolerated_count:
+            return True
+        if votes.idle_ticks > COVERAGE_STALL_TICKS:
+            neighbors = np.unique(roster.neighbor_array[uncovered_vertices])
+            votes.poll_members(neighbors[~votes.has_answered[neighbors]].tolist())
+        return tally.grace_ticks > GRACE_TICKS
