@@ -1,52 +1,175 @@
-"""Imports point downward in the package table of docs/contributing.md, and form no cycle in any package."""
+"""The imports of the source follow the tables of docs/contributing.md. Each check is also shown to fail."""
 
 import ast
+import importlib
 import re
 from collections import defaultdict
-from graphlib import TopologicalSorter
+from graphlib import CycleError, TopologicalSorter
+from importlib.util import resolve_name
 from pathlib import Path
 
 import pytest
 
 REPOSITORY = Path(__file__).parent.parent
-PACKAGES = sorted(
-    ".".join(path.parent.relative_to(REPOSITORY / "src").parts)
-    for path in REPOSITORY.glob("src/**/__init__.py")
-)
+SOURCE = REPOSITORY / "src"
+PACKAGES = sorted(".".join(path.parent.relative_to(SOURCE).parts) for path in SOURCE.glob("**/__init__.py"))
+PHASES = [package for package in PACKAGES if package.startswith("peermean.protocol.phases.")]
+TABLE_HEADINGS = {
+    "peermean": "Packages",
+    "peermean.protocol": "Protocol layers",
+    "peermean.protocol.phases": "Phases",
+}
+PURE_STANDARD_MODULES = {
+    *(
+        "abc",
+        "bisect",
+        "collections",
+        "contextlib",
+        "dataclasses",
+        "decimal",
+        "enum",
+        "fractions",
+        "functools",
+    ),
+    *("heapq", "hmac", "itertools", "math", "operator", "re", "struct", "types", "typing", "unicodedata"),
+}
+PURE_LIBRARIES = {"blake3", "cryptography", "msgspec", "numba", "numpy", "scipy", "zstandard"}
+PURE_PACKAGES = {"crypto", "decoding", "errors", "membership", "protocol", "statistics"}
 
 
-def collect_imports(package):
-    """Map each module or subpackage of `package` to the other ones that it imports."""
-    directory = REPOSITORY.joinpath("src", *package.split("."))
-    imports = defaultdict(set)
-    for path in directory.rglob("*.py"):
-        importer = path.relative_to(directory).parts[0].removesuffix(".py")
-        for node in ast.walk(ast.parse(path.read_text())):
-            if isinstance(node, ast.Import | ast.ImportFrom):
-                prefix = f"{node.module}." if isinstance(node, ast.ImportFrom) else ""
-                for alias in node.names:
-                    if match := re.match(rf"{re.escape(package)}\.([a-z]\w*)", prefix + alias.name):
-                        imports[importer] |= {match[1]} - {importer}
-    return imports
+def parse_imports(module, source):
+    """Return (module, imported name) for each import in `source`, relative and nested ones too."""
+    names = []
+    for node in ast.walk(ast.parse(source)):
+        if isinstance(node, ast.Import):
+            names += [alias.name for alias in node.names]
+        elif isinstance(node, ast.ImportFrom):
+            base = resolve_name("." * node.level + (node.module or ""), module.rpartition(".")[0])
+            names += [f"{base}.{alias.name}" for alias in node.names]
+    return [(module, name) for name in names]
 
 
-def test_imports_point_downward_in_the_package_table():
-    table_cells = re.findall(r"^\| (`.*?) \|", (REPOSITORY / "docs/contributing.md").read_text(), re.M)
-    order = ["__main__", *re.findall(r"\w+", " ".join(table_cells))]
-    upward_imports = [
-        (importer, name)
-        for importer, names in collect_imports("peermean").items()
-        for name in names
-        if order.index(name) < order.index(importer)
+@pytest.fixture(scope="module")
+def imports():
+    return [
+        pair
+        for path in SOURCE.glob("peermean/**/*.py")
+        for pair in parse_imports(".".join(path.relative_to(SOURCE).with_suffix("").parts), path.read_text())
     ]
-    assert upward_imports == []
+
+
+def build_import_graph(imports, package):
+    """Map each module or subpackage of `package` to the other ones that it imports."""
+    pattern = re.compile(rf"{re.escape(package)}\.([a-z]\w*)")
+    graph = defaultdict(set)
+    for module, name in imports:
+        if (importer := pattern.match(module)) and (imported := pattern.match(name)):
+            graph[importer[1]] |= {imported[1]} - {importer[1]}
+    return graph
+
+
+def read_layers(package):
+    """Map each name in the table of `package` to its row. Phases are listed in the opposite order."""
+    document = (REPOSITORY / "docs/contributing.md").read_text()
+    section = document.split(f"## {TABLE_HEADINGS[package]}\n")[1].split("\n## ")[0]
+    cells = re.findall(r"^\| (`.*?) \|", section, re.M)
+    if package.endswith("phases"):
+        cells.reverse()
+    return {name: row for row, cell in enumerate(cells) for name in re.findall(r"\w+", cell)}
+
+
+def find_upward_imports(imports, package):
+    """Raise KeyError for a name that the table lacks."""
+    layers = read_layers(package)
+    graph = build_import_graph(imports, package)
+    return [
+        (importer, name) for importer in graph for name in graph[importer] if layers[name] < layers[importer]
+    ]
+
+
+def find_impure_imports(imports):
+    """Return the protocol's imports of anything that could reach a socket, a clock, a disk or randomness."""
+    allowed = PURE_STANDARD_MODULES | PURE_LIBRARIES | {f"peermean.{name}" for name in PURE_PACKAGES}
+    return [
+        (module, name)
+        for module, name in imports
+        if module.startswith("peermean.protocol.")
+        and allowed.isdisjoint((name.split(".")[0], ".".join(name.split(".")[:2])))
+    ]
+
+
+def find_client_dependencies(imports):
+    graph, dependencies = build_import_graph(imports, "peermean"), {"client"}
+    while added := set().union(*(graph[name] for name in dependencies)) - dependencies:
+        dependencies |= added
+    return dependencies
+
+
+def find_missing_phase_parts(phase):
+    missing = [] if importlib.util.find_spec(f"{phase}.phase") else ["phase"]
+    messages = importlib.util.find_spec(f"{phase}.messages") and importlib.import_module(f"{phase}.messages")
+    return missing if getattr(messages, "MESSAGE_TYPES", None) else [*missing, "MESSAGE_TYPES"]
+
+
+@pytest.mark.parametrize("package", TABLE_HEADINGS)
+def test_imports_follow_the_table(imports, package):
+    assert find_upward_imports(imports, package) == []
+
+
+@pytest.mark.parametrize(
+    ("package", "importer", "imported"),
+    [
+        ("peermean", "crypto", "protocol"),
+        ("peermean.protocol", "core", "liveness"),
+        ("peermean.protocol", "phases", "engine"),
+        ("peermean.protocol.phases", "mixing", "audit"),
+    ],
+)
+@pytest.mark.parametrize(
+    "statement", ["import {package}.{name}.other", "def load():\n from .. import {name}"]
+)
+def test_upward_import_is_found(package, importer, imported, statement):
+    planted = parse_imports(f"{package}.{importer}.module", statement.format(package=package, name=imported))
+    assert find_upward_imports(planted, package) == [(importer, imported)]
 
 
 @pytest.mark.parametrize("package", PACKAGES)
-def test_package_has_no_import_cycle(package):
-    TopologicalSorter(collect_imports(package)).prepare()
+def test_package_has_no_import_cycle(imports, package):
+    TopologicalSorter(build_import_graph(imports, package)).prepare()
 
 
-def test_protocol_steps_lie_between_the_manifest_and_the_engine():
-    order = list(TopologicalSorter(collect_imports("peermean.protocol")).static_order())
-    assert order.index("manifest") < order.index("phases") < order.index("engine")
+def test_import_cycle_is_found(imports):
+    planted = parse_imports("peermean.protocol.core.step", "from . import job_queue")
+    with pytest.raises(CycleError):
+        TopologicalSorter(build_import_graph(imports + planted, "peermean.protocol.core")).prepare()
+
+
+def test_protocol_imports_no_socket_clock_or_disk(imports):
+    assert find_impure_imports(imports) == []
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["socket", "time", "os.path", "asyncio", "secrets", "peermean.network.transport", "peermean.storage"],
+)
+def test_impure_import_is_found(name):
+    module = "peermean.protocol.phases.mixing.phase"
+    assert find_impure_imports(parse_imports(module, f"import {name}")) == [(module, name)]
+
+
+def test_client_does_not_import_the_node(imports):
+    assert "node" not in find_client_dependencies(imports)
+
+
+def test_indirect_import_of_the_node_is_found(imports):
+    planted = parse_imports("peermean.api.config", "from peermean import node")
+    assert "node" in find_client_dependencies(imports + planted)
+
+
+@pytest.mark.parametrize("phase", PHASES)
+def test_phase_has_an_entry_point_and_messages(phase):
+    assert find_missing_phase_parts(phase) == []
+
+
+def test_package_without_phase_parts_is_found():
+    assert find_missing_phase_parts("peermean.protocol.core") == ["phase", "MESSAGE_TYPES"]

@@ -2,6 +2,7 @@ import asyncio
 
 import pytest
 
+from peermean.decoding import ProtocolViolationError
 from peermean.network.limits import MAX_FRAME_SIZE
 from peermean.node import batches
 from peermean.protocol.core.frames import encode
@@ -42,5 +43,5 @@ def test_oversized_frame_is_refused():
 
 
 def test_batch_with_too_many_frames_is_rejected():
-    with pytest.raises(ValueError, match="length"):
+    with pytest.raises(ProtocolViolationError, match="length"):
         batches.decode_batch(encode([b"", [b""] * (batches.MAX_BATCH_FRAME_COUNT + 1)]))

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from peermean.protocol.core import frames
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.delivery.early_messages import MAX_BYTES_PER_SENDER, Backlog
+from peermean.protocol.delivery.early_messages import MAX_BYTES_PER_SENDER, EarlyMessageBuffer
 from peermean.protocol.liveness.rollback_detector import MAX_RECORD_BYTES, Progress
 from peermean.protocol.phases.mixing.messages import MixingState
 from peermean.protocol.sessions.announcement import compute_close_statement, sign_announcement
@@ -51,7 +51,7 @@ def test_gossip_offer_needs_a_digest_of_the_right_size():
 
 
 def test_early_messages_have_a_byte_quota_per_sender():
-    backlog, payload = Backlog(context=None), bytes(MAX_BYTES_PER_SENDER // 2)
+    backlog, payload = EarlyMessageBuffer(max_bytes=MAX_BYTES_PER_SENDER), bytes(MAX_BYTES_PER_SENDER // 2)
     backlog.add_message(NEIGHBOR, MixingState(0, 1, payload))
     backlog.add_message(NON_NEIGHBOR, MixingState(0, 1, payload))
     with pytest.raises(ProtocolViolationError, match="too many early messages"):

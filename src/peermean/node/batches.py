@@ -10,6 +10,7 @@ from typing import Annotated
 
 import msgspec
 
+from peermean.decoding import decode_peer_data
 from peermean.membership.roster import Roster
 from peermean.network.limits import MAX_FRAME_SIZE
 from peermean.protocol.core.frames import encode
@@ -27,7 +28,11 @@ class Batch(msgspec.Struct, array_like=True, frozen=True, gc=False):
     frames: Annotated[list[bytes], msgspec.Meta(max_length=MAX_BATCH_FRAME_COUNT)]
 
 
-decode_batch = msgspec.msgpack.Decoder(Batch).decode
+_batch_decoder = msgspec.msgpack.Decoder(Batch)
+
+
+def decode_batch(data: bytes) -> Batch:
+    return decode_peer_data(data, _batch_decoder, "batch")
 
 
 def get_roster_tag(roster: Roster) -> bytes:

@@ -12,6 +12,7 @@ import logging
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
+from peermean.decoding import ProtocolViolationError
 from peermean.membership.identity import Identity
 from peermean.membership.member import Member
 from peermean.membership.roster import Roster
@@ -183,7 +184,7 @@ class EngineGroup:
     def _receive_batch(self, name: str, data: bytes) -> None:
         try:
             batch = decode_batch(data)
-        except (ValueError, RecursionError):
+        except ProtocolViolationError:
             logger.debug("dropped a malformed batch from %s", name)
             return
         version = self._versions_by_tag.get(batch.roster_tag)

@@ -38,12 +38,12 @@ class EarlyMessageBuffer(Generic[Item]):
             return
         if len(messages) >= self._max_count:
             if not self._evicts_oldest:
-                raise ProtocolViolationError(f"member {sender} sent over {self._max_count} early messages")
+                raise ProtocolViolationError(f"member {sender} sent too many early messages")
             del messages[0]
         if self._max_bytes is not None:
             byte_count = self._byte_counts[sender] + len(msgspec.msgpack.encode(message))
             if byte_count > self._max_bytes:
-                raise ProtocolViolationError(f"member {sender} sent over {self._max_bytes} early bytes")
+                raise ProtocolViolationError(f"member {sender} sent too many early messages")
             self._byte_counts[sender] = byte_count
         messages.append(message)
 
