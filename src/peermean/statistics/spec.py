@@ -6,7 +6,7 @@ Users write the JSON form (`decode_spec`). Peers exchange and hash a compact can
 """
 
 import re
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from datetime import datetime
 from functools import cached_property
 from typing import Literal
@@ -149,7 +149,7 @@ class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
         return np.ceil((self.maximums - self.minimums) * self.noise).astype(np.int64)
 
 
-class _EncodedSpec(Struct, array_like=True, forbid_unknown_fields=True, omit_defaults=True):
+class _EncodedSpec(Struct, array_like=True, forbid_unknown_fields=True):
     """The columns are decoded as views, so a running session shares them with its announcement."""
 
     version: int
@@ -164,7 +164,7 @@ _encoder = msgspec.msgpack.Encoder(order="deterministic")
 _decoder = msgspec.msgpack.Decoder(_EncodedSpec)
 
 
-def decode_spec(json_bytes: bytes | str) -> SessionSpec:
+def decode_spec(json_bytes: bytes | str, replacements: Mapping[str, object] | None = None) -> SessionSpec:
     """Parse the JSON form, where `closes_at` may also be an ISO 8601 time with a UTC offset."""
     try:
         document = msgspec.json.decode(
@@ -172,6 +172,8 @@ def decode_spec(json_bytes: bytes | str) -> SessionSpec:
         )
     except (ValueError, msgspec.DecodeError, RecursionError) as error:
         raise InvalidInputError(f"the session is not valid JSON: {error}") from error
+    if isinstance(document, dict) and replacements:
+        document |= replacements
     if isinstance(document, dict) and isinstance(document.get("closes_at"), str):
         document["closes_at"] = _parse_time(document["closes_at"])
     try:
@@ -192,8 +194,9 @@ def encode_spec(spec: SessionSpec) -> bytes:
     bound_type: Literal["<i4", "<i8"] = "<i4" if (np.abs(spec.bounds) < 2**31).all() else "<i8"
     encoded_names = memoryview(_encoder.encode(spec.lane_names))
     bounds = memoryview(spec.bounds.astype(bound_type).tobytes())
-    attributes = memoryview(spec.catalog.encode_attributes()) or None
-    return _encoder.encode(_EncodedSpec(version, parameters, encoded_names, bound_type, bounds, attributes))
+    # The fields of `_EncodedSpec`. Without attributes the last is absent, as in the legacy version.
+    attributes = filter(None, [spec.catalog.encode_attributes()])
+    return _encoder.encode([version, parameters, encoded_names, bound_type, bounds, *attributes])
 
 
 def decode_encoded_spec(data: bytes) -> SessionSpec:
