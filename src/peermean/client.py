@@ -26,6 +26,7 @@ from peermean.api.documents import (
     DEFAULT_PERIOD_COUNT,
     ERROR_STATUSES,
     SUBMISSION_MEDIA_TYPE,
+    AnnouncementQuery,
     ComparisonQuery,
     CreatedSession,
     ErrorDocument,
@@ -115,6 +116,13 @@ class Client:
     def create_session(self, spec: "SessionSpec | Mapping[str, Any]") -> str:
         """Announce a session and return its identifier. Only an organizer's node can."""
         body = self._request_bytes("POST", "/v1/sessions", msgspec.json.encode(spec), "application/json")
+        return msgspec.json.decode(body, type=CreatedSession).id
+
+    def create_session_from_file(self, file: FileSource, query: AnnouncementQuery) -> str:
+        """Like `create_session`, from a CSV or xlsx file of lanes, or from a JSON session document."""
+        body = self._request_bytes(
+            "POST", "/v1/sessions", _read_source(file), query=msgspec.to_builtins(query)
+        )
         return msgspec.json.decode(body, type=CreatedSession).id
 
     def submit_file(

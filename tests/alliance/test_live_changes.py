@@ -19,7 +19,7 @@ from peermean.cli.common import ExitCode
 from peermean.membership.identity import Identity
 from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
 from peermean.storage.database import Database
-from tests.cli.test_session_commands import run_command
+from tests.cli.support import run_command
 from tests.node.support import TIMEOUT_SECONDS, finish_session, open_session, run_cluster, wait_until
 
 COMMAND = [sys.executable, "-c", "from peermean.cli.main import main; main()"]

@@ -6,7 +6,7 @@ from peermean.alliance.member_directory import MemberDirectory
 from peermean.api.config import load_config
 from peermean.cli.common import ExitCode
 from peermean.membership.identity import Identity
-from tests.cli.test_session_commands import run_command
+from tests.cli.support import run_command
 
 NAMES = [f"m{index}" for index in range(9)]
 

@@ -1,34 +1,17 @@
 import contextlib
-import io
 import json
-import sys
-from unittest import mock
 
 import pytest
 
 from peermean.cli.common import ExitCode
-from peermean.cli.main import main
 from peermean.node.engines import STARTED_KEY
 from peermean.storage.database import DATABASE_FILE_NAME, Database
 from peermean.testing.cluster import Cluster
+from tests.cli.support import run_command
 from tests.node.support import TIMEOUT_SECONDS
 
 LANES = [{"lane": name, "min": 400, "max": 60_000} for name in ("CHI-ATL", "ATL-CHI")]
 SPEC = {"topic": "dry-van", "period": "2027-01", "lanes": LANES}
-
-
-def run_command(*arguments, expected_code=ExitCode.SUCCESS):
-    """Return stdout, or stderr if a failure is expected."""
-    stdout, stderr = io.TextIOWrapper(io.BytesIO(), write_through=True), io.StringIO()
-    with (
-        mock.patch.object(sys, "argv", ["peermean", *map(str, arguments)]),
-        contextlib.redirect_stdout(stdout),
-        contextlib.redirect_stderr(stderr),
-        pytest.raises(SystemExit) as exit_info,
-    ):
-        main()
-    assert exit_info.value.code == expected_code, stderr.getvalue()
-    return stderr.getvalue() if expected_code else stdout.buffer.getvalue().decode()
 
 
 @pytest.fixture(scope="module")

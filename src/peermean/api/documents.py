@@ -110,6 +110,21 @@ class ParticipationReport(msgspec.Struct, frozen=True):
     members: list[MemberRecord]
 
 
+class AnnouncementQuery(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The fields of a session that is announced from a spreadsheet. They also replace a document's."""
+
+    topic: Annotated[str | None, Meta(description="The same in every period.")] = None
+    period: Annotated[str | None, Meta(description="Such as 2027-01.")] = None
+    closes_at: Annotated[str | None, Meta(description="ISO 8601 or Unix seconds; empty for none.")] = None
+    statistics: Annotated[str | None, Meta(description="Comma-separated statistics.")] = None
+    decimals: Annotated[int | None, Meta(description="Decimal places of a cost.")] = None
+    max_volume: Annotated[int | None, Meta(description="The cap on a volume.")] = None
+    mode: Annotated[Literal["protected", "exact"] | None, Meta(description="The session's mode.")] = None
+    attributes: Annotated[str | None, Meta(description="Comma-separated columns to publish.")] = None
+    sheet: Annotated[str | None, Meta(description="Worksheet of an xlsx file.")] = None
+    decimal_separator: Annotated[Literal[".", ","] | None, Meta(description="By default inferred.")] = None
+
+
 class StatusQuery(msgspec.Struct, frozen=True):
     wait: Annotated[
         float, Meta(ge=0, le=MAX_WAIT_SECONDS, description="Seconds to wait for a final status.")

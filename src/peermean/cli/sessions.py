@@ -21,7 +21,7 @@ from peermean.cli.common import (
     write_output,
 )
 from peermean.cli.progress import describe_state, watch_session
-from peermean.client import Client, check_not_refused, read_file
+from peermean.client import Client, check_not_refused
 from peermean.errors import InvalidInputError, NotFoundError
 from peermean.files.options import ReadOptions, get_option_descriptions, parse_option_pairs
 from peermean.files.previews import ReadReport, SubmissionPreview
@@ -69,27 +69,6 @@ def _add_read_options(command: Callable[..., None]) -> Callable[..., None]:
     run_command.__signature__ = inspect.Signature(parameters)  # type: ignore[attr-defined]
     run_command.__annotations__ = {parameter.name: parameter.annotation for parameter in parameters}
     return run_command
-
-
-@app.command("create")
-def create_session(
-    spec_file: Annotated[Path, typer.Argument(help="The session as JSON: topic, period, lanes, statistics.")],
-    period: Annotated[str | None, typer.Option(help="Replaces the file's period.")] = None,
-    closes_at: Annotated[str | None, typer.Option(help="ISO 8601 time at which submissions end.")] = None,
-    config_file: ConfigOption = DEFAULT_CONFIG_FILE,
-    as_json: JsonOption = False,
-) -> None:
-    """Announce a session and print its id. Only an organizer can."""
-    from peermean.statistics.spec import decode_spec
-
-    document = msgspec.to_builtins(decode_spec(read_file(spec_file)))
-    document |= {name: value for name, value in (("period", period), ("closes_at", closes_at)) if value}
-    with Client.from_config(config_file) as client:
-        session_id = client.create_session(document)
-    if as_json:
-        print_json({"id": session_id})
-    else:
-        print(session_id)
 
 
 @app.command("list")

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import itertools
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from http import HTTPStatus
 from typing import TypeVar
 
@@ -13,8 +13,10 @@ from prometheus_client import CONTENT_TYPE_LATEST
 
 from peermean.api.documents import (
     SUBMISSION_MEDIA_TYPE,
+    AnnouncementQuery,
     ComparisonQuery,
     CreatedSession,
+    Health,
     HistoryQuery,
     ReportQuery,
     ResultQuery,
@@ -32,6 +34,7 @@ from peermean.files.options import ReadOptions, parse_option_pairs
 from peermean.files.results import export_result
 from peermean.files.submissions import ParsedFile, describe_submission
 from peermean.files.templates import export_template
+from peermean.node.announcements import read_announcement
 from peermean.node.comparisons import ComparisonService
 from peermean.node.dashboard.routes import mount_dashboard
 from peermean.node.metrics import render_metrics
@@ -39,7 +42,6 @@ from peermean.node.middleware import create_authentication, translate_errors
 from peermean.node.node import SOFTWARE_VERSION, Node
 from peermean.node.openapi import ENDPOINTS, build_openapi_document
 from peermean.node.participation import build_participation_report
-from peermean.statistics.spec import decode_spec
 from peermean.statistics.submission import Submission
 
 LARGE_UPLOAD_BYTES = 2 * 2**20
@@ -50,12 +52,12 @@ UPLOAD_TIMEOUT_SECONDS = 300
 Query = TypeVar("Query", bound=msgspec.Struct)
 
 
-def create_application(node: Node) -> web.Application:
+def create_application(node: Node, is_stopping: Callable[[], bool]) -> web.Application:
     application = web.Application(
         middlewares=[create_authentication(node.config.token), translate_errors],
         client_max_size=node.config.max_upload_bytes + 1,
     )
-    handlers = _Handlers(node)
+    handlers = _Handlers(node, is_stopping)
     for endpoint in ENDPOINTS:
         application.router.add_route(endpoint.method, endpoint.path, getattr(handlers, endpoint.operation))
     mount_dashboard(application)
@@ -65,15 +67,16 @@ def create_application(node: Node) -> web.Application:
 class _Handlers:
     """One method for each operation of `ENDPOINTS`."""
 
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, is_stopping: Callable[[], bool]) -> None:
         self._node = node
+        self._is_stopping = is_stopping
         self._sessions = node.sessions
         self._comparisons = ComparisonService(node.sessions)
         self._request_numbers = itertools.count(1)
         self._large_upload_semaphore = asyncio.Semaphore(MAX_LARGE_UPLOAD_COUNT)
 
     async def get_health(self, request: web.Request) -> web.Response:
-        health = self._node.get_health()
+        health = Health("stopping") if self._is_stopping() else self._node.get_health()
         if health.status == "ready":
             return _encode_response(health)
         document = {"status": health.status, "error": f"the node is not ready: {health.status}"}
@@ -96,7 +99,9 @@ class _Handlers:
         return _encode_response(SessionList(self._sessions.list_sessions()))
 
     async def create_session(self, request: web.Request) -> web.Response:
-        spec = decode_spec(await self._read_body(request))
+        query = _parse_query(request, AnnouncementQuery)
+        async with self._receive_upload(request) as data:
+            spec = await read_announcement(data, query, self._sessions.uploads)
         return _encode_response(CreatedSession(await self._sessions.announce_session(spec)))
 
     async def get_session(self, request: web.Request) -> web.Response:
@@ -111,6 +116,7 @@ class _Handlers:
             {
                 "decimals": spec.decimals,
                 "statistics": spec.statistics,
+                "mode": spec.mode,
                 **msgspec.to_builtins(spec, enc_hook=list),
             }
         )

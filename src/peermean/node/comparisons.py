@@ -17,12 +17,11 @@ from peermean.files.comparisons import ComparedLane, ComparedPeriod, Comparison
 from peermean.files.periods import sort_period_indexes
 from peermean.files.results import describe_protections, label_protections
 from peermean.node.sessions import SessionService
+from peermean.statistics.catalog import DISTANCE_ATTRIBUTES
 from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
 
 MAX_ROW_COUNT = 250_000
 MAX_CACHED_RESULTS = 32
-DISTANCE_ATTRIBUTES = ("miles", "mile", "mi", "kilometers", "kilometres", "km")
-"""The attributes that are the unit of a rate by default."""
 
 _ORDER_OPERATORS = {">=": operator.ge, "<=": operator.le}
 

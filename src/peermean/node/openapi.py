@@ -60,7 +60,8 @@ ENDPOINTS = (
         "create_session",
         "Announce a session. Only on an organizer's node.",
         (documents.CreatedSession,),
-        (SessionSpec,),
+        (SessionSpec, *_SPREADSHEETS),
+        (documents.AnnouncementQuery,),
     ),
     Endpoint(
         "GET",

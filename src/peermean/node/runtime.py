@@ -63,8 +63,9 @@ class _Supervisor:
         self._corruption: CorruptionError | None = None
 
     async def run(self) -> None:
+        loop = asyncio.get_running_loop()
         for signal_number in (signal.SIGTERM, signal.SIGINT):
-            asyncio.get_running_loop().add_signal_handler(signal_number, self._request_stop)
+            signal.signal(signal_number, lambda *_: self._request_stop(loop))
         while not self._is_stopping:
             self._interruption.clear()
             self._corruption = None
@@ -80,9 +81,11 @@ class _Supervisor:
                 logger.error("store is corrupt; rebuilding it from peers", extra=fields)
         logger.info("node stopped")
 
-    def _request_stop(self) -> None:
+    def _request_stop(self, loop: asyncio.AbstractEventLoop) -> None:
+        """Runs before any queued callback, so no health check after the signal is answered with `ready`."""
         self._is_stopping = True
-        self._interruption.set()
+        if not loop.is_closed():
+            loop.call_soon_threadsafe(self._interruption.set)
 
     def _handle_corruption(self, error: CorruptionError) -> None:
         self._corruption = error
@@ -99,8 +102,9 @@ class _Supervisor:
         )
         async with AsyncExitStack() as resources:
             resources.push_async_callback(node.close)
+            application = create_application(node, lambda: self._is_stopping)
             runner = web.AppRunner(
-                create_application(node), access_log=None, shutdown_timeout=API_SHUTDOWN_TIMEOUT_SECONDS
+                application, access_log=None, shutdown_timeout=API_SHUTDOWN_TIMEOUT_SECONDS
             )
             await runner.setup()
             resources.push_async_callback(runner.cleanup)

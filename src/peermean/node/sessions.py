@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import time
+from datetime import UTC, datetime
 from typing import TypeVar
 
 import msgspec
 
 from peermean.api.documents import SessionInfo, SubmissionReceipt
-from peermean.errors import ConflictError, ForbiddenError, NotFoundError, UnavailableError
+from peermean.errors import ConflictError, ForbiddenError, InvalidInputError, NotFoundError, UnavailableError
 from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
 from peermean.files.submissions import ParsedFile, build_preview
@@ -31,7 +33,7 @@ class SessionService:
     def __init__(self, engines: EngineGroup, store: Store) -> None:
         self._engines = engines
         self._store = store
-        self._uploads = UploadParser(store)
+        self.uploads = UploadParser(store)
         self._status_events: dict[str, asyncio.Event] = {}
         self._applied_request_numbers: dict[bytes, int] = {}
         engines.status_listeners.append(self._handle_status_change)
@@ -42,6 +44,7 @@ class SessionService:
         self._check_loaded()
         if self._engines.current is None:
             raise ForbiddenError("the newest roster does not list this member")
+        self._check_close_time(spec, self._engines.current)
         future: asyncio.Future[str] = asyncio.Future()
         self._engines.scheduler.wake()
         self._engines.current.engine.announce_session(spec, future.set_result)
@@ -50,7 +53,7 @@ class SessionService:
     async def submit_file(
         self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool, request_number: int
     ) -> SubmissionReceipt:
-        parsed = await self._uploads.parse_upload(data, self.get_spec(session_id), options)
+        parsed = await self.uploads.parse_upload(data, self.get_spec(session_id), options)
         return await self.submit_input(session_id, parsed, allow_repeat, request_number)
 
     async def preview_file(
@@ -58,7 +61,7 @@ class SessionService:
     ) -> SubmissionPreview:
         """Raise what `submit_file` would, and store nothing."""
         spec = self.get_spec(session_id)
-        parsed = await self._uploads.parse_upload(data, spec, options)
+        parsed = await self.uploads.parse_upload(data, spec, options)
         self._check_storage()
         engine = self._find_version(session_id).engine
         engine.submit_input(session_id, parsed.submission, allow_repeat, is_dry_run=True)
@@ -77,7 +80,7 @@ class SessionService:
             raise ConflictError(f"a later request has already submitted an input to session {session_id}")
         engine.submit_input(session_id, parsed.submission, allow_repeat)
         if parsed.options_to_save is not None:
-            self._uploads.save_options(engine.get_status(session_id).topic, parsed.options_to_save)
+            self.uploads.save_options(engine.get_status(session_id).topic, parsed.options_to_save)
         self._applied_request_numbers[key] = request_number
         await self._wait_until_durable()
         lane_count = int(parsed.submission.present.sum())
@@ -139,6 +142,19 @@ class SessionService:
         event = self._status_events.pop(session_id, None)
         if event is not None:
             event.set()
+
+    def _check_close_time(self, spec: SessionSpec, version: RosterEngine) -> None:
+        """Reject a new session that would close at once. A repeated announcement stays idempotent."""
+        if spec.closes_at is None or not 0 <= spec.closes_at <= time.time():
+            return
+        if not any(
+            (session.topic, session.period) == (spec.topic, spec.period)
+            and session.status != "refused"
+            and self.get_spec(session.id) == spec
+            for session in version.engine.list_sessions()
+        ):
+            close_time = datetime.fromtimestamp(spec.closes_at, UTC)
+            raise InvalidInputError(f"closes_at {close_time:%Y-%m-%d %H:%M:%S} UTC is in the past")
 
     def _check_loaded(self) -> None:
         if not self._engines.is_loaded:

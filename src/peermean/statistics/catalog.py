@@ -12,6 +12,8 @@ from peermean.errors import LimitExceededError
 
 MAX_ATTRIBUTE_COUNT = 8
 MAX_ATTRIBUTE_BYTES = 4 * 2**20
+DISTANCE_ATTRIBUTES = ("miles", "mi", "kilometers", "kilometres", "km")
+"""The attributes that are the unit of a rate by default."""
 
 AttributeColumns = dict[str, list[str | float | None]]
 

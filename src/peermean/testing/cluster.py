@@ -222,14 +222,13 @@ def _is_running(node: ClusterNode) -> bool:
 
 
 def _is_dead(node: ClusterNode) -> bool:
-    """Return whether the node has no process. One that was just killed gets time to exit."""
+    """Return whether the node has no process. One that was just killed or is stopping gets time to exit."""
 
     def is_settled() -> bool:
         if not _is_running(node):
             return True
         with node.create_client() as client, contextlib.suppress(UnavailableError):
-            client.get_health()
-            return True
+            return client.get_health().status != "stopping"
         return False
 
     _wait_until(is_settled, STOP_TIMEOUT_SECONDS)

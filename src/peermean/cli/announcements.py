@@ -1,0 +1,71 @@
+"""`peermean session create`: announce a session from a document or a spreadsheet of lanes."""
+
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from peermean.api.documents import AnnouncementQuery
+from peermean.cli.common import DEFAULT_CONFIG_FILE, ConfigOption, JsonOption, escape_text, print_json
+from peermean.client import Client
+from peermean.errors import InvalidInputError
+
+_SPREADSHEET = "Reading a spreadsheet"
+
+
+def create_session(
+    file: Annotated[
+        Path,
+        typer.Argument(help="A JSON session document, or CSV or xlsx with the columns lane, min and max."),
+    ],
+    topic: Annotated[str | None, typer.Option(help="The same in every period.")] = None,
+    period: Annotated[str | None, typer.Option(help="Such as 2027-01.")] = None,
+    closes_at: Annotated[str | None, typer.Option(help="ISO 8601 time at which submissions end.")] = None,
+    statistics: Annotated[str | None, typer.Option(help="Comma-separated; default: mean.")] = None,
+    decimals: Annotated[int | None, typer.Option(help="Decimal places of a cost; default: 2.")] = None,
+    max_volume: Annotated[int | None, typer.Option(help="The cap on a volume.")] = None,
+    mode: Annotated[str | None, typer.Option(help="protected or exact.")] = None,
+    attributes: Annotated[
+        str | None,
+        typer.Option(
+            help="Comma-separated columns to publish; default: miles, km, equipment.",
+            rich_help_panel=_SPREADSHEET,
+        ),
+    ] = None,
+    sheet: Annotated[str | None, typer.Option(help="The worksheet.", rich_help_panel=_SPREADSHEET)] = None,
+    decimal_separator: Annotated[
+        str | None, typer.Option(help="By default inferred.", rich_help_panel=_SPREADSHEET)
+    ] = None,
+    config_file: ConfigOption = DEFAULT_CONFIG_FILE,
+    as_json: JsonOption = False,
+) -> None:
+    """Announce a session and print its id. Only an organizer can. Options replace a document's fields."""
+    values = (
+        topic,
+        period,
+        closes_at,
+        statistics,
+        decimals,
+        max_volume,
+        mode,
+        attributes,
+        sheet,
+        decimal_separator,
+    )
+    try:
+        query = msgspec.convert(
+            dict(zip(AnnouncementQuery.__struct_fields__, values, strict=True)), AnnouncementQuery
+        )
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"invalid option: {error}") from error
+    with Client.from_config(config_file) as client:
+        session = client.get_session(client.create_session_from_file(file, query))
+    if session.status != "open":
+        note = f"{session.topic} {session.period} was already announced and is {session.status}"
+        print(escape_text(f"note: {note}; for a new session, set --period"), file=sys.stderr)
+    if as_json:
+        print_json({"id": session.id})
+    else:
+        print(session.id)
