@@ -55,8 +55,22 @@ async def test_old_tls_and_other_protocol_versions_are_rejected(network):
     alice, bob = await network.start_pair()
     old_tls = create_client_context(alice.identity)
     old_tls.minimum_version = old_tls.maximum_version = ssl.TLSVersion.TLSv1_2
-    for context in (old_tls, create_client_context(alice.identity, "peermean/2")):
+    for context in (old_tls, create_client_context(alice.identity, "peermean/1")):
         assert not await is_admitted(bob, alice.identity, context=context)
+    assert bob.frames == {}
+    assert bob.transport.list_incompatible_members() == ["alice"]
+    assert await is_admitted(bob, alice.identity)
+    assert bob.transport.list_incompatible_members() == []
+
+
+@run_with_network
+async def test_dialer_and_probe_name_a_peer_with_another_protocol_version(network, caplog):
+    alice, bob = await network.start_pair()
+    bob.transport._authenticator.context.set_alpn_protocols(["peermean/1", "peermean-probe/1"])
+    alice.transport.send_frames("bob", [b"frame"])
+    await wait_until(lambda: alice.transport.list_incompatible_members() == ["bob"])
+    assert "refused bob: it does not run protocol version 2" in caplog.text
+    assert (await Prober(alice.identity, 30).probe_member(bob.member)).status == ProbeStatus.WRONG_VERSION
     assert bob.frames == {}
 
 

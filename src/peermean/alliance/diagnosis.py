@@ -19,6 +19,7 @@ from peermean.membership.identity import Identity
 from peermean.membership.member import Member
 from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.network.probe import Prober, ProbeResult, ProbeStatus, RosterSummary
+from peermean.network.tls import VERSION_MISMATCH_MESSAGE
 
 MIN_FREE_BYTES = 256 * 2**20
 LOW_FREE_BYTES = 2 * 2**30
@@ -39,6 +40,7 @@ _PROBE_FAILURES = {
     ),
     ProbeStatus.REJECTED: ("rejected", "the node does not know our key: its roster or ours is stale"),
     ProbeStatus.WRONG_PROTOCOL: ("wrong-protocol", "the server there is not a compatible peermean node"),
+    ProbeStatus.WRONG_VERSION: ("wrong-version", VERSION_MISMATCH_MESSAGE),
 }
 
 

@@ -49,9 +49,12 @@ class Listener:
     def handle_handshake(self, link: Link) -> None:
         member = self._authenticator.find_member(link.tls.getpeercert(binary_form=True) or b"")
         protocol = link.tls.selected_alpn_protocol()
-        if member is None or protocol not in (LINK_PROTOCOL, PROBE_PROTOCOL):
+        if member is None:
             self._environment.counters.failed_handshakes += 1
-            link.abort("unknown certificate or protocol version")
+            link.abort("unknown certificate")
+        elif protocol not in (LINK_PROTOCOL, PROBE_PROTOCOL):
+            self._environment.counters.failed_handshakes += 1
+            self._environment.refuse_protocol_version(member.name, link)
         elif protocol == PROBE_PROTOCOL:
             link.send_frames([self.probe_response])
             link.start_close()

@@ -17,7 +17,7 @@ from peermean.membership.member import Member
 from peermean.network.framing import HEADER
 from peermean.network.limits import MAX_FRAME_SIZE, TransportLimits
 from peermean.network.link import Link, TransportCounters
-from peermean.network.tls import LINK_PROTOCOL, get_certificate
+from peermean.network.tls import LINK_PROTOCOL, VERSION_MISMATCH_MESSAGE, get_certificate
 
 WRITE_SIZE = 2**18
 """Frames share a system call up to about this many bytes."""
@@ -40,6 +40,14 @@ class PeerEnvironment:
     links: set[Link] = field(default_factory=set)
     """Every link with a socket or about to get one, established or not."""
     max_connections: int = 0
+    incompatible_names: set[str] = field(default_factory=set)
+    """The members whose latest handshake showed another protocol version."""
+
+    def refuse_protocol_version(self, name: str, link: Link) -> None:
+        if name not in self.incompatible_names:
+            logger.warning("refused %s: %s", name, VERSION_MISMATCH_MESSAGE)
+        self.incompatible_names.add(name)
+        link.abort(VERSION_MISMATCH_MESSAGE)
 
 
 class Peer:
@@ -147,7 +155,7 @@ class Peer:
         if self._is_closed or link.tls.getpeercert(binary_form=True) != get_certificate(self.member):
             link.abort("the certificate differs from the roster")
         elif link.tls.selected_alpn_protocol() != LINK_PROTOCOL:
-            link.abort(f"the peer does not support {LINK_PROTOCOL}")
+            self._environment.refuse_protocol_version(self._name, link)
         else:
             self._add_link(link)
             self._finish_dial_attempt()
@@ -178,6 +186,7 @@ class Peer:
 
     def _add_link(self, link: Link) -> None:
         self._environment.counters.handshakes += 1
+        self._environment.incompatible_names.discard(self._name)
         self.links.append(link)
         self.flush()
 

@@ -32,6 +32,7 @@ class ProbeStatus(StrEnum):
     WRONG_CERTIFICATE = "wrong certificate"
     REJECTED = "rejected"
     WRONG_PROTOCOL = "wrong protocol"
+    WRONG_VERSION = "wrong protocol version"
 
 
 @dataclass(frozen=True)
@@ -69,8 +70,11 @@ class Prober:
             sock=connection, ssl=self._context, server_hostname=self._server_name
         )
         try:
-            if writer.get_extra_info("ssl_object").getpeercert(binary_form=True) != get_certificate(member):
+            tls = writer.get_extra_info("ssl_object")
+            if tls.getpeercert(binary_form=True) != get_certificate(member):
                 return ProbeResult(ProbeStatus.WRONG_CERTIFICATE)
+            if tls.selected_alpn_protocol() != PROBE_PROTOCOL:
+                return ProbeResult(ProbeStatus.WRONG_VERSION)
             (length,) = HEADER.unpack(await reader.readexactly(HEADER.size))
             response = await reader.readexactly(min(length, MAX_RESPONSE_SIZE))
         except (OSError, EOFError):

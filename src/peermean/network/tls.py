@@ -17,8 +17,13 @@ from peermean.crypto.tls_certificates import compute_subject_name, encode_certif
 from peermean.membership.identity import Identity
 from peermean.membership.member import Member
 
-LINK_PROTOCOL = "peermean/1"
-PROBE_PROTOCOL = "peermean-probe/1"
+PROTOCOL_VERSION = 2
+LINK_PROTOCOL = f"peermean/{PROTOCOL_VERSION}"
+PROBE_PROTOCOL = f"peermean-probe/{PROTOCOL_VERSION}"
+VERSION_MISMATCH_MESSAGE = (
+    f"it does not run protocol version {PROTOCOL_VERSION}, as this node does; whoever has the older release "
+    "of peermean must upgrade"
+)
 PROBE_NAME_PREFIX = "probe."
 """With this server name prefix, an unknown dialer is rejected only after it has seen the certificate."""
 KEY_EXCHANGE_GROUP = "prime256v1"

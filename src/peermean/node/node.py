@@ -9,6 +9,7 @@ from importlib.metadata import version
 from peermean.api.config import NodeConfig
 from peermean.api.documents import Health, NodeInfo, RosterInfo
 from peermean.membership.identity import Identity
+from peermean.network.tls import VERSION_MISMATCH_MESSAGE
 from peermean.node.automation import Automation
 from peermean.node.engines import EngineGroup
 from peermean.node.memory import SessionReclaimer
@@ -90,13 +91,15 @@ class Node:
         current = self.engines.current
         rejections = [f"roster file {name}: {error}" for name, error in self._roster_watcher.errors.items()]
         damage = list_store_warnings(self.config.state_directory, self._database, self.store)
+        incompatible_names = self.engines.transport.list_incompatible_members()
+        refusals = [f"refused {name}: {VERSION_MISMATCH_MESSAGE}" for name in incompatible_names]
         return NodeInfo(
             name=self.identity.name,
             version=SOFTWARE_VERSION,
             ready=self.get_health().status == "ready",
             is_organizer=current is not None and self.identity.name in current.roster.policy.organizers,
             storage_error=self.store.error,
-            warnings=damage + rejections + list(self._automation.errors.values()),
+            warnings=damage + refusals + rejections + list(self._automation.errors.values()),
             rosters=[
                 RosterInfo(roster.version, roster.roster_id.hex(), roster.member_count)
                 for roster in self._roster_watcher.rosters
