@@ -9,6 +9,7 @@ import msgspec
 
 from peermean.addresses import parse_address
 from peermean.crypto.tls_certificates import compute_subject_name
+from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.membership.identity import Identity
 from peermean.membership.member import Member
 from peermean.network.framing import HEADER
@@ -22,6 +23,9 @@ class RosterSummary(msgspec.Struct, array_like=True, frozen=True):
 
     version: int
     roster_id: bytes
+
+
+_summary_decoder = msgspec.msgpack.Decoder(RosterSummary)
 
 
 class ProbeStatus(StrEnum):
@@ -62,7 +66,7 @@ class Prober:
                 return await self._request_summary(member, connection)
         except TimeoutError:
             return ProbeResult(ProbeStatus.UNRESPONSIVE, f"no answer within {self._timeout_seconds:g} s")
-        except (OSError, msgspec.DecodeError) as error:
+        except (OSError, ProtocolViolationError) as error:
             return ProbeResult(ProbeStatus.WRONG_PROTOCOL, str(error) or "connection closed")
 
     async def _request_summary(self, member: Member, connection: socket.socket) -> ProbeResult:
@@ -81,5 +85,5 @@ class Prober:
             return ProbeResult(ProbeStatus.REJECTED)
         finally:
             writer.transport.abort()
-        summary = msgspec.msgpack.decode(response, type=RosterSummary) if response else None
+        summary = decode_peer_data(response, _summary_decoder, "probe response") if response else None
         return ProbeResult(ProbeStatus.REACHABLE, roster=summary)
