@@ -9,6 +9,7 @@ from peermean.crypto.circuit import Witness
 from peermean.crypto.field import FieldVector
 from peermean.statistics.channels import Channel, read_channels
 from peermean.statistics.gadgets import LaneBlock
+from peermean.statistics.randomness import LaneRandomness
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 
 
@@ -37,6 +38,7 @@ class Inputs:
     costs: IntegerArray
     volumes: IntegerArray
     slopes: FloatArray | None
+    randomness: LaneRandomness
 
 
 @dataclass(frozen=True)

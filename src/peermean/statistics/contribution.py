@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Literal
 import msgspec
 
 if TYPE_CHECKING:  # Clients import Limit, and must not load numpy.
-    from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
+    from peermean.statistics.spec import BooleanArray, FloatArray
 
 LimitedField = Literal["cost", "volume", "slope"]
 
@@ -17,13 +17,22 @@ LimitedField = Literal["cost", "volume", "slope"]
 class Contribution:
     """A member's values in one pass, in catalog order. They are meaningful on the `present` lanes only.
 
-    `weights` are 1 on average. `costs` are in units of 10^-decimals, after noise and limits.
+    `costs` are in units of 10^-decimals, after noise and limits, and `centers` are public. Over the counted
+    members, a published lane has
+
+        count = floor(sum(counts))
+        mean = center + sum(cost - center) / sum(weights)
+
+    and every other statistic is that of the `costs` and `volumes` of the members whose `counts` are not 0.
+    `slopes` has a row per lane with the slopes of the member's cost at the pass's grid prices.
     """
 
     present: BooleanArray
+    counts: FloatArray
     weights: FloatArray
-    costs: IntegerArray
-    volumes: IntegerArray
+    centers: FloatArray
+    costs: FloatArray
+    volumes: FloatArray
     slopes: FloatArray | None = None
 
 

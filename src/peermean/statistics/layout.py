@@ -4,57 +4,55 @@ Contributor counts are public as soon as the masked sum is. Every other value be
 lane mask is opened only if the lane has enough contributors and a statistic needs that group.
 """
 
+from abc import ABC, abstractmethod
 from functools import cached_property
 
 import numpy as np
-from blake3 import blake3
 from numpy.typing import NDArray
 
-from peermean.crypto.circuit import CircuitBuilder, Witness
+from peermean.crypto.circuit import Circuit, CircuitBuilder, Witness
 from peermean.crypto.field import FieldVector
 from peermean.statistics.channels import Placement
 from peermean.statistics.columns import Columns, build_lane_results, describe_statistic
 from peermean.statistics.component import Component, Inputs, LayoutDraft, Totals
 from peermean.statistics.constraints import PriceConstraints, find_exposing_couplings
-from peermean.statistics.contribution import Contribution
+from peermean.statistics.contribution import Contribution, Limit
 from peermean.statistics.gadgets import LaneBlock
 from peermean.statistics.joint_problem import decode_solution
 from peermean.statistics.means import Average, MeanSums
 from peermean.statistics.prices import QuadraticCost, SummedCost, TabulatedCost
+from peermean.statistics.randomness import LaneRandomness
 from peermean.statistics.ranks import BucketCounts
 from peermean.statistics.results import LaneResult
 from peermean.statistics.slopes import SlopeSums
-from peermean.statistics.spec import BooleanArray, IntegerArray, SessionSpec
-from peermean.statistics.submission import Submission, create_extreme_submission, limit_submission
+from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
+from peermean.statistics.submission import (
+    Submission,
+    create_extreme_submission,
+    limit_submission,
+    list_limits,
+)
 
 PUBLIC_GROUP = -1
 BLINDING_GROUP = -2
 
 
-class Layout:
-    """A deterministic function of a valid specification and the roster's parameters."""
+class Layout(ABC):
+    """The vector of one pass. `position_groups` has the group of each of its `length` elements."""
 
-    def __init__(self, spec: SessionSpec, member_count: int, contributor_threshold: int) -> None:
+    def __init__(
+        self, spec: SessionSpec, circuit: Circuit, position_groups: NDArray[np.int32], group_count: int
+    ) -> None:
         self.spec = spec
-        self._contributor_threshold = max(contributor_threshold, 1)
-        builder = CircuitBuilder()
-        self._blocks = [LaneBlock(builder, lanes) for lanes in _partition_lanes(spec)]
-        draft = LayoutDraft(spec, member_count, self._blocks)
-        self._components = self._add_components(draft)
-        channels = [channel for component in self._components for channel in component.channels]
-        self._placement = Placement(builder, self._blocks, channels, member_count)
-        self.circuit = builder.build()
-        self.length = self.circuit.output_length
-        self.group_count = draft.slot_count * spec.lane_count
-        self.position_groups: NDArray[np.int32] = np.full(self.length, PUBLIC_GROUP, np.int32)
-        self.position_groups[self.circuit.blinding_positions] = BLINDING_GROUP
-        for channel in channels:
-            self.position_groups[channel.positions] = channel.slot * spec.lane_count + channel.lanes
+        self.circuit = circuit
+        self.length = circuit.output_length
+        self.position_groups = position_groups
+        self.group_count = group_count
 
     @property
     def needs_price_agreement(self) -> bool:
-        """Whether `decode_lanes` needs `prices` from a solver, on which the nodes must agree first."""
-        return self.spec.objective is not None and self._constraints.row_count > 0
+        """Whether the pass ends with prices from a solver, on which the nodes must agree."""
+        return False
 
     def build_witness(
         self, submission: Submission | None, random_seed: bytes, member_secret: bytes = b""
@@ -66,57 +64,58 @@ class Layout:
         """
         if submission is None:
             return self.circuit.empty_circuit.create_witness()
-        contribution = self.compute_contribution(submission, random_seed, member_secret)
-        inputs = Inputs(contribution.present, contribution.costs, contribution.volumes, contribution.slopes)
-        witness = self.circuit.create_witness()
-        for block in self._blocks:
-            witness[block.presence] = inputs.present[block.lanes]
-        for component in self._components:
-            component.assign_witness(witness, inputs)
-        return witness
+        return self._encode_submission(submission, random_seed, member_secret)
 
+    @abstractmethod
     def compute_contribution(
         self, submission: Submission, random_seed: bytes, member_secret: bytes
     ) -> Contribution:
         """Return what `build_witness` encodes for the same arguments."""
-        submission = limit_submission(self.spec, submission)
-        volumes = submission.volumes if self.spec.needs_volumes and submission.volumes is not None else 1
-        return Contribution(
-            present=submission.present,
-            weights=submission.present.astype(np.float64),
-            costs=submission.costs.astype(np.int64) + self._generate_noise(random_seed),
-            volumes=np.where(submission.present, volumes, 0).astype(np.int64),
-            slopes=submission.slopes,
-        )
 
+    @abstractmethod
     def create_extreme_witness(self) -> Witness:
         """Return the provable witness that raises every statistic of every lane the most."""
-        return self.build_witness(create_extreme_submission(self.spec), b"", b"")
 
+    @abstractmethod
     def read_counts(self, partial_sum: FieldVector) -> IntegerArray:
-        """Return the number of contributors on each lane. No group needs to be opened."""
-        return self._placement.read_counts(partial_sum)
+        """Return the public count of each lane. No group needs to be opened."""
 
+    @abstractmethod
     def select_groups(self, partial_sum: FieldVector, opened_groups: BooleanArray) -> BooleanArray:
         """Return the groups to open next, given the sum with `opened_groups` unmasked; none at the end."""
-        totals = self._read_totals(partial_sum, opened_groups)
-        is_needed = np.vstack([component.select_groups(totals) for component in self._components])
-        return (is_needed & totals.is_published & ~totals.is_opened).ravel()
 
     def propose_prices(self, total: FieldVector, opened_groups: BooleanArray) -> bytes:
         """Solve for the linked lanes' prices. The result may differ between machines."""
         from peermean.statistics.solver import solve_problem
 
-        return solve_problem(self._read_cost(self._read_totals(total, opened_groups)).problem).to_bytes()
+        return solve_problem(self._read_cost(total, opened_groups).problem).to_bytes()
 
     def check_prices(self, total: FieldVector, opened_groups: BooleanArray, proposal: bytes) -> bool:
         """Return whether a peer's `proposal` is feasible and optimal. Every machine gives the same answer."""
+        problem = self._read_cost(total, opened_groups).problem
         try:
-            solution = decode_solution(self._constraints, proposal)
+            solution = decode_solution(problem.constraints, proposal)
         except ValueError:
             return False
-        return self._read_cost(self._read_totals(total, opened_groups)).problem.is_optimal(solution)
+        return problem.is_optimal(solution)
 
+    @abstractmethod
+    def _encode_submission(
+        self, submission: Submission, random_seed: bytes, member_secret: bytes
+    ) -> Witness: ...
+
+    def _read_cost(self, total: FieldVector, opened_groups: BooleanArray) -> SummedCost:
+        raise ValueError("the pass has no objective")
+
+
+class PublishingLayout(Layout):
+    """A pass from whose sums the result can follow."""
+
+    @property
+    def needs_price_agreement(self) -> bool:
+        return self.spec.objective is not None and self._constraints.row_count > 0
+
+    @abstractmethod
     def decode_lanes(
         self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes = b""
     ) -> list[LaneResult]:
@@ -124,6 +123,75 @@ class Layout:
 
         `prices` is the agreed proposal. Without one, the prices of linked lanes are withheld.
         """
+
+    @abstractmethod
+    def create_extreme_contribution(self) -> Contribution:
+        """Return what `create_extreme_witness` encodes."""
+
+    @abstractmethod
+    def list_limits(self, submission: Submission) -> list[Limit]:
+        """Return the values of `submission` that this pass limits, leaving noise aside."""
+
+    @cached_property
+    def _constraints(self) -> PriceConstraints:
+        return PriceConstraints(self.spec)
+
+    def _compute_price_columns(
+        self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes
+    ) -> Columns:
+        if self.spec.objective is None:
+            return {}
+        solution = decode_solution(self._constraints, prices) if prices else None
+        return self._read_cost(total, opened_groups).compute_columns(solution, byzantine_bound)
+
+
+class ExactLayout(PublishingLayout):
+    """A deterministic function of a valid specification and the roster's parameters."""
+
+    def __init__(self, spec: SessionSpec, member_count: int, contributor_threshold: int) -> None:
+        self.spec = spec
+        self._contributor_threshold = max(contributor_threshold, 1)
+        builder = CircuitBuilder()
+        self._blocks = [LaneBlock(builder, lanes) for lanes in _partition_lanes(spec)]
+        draft = LayoutDraft(spec, member_count, self._blocks)
+        self._components = self._add_components(draft)
+        channels = [channel for component in self._components for channel in component.channels]
+        self._placement = Placement(builder, self._blocks, channels, member_count)
+        circuit = builder.build()
+        position_groups = np.full(circuit.output_length, PUBLIC_GROUP, np.int32)
+        position_groups[circuit.blinding_positions] = BLINDING_GROUP
+        for channel in channels:
+            position_groups[channel.positions] = channel.slot * spec.lane_count + channel.lanes
+        super().__init__(spec, circuit, position_groups, draft.slot_count * spec.lane_count)
+
+    def compute_contribution(
+        self, submission: Submission, random_seed: bytes, member_secret: bytes
+    ) -> Contribution:
+        inputs = self._limit_inputs(submission, LaneRandomness(random_seed, self.spec))
+        ones = inputs.present.astype(np.float64)
+        costs, volumes = inputs.costs.astype(np.float64), inputs.volumes.astype(np.float64)
+        return Contribution(inputs.present, ones, ones, np.zeros_like(ones), costs, volumes, inputs.slopes)
+
+    def create_extreme_witness(self) -> Witness:
+        return self._encode_submission(create_extreme_submission(self.spec), b"", b"")
+
+    def create_extreme_contribution(self) -> Contribution:
+        return self.compute_contribution(create_extreme_submission(self.spec), b"", b"")
+
+    def list_limits(self, submission: Submission) -> list[Limit]:
+        return list_limits(self.spec, submission)
+
+    def read_counts(self, partial_sum: FieldVector) -> IntegerArray:
+        return self._placement.read_counts(partial_sum)
+
+    def select_groups(self, partial_sum: FieldVector, opened_groups: BooleanArray) -> BooleanArray:
+        totals = self._read_totals(partial_sum, opened_groups)
+        is_needed = np.vstack([component.select_groups(totals) for component in self._components])
+        return (is_needed & totals.is_published & ~totals.is_opened).ravel()
+
+    def decode_lanes(
+        self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes = b""
+    ) -> list[LaneResult]:
         totals = self._read_totals(total, opened_groups)
         averages = self._read_averages(totals)
         columns: Columns = {}
@@ -134,17 +202,40 @@ class Layout:
             )
         if self._buckets is not None:
             columns |= self._buckets.compute_columns(totals, byzantine_bound)
-        if self.spec.objective is not None:
-            solution = decode_solution(self._constraints, prices) if prices else None
-            columns |= self._read_cost(totals).compute_columns(solution, byzantine_bound)
+        columns |= self._compute_price_columns(total, opened_groups, byzantine_bound, prices)
         columns = {name: column / self.spec.scale for name, column in columns.items()}
         # One division instead of two, so that a mean is the correctly rounded quotient.
         columns |= {name: average.compute_values(self.spec.scale) for name, average in averages.items()}
         return build_lane_results(self.spec.lane_names, self.read_counts(total), totals.is_published, columns)
 
-    @cached_property
-    def _constraints(self) -> PriceConstraints:
-        return PriceConstraints(self.spec)
+    def read_centers(self, total: FieldVector, opened_groups: BooleanArray) -> FloatArray:
+        """Return each lane's most robust typical cost, or NaN. A liar steers weighted figures too far."""
+        totals = self._read_totals(total, opened_groups)
+        columns = {} if self._buckets is None else self._buckets.compute_columns(totals, 0)
+        centers = columns.get("trimmed_mean", columns.get("median"))
+        if centers is None and self._means is not None and "mean" in self.spec.statistics:
+            centers = self._means.read_mean(totals).compute_values()
+        return np.where(totals.is_published, np.nan if centers is None else centers, np.nan)
+
+    def _encode_submission(self, submission: Submission, random_seed: bytes, member_secret: bytes) -> Witness:
+        inputs = self._limit_inputs(submission, LaneRandomness(random_seed, self.spec))
+        witness = self.circuit.create_witness()
+        for block in self._blocks:
+            witness[block.presence] = inputs.present[block.lanes]
+        for component in self._components:
+            component.assign_witness(witness, inputs)
+        return witness
+
+    def _limit_inputs(self, submission: Submission, randomness: LaneRandomness) -> Inputs:
+        limited = limit_submission(self.spec, submission)
+        volumes = limited.volumes if self.spec.needs_volumes and limited.volumes is not None else 1
+        return Inputs(
+            present=limited.present,
+            costs=limited.costs.astype(np.int64) + randomness.draw_cost_noise(),
+            volumes=np.where(limited.present, volumes, 0).astype(np.int64),
+            slopes=limited.slopes,
+            randomness=randomness,
+        )
 
     def _add_components(self, draft: LayoutDraft) -> list[Component]:
         spec, objective = self.spec, self.spec.objective
@@ -161,17 +252,6 @@ class Layout:
             component for component in (self._means, self._buckets, self._slopes) if component is not None
         ]
 
-    def _generate_noise(self, random_seed: bytes) -> IntegerArray | int:
-        """Return uniform integers of at most each lane's noise amplitude, in either direction."""
-        if not self.spec.noise:
-            return 0
-        stream = blake3(random_seed, derive_key_context="peermean cost noise").digest(
-            8 * self.spec.lane_count
-        )
-        amplitudes = self.spec.noise_amplitudes
-        noise: IntegerArray = np.frombuffer(stream, "<i8") % (2 * amplitudes + 1) - amplitudes
-        return noise
-
     def _read_totals(self, vector: FieldVector, opened_groups: BooleanArray) -> Totals:
         counts = self.read_counts(vector)
         is_published = counts >= self._contributor_threshold
@@ -179,7 +259,8 @@ class Layout:
         is_opened = opened_groups.reshape(-1, self.spec.lane_count)
         return Totals(vector, is_opened, is_published, np.where(is_published, counts, 1))
 
-    def _read_cost(self, totals: Totals) -> SummedCost:
+    def _read_cost(self, total: FieldVector, opened_groups: BooleanArray) -> SummedCost:
+        totals = self._read_totals(total, opened_groups)
         if self._slopes is not None:
             return TabulatedCost(self.spec, self._constraints, totals, self._slopes.read_table(totals))
         if self._means is None:
@@ -193,9 +274,9 @@ class Layout:
         return {name: read(totals) for name, read in readers.items() if name in self.spec.statistics}
 
 
-def build_layout(spec: SessionSpec, member_count: int, contributor_threshold: int) -> Layout:
-    """Return the layout of `spec`, which must have passed `validate_spec` for `member_count`."""
-    return Layout(spec, member_count, contributor_threshold)
+def build_layout(spec: SessionSpec, member_count: int, contributor_threshold: int) -> ExactLayout:
+    """Return the layout of an exact session. `spec` must have passed `validate_spec` for `member_count`."""
+    return ExactLayout(spec, member_count, contributor_threshold)
 
 
 def _partition_lanes(spec: SessionSpec) -> list[IntegerArray]:

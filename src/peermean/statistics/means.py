@@ -37,6 +37,11 @@ class Average:
         )
         return weights
 
+    def compute_liar_gradients(self, liar_counts: IntegerArray) -> FloatArray:
+        distances = self.spec.maximums - self.spec.minimums + self.spec.noise_amplitudes.astype(np.float64)
+        gradients: FloatArray = self.compute_liar_weights(liar_counts) * distances
+        return gradients
+
     def compute_interval(self, liar_counts: IntegerArray) -> Interval:
         """Bound the honest members' average: the liars may all have claimed either end of the range."""
         minimums, maximums, noise = self.spec.minimums, self.spec.maximums, self.spec.noise_amplitudes

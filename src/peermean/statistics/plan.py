@@ -1,20 +1,28 @@
 """The passes of a session: which vectors are added up, and what follows from their sums.
 
 A pass is one run of the protocol over one layout. Passes may count different members, so every published
-figure comes from the last one.
+figure comes from the last one. An exact session has one pass, and so has a protected one whose lanes all
+have history; `protected.passes` describes the others.
 """
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
 
 from peermean.crypto.field import FieldVector
 from peermean.statistics.contribution import Limit
-from peermean.statistics.layout import Layout, build_layout
+from peermean.statistics.layout import ExactLayout, Layout, PublishingLayout
+from peermean.statistics.protected.band_layout import BandLayout
+from peermean.statistics.protected.bands import list_weight_ranges
+from peermean.statistics.protected.history import History
+from peermean.statistics.protected.passes import MAX_PASS_COUNT as MAX_PASS_COUNT
+from peermean.statistics.protected.passes import PassState, create_first_state
+from peermean.statistics.protected.search_layout import SearchLayout
 from peermean.statistics.results import LaneResult, Protections
 from peermean.statistics.spec import BooleanArray, SessionSpec
 from peermean.statistics.submission import Submission
-
-MAX_PASS_COUNT = 4
 
 
 @dataclass(frozen=True, eq=False)
@@ -28,7 +36,8 @@ class PassTotals:
 class Plan:
     """A deterministic function of its arguments. `passes` are always the finished passes, in order.
 
-    `history` is empty, or what `summarize_history` returned for an earlier session of the topic.
+    `history` is empty, or what `summarize_history` returned for an earlier session of the topic. A protected
+    session has noise unless it `is_first_session` of the alliance, which nothing can be subtracted from.
     """
 
     def __init__(
@@ -40,26 +49,87 @@ class Plan:
         is_first_session: bool,
     ) -> None:
         self.spec = spec
-        self._history = history
-        self._layout = build_layout(spec, member_count, contributor_threshold)
+        self._member_count = member_count
+        self._contributor_threshold = contributor_threshold
+        self._encoded_history = history
+        self._is_noisy = spec.mode == "protected" and bool(history or not is_first_session)
+        self._steps: dict[tuple[bytes, ...], tuple[PassState, SearchLayout | BandLayout] | None] = {}
 
     def build_next_layout(self, passes: Sequence[PassTotals]) -> Layout | None:
         """Return the layout of the pass after `passes`, or None if the session is finished."""
-        return None if passes else self._layout
+        if self.spec.mode == "exact":
+            return None if passes else self._exact_layout
+        step = self._get_step(passes)
+        return None if step is None else step[1]
+
+    def get_last_layout(self, passes: Sequence[PassTotals]) -> PublishingLayout:
+        """Return the layout from which the result of a finished session follows."""
+        layout = self.build_next_layout(passes[:-1])
+        if self.build_next_layout(passes) is not None or not isinstance(layout, PublishingLayout):
+            raise ValueError(f"the session does not end after {len(passes)} passes")
+        return layout
 
     def decode_lanes(
         self, passes: Sequence[PassTotals], byzantine_bound: int, prices: bytes = b""
     ) -> list[LaneResult]:
         """Return the result of a finished session. `prices` is the proposal agreed in the last pass."""
-        return self._layout.decode_lanes(passes[-1].total, passes[-1].opened_groups, byzantine_bound, prices)
+        layout = self.get_last_layout(passes)
+        return layout.decode_lanes(passes[-1].total, passes[-1].opened_groups, byzantine_bound, prices)
 
     def describe_protections(self, passes: Sequence[PassTotals]) -> Protections:
-        return Protections(self.spec.mode, self.spec.noise, pass_count=len(passes))
+        is_protected = self.spec.mode == "protected"
+        return Protections(
+            self.spec.mode,
+            self.spec.noise,
+            has_bands=is_protected,
+            has_random_weights=self._is_noisy,
+            has_volume_caps=is_protected and bool(list_weight_ranges(self.spec)),
+            pass_count=len(passes),
+        )
 
     def summarize_history(self, passes: Sequence[PassTotals]) -> bytes:
         """Return the `history` for the topic's next session."""
-        return self._history
+        layout, total, opened_groups = (
+            self.get_last_layout(passes),
+            passes[-1].total,
+            passes[-1].opened_groups,
+        )
+        if isinstance(layout, BandLayout):
+            return self._history.encode_update(layout.read_next_bands(total, opened_groups), opened_groups)
+        centers = self._exact_layout.read_centers(total, opened_groups)
+        bands, is_published = self._history.read_bands(), ~np.isnan(centers)
+        published = bands.move_centers(np.rint(centers), layout.read_counts(total).astype(np.float64))
+        return self._history.encode_update(bands.replace_lanes(is_published, published), is_published)
 
     def preview_limits(self, submission: Submission) -> list[Limit]:
-        """Return the values of `submission` that the session is known to limit."""
-        return []
+        """Return the values of `submission` that the session limits, as far as is known before it runs.
+
+        A lane without history gets its band and caps only in the session; see `get_last_layout`.
+        """
+        if self.spec.mode == "exact":
+            return self._exact_layout.list_limits(submission)
+        return self._first_state.build_band_layout().list_limits(submission)
+
+    @cached_property
+    def _exact_layout(self) -> ExactLayout:
+        return ExactLayout(self.spec, self._member_count, self._contributor_threshold)
+
+    @cached_property
+    def _history(self) -> History:
+        return History(self.spec, self._encoded_history)
+
+    @cached_property
+    def _first_state(self) -> PassState:
+        arguments = self._member_count, self._contributor_threshold, self._history, self._is_noisy
+        return create_first_state(self.spec, *arguments)
+
+    def _get_step(self, passes: Sequence[PassTotals]) -> tuple[PassState, SearchLayout | BandLayout] | None:
+        key = tuple(item.total.tobytes() for item in passes)
+        if key not in self._steps:
+            state: PassState | None = self._first_state
+            if passes:
+                if (previous := self._get_step(passes[:-1])) is None:
+                    raise ValueError(f"the session ends before pass {len(passes)}")
+                state = previous[0].advance(previous[1], passes[-1].total, passes[-1].opened_groups)
+            self._steps[key] = None if state is None else (state, state.build_layout())
+        return self._steps[key]

@@ -6,6 +6,7 @@ from an agreed Solution. A constraint that depends on a withheld lane's price do
 
 from abc import ABC, abstractmethod
 from functools import cached_property
+from typing import Protocol
 
 import numpy as np
 
@@ -13,7 +14,6 @@ from peermean.statistics.columns import Columns, Interval, describe_statistic
 from peermean.statistics.component import Totals
 from peermean.statistics.constraints import PriceConstraints
 from peermean.statistics.joint_problem import JointProblem, Solution
-from peermean.statistics.means import Average
 from peermean.statistics.slope_table import SlopeTable
 from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
 
@@ -23,6 +23,25 @@ ROUNDING_TOLERANCE = 1e-12
 DIFFERENCE_STEP = 2**-20
 # The solver sees the interpolated slope as this many linear segments per grid cell.
 _SEGMENTS_PER_CELL = 3
+
+
+class WeightedAverage(Protocol):
+    """The quotient `sums / weights` on each lane, and what `liar_counts` members can have added to it."""
+
+    @property
+    def sums(self) -> FloatArray: ...
+
+    @property
+    def weights(self) -> FloatArray: ...
+
+    def compute_values(self) -> FloatArray: ...
+
+    def compute_interval(self, liar_counts: IntegerArray) -> Interval: ...
+
+    def compute_liar_weights(self, liar_counts: IntegerArray) -> FloatArray: ...
+
+    def compute_liar_gradients(self, liar_counts: IntegerArray) -> FloatArray:
+        """Bound the liars' share of `weights * price - sums` for any price in the range."""
 
 
 class SummedCost(ABC):
@@ -82,7 +101,7 @@ class QuadraticCost(SummedCost):
     """The sum of `volume * (price - cost)^2 / 2`, which is known exactly."""
 
     def __init__(
-        self, spec: SessionSpec, constraints: PriceConstraints, totals: Totals, average: Average
+        self, spec: SessionSpec, constraints: PriceConstraints, totals: Totals, average: WeightedAverage
     ) -> None:
         super().__init__(spec, constraints, totals)
         self._average = average
@@ -105,7 +124,7 @@ class QuadraticCost(SummedCost):
         weights, noise = self._average.weights, spec.noise_amplitudes.astype(np.float64)
         liar_weights = self._average.compute_liar_weights(liar_counts)
         honest_weights = weights - liar_weights
-        liar_gradients = liar_weights * (spec.maximums - spec.minimums + noise)
+        liar_gradients = self._average.compute_liar_gradients(liar_counts)
         norms = np.sqrt(2 * problem.compute_gaps(solution) * problem.cost_scales)
         for squares in (np.square(liar_gradients) / honest_weights, weights * np.square(noise)):
             norms += np.sqrt(problem.add_over_clusters(self._select_linked(squares)))

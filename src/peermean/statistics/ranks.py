@@ -55,6 +55,30 @@ def select_windows(spec: SessionSpec) -> dict[str, WindowFunction]:
     return windows
 
 
+def describe_ranks(
+    spec: SessionSpec, edges: FloatArray, ranks: Interval, noise: IntegerArray | int, byzantine_bound: int
+) -> Columns:
+    """Return the columns of the rank statistics, given the fewest and the most costs below each edge."""
+    fewest_below, most_below = ranks
+    counts = most_below[-1].astype(np.int64)
+
+    def compute_interval(compute_window: WindowFunction, liar_counts: IntegerArray) -> Interval:
+        """The honest members' window starts at the bottom if all liars are above it, and vice versa."""
+        start, stop = compute_window(counts - liar_counts)
+        lower = _average_window(most_below, edges[:-1], edges[:-1], start, stop)
+        upper = _average_window(fewest_below, edges[1:], edges[1:], start + liar_counts, stop + liar_counts)
+        return np.maximum(lower - noise, edges[0]), np.minimum(upper + noise, edges[-1])
+
+    columns: Columns = {}
+    for name, compute_window in select_windows(spec).items():
+        values = _average_window(fewest_below, edges[:-1], edges[1:], *compute_window(counts))
+        values = np.clip(values, edges[0], edges[-1])
+        columns |= describe_statistic(
+            name, values, partial(compute_interval, compute_window), counts, byzantine_bound
+        )
+    return columns
+
+
 def list_edge_elements(spec: SessionSpec, member_count: int) -> IntegerArray:
     """Return the index of the element that holds each inner edge's counter."""
     return np.arange(spec.bucket_count - 1) // len(_compute_multipliers(member_count))
@@ -101,26 +125,8 @@ class BucketCounts:
         return is_needed
 
     def compute_columns(self, totals: Totals, byzantine_bound: int) -> Columns:
-        edges, counts, noise = self._compute_edges(), totals.counts, self._spec.noise_amplitudes
-        fewest_below, most_below = self._read_ranks(totals)
-
-        def compute_interval(compute_window: WindowFunction, liar_counts: IntegerArray) -> Interval:
-            """The honest members' window starts at the bottom if all liars are above it, and vice versa."""
-            start, stop = compute_window(counts - liar_counts)
-            lower = _average_window(most_below, edges[:-1], edges[:-1], start, stop)
-            upper = _average_window(
-                fewest_below, edges[1:], edges[1:], start + liar_counts, stop + liar_counts
-            )
-            return np.maximum(lower - noise, edges[0]), np.minimum(upper + noise, edges[-1])
-
-        columns: Columns = {}
-        for name, compute_window in self._windows.items():
-            values = _average_window(fewest_below, edges[:-1], edges[1:], *compute_window(counts))
-            values = np.clip(values, edges[0], edges[-1])
-            columns |= describe_statistic(
-                name, values, partial(compute_interval, compute_window), counts, byzantine_bound
-            )
-        return columns
+        edges, noise = self._compute_edges(), self._spec.noise_amplitudes
+        return describe_ranks(self._spec, edges, self._read_ranks(totals), noise, byzantine_bound)
 
     def _add_indicators(self, block: LaneBlock) -> list[Variable]:
         indicators = block.block.add_variables(len(self._edge_elements))

@@ -34,6 +34,14 @@ class SlopeTable:
         """Return the slope at `fractions` of the way from row `cells` to the next row."""
         return _evaluate_cubic(self._get_coefficients(cells), fractions)
 
+    def evaluate_slopes(self, prices: FloatArray) -> FloatArray:
+        """Return the slope at `prices`, which have a column per lane and are clamped to the grid."""
+        cells = (prices[:, np.newaxis] >= self.prices[1:-1]).sum(axis=1)
+        starts, stops = _get_cells(self.prices, cells), _get_cells(self.prices, cells + 1)
+        return self.interpolate_slopes(
+            cells, np.clip((prices - starts) / np.maximum(stops - starts, 1e-9), 0, 1)
+        )
+
     def estimate_minimizers(self) -> FloatArray:
         cells = np.clip(self.find_bracket()[0], 0, len(self.prices) - 2)
         coefficients = self._get_coefficients(cells)

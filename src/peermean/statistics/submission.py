@@ -138,8 +138,13 @@ def limit_submission(spec: SessionSpec, submission: Submission) -> Submission:
 
 
 def list_limits(spec: SessionSpec, submission: Submission) -> list[Limit]:
-    """Return the values that `limit_submission` changes. A curve is listed with its steepest slope."""
-    limited, limits = limit_submission(spec, submission), list[Limit]()
+    """Return the values that `limit_submission` changes."""
+    return list_changes(spec, submission, limit_submission(spec, submission))
+
+
+def list_changes(spec: SessionSpec, submission: Submission, limited: Submission) -> list[Limit]:
+    """Return the values that differ in `limited`. A curve is listed with its steepest slope."""
+    limits: list[Limit] = []
 
     def add_limits(
         field: LimitedField, values: np.ndarray, limited_values: np.ndarray, scale: int = 1

@@ -1,0 +1,142 @@
+"""A pass over bands: it opens its sums in one stage, unless the public counts show that the bands missed."""
+
+import numpy as np
+
+from peermean.crypto.circuit import Witness
+from peermean.crypto.field import FieldVector
+from peermean.statistics.columns import build_lane_results
+from peermean.statistics.component import Totals
+from peermean.statistics.constraints import find_exposing_couplings
+from peermean.statistics.contribution import Contribution, Limit
+from peermean.statistics.layout import PublishingLayout
+from peermean.statistics.prices import SummedCost
+from peermean.statistics.protected.bands import Bands, compute_target_fills
+from peermean.statistics.protected.encoding import BandEncoding
+from peermean.statistics.protected.figures import COUNT_MARGIN, BandSums
+from peermean.statistics.protected.misses import find_collapsed_lanes, find_lanes_to_retry
+from peermean.statistics.protected.packing import Levels, PackedVector
+from peermean.statistics.results import LaneResult
+from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
+from peermean.statistics.submission import Submission
+
+# A band widens or narrows by this factor per session if the share of clamped members is beyond these limits.
+_STRETCH_FACTOR = 1.5
+_MIN_OUTSIDE_SHARE, _MAX_OUTSIDE_SHARE = 0.1, 0.3
+# This many members are not believed when they claim to be clamped, because a wider band would serve a liar.
+_DISBELIEVED_COUNT = 2
+_MAX_CAP_CHANGE = 4
+
+
+class BandLayout(PublishingLayout):
+    """Only the lanes `is_retriable` can cause another pass."""
+
+    def __init__(
+        self,
+        spec: SessionSpec,
+        member_count: int,
+        contributor_threshold: int,
+        bands: Bands,
+        is_noisy: bool,
+        is_retriable: BooleanArray,
+    ) -> None:
+        self.encoding = BandEncoding(spec, bands, is_noisy)
+        self.vector = PackedVector(spec.lane_count, member_count, self.encoding.summands)
+        self._bands = bands
+        self._member_count = member_count
+        self._contributor_threshold = contributor_threshold
+        self._is_retriable = is_retriable
+        super().__init__(spec, self.vector.circuit, self.vector.position_groups, spec.lane_count)
+
+    def compute_contribution(
+        self, submission: Submission, random_seed: bytes, member_secret: bytes
+    ) -> Contribution:
+        levels = self.encoding.compute_levels(submission, random_seed, member_secret)
+        return self.encoding.describe_levels(levels, submission.present)
+
+    def create_extreme_levels(self) -> Levels:
+        return self.encoding.create_extreme_levels()
+
+    def create_extreme_witness(self) -> Witness:
+        return self.vector.build_witness(self.create_extreme_levels())
+
+    def create_extreme_contribution(self) -> Contribution:
+        levels = self.create_extreme_levels()
+        return self.encoding.describe_levels(levels, levels.flags)
+
+    def list_limits(self, submission: Submission) -> list[Limit]:
+        return self.encoding.list_limits(submission)
+
+    def read_counts(self, partial_sum: FieldVector) -> IntegerArray:
+        return self.vector.read_counts(partial_sum)
+
+    def find_missed_lanes(self, partial_sum: FieldVector) -> BooleanArray:
+        """Return the lanes that need new bands in another pass. If there is any, this pass opens nothing."""
+        counts, threshold = self.read_counts(partial_sum), self._contributor_threshold
+        return find_lanes_to_retry(self._bands, counts, threshold, self.encoding.is_noisy, self._is_retriable)
+
+    def select_groups(self, partial_sum: FieldVector, opened_groups: BooleanArray) -> BooleanArray:
+        if opened_groups.any() or self.find_missed_lanes(partial_sum).any():
+            return np.zeros(self.group_count, bool)
+        counts = self.read_counts(partial_sum)
+        is_opened = (counts >= self._contributor_threshold) & ~find_collapsed_lanes(self._bands, counts)
+        if not self.encoding.is_noisy:
+            is_opened[find_exposing_couplings(self.spec, counts, self._contributor_threshold)] = False
+        return is_opened
+
+    def decode_lanes(
+        self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes = b""
+    ) -> list[LaneResult]:
+        sums = self._read_sums(total, opened_groups)
+        columns = self._compute_price_columns(total, opened_groups, 0, prices)
+        if columns:
+            is_unsolved = np.isnan(columns["price"])
+            columns["price_lower"] = np.where(is_unsolved, np.nan, self._constraints.min_prices)
+            columns["price_upper"] = np.where(is_unsolved, np.nan, self._constraints.max_prices)
+        columns = {name: column / self.spec.scale for name, column in columns.items()}
+        columns |= sums.compute_columns(byzantine_bound)
+        counts = self._estimate_counts(total, sums).astype(np.int64)
+        return build_lane_results(self.spec.lane_names, counts, sums.totals.is_published, columns)
+
+    def read_next_bands(self, total: FieldVector, opened_groups: BooleanArray) -> Bands:
+        """Return the bands for the topic's next session."""
+        bands, encoding = self._bands, self.encoding
+        sums, inside_counts = self._read_sums(total, opened_groups), self.read_counts(total)
+        counts = self._estimate_counts(total, sums)
+        member_counts = sums.totals.counts + sums.sums["outside"]
+        outside_shares = (sums.sums["outside"] - _DISBELIEVED_COUNT) / member_counts
+        stretches = bands.stretches * np.where(outside_shares > _MAX_OUTSIDE_SHARE, _STRETCH_FACTOR, 1)
+        stretches /= np.where(outside_shares < _MIN_OUTSIDE_SHARE, _STRETCH_FACTOR, 1)
+        caps = {}
+        for name, scale in encoding.weight_scales.items():
+            mean_weights = sums.sums[name] / (scale.multipliers * member_counts)
+            caps[name] = np.maximum(
+                mean_weights / compute_target_fills(counts), scale.limits / _MAX_CAP_CHANGE
+            )
+        centers = np.rint(sums.mean.compute_values())
+        updated = Bands(centers, counts, inside_counts.astype(np.float64), np.maximum(stretches, 1), caps)
+        is_lost = bands.has_band & ~opened_groups & (2 * inside_counts <= bands.inside_counts)
+        bands = bands.replace_lanes(sums.totals.is_published, updated)
+        bands = bands.remove_lanes(is_lost).stretch_lanes(is_lost & (inside_counts > 0), _STRETCH_FACTOR)
+        is_found = opened_groups & ~self._bands.has_band
+        if is_found.any():
+            search = encoding.search.narrow(sums.sums, encoding.summands, inside_counts * is_found)
+            bands = bands.replace_lanes(is_found, search.estimate_bands(bands, counts))
+        return bands
+
+    def _encode_submission(self, submission: Submission, random_seed: bytes, member_secret: bytes) -> Witness:
+        return self.vector.build_witness(self.encoding.compute_levels(submission, random_seed, member_secret))
+
+    def _estimate_counts(self, total: FieldVector, sums: BandSums) -> FloatArray:
+        counts = (self.read_counts(total) + sums.sums["outside"]) / (1 - self.encoding.omission_rates)
+        return np.minimum(np.floor(counts + COUNT_MARGIN), self._member_count)
+
+    def _read_sums(self, total: FieldVector, opened_groups: BooleanArray) -> BandSums:
+        is_published = opened_groups & self._bands.has_band
+        counts = np.where(is_published, self.read_counts(total), 1)
+        totals = Totals(total, opened_groups[np.newaxis], is_published, counts)
+        return BandSums(
+            self.encoding, self._member_count, totals, self.vector.read_sums(total, opened_groups)
+        )
+
+    def _read_cost(self, total: FieldVector, opened_groups: BooleanArray) -> SummedCost:
+        return self._read_sums(total, opened_groups).read_cost(self._constraints)

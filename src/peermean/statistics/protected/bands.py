@@ -1,0 +1,116 @@
+"""The public band of each lane, and the noise and caps that follow from its number of contributors."""
+
+from dataclasses import dataclass, replace
+from typing import Literal, Self
+
+import numpy as np
+
+from peermean.statistics.spec import BooleanArray, FloatArray, SessionSpec
+
+# What weighs a member on a lane: its volume, or the steepness of its cost curve.
+WeightName = Literal["volume", "steepness"]
+
+# A band's half-width relative to its center. A thin lane needs a wider band to keep enough members inside,
+# and a busy one can afford it.
+BASE_HALF_WIDTH = 0.28
+_THIN_HALF_WIDTH, _MAX_HALF_WIDTH = 0.40, 0.60
+_THIN_COUNT, _FIRST_BASE_COUNT, _LAST_BASE_COUNT = 8, 14, 28
+_MIN_HALF_WIDTH_UNITS = 2
+# The share of a lane's members that the public count of a new band is expected to have.
+_INSIDE_SHARE = 0.8
+
+# The expected number of members that leave themselves out of a lane's count.
+_OMITTED_COUNT = 1.25
+MAX_OMISSION_RATE = 0.1
+_MIN_OMISSION_RATE = 1 / 32
+
+# The variance of a lane's fresh noise, in units of the variance of one member's cost.
+_NOISE_VARIANCE = 0.75
+_MAX_NOISE_AMPLITUDE = 0.7
+PERSISTENT_NOISE_AMPLITUDE = 0.12
+
+# The capped weights of a lane add up to about this many caps.
+_CAPS_PER_LANE = 10
+_MIN_FILL, _MAX_FILL = 0.3, 0.6
+
+
+@dataclass(frozen=True)
+class Bands:
+    """What earlier sums say about each lane. A lane whose `counts` entry is 0 has no band.
+
+    `centers` are integers in fixed-point units. `inside_counts` is the expected public count. `stretches`
+    widen the bands of lanes with a large spread. `caps` limit each kind of weight, and are 0 if unknown.
+    """
+
+    centers: FloatArray
+    counts: FloatArray
+    inside_counts: FloatArray
+    stretches: FloatArray
+    caps: dict[WeightName, FloatArray]
+
+    @classmethod
+    def create_empty(cls, lane_count: int) -> Self:
+        zeros = np.zeros(lane_count)
+        return cls(zeros, zeros, zeros, np.ones(lane_count), {})
+
+    @property
+    def has_band(self) -> BooleanArray:
+        return self.counts > 0
+
+    def get_caps(self, name: WeightName) -> FloatArray:
+        return self.caps.get(name, np.zeros_like(self.centers))
+
+    def replace_lanes(self, is_replaced: BooleanArray, other: "Bands") -> "Bands":
+        """Take the lanes `is_replaced` from `other`, and keep the kinds of caps that it lacks."""
+        caps = {name: np.where(is_replaced, caps, self.get_caps(name)) for name, caps in other.caps.items()}
+        return Bands(
+            np.where(is_replaced, other.centers, self.centers),
+            np.where(is_replaced, other.counts, self.counts),
+            np.where(is_replaced, other.inside_counts, self.inside_counts),
+            np.where(is_replaced, other.stretches, self.stretches),
+            self.caps | caps,
+        )
+
+    def move_centers(self, centers: FloatArray, counts: FloatArray) -> "Bands":
+        """Return new bands around `centers`, before any pass has counted the members inside."""
+        return replace(self, centers=centers, counts=counts, inside_counts=_INSIDE_SHARE * counts)
+
+    def remove_lanes(self, is_removed: BooleanArray) -> "Bands":
+        return replace(self, counts=np.where(is_removed, 0, self.counts))
+
+    def stretch_lanes(self, is_stretched: BooleanArray, factors: FloatArray | float) -> "Bands":
+        return replace(self, stretches=self.stretches * np.where(is_stretched, factors, 1))
+
+    def compute_half_widths(self, spec: SessionSpec) -> FloatArray:
+        thinness = np.clip((_FIRST_BASE_COUNT - self.counts) / (_FIRST_BASE_COUNT - _THIN_COUNT), 0, 1)
+        fractions = BASE_HALF_WIDTH * np.sqrt(np.maximum(self.counts / _LAST_BASE_COUNT, 1))
+        fractions = np.minimum(fractions, _MAX_HALF_WIDTH) + thinness * (_THIN_HALF_WIDTH - BASE_HALF_WIDTH)
+        half_widths = np.maximum(fractions * compute_magnitudes(spec, self.centers), _MIN_HALF_WIDTH_UNITS)
+        return np.ceil(half_widths * self.stretches)
+
+    def compute_omission_rates(self) -> FloatArray:
+        return np.clip(_OMITTED_COUNT / np.maximum(self.counts, 1), _MIN_OMISSION_RATE, MAX_OMISSION_RATE)
+
+    def compute_noise_amplitudes(self) -> FloatArray:
+        """Return the largest fraction by which fresh noise changes a deviation from the center."""
+        return np.minimum(np.sqrt(3 * _NOISE_VARIANCE / np.maximum(self.counts, 1)), _MAX_NOISE_AMPLITUDE)
+
+
+def compute_magnitudes(spec: SessionSpec, costs: FloatArray) -> FloatArray:
+    """Return what a band around `costs` is relative to. Zero is no natural origin in a negative range."""
+    return np.maximum(np.abs(costs), np.where(spec.minimums < 0, (spec.maximums - spec.minimums) / 4, 0))
+
+
+def compute_target_fills(counts: FloatArray) -> FloatArray:
+    """Return the intended ratio of a lane's mean capped weight to its cap."""
+    return np.clip(_CAPS_PER_LANE / np.maximum(counts, 1), _MIN_FILL, _MAX_FILL)
+
+
+def list_weight_ranges(spec: SessionSpec) -> dict[WeightName, tuple[float, float]]:
+    """Return the smallest and largest value of each kind of weight that `spec` uses."""
+    ranges: dict[WeightName, tuple[float, float]] = {}
+    if spec.needs_volumes:
+        ranges["volume"] = 1, spec.max_volume or 1
+    if spec.objective is not None and spec.objective.max_slope is not None:
+        ranges["steepness"] = spec.objective.max_slope / 2**20, spec.objective.max_slope
+    return ranges

@@ -1,0 +1,57 @@
+"""A member's secret random values, one per lane."""
+
+import numpy as np
+from blake3 import blake3
+
+from peermean.crypto.hashing import compute_digest
+from peermean.statistics.names import normalize_name
+from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
+
+
+class LaneRandomness:
+    """`random_seed` is fresh in each pass. Values for different labels are independent."""
+
+    def __init__(self, random_seed: bytes, spec: SessionSpec) -> None:
+        self._random_seed = random_seed
+        self._spec = spec
+
+    def draw_fractions(self, label: str) -> FloatArray:
+        """Return uniform values from 0 up to 1."""
+        seed = compute_digest("lane randomness", self._random_seed, label)
+        return _decode_fractions(blake3(seed).digest(4 * self._spec.lane_count))
+
+    def draw_offsets(self, label: str) -> FloatArray:
+        """Return uniform values from -1 up to 1."""
+        return 2 * self.draw_fractions(label) - 1
+
+    def draw_cost_noise(self) -> IntegerArray | int:
+        """Return uniform integers of at most each lane's amplitude of `noise`, in either direction."""
+        if not self._spec.noise:
+            return 0
+        hasher = blake3(self._random_seed, derive_key_context="peermean cost noise")
+        amplitudes = self._spec.noise_amplitudes
+        words = np.frombuffer(hasher.digest(8 * self._spec.lane_count), "<i8")
+        noise: IntegerArray = words % (2 * amplitudes + 1) - amplitudes
+        return noise
+
+    def round_values(self, label: str, values: FloatArray) -> IntegerArray:
+        """Round up with the probability of the fractional part, so that a sum has no bias."""
+        floors = np.floor(values)
+        is_rounded_up = self.draw_fractions(f"{label} rounding") < values - floors
+        return np.add(floors, is_rounded_up).astype(np.int64)
+
+
+def derive_persistent_offsets(member_secret: bytes, spec: SessionSpec, present: BooleanArray) -> FloatArray:
+    """Return uniform values from -1 up to 1 that depend only on the member and the lane's name."""
+    key, names = compute_digest("persistent noise", member_secret), spec.lane_names
+    digests = [
+        blake3(normalize_name(names[index]).encode(), key=key).digest(4)
+        for index in np.flatnonzero(present).tolist()
+    ]
+    offsets = np.zeros(spec.lane_count)
+    offsets[present] = 2 * _decode_fractions(b"".join(digests)) - 1
+    return offsets
+
+
+def _decode_fractions(data: bytes) -> FloatArray:
+    return np.frombuffer(data, "<u4").astype(np.float64) / 2**32
