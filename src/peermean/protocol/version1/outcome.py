@@ -16,7 +16,7 @@ from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.version1.manifest import Manifest
 from peermean.protocol.version1.shares import ShareOpener, require_condition
 from peermean.protocol.version1.structures import CertifiedSum, Decision, GroupOpening, Outcome, VertexShares
-from peermean.statistics.layout import Layout, build_layout
+from peermean.statistics.layout import ExactLayout, Layout, build_layout
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import BooleanArray, decode_encoded_spec
 
@@ -74,7 +74,7 @@ def _compute_session_id(roster: Roster, outcome: Outcome) -> bytes:
     return compute_digest("session", 1, roster.roster_id, *msgspec.structs.astuple(outcome.announcement)[:3])
 
 
-def _build_layout(roster: Roster, outcome: Outcome) -> Layout:
+def _build_layout(roster: Roster, outcome: Outcome) -> ExactLayout:
     spec = decode_encoded_spec(outcome.announcement.encoded_spec)
     return build_layout(spec, roster.member_count, roster.policy.contributor_threshold)
 
