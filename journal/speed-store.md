@@ -16,7 +16,7 @@ With so short a history, the input path gains about 2.5 ms before the close, whi
 ## One file with a log and reused extents
 
 Almost all bytes are shares that are written once, rarely read and deleted within a minute. SQLite wrote each of them to its log and
-again to its table, a page per call. `python -m benchmarks.alternatives.store_designs`, with 880 KB in 9 commits per session:
+again to its table, a page per call. `python -m benchmarks.alternatives.store_designs` at commit `a40baf7`, with 880 KB in 9 commits per session:
 
 | Design | CPU with system time, ms | Written, MB | Write calls |
 |---|---|---|---|
@@ -69,6 +69,7 @@ It reproduces the first two defects below, and passes 300 seeds of 300 restarts 
 The header write has no synchronization of its own. It raises the CPU per session in `store_designs` from 2.39, 2.98 and 2.57 ms to 2.60, 3.08 and
 2.84 ms, and the write calls from 18 to 27. One case remains: a power loss drops that write, and the disk also damages that same commit.
 The rollback check against the neighbors then protects votes, but a submission in that commit is lost without an error.
+[Format 2](store-damage.md) closes that case, and has the comparison with SQLite for batches.
 
 With synthetic sessions of realistic value sizes, and the shares of the last 40 kept (one run):
 

@@ -59,6 +59,7 @@ def compute_exact_means(files):
 def test_stores_open_whole_also_after_their_migration(release):
     for name, expected in json.loads((release / "exports/records.json").read_text()).items():
         directory = release / "cluster/nodes" / name / "state"
+        (directory / "migration" / "left by a crash").mkdir(parents=True)
         assert hash_records(directory) == hash_records(directory) == (expected, [])
         assert [path.name for path in directory.iterdir()] == [DATABASE_FILE_NAME]
 

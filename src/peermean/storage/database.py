@@ -8,6 +8,7 @@ Opening checks the whole file, and restores each damaged copy from the other. `s
 """
 
 import fcntl
+import logging
 import os
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager
@@ -51,6 +52,8 @@ MIN_FREE_LOG_BYTES = 200_000
 
 _Write = tuple[int, bytes | memoryview]
 """An offset in the file, and the data for it."""
+
+logger = logging.getLogger(__name__)
 
 _sync_data = getattr(os, "fdatasync", os.fsync)  # macOS has no fdatasync.
 
@@ -134,6 +137,7 @@ class Database:
                 for offset, _ in entry.extent.split_copies(entry.copy_count):
                     _write_data(self._descriptor, offset, ciphertext)
                 self.repair_count += 1
+                logger.warning("restored a damaged copy of a stored value", extra={"key": key})
         return value
 
     def list_keys(self) -> list[str]:

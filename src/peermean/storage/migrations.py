@@ -1,11 +1,15 @@
 """Opens a store of any released format version."""
 
+import shutil
 from contextlib import ExitStack
 from pathlib import Path
 
+from peermean.documents import sync_directory
 from peermean.storage.backup import back_up_database
 from peermean.storage.database import DATABASE_FILE_NAME, Database, lock_directory, translate_os_errors
 from peermean.storage.store_format import COPY_COUNT, read_headers
+
+_WORK_DIRECTORY_NAME = "migration"
 
 
 def open_database(directory: Path) -> Database:
@@ -16,5 +20,16 @@ def open_database(directory: Path) -> Database:
             lock_directory(directory, resources)
             file = resources.enter_context(path.open("rb"))
             if read_headers(file.fileno())[0].copy_count < COPY_COUNT:
-                back_up_database(directory, path)
+                _replace_with_copy(directory)
+            # It remains after a crash during the migration, and may hold shares that must be erased.
+            shutil.rmtree(directory / _WORK_DIRECTORY_NAME, ignore_errors=True)
     return Database(directory)
+
+
+def _replace_with_copy(directory: Path) -> None:
+    copy_path = directory / _WORK_DIRECTORY_NAME / DATABASE_FILE_NAME
+    shutil.rmtree(copy_path.parent, ignore_errors=True)
+    copy_path.parent.mkdir(mode=0o700)
+    back_up_database(directory, copy_path)
+    copy_path.replace(directory / DATABASE_FILE_NAME)
+    sync_directory(directory)

@@ -1,0 +1,22 @@
+# Outcomes of the first release
+
+Batches change the manifest, the dealing and the outcome. Old outcome files must still verify, and finished sessions must keep their
+results byte for byte.
+
+| Option | Why not |
+|---|---|
+| Keep version 1 branches in the live modules | Every change to the dealing would have to preserve a format that no node produces |
+| Store each old result during the migration | It does not verify exported files, and a member with an empty disk could not check what it fetches |
+| Check only the quorum certificates | A voter vouches only for its neighbors' audit rows. With an auditor, a member with fewer than 5 voting neighbors could shift the sum |
+
+So `protocol/version1` is a separate verifier of about 550 lines. It leaves out what an honest member of the commit quorum has checked: the
+specification, the manifest's rules, the accusations and the lane-mask candidates. A header whose digest is in the manifest needs no
+structural check. It keeps the share evidence for uncovered vertices and for lane masks, with hashes and fingerprints. Unlike the release it
+accepts evidence with unused parts, which cannot change the result.
+
+The release wrote 84 outcomes in its simulator, with seven cheater strategies, a crash in each, and votes and attestations withheld to force
+share evidence. All verify and give the same bytes. They include interpolated shares, disclosed seeds and dealers without an entry. None has
+evidence for a vertex with two dealings, so that path is untested.
+
+`tests/upgrade/` keeps four of them and a stopped cluster of 12 nodes. On its first run it caught a change that gave old specifications a
+different canonical encoding.
