@@ -58,6 +58,14 @@ def test_early_messages_have_a_byte_quota_per_sender():
         backlog.add_message(NEIGHBOR, MixingState(0, 2, payload))
 
 
+def test_early_messages_have_a_count_quota_per_sender():
+    buffer = EarlyMessageBuffer(max_count=1)
+    buffer.add_message(NEIGHBOR, b"first")
+    with pytest.raises(ProtocolViolationError, match="too many early messages"):
+        buffer.add_message(NEIGHBOR, b"second")
+    assert buffer.pop_messages() == [(NEIGHBOR, b"first")]
+
+
 def test_catch_up_requests_have_a_quota():
     injector, request = Injector(), frames.OutcomeRequest(UNKNOWN_ID)
     assert not any(injector.inject_frame(NON_NEIGHBOR, request) for _ in range(MAX_REQUESTS_PER_ROUND))
