@@ -59,6 +59,7 @@ def test_spelling_variants_give_the_same_costs(text):
         (",2292.5", "a total row"),
         ("Rates exclude fuel, tolls, and detention", "a note"),
         ("Printed March 3, 2027", "a note"),
+        ("Source: TMS export, 2027", "a note"),
         ("Page 1 of 1", "a note"),
         ("Lane,Cost", "a repeated header"),
     ],
@@ -91,6 +92,17 @@ def test_total_label_may_be_in_any_column(row):
 def test_subtotals_that_repeat_the_lane_do_not_count(rows):
     [lane] = preview_file(f"lane,customer,cost\n{rows}\n", WEIGHTED_SPEC, volume_source="rows").lanes
     assert (lane.cost, lane.volume) == (1412.5, 2)
+
+
+def test_rows_with_empty_cells_do_not_hide_a_total():
+    text = "lane,customer,cost\nSEA-PDX,A,1400\nSEA-PDX,,1425\nSEA-PDX,Total,2825\nDEN-SLC,Subtotal,99\n"
+    assert read_costs(text, duplicates="mean") == {"SEA-PDX": 1412.5}
+
+
+@pytest.mark.parametrize("lane", ["*SEA-PDX", "#12", "Page AZ-Reno NV"])
+def test_unknown_lane_with_a_cost_is_no_note(lane):
+    with pytest.raises(InvalidInputError, match="not in the session's catalog"):
+        read_costs(f"lane,cost\nDEN-SLC,880\n{lane},1412.5\n")
 
 
 def test_label_that_the_amounts_contradict_is_ambiguous():

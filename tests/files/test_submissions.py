@@ -288,3 +288,8 @@ def test_plain_csv_may_use_all_three_decimals_of_the_session():
     assert read_costs("lane,cost\nCHI-ATL,500.123\n", spec) == {"CHI-ATL": 500.123}
     with pytest.raises(InvalidInputError, match="ambiguous"):
         read_costs("lane;cost\nCHI-ATL;500.123\n", spec)
+
+
+@pytest.mark.parametrize("text", ["\ufefflane,cost\r\nCHI-ATL,900\r\n", "lane,cost\nCHI-ATL,900"])
+def test_fast_path_takes_a_byte_order_mark_and_an_unterminated_line(text):
+    assert read_plain_submission(text.encode(), SPEC).costs.tolist() == [90000, 0, 0, 0]

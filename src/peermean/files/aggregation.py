@@ -6,11 +6,11 @@ from fractions import Fraction
 
 import numpy as np
 
+from peermean.files.cells import Record, describe_rows
 from peermean.files.findings import Findings
 from peermean.files.options import ReadOptions
 from peermean.files.outliers import find_outliers
 from peermean.files.previews import Outlier
-from peermean.files.records import Record, describe_rows
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import MAX_SUBMITTED_VOLUME, Submission
 

@@ -8,7 +8,7 @@ from peermean.errors import InvalidInputError, LimitExceededError
 from peermean.files.cells import Cell, quote_cell, quote_cells
 from peermean.files.numbers import NumberFormatError, NumberParser
 from peermean.files.options import ReadOptions
-from peermean.files.tables import MissingColumnError, Table, normalize_column_name, open_table
+from peermean.files.tables import Table, TableNotFoundError, normalize_column_name, open_table
 from peermean.statistics.catalog import DISTANCE_ATTRIBUTES, LaneSpec
 from peermean.statistics.validation import MAX_LANE_COUNT
 
@@ -52,7 +52,7 @@ def _open_catalog(data: bytes, options: ReadOptions) -> Table:
         return open_table(
             data, [(*bounds, *names) for names in _LANE_COLUMNS for bounds in _RANGE_COLUMNS], options
         )
-    except MissingColumnError:
+    except TableNotFoundError:
         raise InvalidInputError(
             "no header row has the columns 'lane' (or 'origin' and 'destination'), 'min' and 'max'"
         ) from None

@@ -1,4 +1,4 @@
-"""The values that text files and worksheets have in common."""
+"""The values that the stages of the reader exchange: cells, rows and records."""
 
 import unicodedata
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -37,6 +37,29 @@ Cell = str | Number
 Row = tuple[int, Sequence[Cell]]
 """The row number that a spreadsheet program displays, and the row's cells."""
 RowReader = Callable[[], Iterator[Row]]
+
+
+class Record(msgspec.Struct, gc=False):
+    """A row's `cost` and its `quantity`, which is the volume or a curve's price.
+
+    `cost_decimals` and `quantity_decimals` are the decimals that a worksheet displays: 0 for a formula, whose
+    result may be rounded to any precision, and None for text. `empty_cell_count` and `label` mark totals.
+    """
+
+    row_number: int
+    cost: Decimal
+    quantity: Decimal
+    cost_decimals: int | None
+    quantity_decimals: int | None
+    empty_cell_count: int
+    label: str | None
+
+
+def describe_rows(records: Sequence[Record]) -> str:
+    numbers = ", ".join(str(record.row_number) for record in records[:5])
+    if len(records) == 1:
+        return f"row {numbers}"
+    return f"rows {numbers}" + (f" and {len(records) - 5} more" if len(records) > 5 else "")
 
 
 def normalize_text(text: str) -> str:

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 from datetime import date, timedelta
 from functools import cached_property, lru_cache
 
-from peermean.files.cells import Cell, Number
+from peermean.files.cells import Cell
 from peermean.files.options import DateOrder
 
 _MONTH_NAMES = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
@@ -16,6 +16,8 @@ _DATE = re.compile(
     r"([0-9]{1,4}|[a-z]{3,9})[-/., ]+([0-9]{1,2}|[a-z]{3,9})[-/., ]+([0-9]{1,4})(?:,?[t ] ?[0-9]{1,2}:.*)?"
 )
 _COMPACT_DATE = re.compile(r"([12][0-9]{3})([0-9]{2})([0-9]{2})")
+_SERIAL_DATE = re.compile(r"[3-6][0-9]{4}(?:[.,][0-9]+)?")  # A spreadsheet's day number, from 1982 to 2091.
+_SERIAL_EPOCH = date(1899, 12, 30)
 _PERIOD = re.compile(r"([0-9]{4})(?:[- ]?q([1-4])|-w([0-9]{2})|-([0-9]{2})(?:-([0-9]{2}))?)?")
 _ORDERS: tuple[DateOrder, ...] = ("mdy", "dmy")
 
@@ -45,6 +47,8 @@ def parse_period(period: str) -> tuple[date, date] | None:
 @lru_cache(maxsize=4096)
 def _parse_readings(text: str) -> dict[DateOrder, date]:
     """Return the date under each order that fits `text`. A time of day and its zone are ignored."""
+    if _SERIAL_DATE.fullmatch(text):
+        return dict.fromkeys(_ORDERS, _SERIAL_EPOCH + timedelta(days=int(text[:5])))
     match = _COMPACT_DATE.fullmatch(text) or _DATE.fullmatch(text.lower())
     if match is None:
         return {}
@@ -75,8 +79,7 @@ class DateParser:
     def parse_cell(self, cell: Cell) -> date:
         readings = _parse_readings(str(cell).strip()[:64])
         if not readings:
-            hint = "; format the column as dates" if isinstance(cell, Number) else ""
-            raise DateFormatError(f"is not a date{hint}")
+            raise DateFormatError("is not a date")
         dates = set(readings.values())
         order = self._order or (next(iter(readings)) if len(dates) == 1 else self._inferred_order)
         if order is None:

@@ -6,11 +6,9 @@ from collections.abc import Sequence
 from decimal import Decimal
 from typing import cast
 
-import msgspec
-
 from peermean.files import totals
 from peermean.files.alignment import AlignmentChecker, describe_misaligned_row
-from peermean.files.cells import Cell, Number, quote_cell
+from peermean.files.cells import Cell, Number, Record, quote_cell
 from peermean.files.currencies import COMMON_CODES
 from peermean.files.dates import DateFormatError
 from peermean.files.filters import RowFilter, list_filter_columns
@@ -25,32 +23,9 @@ _CURRENCY_COLUMN = re.compile(
     r"(?:.* )?(?:currency|curr?|ccy|währung|devise|moneda|waluta|valuta)(?: code| cd)?"
 )
 _NOTE = re.compile(
-    r"[*#]|.*:$|(?:notes?|source|report|created|generated|printed|exported|confidential|page [0-9])\b", re.I
+    r".*:$|(?:notes?|source|report|created|generated|printed|exported|page)(?::| [^-]*$)", re.I
 )
 _TOTAL_ROW = "a total row"
-
-
-class Record(msgspec.Struct, gc=False):
-    """A row's `cost` and its `quantity`, which is the volume or a curve's price.
-
-    `cost_decimals` and `quantity_decimals` are the decimals that a worksheet displays: 0 for a formula, whose
-    result may be rounded to any precision, and None for text. `empty_cell_count` and `label` mark totals.
-    """
-
-    row_number: int
-    cost: Decimal
-    quantity: Decimal
-    cost_decimals: int | None
-    quantity_decimals: int | None
-    empty_cell_count: int
-    label: str | None
-
-
-def describe_rows(records: Sequence[Record]) -> str:
-    numbers = ", ".join(str(record.row_number) for record in records[:5])
-    if len(records) == 1:
-        return f"row {numbers}"
-    return f"rows {numbers}" + (f" and {len(records) - 5} more" if len(records) > 5 else "")
 
 
 class RecordReader:
@@ -90,6 +65,7 @@ class RecordReader:
         )
         self._parser = NumberParser(value_cells, self._select_decimal_separator(data))
         self._records: dict[int, list[Record]] = defaultdict(list)
+        self._has_selected_row = False
         self._cost_sum = Decimal(0)
         self._unit_quantity = Decimal(1)
 
@@ -101,13 +77,13 @@ class RecordReader:
             if any(texts):
                 counts["row_count" if self._read_row(row_number, cells, texts) else "filtered_row_count"] += 1
         self._alignment.report_suspects()
-        if counts["filtered_row_count"] and not self._records and not counts["empty_row_count"]:
+        if counts["filtered_row_count"] and not self._has_selected_row:
             self.findings.raise_errors()
-            if counts["row_count"] == 0:
-                raise self._filter.create_no_match_error()
+            raise self._filter.create_no_match_error()
         if self._options.total_rows == "keep":
             return self._records
-        return {index: self._remove_totals(index, records) for index, records in self._records.items()}
+        lanes = {index: self._remove_totals(index, records) for index, records in self._records.items()}
+        return {index: records for index, records in lanes.items() if records}
 
     def _read_row(self, row_number: int, row: Sequence[Cell], texts: list[str]) -> bool:
         """Return False if the filters exclude the row."""
@@ -126,17 +102,18 @@ class RecordReader:
             return True
         if not self._filter.matches_values(cells):
             return False
-        if cost_cell == "" and (lane_index is not None or not self._lanes.has_misplaced_lane(cells)):
-            self.findings.counts["empty_row_count"] += 1
-            return True
         label = totals.find_total_label([texts[index] for index in self._label_indexes])
         try:
             if not self._filter.matches_date(cells):
                 return False
         except DateFormatError as error:
-            self._handle_invalid_date(row_number, cells, label, error)
-            return True
-        if is_placeholder(cost_cell):
+            if cost_cell != "" and not is_placeholder(cost_cell):
+                self._handle_invalid_date(row_number, cells, label, error)
+                return True
+        self._has_selected_row = True
+        if cost_cell == "" and (lane_index is not None or not self._lanes.has_misplaced_lane(cells)):
+            self.findings.counts["empty_row_count"] += 1
+        elif is_placeholder(cost_cell):
             self.findings.skip_row(row_number, row, f"no {self._options.cost_column}")
         elif lane_index is None:
             self._handle_unknown_lane(row_number, cells, name)
@@ -201,8 +178,8 @@ class RecordReader:
 
     def _is_grand_total(self, cell: Cell) -> bool:
         try:
-            runs = [(self._cost_sum, self.findings.counts["row_count"])]
-            return totals.is_sum(self._parser.parse_cell(cell), runs, min_count=2)
+            runs = [totals.Run(self._cost_sum, self.findings.counts["row_count"])]
+            return totals.is_sum(self._parser.parse_cell(cell), runs)
         except NumberFormatError:
             return False
 
@@ -244,32 +221,21 @@ class RecordReader:
         self._records[lane_index].append(record)
 
     def _remove_totals(self, lane_index: int, records: list[Record]) -> list[Record]:
-        """An unlabelled subtotal has more empty cells than its lane's rows, and is the sum of two or more."""
-        if len(records) == 1 or all(record.label for record in records):
+        if len(records) == 1 and records[0].label is None:
             return records
-        usual_count = min(record.empty_cell_count for record in records if not record.label)
-        is_candidate = [bool(record.label) or record.empty_cell_count > usual_count for record in records]
-        all_runs = totals.summarize_runs([record.cost for record in records], is_candidate)
-        remaining = []
-        for record, may_be_total in zip(records, is_candidate, strict=True):
-            if may_be_total and self._is_total(lane_index, record, next(all_runs)):
-                cells = [self._spec.lane_names[lane_index], record.label or "", f"{record.cost:f}"]
-                self.findings.skip_row(record.row_number, cells, _TOTAL_ROW)
-            else:
-                remaining.append(record)
-        return remaining
-
-    def _is_total(self, lane_index: int, record: Record, runs: list[tuple[Decimal, int]]) -> bool:
-        if record.label is None:
-            return not self._spec.needs_curves and totals.is_sum(record.cost, runs, min_count=2)
-        is_confirmed = totals.is_sum(record.cost, runs) or totals.is_mean(record.cost, runs)
-        if not is_confirmed and not totals.is_certain_label(record.label):
+        lane = self._spec.lane_names[lane_index]
+        indexes, contradicted_indexes = totals.find_subtotals(records, self._spec.needs_curves)
+        for record in (records[index] for index in contradicted_indexes):
             self.findings.add_error(
-                f"row {record.row_number}, lane {self._spec.lane_names[lane_index]!r}: the row has the label "
-                f"{quote_cell(record.label)}, but {record.cost:f} is not the total of the lane's other rows; "
-                "delete the row, or set total_rows to keep"
+                f"row {record.row_number}, lane {lane!r}: the row has the label {record.label!r}, but "
+                f"{record.cost:f} is not the total of the lane's other rows; delete the row, or set "
+                "total_rows to keep"
             )
-        return True
+        for record in (records[index] for index in sorted(indexes)):
+            self.findings.skip_row(
+                record.row_number, [lane, record.label or "", f"{record.cost:f}"], _TOTAL_ROW
+            )
+        return [record for index, record in enumerate(records) if index not in indexes]
 
     def _find_currency_column(self) -> int | None:
         """Of several currency columns, the nearest to the cost applies."""

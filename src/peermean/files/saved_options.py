@@ -67,4 +67,6 @@ def create_saved_options(options: ReadOptions, header: list[str], period: str) -
         *(_DATE_OPTIONS if options.date_range == parse_period(period) else ()),
     }
     values = {name: value for name, value in msgspec.to_builtins(options).items() if name not in omitted}
+    if options.outliers == "keep":  # It vouches for the rows of one file.
+        del values["outliers"]
     return SavedOptions(values, header, period)

@@ -10,12 +10,13 @@ import msgspec
 import numpy as np
 
 from peermean.files.aggregation import LaneAggregator
+from peermean.files.cells import Record
 from peermean.files.options import DEFAULT_OPTIONS, ReadOptions, parse_read_options
 from peermean.files.plain import read_plain_submission
 from peermean.files.previews import ReadReport, SubmissionPreview, SubmittedLane
-from peermean.files.records import Record, RecordReader
+from peermean.files.records import RecordReader
 from peermean.files.saved_options import SavedOptions, create_saved_options
-from peermean.files.tables import MissingColumnError
+from peermean.files.tables import TableNotFoundError
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec
 from peermean.statistics.submission import Submission, validate_submission
 
@@ -97,12 +98,12 @@ def _open_reader(
             if saved.matches_header(reader.table.names):
                 saved.check_period(selected, spec.period)
                 return reader, combined, selected
-        except MissingColumnError as error:
+        except TableNotFoundError as error:
             hint = f"\nWith the options saved for topic {spec.topic!r}: {error}"
     try:
         return _create_reader(data, spec, options), options, {}
-    except MissingColumnError as error:
-        raise MissingColumnError(f"{error}{hint}") from None
+    except TableNotFoundError as error:
+        raise TableNotFoundError(f"{error}{hint}") from None
 
 
 def _create_reader(data: bytes, spec: SessionSpec, options: ReadOptions) -> RecordReader:

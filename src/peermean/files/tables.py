@@ -26,8 +26,8 @@ _LINE = re.compile(r"[^\r\n]*+(?:\r\n?|\n)|[^\r\n]++")
 _NAME_WITH_UNIT = re.compile(r"(?P<name>.+?) ?(?: in | |\(|\[)(?P<unit>[^ ()\[\]]+)[)\]]?")
 
 
-class MissingColumnError(InvalidInputError):
-    """No row has all the requested columns."""
+class TableNotFoundError(InvalidInputError):
+    """No row has all the requested columns, in the requested encoding."""
 
 
 @dataclass(frozen=True)
@@ -96,7 +96,7 @@ def _decode_text(data: bytes, encoding: str | None) -> str:
     except LookupError as error:
         raise InvalidInputError(f"encoding {encoding!r} is not a known text encoding") from error
     except ValueError as error:
-        raise InvalidInputError(f"the file is not text in encoding {encoding!r} ({error})") from error
+        raise TableNotFoundError(f"the file is not text in encoding {encoding!r} ({error})") from error
 
 
 def _split_lines(text: str, delimiter: str) -> Iterator[str]:
@@ -184,7 +184,7 @@ def _create_header_error(headers: Sequence[_Header], columns: Sequence[str]) -> 
         return InvalidInputError(f"the file is empty; expected a header row with {quote_cells(columns)}")
     found = [name[:40] for name in header.names if name][:30]
     hint = "; or set volume_source to rows, if each row is one load" * ("volume" in header.missing_columns)
-    return MissingColumnError(
+    return TableNotFoundError(
         f"no header row has the column {quote_cells(header.missing_columns)}; row {header.row_number} has "
         f"{quote_cells(found)}. Rename the column, or set lane_column, cost_column or volume_column{hint}"
     )

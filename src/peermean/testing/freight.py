@@ -109,6 +109,7 @@ class Market:
         size = self.carrier_sizes[member_index]
         lane_count = len(self.lane_names)
         present = generator.standard_exponential(lane_count) < size * self.lane_popularity
+        present[0] |= not present.any()  # A file without any cost is no submission.
         served_count = int(present.sum())
         deviations = generator.normal(0, 0.12) + 0.08 * generator.standard_t(3, served_count)
         costs, volumes = np.zeros((2, lane_count), dtype=np.int64)
