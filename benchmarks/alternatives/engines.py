@@ -5,26 +5,26 @@
 """
 
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.context import SessionContext
-from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.instance.context import InstanceContext
+from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.audit.auditor import Auditor
 from peermean.protocol.phases.audit.phase import Audit
 from peermean.protocol.phases.mixing.phase import Mixing
 
 
-class _DirectVoteContext(SessionContext):
+class _DirectVoteContext(InstanceContext):
     def send_to_collector(self, collector, message):
         self.send(collector, message)
 
 
-class _DirectVoteSession(Session):
+class _DirectVoteInstance(Instance):
     context_class = _DirectVoteContext
 
 
 class DirectVoteEngine(Engine):
     """Every member opens a connection to each coordinator and auditor, instead of relaying."""
 
-    session_class = _DirectVoteSession
+    instance_class = _DirectVoteInstance
 
 
 class _NoMixing(Mixing):
@@ -42,7 +42,7 @@ class _DirectSumAudit(Audit):
     auditor_class = _DirectSumAuditor
 
 
-class _DirectSumSession(Session):
+class _DirectSumInstance(Instance):
     mixing_class = _NoMixing
     audit_class = _DirectSumAudit
 
@@ -50,4 +50,4 @@ class _DirectSumSession(Session):
 class DirectSumEngine(Engine):
     """No mixing: the auditor fetches and adds every value at once, as it otherwise does after a lie."""
 
-    session_class = _DirectSumSession
+    instance_class = _DirectSumInstance

@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 
+from peermean.protocol.instance.composition import InstanceKey
 from peermean.protocol.sessions.announcement import Announcement
 from peermean.statistics.spec import decode_spec, encode_spec
 from peermean.testing.cluster_plan import ClusterPlan
@@ -30,7 +31,9 @@ def create_session(
     document = json.dumps(market.get_spec_document("benchmark", str(sequence), **extra_fields)).encode()
     announcement = Announcement(0, sequence, encode_spec(decode_spec(document)))
     session_id = announcement.compute_session_id(plan.roster).hex()
-    return BenchmarkSession(market, document, session_id, announcement.compute_rotation_seed(plan.roster))
+    return BenchmarkSession(
+        market, document, session_id, InstanceKey(sequence, 0, 0).compute_rotation_seed(plan.roster)
+    )
 
 
 def check_result(plan: ClusterPlan, session: BenchmarkSession, result: dict[str, Any]) -> list[int]:

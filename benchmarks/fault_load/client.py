@@ -205,7 +205,7 @@ class Owner:
     def _verify_outcome(self, outcome: bytes) -> str:
         roster = self._context.plan.roster
         try:
-            refusal = verify_outcome(roster, outcome).manifest.refusal
+            refusal = verify_outcome(roster, outcome).refusal
         except ProtocolViolationError as error:
             return f"invalid outcome: {error}"
         return refusal or record.compute_result_digest(render_result(roster, outcome))

@@ -71,13 +71,14 @@ class AttackLog:
         return any(
             observation.member == name and text in observation.description
             for engine in self._list_honest_engines()
-            for session in engine.list_sessions()
-            for observation in engine.get_status(session.id).observations
+            for session in engine.owner.list_sessions()
+            for observation in engine.owner.get_status(session.id).observations
         )
 
     def _is_distrusted(self, member):
         return any(
-            engine.get_neighbor_health().get(member) == "distrusted" for engine in self._list_honest_engines()
+            engine.owner.get_neighbor_health().get(member) == "distrusted"
+            for engine in self._list_honest_engines()
         )
 
     def _has_attacked(self, member, strategy):

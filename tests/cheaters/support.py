@@ -51,5 +51,5 @@ def record_messages(trial, message_type):
 def list_distrusted(trial):
     """Return the members whose states an honest neighbor recomputes."""
     engines = [trial.simulation.nodes[member].engine for member in trial.list_honest_members()]
-    health = [item for engine in engines for item in engine.get_neighbor_health().items()]
+    health = [item for engine in engines for item in engine.owner.get_neighbor_health().items()]
     return sorted({member for member, state in health if state == "distrusted"})

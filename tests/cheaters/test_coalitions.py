@@ -136,5 +136,7 @@ def test_dealer_with_three_accomplices_delays_the_session_instead_of_changing_it
     (report,) = trial.run_sessions(timeout_seconds=20)
     assert report.status == "delayed"
     dealer_name = ROSTER.members[members[-1]].name
-    reasons = [node.engine.get_status(trial.sessions[0].id).reason or "" for node in trial.simulation.nodes]
+    reasons = [
+        node.engine.owner.get_status(trial.sessions[0].id).reason or "" for node in trial.simulation.nodes
+    ]
     assert any(f"too few neighbors of {dealer_name}" in reason for reason in reasons)

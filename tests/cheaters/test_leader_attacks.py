@@ -30,7 +30,7 @@ def run_coordinator_attack(strategy, rejection):
     assert run_exact_session(trial).counted == EVERYONE
     assert COORDINATOR in list_observed(trial, rejection)
     assert set(list_observed(trial, "")).issubset(trial.strategies)
-    assert trial.get_outcome().manifest.coordinator not in trial.strategies
+    assert trial.get_instance().agreement.manifest.coordinator not in trial.strategies
     values = {proposal.value for _, _, proposal in proposals if proposal.view == 0}
     return [decode_manifest(ROSTER, value) for value in values]
 
@@ -63,7 +63,7 @@ def test_two_false_reports_neither_exclude_a_member_nor_replace_a_coordinator():
     assert (report.counted, report.has_direct_sum) == (EVERYONE, False)
     accusers = {source for source, _, message in reports if COORDINATOR in dict(message.complaints)}
     assert accusers == set(cheaters)
-    assert trial.get_outcome().outcome.decision.view == 0
+    assert trial.get_instance().decision.view == 0
     assert list_observed(trial, "a vote with an invalid signature") == cheaters
 
 
@@ -72,9 +72,9 @@ def test_manifest_of_a_stalling_coordinator_is_decided_in_a_later_view():
     certificates = record_messages(trial, Certificate)
     assert run_exact_session(trial).counted == EVERYONE
     assert {message.phase for _, _, message in certificates if message.view == 0} == {Phase.PREPARE}
-    verified = trial.get_outcome()
-    assert verified.manifest.coordinator == COORDINATOR
-    assert verified.outcome.decision.view > 0
+    instance = trial.get_instance()
+    assert instance.agreement.manifest.coordinator == COORDINATOR
+    assert instance.decision.view > 0
 
 
 def run_auditor_attack(strategy, message_type):
@@ -82,7 +82,7 @@ def run_auditor_attack(strategy, message_type):
     trial = create_trial(strategy, [AUDITOR])
     records = record_messages(trial, message_type)
     assert run_exact_session(trial).counted == EVERYONE
-    assert trial.get_outcome().outcome.certified_sum.certificate.view > 0
+    assert trial.get_instance().certified_sum.certificate.view > 0
     return trial, {message for _, _, message in records if message.view == 0}
 
 
@@ -114,8 +114,8 @@ def test_slow_members_miss_no_timeout_and_exclude_nobody():
     trial = create_trial("slow", [COORDINATOR])
     excuses = record_messages(trial, StallReply)
     assert run_exact_session(trial).counted == EVERYONE
-    verified = trial.get_outcome()
-    assert (verified.outcome.decision.view, verified.manifest.used_masks.min()) == (0, 1)
+    instance = trial.get_instance()
+    assert (instance.decision.view, instance.agreement.manifest.used_masks.min()) == (0, 1)
     assert {source for source, _, _ in excuses}.issuperset(trial.strategies)
 
 
@@ -133,4 +133,7 @@ def test_false_load_delays_a_victim_but_excludes_nobody():
     trial.simulation.frame_listeners.append(record_load)
     assert run_exact_session(trial).counted == EVERYONE
     assert {cheater, victim} <= loaded_members
-    assert trial.get_outcome().manifest.used_masks[victim, ROSTER.neighbors[victim].index(cheater)] == 0
+    assert (
+        trial.get_instance().agreement.manifest.used_masks[victim, ROSTER.neighbors[victim].index(cheater)]
+        == 0
+    )

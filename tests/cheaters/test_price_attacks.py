@@ -43,7 +43,7 @@ def test_forged_prices_are_rejected_and_the_next_coordinator_proposes_the_optimu
     run_exact_session(trial)
     assert list_prices(trial) == pytest.approx([compute_optimal_price(trial)] * 2, abs=0.01)
     assert list_observed(trial, "the proposed prices are not optimal") == [PRICE_COORDINATOR]
-    assert trial.get_outcome().outcome.prices.view > 0
+    assert trial.get_instance().price_decision.view > 0
 
 
 def test_prices_are_withheld_if_every_solver_fails(monkeypatch):

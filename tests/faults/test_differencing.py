@@ -51,7 +51,9 @@ def test_period_stays_locked_after_a_lost_disk(simulation, is_disk_empty, is_fin
     session.close()
     if not is_finished:
         engine = simulation.nodes[MEMBER].engine
-        simulation.run_until(lambda: engine.get_status(session.id).phase == "mixing", step_seconds=0.001)
+        simulation.run_until(
+            lambda: engine.owner.get_status(session.id).phase == "mixing", step_seconds=0.001
+        )
         for member in (7, 8, 9):
             simulation.pause(member)
     else:
@@ -97,7 +99,7 @@ def test_submission_without_lanes_is_not_taken_for_a_lost_one(simulation):
     simulation.wait_until_final(session.id, MEMBERS)
     result = simulation.get_result(MEMBER, session.id)
     assert (result.excluded, result.lanes[0].count) == ({}, len(MEMBERS) - 1)
-    assert simulation.nodes[MEMBER].engine.get_status(session.id).observations == []
+    assert simulation.nodes[MEMBER].engine.owner.get_status(session.id).observations == []
 
 
 def test_correction_under_another_roster_version_moves_the_lock_to_the_new_data(simulation):

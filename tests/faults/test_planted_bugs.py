@@ -43,8 +43,8 @@ def test_double_vote_is_detected(monkeypatch, has_bug):
 
     def vote_for_every_proposal(self, sender, proposal):
         digest = compute_value_digest(proposal.value)
-        session_id, view = self.context.session_id, proposal.view
-        statement = compute_vote_statement(session_id, self.role, view, Phase.PREPARE, digest)
+        consensus_id, view = self.context.consensus_id, proposal.view
+        statement = compute_vote_statement(consensus_id, self.role, view, Phase.PREPARE, digest)
         send_vote(self.context, self.clock.get_leader(view), self.role, statement)
         handle_proposal(self, sender, proposal)
 
@@ -83,7 +83,9 @@ def test_second_dealing_after_a_rollback_is_detected(monkeypatch, has_bug):
     node = simulation.nodes[5]
     old_disk = dict(node.disk)
     session.close()
-    simulation.run_until(lambda: node.engine.get_status(session.id).phase == "agreement", step_seconds=0.001)
+    simulation.run_until(
+        lambda: node.engine.owner.get_status(session.id).phase == "agreement", step_seconds=0.001
+    )
     simulation.pause(get_first_leader(simulation.roster, "manifest"))
     simulation.crash(node.index)
     node.disk = old_disk
@@ -127,7 +129,7 @@ def test_result_that_changes_with_a_restart_is_detected():
 
 
 def test_missing_catch_up_is_detected(monkeypatch):
-    monkeypatch.setattr(CatchUp, "handle_finished", lambda *_, **__: None)
+    monkeypatch.setattr(CatchUp, "add_source", lambda *_, **__: None)
     monkeypatch.setattr("peermean.testing.fault_run.PROGRESS_TIMEOUT_SECONDS", 10.0)
     assert any("progress" in list_failed_checks(seed) for seed in range(10))
 

@@ -11,7 +11,7 @@ MEMBERS = range(12)
 
 
 def get_status(simulation, member, session):
-    return simulation.nodes[member].engine.get_status(session.id)
+    return simulation.nodes[member].engine.owner.get_status(session.id)
 
 
 def replace_disk(simulation, member, disk):
@@ -111,7 +111,7 @@ def test_member_with_a_lost_disk_accepts_no_correction_of_a_counted_input():
     engine, correction = simulation.nodes[5].engine, session.market.get_submission(6)
     while get_status(simulation, 5, session).status == "open":
         with pytest.raises((UnavailableError, ConflictError)):
-            engine.submit_input(session.id, correction, allow_repeat=False)
+            engine.owner.submit_input(session.id, correction, allow_repeat=False)
         simulation.run_for(0.001)
 
 
@@ -168,7 +168,7 @@ def test_member_that_cannot_check_its_disk_is_counted_in_later_sessions(wiped_co
     for neighbor in neighbors[4 : 4 + crashed_count]:
         simulation.crash(neighbor)
     simulation.restart(member)
-    simulation.run_until(lambda: simulation.nodes[member].engine.is_ready, timeout_seconds=150)
+    simulation.run_until(lambda: simulation.nodes[member].engine.owner.is_ready, timeout_seconds=150)
     session = FreightSession(simulation, dense=True)
     session.close()
     assert member in session.list_counted(session.wait_for_result(simulation.list_live_members()))

@@ -3,7 +3,7 @@ import weakref
 
 import pytest
 
-from peermean.node.memory import MAX_SESSIONS_PER_COLLECTION, SessionReclaimer
+from peermean.node.memory import InstanceReclaimer
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
@@ -20,25 +20,26 @@ def disable_automatic_collections():
     gc.enable()
 
 
-@pytest.mark.parametrize(("ended_count", "running_count"), [(1, 0), (MAX_SESSIONS_PER_COLLECTION, 40)])
-def test_cycles_are_freed_when_idle_or_after_many_sessions(ended_count, running_count):
-    reclaimer, first = SessionReclaimer(), weakref.ref(Cycle())
-    reclaimer.reclaim_sessions(ended_count - 1, running_count)
+@pytest.mark.parametrize("running_count", [0, 40])
+def test_cycles_are_freed_only_after_an_instance_has_ended(running_count):
+    reclaimer, first = InstanceReclaimer(), weakref.ref(Cycle())
+    reclaimer.reclaim_instances(0, running_count)
     assert first() is not None
-    reclaimer.reclaim_sessions(ended_count, running_count)
+    reclaimer.reclaim_instances(1, running_count)
     assert first() is None
     second = weakref.ref(Cycle())
-    reclaimer.reclaim_sessions(ended_count, running_count)
+    reclaimer.reclaim_instances(1, running_count)
     assert second() is not None
 
 
-def test_ended_session_is_freed_without_a_collection():
+def test_ended_instance_is_garbage():
     simulation = Simulation(9, seed=1)
     session = FreightSession(simulation)
     session.close()
-    context = weakref.ref(simulation.nodes[0].engine._pool.sessions[bytes.fromhex(session.id)].context)
+    (context,) = (weakref.ref(item.context) for item in simulation.nodes[0].engine.pool.instances.values())
     session.wait_for_result(range(9))
-    simulation.run_until(lambda: simulation.nodes[0].engine.running_session_count == 0)
+    simulation.run_until(lambda: simulation.nodes[0].engine.running_instance_count == 0)
+    gc.collect()
     assert context() is None
 
 
@@ -46,8 +47,8 @@ def test_finished_session_holds_no_mixing_states_or_constraints():
     simulation = Simulation(9, seed=1)
     freight = FreightSession(simulation)
     freight.close()
-    session = simulation.nodes[0].engine._pool.sessions[bytes.fromhex(freight.id)]
-    simulation.run_until(lambda: session.phase == "finished")
-    assert session.mixing.result is not None
-    assert not session.mixing.streams
-    assert "constraint_system" not in vars(session.context.layout.circuit)
+    (instance,) = simulation.nodes[0].engine.pool.instances.values()
+    simulation.run_until(lambda: instance.phase == "finished")
+    assert instance.mixing.result is not None
+    assert not instance.mixing.streams
+    assert "constraint_system" not in vars(instance.context.layout.circuit)

@@ -9,7 +9,7 @@ from peermean.node.scheduler import Scheduler
 
 
 class JobList:
-    running_session_count = 0
+    running_instance_count = 0
 
     def __init__(self, *jobs):
         self.jobs = list(jobs)
@@ -62,7 +62,7 @@ def test_only_a_contended_node_with_several_sessions_sleeps(
     monkeypatch.setattr(scheduler_module.time, "sleep", sleeps.append)
     events = []
     source = JobList(*[lambda: events.append("job")] * 3)
-    source.running_session_count = session_count
+    source.running_instance_count = session_count
     scheduler = run_sources([source], lambda: events.append("flush"), contention)
     assert (events.count("job"), events[-1]) == (3, "flush")
     assert (len(sleeps), sum(sleeps)) == (sleep_count, scheduler.slept_seconds)

@@ -4,7 +4,7 @@ import pytest
 
 from peermean.protocol.dealing.structures import EntryRequest
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.lane_opening.messages import LaneShare
 from peermean.protocol.phases.opening.messages import ShareRequest, VertexShares
 from peermean.protocol.phases.opening.phase import Opening
@@ -28,12 +28,12 @@ class RequestingOpening(Opening):
                 context.send(peer, ShareRequest(vertex))
 
 
-class RequestingSession(Session):
+class RequestingInstance(Instance):
     opening_class = RequestingOpening
 
 
 class RequestingEngine(Engine):
-    session_class = RequestingSession
+    instance_class = RequestingInstance
 
 
 @pytest.fixture(scope="session")

@@ -19,8 +19,8 @@ from peermean.protocol.dealing.scheme import PublicDealing, Scheme
 from peermean.protocol.instance.state_machine import decode_message
 from peermean.protocol.phases.contribution.encryption import SEED_ROLE, SHARES_ROLE, decrypt_payload
 from peermean.protocol.phases.contribution.messages import Dealing, MaskOffer
-from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.statistics.layout import build_layout
+from peermean.testing.instance_recorder import InstanceRecorder
 
 
 def decode_session_message(data):
@@ -69,12 +69,20 @@ class Recording:
         self.layout = build_layout(
             session.spec, self.roster.member_count, self.roster.policy.contributor_threshold
         )
-        self.scheme = Scheme(self.roster, bytes.fromhex(session.id), self.layout)
+        self._recorder = InstanceRecorder(self.simulation)
+
+    @cached_property
+    def instance(self):
+        (instance,) = self._recorder.list_instances(self.session.id)
+        return instance
+
+    @cached_property
+    def scheme(self):
+        return Scheme(self.roster, self.instance.context.session_id, self.layout)
 
     @cached_property
     def manifest(self):
-        outcome = self.simulation.nodes[0].engine.get_outcome(self.session.id)
-        return verify_outcome(self.roster, outcome).manifest
+        return self.instance.agreement.manifest
 
     @cached_property
     def messages(self):

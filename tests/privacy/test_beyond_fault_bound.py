@@ -16,7 +16,7 @@ from peermean.protocol.dealing.builder import DealingBuilder
 from peermean.protocol.dealing.items import SHARE_THRESHOLD, get_basis_points
 from peermean.protocol.dealing.scheme import PublicDealing
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.holder import Holder
 from peermean.protocol.phases.contribution.phase import Contribution
@@ -61,8 +61,8 @@ class UncheckingHolder(Holder):
 
 def create_engine_class(**contribution_classes):
     contribution_class = type("CheatingContribution", (Contribution,), contribution_classes)
-    session_class = type("CheatingSession", (Session,), {"contribution_class": contribution_class})
-    return type("CheatingEngine", (Engine,), {"session_class": session_class})
+    instance_class = type("CheatingInstance", (Instance,), {"contribution_class": contribution_class})
+    return type("CheatingEngine", (Engine,), {"instance_class": instance_class})
 
 
 @pytest.mark.parametrize(("holder_count", "expected"), [(2, (False, 0)), (3, (True, SHIFT_CENTS))])

@@ -54,7 +54,7 @@ def test_restart_with_a_slow_disk_sends_no_second_offer_and_blames_nobody(seed):
         if isinstance(message, MaskOffer)
     }
     assert len(issuer_commitments) == 1
-    assert [node.engine.get_status(session.id).observations for node in simulation.nodes] == [[]] * len(
+    assert [node.engine.owner.get_status(session.id).observations for node in simulation.nodes] == [[]] * len(
         MEMBERS
     )
 

@@ -8,9 +8,10 @@ from peermean.protocol.consensus.decision import Decision, compute_value_digest,
 from peermean.protocol.consensus.messages import Phase
 from peermean.protocol.core.frames import Direct, encode
 from peermean.protocol.core.quorum import QuorumCertificate, encode_bitmap, get_leader
+from peermean.protocol.instance.composition import InstanceKey
 from peermean.protocol.manifest.model import ManifestColumns, Refusal, RefusalCause
-from peermean.protocol.sessions.announcement import Announcement
 from peermean.testing.cheaters import trials
+from peermean.testing.instance_recorder import InstanceRecorder
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation, create_members
 
@@ -20,7 +21,8 @@ COORDINATOR = trials.get_first_leader(ROSTER, "manifest")
 RECEIVER = COORDINATOR
 NEIGHBOR = max(ROSTER.neighbors[RECEIVER])
 NON_NEIGHBOR = max(set(range(MEMBER_COUNT)) - {RECEIVER, *ROSTER.neighbors[RECEIVER]})
-ROTATION_SEED = Announcement(0, 0, b"", b"").compute_rotation_seed(ROSTER)
+ROTATION_SEED = InstanceKey(0, 0, 0).compute_rotation_seed(ROSTER)
+CONSENSUS_ID = InstanceKey(0, 0, 0).compute_consensus_id(ROSTER)
 STEP_SECONDS = 0.0005
 
 
@@ -37,8 +39,8 @@ def sign_quorum(digest, signers=range(MEMBER_COUNT)):
     return QuorumCertificate(encode_bitmap(np.isin(range(MEMBER_COUNT), signers)), signature)
 
 
-def sign_decision(session_id, role, value, view=0, phase=Phase.COMMIT, signers=range(MEMBER_COUNT)):
-    statement = compute_vote_statement(session_id, role, view, phase, compute_value_digest(value))
+def sign_decision(consensus_id, role, value, view=0, phase=Phase.COMMIT, signers=range(MEMBER_COUNT)):
+    statement = compute_vote_statement(consensus_id, role, view, phase, compute_value_digest(value))
     return Decision(value, view, sign_quorum(statement, signers))
 
 
@@ -50,9 +52,21 @@ class Injector:
         self.session = FreightSession(self.simulation, lane_count=4, dense=True, **spec_fields)
         self.session_id = bytes.fromhex(self.session.id)
         self.node = self.simulation.nodes[receiver]
+        self._recorder = InstanceRecorder(self.simulation, receiver)
+
+    @property
+    def instance(self):
+        return (
+            self.node.engine.pool.instances.get(CONSENSUS_ID)
+            or self._recorder.list_instances(self.session.id)[0]
+        )
+
+    @property
+    def instance_id(self):
+        return self.instance.context.session_id
 
     def get_status(self):
-        return self.node.engine.get_status(self.session.id)
+        return self.node.engine.owner.get_status(self.session.id)
 
     def run_to_phase(self, phase):
         self.session.close()
@@ -69,7 +83,7 @@ class Injector:
     def inject_message(self, sender, message):
         """Deliver `message`, and return the text of the receiver's new observations."""
         observation_count = len(self.get_status().observations)
-        self.inject_frame(sender, Direct(self.session_id, msgspec.Raw(encode(message))))
+        self.inject_frame(sender, Direct(self.instance_id, msgspec.Raw(encode(message))))
         return "; ".join(item.description for item in self.get_status().observations[observation_count:])
 
     def assert_exact_result(self):

@@ -3,10 +3,8 @@
 import msgspec
 import pytest
 
-from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.phases.agreement.phase import verify_decision
 from peermean.protocol.phases.agreement.validation import FIRST_REFUSAL_VIEW
-from tests.protocol.agreement_harness import SESSION_ID, Network, create_entry, get_dealing_digest
+from tests.protocol.agreement_harness import Network, create_entry, get_dealing_digest
 
 
 def pick_followers(network, count):
@@ -28,21 +26,6 @@ def test_every_member_is_counted_in_the_first_view(member_count):
     assert network.get_decision().view == 0
     assert network.message_counts["Poll"] == network.message_counts["EvidenceRequest"] == 0
     assert network.violations == network.observations == []
-
-
-def test_decision_verifies_offline_and_binds_session_value_and_view():
-    network = Network().start()
-    manifest, decision = network.run_to_decision(), network.get_decision()
-    assert (
-        verify_decision(network.roster, SESSION_ID, network.rotation_seed, decision).digest == manifest.digest
-    )
-    for session_id, candidate in [
-        (bytes(32), decision),
-        (SESSION_ID, msgspec.structs.replace(decision, view=1)),
-        (SESSION_ID, msgspec.structs.replace(decision, value=decision.value + b"\0")),
-    ]:
-        with pytest.raises(ProtocolViolationError, match="commit certificate"):
-            verify_decision(network.roster, session_id, network.rotation_seed, candidate)
 
 
 def test_down_leaders_are_skipped_before_anyone_has_reported():

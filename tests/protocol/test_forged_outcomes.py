@@ -1,28 +1,32 @@
-"""Offline verification rejects an outcome with one forged part, even if a quorum has signed that part."""
+"""Offline verification rejects an outcome with one forged part, and members reject a malformed manifest."""
+
+import random
 
 import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from peermean.protocol.consensus.messages import Phase
+from peermean.cli.results import VerificationError, verify_result
+from peermean.membership.roster import save_roster
 from peermean.protocol.core.certificates import Receipt
 from peermean.protocol.core.frames import Finished, OutcomeReply, encode
-from peermean.protocol.core.quorum import find_uncovered_vertices
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.manifest.encoding import decode_manifest
 from peermean.protocol.manifest.model import Accusation
-from peermean.protocol.phases.audit.checks import compute_vote_digest
-from peermean.protocol.sessions.outcome import decode_outcome, verify_outcome
+from peermean.protocol.phases.certification.messages import compute_result_statement
+from peermean.protocol.sessions.announcement import sign_announcement
+from peermean.protocol.sessions.outcome import decode_outcome, render_result, verify_outcome
+from peermean.testing.cheaters.corrupt_frames import corrupt_value
 from peermean.testing.cheaters.false_prices import PRICE_FACTOR
 from peermean.testing.cheaters.trials import PRICE_FIELDS
 from tests.protocol.injection_harness import (
+    IDENTITIES,
     MEMBER_COUNT,
     NEIGHBOR,
     ROSTER,
     Injector,
     encode_refusal,
-    sign_decision,
     sign_quorum,
 )
 
@@ -31,20 +35,34 @@ FORGED_COMPLAINTS = tuple(Receipt(signer, bytes(64)) for signer in ROSTER.neighb
 
 
 @pytest.fixture(scope="module")
-def outcome():
+def injector():
     injector = Injector(receiver=0, **PRICE_FIELDS)
     injector.simulation.crash(ABSENT)
     injector.assert_exact_result()
-    return decode_outcome(injector.node.engine.get_outcome(injector.session.id))
+    return injector
 
 
-def get_session_id(outcome):
-    return outcome.announcement.compute_session_id(ROSTER)
+@pytest.fixture
+def outcome(injector):
+    return decode_outcome(injector.node.engine.owner.get_outcome(injector.session.id))
+
+
+def change_pass(outcome, **changes):
+    return replace(outcome.progress, passes=(replace(outcome.progress.passes[0], **changes),))
 
 
 def raise_prices(outcome):
-    prices = PRICE_FACTOR * np.frombuffer(outcome.prices.value, "<f8")
-    return replace(outcome.prices, value=prices.tobytes())
+    return change_pass(
+        outcome, prices=(PRICE_FACTOR * np.frombuffer(outcome.progress.passes[0].prices, "<f8")).tobytes()
+    )
+
+
+def sign_progress(outcome, progress, signers=range(MEMBER_COUNT)):
+    digests = (bytes(32), progress.compute_digest())
+    quorum = sign_quorum(compute_result_statement(ROSTER, outcome.certificate.consensus_id, digests), signers)
+    return replace(
+        outcome, progress=progress, certificate=replace(outcome.certificate, digests=digests, quorum=quorum)
+    )
 
 
 def assert_rejected(outcome, violation, **changes):
@@ -52,18 +70,14 @@ def assert_rejected(outcome, violation, **changes):
         verify_outcome(ROSTER, encode(replace(outcome, **changes)))
 
 
-def assert_manifest_rejected(outcome, violation, **changes):
-    columns = replace(decode_manifest(ROSTER, outcome.decision.value).columns, **changes)
-    decision = sign_decision(get_session_id(outcome), "manifest", msgspec.msgpack.encode(columns))
-    assert_rejected(outcome, violation, decision=decision)
+def assert_manifest_rejected(value, violation):
+    with pytest.raises(ProtocolViolationError, match=violation):
+        decode_manifest(ROSTER, value)
 
 
-def test_other_valid_certificates_are_accepted(outcome):
-    session_id = get_session_id(outcome)
-    decision = sign_decision(session_id, "manifest", outcome.decision.value, view=3)
-    prices = sign_decision(session_id, "prices", outcome.prices.value, view=2)
-    verified = verify_outcome(ROSTER, encode(replace(outcome, decision=decision, prices=prices)))
-    assert verified.session_id == session_id
+def test_other_valid_certificate_is_accepted(injector, outcome):
+    signed = sign_progress(outcome, outcome.progress, range(ROSTER.quorum))
+    assert verify_outcome(ROSTER, encode(signed)).session_id == injector.session_id
 
 
 def test_unknown_format_version_is_rejected(outcome):
@@ -74,98 +88,96 @@ def test_other_roster_id_is_rejected(outcome):
     assert_rejected(outcome, "another roster", roster_id=bytes(32))
 
 
-def test_altered_prices_are_rejected(outcome):
-    assert_rejected(outcome, "certificate of the prices", prices=raise_prices(outcome))
+def test_altered_prices_bands_or_members_are_rejected(outcome):
+    for progress in (
+        raise_prices(outcome),
+        change_pass(outcome, prices=b""),
+        change_pass(outcome, exclusions=()),
+        replace(outcome.progress, history=b"other bands"),
+    ):
+        assert_rejected(outcome, "does not match its certificate", progress=progress)
 
 
-def test_removed_prices_are_rejected(outcome):
-    assert_rejected(outcome, "prices do not match", prices=None)
+def test_altered_prices_need_a_quorum(outcome):
+    assert_rejected(
+        sign_progress(outcome, raise_prices(outcome), range(ROSTER.quorum - 1)), "no valid quorum"
+    )
 
 
-@pytest.mark.parametrize(
-    "changes",
-    [
-        {"session_id": bytes(32)},
-        {"role": "manifest"},
-        {"phase": Phase.PREPARE},
-        {"signers": range(ROSTER.quorum - 1)},
-    ],
-    ids=lambda changes: next(iter(changes)),
-)
-def test_prices_need_a_commit_quorum_of_their_own_instance(outcome, changes):
-    arguments = {
-        "session_id": get_session_id(outcome),
-        "role": "prices",
-        "value": raise_prices(outcome).value,
-    }
-    assert_rejected(outcome, "certificate of the prices", prices=sign_decision(**arguments | changes))
+def test_earlier_pass_is_no_outcome(outcome):
+    assert_rejected(sign_progress(outcome, replace(outcome.progress, is_final=False)), "not the final one")
+
+
+def test_result_does_not_transfer_to_another_announcement(outcome):
+    other = sign_announcement(ROSTER, IDENTITIES[0], 1, outcome.announcement.encoded_spec)
+    assert_rejected(outcome, "not the final one", announcement=other)
+
+
+def test_tampered_outcome_is_rejected_or_has_the_same_result(outcome):
+    generator, original = random.Random(1), encode(outcome)
+    expected, fields = render_result(ROSTER, original), msgspec.msgpack.decode(original)
+    rejected_count = 0
+    for attempt in range(600):
+        if attempt % 2:
+            tampered = bytearray(original)
+            tampered[generator.randrange(len(original))] ^= 1 << generator.randrange(8)
+        else:
+            name = generator.choice(("progress", "certificate", *fields))
+            tampered = encode(fields | {name: corrupt_value(fields[name], generator, MEMBER_COUNT)})
+        try:
+            verify_outcome(ROSTER, bytes(tampered))
+        except ProtocolViolationError:
+            rejected_count += 1
+        else:
+            assert render_result(ROSTER, bytes(tampered)) == expected
+    assert rejected_count > 500
+
+
+def test_verify_command_rejects_a_changed_sum(outcome, tmp_path):
+    outcome_file, roster_file = tmp_path / "result.outcome", tmp_path / "roster.json"
+    save_roster(ROSTER, roster_file)
+    outcome_file.write_bytes(encode(outcome))
+    verify_result(outcome_file, roster_file)
+    progress = change_pass(outcome, total=b"\1\0\0\0" + outcome.progress.passes[0].total[4:])
+    outcome_file.write_bytes(encode(replace(outcome, progress=progress)))
+    with pytest.raises(VerificationError, match="does not match its certificate"):
+        verify_result(outcome_file, roster_file)
 
 
 def test_member_that_catches_up_does_not_store_altered_prices(outcome):
     injector = Injector(receiver=0, **PRICE_FIELDS)
-    for prices, status in ((raise_prices(outcome), "open"), (outcome.prices, "done")):
+    for progress, status in ((raise_prices(outcome), "open"), (outcome.progress, "done")):
         injector.inject_frame(NEIGHBOR, Finished(injector.session_id))
         injector.inject_frame(
-            NEIGHBOR, OutcomeReply(injector.session_id, encode(replace(outcome, prices=prices)))
+            NEIGHBOR, OutcomeReply(injector.session_id, encode(replace(outcome, progress=progress)))
         )
         injector.simulation.run_for(0.01)
         assert injector.get_status().status == status
 
 
-@pytest.mark.parametrize("removed_part", ["certified_sum", "lane_evidence"])
-def test_refusal_cannot_carry_a_sum(outcome, removed_part):
-    decision = sign_decision(get_session_id(outcome), "manifest", encode_refusal())
-    assert_rejected(
-        outcome, "refused session has a sum", decision=decision, prices=None, **{removed_part: None}
-    )
-
-
-def test_repeated_lane_stage_is_rejected(outcome):
-    stages = outcome.lane_evidence.stages
-    assert_rejected(
-        outcome, "is malformed", lane_evidence=replace(outcome.lane_evidence, stages=stages + stages[-1:])
-    )
-
-
-def test_uncovered_vertex_needs_valid_evidence(outcome):
-    certificate = outcome.certified_sum.certificate
-    absentees = ROSTER.neighbors[0][: MEMBER_COUNT - ROSTER.quorum]
-    signers = sorted(set(range(MEMBER_COUNT)) - set(absentees))
-    quorum = sign_quorum(compute_vote_digest(certificate.candidate_digest, certificate.table_digest), signers)
-    dealer_mask = decode_manifest(ROSTER, outcome.decision.value).dealer_mask
-    evidence = (b"",) * len(find_uncovered_vertices(ROSTER, quorum, dealer_mask))
-    certified_sum = replace(
-        outcome.certified_sum, certificate=replace(certificate, quorum=quorum, evidence=evidence)
-    )
-    assert_rejected(outcome, "does not match its audit row", certified_sum=certified_sum)
-
-
 @pytest.mark.parametrize(
     ("accusations", "violation"),
     [
-        ((Accusation(ABSENT, FORGED_COMPLAINTS),), "invalid signature"),
         ((Accusation(ABSENT, FORGED_COMPLAINTS),) * 2, "accusations is unsorted"),
         ((Accusation(MEMBER_COUNT, ()),), "an accused is not a member"),
         ((Accusation(ABSENT, (Receipt(ABSENT, b""),)),), "not from a neighbor"),
     ],
 )
-def test_invalid_accusation_is_rejected(outcome, accusations, violation):
-    assert_manifest_rejected(outcome, violation, accusations=accusations)
+def test_invalid_accusation_is_rejected(injector, accusations, violation):
+    columns = injector.instance.agreement.manifest.columns
+    assert_manifest_rejected(encode(replace(columns, accusations=accusations)), violation)
 
 
-def test_refusal_with_impossible_counts_is_rejected(outcome):
-    value = encode_refusal(input_count=MEMBER_COUNT + 1)
-    assert_rejected(outcome, "impossible", decision=sign_decision(get_session_id(outcome), "manifest", value))
+def test_refusal_with_impossible_counts_is_rejected():
+    assert_manifest_rejected(encode_refusal(input_count=MEMBER_COUNT + 1), "impossible")
 
 
-def test_second_encoding_of_a_manifest_is_rejected(outcome):
-    value = encode([*msgspec.msgpack.decode(outcome.decision.value), "ignored field"])
-    assert_rejected(
-        outcome, "not canonical", decision=sign_decision(get_session_id(outcome), "manifest", value)
-    )
+def test_second_encoding_of_a_manifest_is_rejected(injector):
+    value = encode([*msgspec.msgpack.decode(injector.instance.decision.value), "ignored field"])
+    assert_manifest_rejected(value, "not canonical")
 
 
-def test_schedule_with_a_negative_band_is_rejected(outcome):
-    schedule = decode_manifest(ROSTER, outcome.decision.value).schedule
-    bands = (*schedule.bands[:-1], -1)
-    assert_manifest_rejected(outcome, "a schedule band", schedule=replace(schedule, bands=bands))
+def test_schedule_with_a_negative_band_is_rejected(injector):
+    columns = injector.instance.agreement.manifest.columns
+    schedule = replace(columns.schedule, bands=(*columns.schedule.bands[:-1], -1))
+    assert_manifest_rejected(encode(replace(columns, schedule=schedule)), "a schedule band")

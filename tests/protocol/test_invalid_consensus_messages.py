@@ -19,6 +19,7 @@ from peermean.protocol.core.quorum import Vote
 from peermean.protocol.phases.agreement.evidence import MAX_REQUESTS_PER_PEER
 from peermean.protocol.phases.agreement.messages import Evidence, EvidenceRequest, Report
 from tests.protocol.injection_harness import (
+    CONSENSUS_ID,
     IDENTITIES,
     NEIGHBOR,
     NON_NEIGHBOR,
@@ -51,7 +52,7 @@ def injector():
 
 def certify_refusal(injector, view=0, phase=Phase.PREPARE_AGAIN):
     value = encode_refusal()
-    quorum = sign_decision(injector.session_id, ROLE, value, view, phase).certificate
+    quorum = sign_decision(CONSENSUS_ID, ROLE, value, view, phase).certificate
     return Certificate(ROLE, view, phase, compute_value_digest(value), quorum)
 
 
@@ -95,7 +96,7 @@ def test_evidence_requests_have_a_quota(injector):
 def test_complaint_of_another_member_does_not_count_for_the_sender(injector):
     accused = PEERS[0]
     signer = next(member for member in ROSTER.neighbors[accused] if member != NEIGHBOR)
-    signature = IDENTITIES[signer].sign(compute_complaint_statement(injector.session_id, accused))
+    signature = IDENTITIES[signer].sign(compute_complaint_statement(injector.instance_id, accused))
     report = create_report(complaints=((accused, Receipt(signer, signature)),))
     assert "invalid signature" in injector.inject_message(NEIGHBOR, report)
 
@@ -112,7 +113,7 @@ def test_complaint_of_another_member_does_not_count_for_the_sender(injector):
     ids=["valid", "another dealing", "too few signers", "repeated signer", "non-neighbor"],
 )
 def test_dealing_certificate_needs_distinct_neighbors(injector, signers, signed_digest, is_valid):
-    statement = compute_dealing_statement(injector.session_id, NEIGHBOR, signed_digest)
+    statement = compute_dealing_statement(injector.instance_id, NEIGHBOR, signed_digest)
     receipts = tuple(Receipt(signer, IDENTITIES[signer].sign(statement)) for signer in signers)
     evidence = Evidence(dealings=(DealingCertificate(NEIGHBOR, DIGEST, receipts),))
     assert ("is invalid" in injector.inject_message(NEIGHBOR, evidence)) != is_valid
@@ -143,7 +144,7 @@ def test_proposal_needs_an_earlier_certificate_of_its_value(injector, certified_
     view, value = 1, encode_refusal()
     justification = replace(certify_refusal(injector, certified_view), **changes)
     statement = compute_proposal_statement(
-        injector.session_id, ROLE, view, compute_value_digest(value), justification
+        CONSENSUS_ID, ROLE, view, compute_value_digest(value), justification
     )
     signature = IDENTITIES[get_leader_of_view(ROLE, view)].sign(statement)
     assert violation in injector.inject_message(

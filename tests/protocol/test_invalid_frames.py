@@ -8,7 +8,7 @@ from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.delivery.early_messages import MAX_BYTES_PER_SENDER, EarlyMessageBuffer
 from peermean.protocol.liveness.rollback_detector import MAX_RECORD_BYTES, Progress
 from peermean.protocol.phases.mixing.messages import MixingState
-from peermean.protocol.sessions.announcement import compute_close_statement, sign_announcement
+from peermean.protocol.sessions.announcement import sign_announcement, sign_close
 from peermean.protocol.sessions.catch_up import MAX_REQUESTS_PER_ROUND
 from peermean.protocol.sessions.registry import MAX_FORKED_SESSIONS, MAX_UNFINISHED_SESSIONS
 from peermean.statistics.spec import encode_spec
@@ -23,17 +23,19 @@ from tests.protocol.injection_harness import (
 )
 
 UNKNOWN_ID = bytes(32)
-INVENTORY = frames.Inventory(announcement_counts={0: 1}, unfinished_ids=(), forked_ids=())
+INVENTORY = frames.Inventory(
+    announcement_counts={0: 1}, open_ids=(), closed_ids=(), consensus_ids=(), forked_ids=()
+)
 
 
 @pytest.mark.parametrize(
     ("valid_frame", "changes"),
     [
-        (frames.Poll(UNKNOWN_ID), {"session_id": UNKNOWN_ID + b"\0"}),
+        (frames.HistoryRequest(UNKNOWN_ID, b""), {"session_id": UNKNOWN_ID + b"\0"}),
         (frames.RouteUpdate(()), {"unusable_members": tuple(range(ROSTER.member_count))}),
         (frames.WitnessStore(0, b""), {"record": bytes(MAX_RECORD_BYTES + 1)}),
         (INVENTORY, {"announcement_counts": {NEIGHBOR: 1}}),
-        (INVENTORY, {"unfinished_ids": (UNKNOWN_ID,) * (MAX_UNFINISHED_SESSIONS + 1)}),
+        (INVENTORY, {"open_ids": (UNKNOWN_ID,) * (MAX_UNFINISHED_SESSIONS + 1)}),
         (INVENTORY, {"forked_ids": (UNKNOWN_ID,) * (MAX_FORKED_SESSIONS + 1)}),
     ],
 )
@@ -45,8 +47,8 @@ def test_frame_past_a_limit_is_rejected(valid_frame, changes):
 
 def test_gossip_offer_needs_a_digest_of_the_right_size():
     injector = Injector().run_to_phase("contribution")
-    assert not injector.inject_frame(NEIGHBOR, frames.GossipOffer(injector.session_id, 0, bytes(32)))
-    assert injector.inject_frame(NEIGHBOR, frames.GossipOffer(injector.session_id, 0, bytes(33)))
+    assert not injector.inject_frame(NEIGHBOR, frames.GossipOffer(injector.instance_id, 0, bytes(32)))
+    assert injector.inject_frame(NEIGHBOR, frames.GossipOffer(injector.instance_id, 0, bytes(33)))
     injector.assert_exact_result()
 
 
@@ -75,8 +77,9 @@ def test_catch_up_requests_have_a_quota():
 @pytest.mark.parametrize(("signer", "is_closed"), [(0, True), (NEIGHBOR, False)])
 def test_only_the_organizer_closes_a_session(signer, is_closed):
     injector = Injector()
-    signature = IDENTITIES[signer].sign(compute_close_statement(injector.session_id))
-    injector.inject_frame(NEIGHBOR, frames.Close(injector.session_id, signature))
+    injector.inject_frame(
+        NEIGHBOR, sign_close(IDENTITIES[signer], frames.Close(injector.session_id, 0, b"", False))
+    )
     assert (injector.get_status().status != "open") == is_closed
 
 
@@ -93,7 +96,9 @@ def test_only_a_valid_announcement_of_an_organizer_is_stored(forgery):
     elif forgery == "organizer":
         announcement = sign_announcement(ROSTER, IDENTITIES[NEIGHBOR], 0, encoded_spec)
     is_rejected = injector.inject_frame(NEIGHBOR, frames.AnnouncementReply((frames.encode(announcement),)))
-    assert (is_rejected, len(injector.node.engine.list_sessions())) == ((True, 1) if forgery else (False, 2))
+    assert (is_rejected, len(injector.node.engine.owner.list_sessions())) == (
+        (True, 1) if forgery else (False, 2)
+    )
 
 
 def test_progress_record_of_a_non_neighbor_is_not_stored():
@@ -122,7 +127,7 @@ def test_forged_progress_record_does_not_make_a_restarted_member_abstain(record)
     simulation.restart(RECEIVER)
     simulation.run_until(lambda: nonces, step_seconds=STEP_SECONDS)
     assert injector.inject_frame(NEIGHBOR, frames.WitnessAnswer(nonces[0], record))
-    simulation.run_until(lambda: injector.node.engine.is_ready)
+    simulation.run_until(lambda: injector.node.engine.owner.is_ready)
     simulation.heal()
-    assert injector.node.engine.is_storage_intact
+    assert injector.node.engine.owner.is_storage_intact
     injector.assert_exact_result()

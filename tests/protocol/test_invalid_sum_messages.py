@@ -65,7 +65,7 @@ def test_malformed_message_is_rejected(message, violation):
 
 def test_auditor_cannot_claim_a_second_view():
     injector, view = Injector().run_to_phase("mixing"), MEMBER_COUNT
-    statement = compute_auditor_statement(injector.session_id, "direct sum", view)
+    statement = compute_auditor_statement(injector.instance_id, "direct sum", view)
     request = DirectSumRequest(view, IDENTITIES[get_leader_of_view("audit", view)].sign(statement))
     assert "out of range" in injector.inject_message(NEIGHBOR, request)
     injector.assert_exact_result()

@@ -6,15 +6,17 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.errors import LimitExceededError
-from peermean.protocol.core.frames import Close, Poll, Resend, encode
-from peermean.protocol.engine import instance_pool as session_pool
-from peermean.protocol.instance.context import SessionContext
+from peermean.protocol.core.frames import Poll, Resend, encode
+from peermean.protocol.engine import instance_pool
+from peermean.protocol.instance.composition import InstanceKey
+from peermean.protocol.instance.context import InstanceContext
 from peermean.protocol.instance.state_machine import MAX_RESENDS_PER_PEER
 from peermean.protocol.sessions import registry
 from peermean.testing.scenario import FreightSession
-from peermean.testing.simulator import Simulation
+from peermean.testing.simulator import Simulation, create_members
 
 MEMBERS = range(9)
+CONSENSUS_ID = InstanceKey(0, 0, 0).compute_consensus_id(create_members(len(MEMBERS), 8, 0)[1])
 
 
 @pytest.fixture
@@ -36,38 +38,40 @@ def test_announcement_past_the_limit_is_refused_until_a_session_ends(simulation,
 
 
 def test_sessions_past_the_running_limit_are_queued(simulation, monkeypatch):
-    monkeypatch.setattr(session_pool, "MAX_RUNNING_SESSIONS", 2)
+    monkeypatch.setattr(instance_pool, "MAX_RUNNING_INSTANCES", 2)
+    monkeypatch.setattr("peermean.protocol.sessions.batches.MAX_BATCH_SESSIONS", 1)
     sessions = [FreightSession(simulation, number) for number in range(4)]
     for session in sessions:
         session.close()
-    phases = [status.phase for status in simulation.nodes[0].engine.list_sessions()]
+    phases = [status.phase for status in simulation.nodes[0].engine.owner.list_sessions()]
     assert phases == ["contribution", "contribution", "queued", "queued"]
     assert all(len(session.wait_for_result(MEMBERS).counted) == len(MEMBERS) for session in sessions)
 
 
 def test_flood_queues_no_more_than_the_peer_quota(simulation, monkeypatch):
     quota_bytes = 100_000
-    monkeypatch.setattr(session_pool, "MAX_QUEUED_BYTES_PER_PEER", quota_bytes)
+    monkeypatch.setattr(instance_pool, "MAX_QUEUED_BYTES_PER_PEER", quota_bytes)
     session = FreightSession(simulation)
     session.close()
     engine = simulation.nodes[0].engine
     for _ in range(5000):
-        engine.receive_frames(1, [encode(Poll(bytes.fromhex(session.id)))])
+        engine.receive_frames(1, [encode(Poll(CONSENSUS_ID))])
     polls = []
     with monkeypatch.context() as patch:
-        patch.setattr(SessionContext, "handle_poll", polls.append)
+        patch.setattr(InstanceContext, "handle_poll", polls.append)
         while engine.run_job():
             pass
-    assert 0 < len(polls) <= quota_bytes / session_pool.QUEUED_FRAME_OVERHEAD_BYTES
+    assert 0 < len(polls) <= quota_bytes / instance_pool.QUEUED_FRAME_OVERHEAD_BYTES
     assert len(session.wait_for_result(MEMBERS).counted) == len(MEMBERS)
 
 
 def test_resend_requests_past_the_quota_are_ignored(simulation):
     session = FreightSession(simulation)
     session.close()
+    simulation.run_for(simulation.max_delay_seconds)  # Until the first messages, which a request repeats.
     node, sent_frames, answered_count = simulation.nodes[0], [], 0
     simulation.frame_listeners.append(lambda source, destination, frame: sent_frames.append(frame))
-    request = encode(Resend(bytes.fromhex(session.id)))
+    request = encode(Resend(CONSENSUS_ID))
     for _ in range(3 * MAX_RESENDS_PER_PEER):
         sent_frames.clear()
         node.execute(node.host, lambda: node.engine.receive_frames(1, [request]))
@@ -79,11 +83,11 @@ def test_exception_in_a_handler_drops_no_other_frame(simulation, monkeypatch):
     session = FreightSession(simulation)
     session.close()
     engine, handle_poll = simulation.nodes[0].engine, Mock(side_effect=[RuntimeError, None])
-    monkeypatch.setattr(session_pool.SessionPool, "handle_unexpected_frame", Mock(side_effect=RuntimeError))
-    monkeypatch.setattr(SessionContext, "handle_poll", handle_poll)
-    poll = encode(Poll(bytes.fromhex(session.id)))
+    monkeypatch.setattr(instance_pool.InstancePool, "_record_dropped_frame", Mock(side_effect=RuntimeError))
+    monkeypatch.setattr(InstanceContext, "handle_poll", handle_poll)
+    poll = encode(Poll(CONSENSUS_ID))
     with pytest.raises(RuntimeError):
-        engine.receive_frames(1, [encode(Close(bytes(32), b"")), poll, poll])
+        engine.receive_frames(1, [encode(Poll(bytes(32))), poll, poll])
     with pytest.raises(RuntimeError):
         engine.run_job()
     assert engine.run_job()

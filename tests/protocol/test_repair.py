@@ -29,7 +29,7 @@ def restart_with_damage(simulation, prefix):
 
 
 def get_status(session):
-    return session.simulation.nodes[MEMBER].engine.get_status(session.id)
+    return session.simulation.nodes[MEMBER].engine.owner.get_status(session.id)
 
 
 def finish_session(session):
@@ -42,17 +42,17 @@ def test_damaged_outcome_is_fetched_again_and_another_sessions_outcome_is_reject
     result = finish_session(session)
     finish_session(other_session)
     node, transmit = simulation.nodes[MEMBER], simulation.transmit
-    substitutes = 2 * [node.engine.get_outcome(other_session.id)]
+    substitutes = 2 * [node.engine.owner.get_outcome(other_session.id)]
 
     def substitute_outcome(source, destination, data):
         if isinstance(frame := decode_frame(data), OutcomeReply) and substitutes:
-            data = encode(OutcomeReply(frame.session_id, substitutes.pop()))
+            data = encode(OutcomeReply(frame.result_id, substitutes.pop()))
         transmit(source, destination, data)
 
     simulation.transmit = substitute_outcome
     restart_with_damage(simulation, f"outcome/{session.id}")
     with pytest.raises(UnavailableError, match="being fetched"):
-        node.engine.get_outcome(session.id)
+        node.engine.owner.get_outcome(session.id)
     simulation.run_until(lambda: node.disk[f"outcome/{session.id}"] != DAMAGED_VALUE)
     assert not substitutes
     assert simulation.get_result(MEMBER, session.id) == result

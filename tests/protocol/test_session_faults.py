@@ -19,7 +19,10 @@ def test_session_ends_exactly_without_paused_and_crashed_members(phase):
 
     def inject_due_faults():
         for member in list(faults):
-            if simulation.nodes[member].engine.get_status(session.id).phase in PHASES[PHASES.index(phase) :]:
+            if (
+                simulation.nodes[member].engine.owner.get_status(session.id).phase
+                in PHASES[PHASES.index(phase) :]
+            ):
                 faults.pop(member)(member)
         return not faults
 

@@ -48,12 +48,14 @@ def test_old_disk_with_unwitnessed_starts_causes_no_second_dealing(start_count):
     restore_disk(simulation, backup)
     simulation.run_for(1)
     session.close()
-    simulation.run_until(lambda: node.engine.get_status(session.id).phase == "agreement", step_seconds=0.001)
+    simulation.run_until(
+        lambda: node.engine.owner.get_status(session.id).phase == "agreement", step_seconds=0.001
+    )
     simulation.pause(get_first_leader(simulation.roster, "manifest"))
     restore_disk(simulation, abandoned_disk)
     simulation.wait_until_final(session.id, simulation.list_live_members())
     assert history.find_violations() == []
-    assert not node.engine.is_storage_intact
+    assert not node.engine.owner.is_storage_intact
 
 
 def test_current_disk_passes_the_check_after_unwitnessed_starts():
@@ -65,7 +67,7 @@ def test_current_disk_passes_the_check_after_unwitnessed_starts():
         interrupt_start(simulation)
     simulation.restart(MEMBER)
     simulation.run_for(1)
-    assert simulation.nodes[MEMBER].engine.is_storage_intact
+    assert simulation.nodes[MEMBER].engine.owner.is_storage_intact
 
 
 def remove_restart_checks(monkeypatch):
@@ -114,7 +116,7 @@ def test_crash_right_after_a_prepare_vote_causes_no_second_vote(monkeypatch, dis
     }
     node.disk = disks[disk_name]
     simulation.restart(node.index)
-    simulation.run_until(lambda: node.engine.running_session_count, step_seconds=0.001)
+    simulation.run_until(lambda: node.engine.running_instance_count, step_seconds=0.001)
     transmit(leader, node.index, second_proposal)
     simulation.run_for(0.5)
     assert len(vote_digests) == 1 + has_bug

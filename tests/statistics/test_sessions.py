@@ -66,7 +66,7 @@ def test_every_node_publishes_the_statistics_of_the_counted_inputs(name, fault_s
 
     result = simulation.get_result(0, session_id)
     assert all(simulation.get_result(member, session_id) == result for member in range(MEMBER_COUNT))
-    verify_outcome(simulation.roster, simulation.nodes[RESTARTED].engine.get_outcome(session_id))
+    verify_outcome(simulation.roster, simulation.nodes[RESTARTED].engine.owner.get_outcome(session_id))
     counted = {simulation.roster.get_index(name) for name in result.counted}
     assert set(range(MEMBER_COUNT)) - counted <= {PAUSED, RESTARTED}, result.excluded
     expected = aggregate_submissions(spec, [submissions[member] for member in counted], MEMBER_COUNT)

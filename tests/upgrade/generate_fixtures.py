@@ -146,7 +146,7 @@ def write_simulated_outcome(directory, strategy, seed):
     simulation.run_for(random.Random(seed).uniform(0, 0.1))
     simulation.crash(random.Random(seed).randrange(6, 24))
     simulation.wait_until_final(session.id, [0])
-    outcome = simulation.nodes[0].engine.get_outcome(session.id)
+    outcome = simulation.nodes[0].engine.owner.get_outcome(session.id)
     verify_outcome(simulation.roster, outcome)
     (directory / f"{strategy}-{seed}.outcome").write_bytes(outcome)
     (directory / f"{strategy}-{seed}.json").write_bytes(render_result(simulation.roster, outcome))

@@ -167,7 +167,7 @@ def _verify_outcome(outcome: bytes, roster_path: Path) -> tuple["Roster", str | 
     failures = []
     for roster in reversed(rosters):
         try:
-            return roster, verify_outcome(roster, outcome).manifest.refusal
+            return roster, verify_outcome(roster, outcome).refusal
         except ProtocolViolationError as error:
             failures.append(f"under roster version {roster.version}: {error}")
     raise VerificationError(f"the outcome is invalid {'; '.join(failures)}")

@@ -99,9 +99,9 @@ class EngineGroup:
     def release_drained_versions(self) -> None:
         """Disconnect the members that only superseded versions without running sessions need."""
         for version in self.versions:
-            if version is self.current or version.is_drained or not version.engine.is_ready:
+            if version is self.current or version.is_drained or not version.engine.owner.is_ready:
                 continue
-            if all(status.is_final for status in version.engine.list_sessions()):
+            if all(status.is_final for status in version.engine.owner.list_sessions()):
                 version.is_drained = True
                 self._create_host(version.roster).write(DRAINED_KEY, b"")
                 self._update_members()
@@ -133,12 +133,12 @@ class EngineGroup:
         if not self.versions:
             return False
         engine = self.versions[-1].engine
-        if self.versions[-1].is_drained and not engine.is_ready:
+        if self.versions[-1].is_drained and not engine.owner.is_ready:
             # After a restart during a suspension or a key rotation, no version admits the witnesses.
             self._update_members(extra_members=next_roster.members)
         for _ in range(round(STORAGE_CHECK_TIMEOUT_SECONDS / _POLL_INTERVAL_SECONDS)):
-            if engine.is_ready:
-                return engine.is_storage_intact
+            if engine.owner.is_ready:
+                return engine.owner.is_storage_intact
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
         return False
 
@@ -150,7 +150,7 @@ class EngineGroup:
                 host.write(key, value)
         engine = self._engine_class(roster, identity, host)
         for listener in self.status_listeners:
-            engine.add_status_listener(listener)
+            engine.owner.add_status_listener(listener)
         version = RosterEngine(roster, engine, is_drained=host.read(DRAINED_KEY) is not None)
         self._supersede_versions(roster)
         self.versions.append(version)
@@ -166,7 +166,7 @@ class EngineGroup:
     def _supersede_versions(self, roster: Roster) -> None:
         self.latest_roster = roster
         for version in self.versions:
-            version.engine.accepts_announcements = False
+            version.engine.owner.accepts_announcements = False
 
     def _update_members(self, extra_members: Sequence[Member] = ()) -> None:
         active = [version for version in self.versions if not version.is_drained]

@@ -1,7 +1,7 @@
 """The settings of the allocator and the garbage collector (journal/speed-memory.md, speed-runtime.md).
 
-An ended session breaks its own reference cycles, and hardly anything else is cyclic. Collections traverse the
-running sessions in vain, so they are rare, and preferably run while the node is idle.
+An ended instance is cyclic garbage, and hardly anything else is. Collections traverse the running instances
+in vain, so they run only after one has ended.
 """
 
 import ctypes
@@ -9,8 +9,6 @@ import gc
 import platform
 
 YOUNG_GENERATION_THRESHOLD = 200_000
-MAX_SESSIONS_PER_COLLECTION = 256
-"""Bounds the cyclic garbage of a node that is never idle."""
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _MALLOC_OPTIONS = {_M_TRIM_THRESHOLD: 8 << 20, _M_MMAP_THRESHOLD: 4 << 20, _M_ARENA_MAX: 1}
@@ -30,16 +28,15 @@ def configure_garbage_collector() -> None:
     gc.set_threshold(YOUNG_GENERATION_THRESHOLD)
 
 
-class SessionReclaimer:
-    """Frees the reference cycles that ended sessions may have left, and unmaps the pages of an idle node."""
+class InstanceReclaimer:
+    """Frees the reference cycles that ended instances have left, and unmaps the pages of an idle node."""
 
     def __init__(self) -> None:
         self._reclaimed_count = 0
 
-    def reclaim_sessions(self, ended_count: int, running_count: int) -> None:
+    def reclaim_instances(self, ended_count: int, running_count: int) -> None:
         """Run a full collection if one is due. `ended_count` counts from the start of the node."""
-        pending_count = ended_count - self._reclaimed_count
-        if pending_count >= (MAX_SESSIONS_PER_COLLECTION if running_count else 1):
+        if ended_count > self._reclaimed_count:
             self._reclaimed_count = ended_count
             gc.collect()
             if _glibc is not None and not running_count:

@@ -12,7 +12,7 @@ from peermean.membership.identity import Identity
 from peermean.network.tls import VERSION_MISMATCH_MESSAGE
 from peermean.node.automation import Automation
 from peermean.node.engines import EngineGroup
-from peermean.node.memory import SessionReclaimer
+from peermean.node.memory import InstanceReclaimer
 from peermean.node.roster_watcher import RosterWatcher
 from peermean.node.sessions import SessionService
 from peermean.node.store_warnings import list_store_warnings
@@ -47,7 +47,7 @@ class Node:
         self._database = database
         self._roster_watcher = roster_watcher
         self._automation = Automation(config, self.sessions)
-        self._reclaimer = SessionReclaimer()
+        self._reclaimer = InstanceReclaimer()
 
     async def start(self) -> None:
         """Accept peer connections."""
@@ -59,7 +59,7 @@ class Node:
             self._roster_watcher.refresh()
             await self.engines.install_rosters(self._roster_watcher.rosters)
             self.engines.release_drained_versions()
-            self._reclaim_sessions()
+            self._reclaim_instances()
             if self.get_health().status == "ready":
                 await self._automation.run_due_actions()
             await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
@@ -75,14 +75,17 @@ class Node:
             return Health("storage-failure")
         if current is None:
             return Health("not-a-member" if self.engines.latest_roster else "starting")
-        return Health("ready" if current.engine.is_ready else "starting")
+        return Health("ready" if current.engine.owner.is_ready else "starting")
 
     def get_neighbor_health(self) -> dict[str, str]:
         current = self.engines.current
         if current is None:
             return {}
         members = current.roster.members
-        return {members[index].name: health for index, health in current.engine.get_neighbor_health().items()}
+        return {
+            members[index].name: health
+            for index, health in current.engine.owner.get_neighbor_health().items()
+        }
 
     def get_engine_counters(self) -> Counter[str]:
         return sum((version.engine.counters for version in self.engines.versions), Counter())
@@ -107,9 +110,9 @@ class Node:
             neighbors=self.get_neighbor_health(),
         )
 
-    def _reclaim_sessions(self) -> None:
+    def _reclaim_instances(self) -> None:
         engines = [version.engine for version in self.engines.versions]
-        self._reclaimer.reclaim_sessions(
-            sum(engine.counters["ended_sessions"] for engine in engines),
-            sum(engine.running_session_count for engine in engines),
+        self._reclaimer.reclaim_instances(
+            sum(engine.counters["ended_instances"] for engine in engines),
+            sum(engine.running_instance_count for engine in engines),
         )

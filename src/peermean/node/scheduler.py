@@ -27,7 +27,7 @@ class JobSource(Protocol):
     """The part of an engine that the scheduler drives."""
 
     @property
-    def running_session_count(self) -> int: ...
+    def running_instance_count(self) -> int: ...
 
     def run_job(self) -> bool:
         """Run one job. Return False if there was none."""
@@ -66,7 +66,7 @@ class Scheduler:
         self._is_stopped = True
 
     def _run_slice(self) -> None:
-        session_count = sum(source.running_session_count for source in self.sources)
+        session_count = sum(source.running_instance_count for source in self.sources)
         cycle_seconds = min(CYCLE_SECONDS_PER_SESSION * (session_count - 1), MAX_CYCLE_SECONDS)
         cycle_seconds *= min(self.contention / FULL_CYCLE_CONTENTION, 1)
         started_at, cpu_started_at = time.monotonic(), time.thread_time()

@@ -47,7 +47,7 @@ class SessionService:
         self._check_close_time(spec, self._engines.current)
         future: asyncio.Future[str] = asyncio.Future()
         self._engines.scheduler.wake()
-        self._engines.current.engine.announce_session(spec, future.set_result)
+        self._engines.current.engine.owner.announce_session(spec, future.set_result)
         return await self._wait_for_acknowledgement(future)
 
     async def submit_file(
@@ -64,7 +64,7 @@ class SessionService:
         parsed = await self.uploads.parse_upload(data, spec, options)
         self._check_storage()
         engine = self._find_version(session_id).engine
-        engine.submit_input(session_id, parsed.submission, allow_repeat, is_dry_run=True)
+        engine.owner.submit_input(session_id, parsed.submission, allow_repeat, is_dry_run=True)
         return build_preview(spec, parsed)
 
     async def submit_input(
@@ -78,9 +78,9 @@ class SessionService:
         engine, key = self._find_version(session_id).engine, bytes.fromhex(session_id)
         if request_number < self._applied_request_numbers.get(key, 0):
             raise ConflictError(f"a later request has already submitted an input to session {session_id}")
-        engine.submit_input(session_id, parsed.submission, allow_repeat)
+        engine.owner.submit_input(session_id, parsed.submission, allow_repeat)
         if parsed.options_to_save is not None:
-            self.uploads.save_options(engine.get_status(session_id).topic, parsed.options_to_save)
+            self.uploads.save_options(engine.owner.get_status(session_id).topic, parsed.options_to_save)
         self._applied_request_numbers[key] = request_number
         await self._wait_until_durable()
         lane_count = int(parsed.submission.present.sum())
@@ -89,28 +89,28 @@ class SessionService:
     async def close_session(self, session_id: str) -> None:
         """End the submission window."""
         self._check_storage()
-        self._find_version(session_id).engine.close_session(session_id)
+        self._find_version(session_id).engine.owner.close_session(session_id)
         await self._wait_until_durable()
 
     def get_spec(self, session_id: str) -> SessionSpec:
-        return self._find_version(session_id).engine.get_spec(session_id)
+        return self._find_version(session_id).engine.owner.get_spec(session_id)
 
     def get_submission(self, session_id: str) -> Submission:
-        submission = self._find_version(session_id).engine.get_submission(session_id)
+        submission = self._find_version(session_id).engine.owner.get_submission(session_id)
         if submission is None:
             raise NotFoundError(f"this node holds no input for session {session_id}")
         return submission
 
     def get_session(self, session_id: str) -> SessionInfo:
         version = self._find_version(session_id)
-        return _describe_session(version, version.engine.get_status(session_id))
+        return _describe_session(version, version.engine.owner.get_status(session_id))
 
     def list_sessions(self) -> list[SessionInfo]:
         self._check_loaded()
         return [
             _describe_session(version, status)
             for version in self._engines.versions
-            for status in version.engine.list_sessions()
+            for status in version.engine.owner.list_sessions()
         ]
 
     async def wait_for_session(self, session_id: str, timeout_seconds: float) -> SessionInfo:
@@ -123,7 +123,7 @@ class SessionService:
 
     def get_outcome(self, session_id: str) -> bytes:
         """Return the certified outcome, which anyone with the roster can verify."""
-        return self._find_version(session_id).engine.get_outcome(session_id)
+        return self._find_version(session_id).engine.owner.get_outcome(session_id)
 
     async def render_result(self, session_id: str) -> bytes:
         """Return the result as JSON."""
@@ -133,7 +133,7 @@ class SessionService:
     def _find_version(self, session_id: str) -> RosterEngine:
         for version in reversed(self._engines.versions):
             with contextlib.suppress(NotFoundError):
-                version.engine.get_status(session_id)
+                version.engine.owner.get_status(session_id)
                 return version
         self._check_loaded()
         raise NotFoundError(f"this node does not know session {session_id}")
@@ -151,7 +151,7 @@ class SessionService:
             (session.topic, session.period) == (spec.topic, spec.period)
             and session.status != "refused"
             and self.get_spec(session.id) == spec
-            for session in version.engine.list_sessions()
+            for session in version.engine.owner.list_sessions()
         ):
             close_time = datetime.fromtimestamp(spec.closes_at, UTC)
             raise InvalidInputError(f"closes_at {close_time:%Y-%m-%d %H:%M:%S} UTC is in the past")

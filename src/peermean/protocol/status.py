@@ -15,6 +15,7 @@ PHASES = (
     "audit",
     "lanes",
     "prices",
+    "certification",
     "finished",
 )
 """The values of `SessionStatus.phase`, in order. A session may skip some."""

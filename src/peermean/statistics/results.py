@@ -77,3 +77,9 @@ class SessionResult(msgspec.Struct, frozen=True):
     counted: list[str]
     excluded: dict[str, str]
     lanes: list[LaneResult]
+    protections: Protections | UnsetType = UNSET
+    """This and the later fields are absent from the result of a version 1 outcome."""
+    history_session: str | UnsetType | None = UNSET
+    """The earlier session from which the bands derive."""
+    counted_in_earlier_passes: list[list[str]] | UnsetType = UNSET
+    """Those passes only located the bands. Every figure comes from the members in `counted`."""

@@ -4,7 +4,7 @@ import msgspec
 
 from peermean.protocol.consensus.decision import compute_value_digest, compute_vote_statement
 from peermean.protocol.consensus.messages import Phase, Proposal
-from peermean.protocol.core.frames import Direct, Gossip, Relayed, decode_frame, encode
+from peermean.protocol.core.frames import CONSENSUS_ID_SIZE, Direct, Gossip, Relayed, decode_frame, encode
 from peermean.protocol.core.quorum import Vote
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.phases.contribution.messages import Dealing
@@ -30,22 +30,23 @@ class FrameRecorder:
             message = _decoder.decode(frame.body)
         except (ProtocolViolationError, ValueError):
             return
+        consensus_id = frame.session_id[:CONSENSUS_ID_SIZE]
         if isinstance(message, Proposal):
-            self._register_proposal(frame.session_id, message)
+            self._register_proposal(consensus_id, message)
         elif not isinstance(frame, Relayed) or frame.source == source:
-            self._record_message(source, frame.session_id.hex(), message)
+            self._record_message(source, consensus_id.hex(), message)
 
-    def _register_proposal(self, session_id: bytes, proposal: Proposal) -> None:
+    def _register_proposal(self, consensus_id: bytes, proposal: Proposal) -> None:
         value_digest = compute_value_digest(proposal.value)
         for phase in Phase:
-            digest = compute_vote_statement(session_id, proposal.role, proposal.view, phase, value_digest)
+            digest = compute_vote_statement(consensus_id, proposal.role, proposal.view, phase, value_digest)
             kind = "commit" if phase is Phase.COMMIT else "prepare"
             slot = f"{kind} vote on the {proposal.role} in view {proposal.view}"
             self._votes_by_digest[digest] = (slot, value_digest)
 
-    def _record_message(self, sender: int, session_id: str, message: Vote | Dealing) -> None:
+    def _record_message(self, sender: int, consensus_id: str, message: Vote | Dealing) -> None:
         if isinstance(message, Dealing):
-            self._history.record_statement(sender, session_id, "dealing", encode(message.header))
+            self._history.record_statement(sender, consensus_id, "dealing", encode(message.header))
         elif message.digest in self._votes_by_digest:
             self.vote_count += 1
-            self._history.record_statement(sender, session_id, *self._votes_by_digest[message.digest])
+            self._history.record_statement(sender, consensus_id, *self._votes_by_digest[message.digest])

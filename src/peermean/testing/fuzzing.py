@@ -86,7 +86,7 @@ class FrameFuzzer:
             self.simulation.call_later(0, lambda: self._inject_in_uncovered_phase(source))
 
     def _get_phase(self, member: int) -> str:
-        return self.simulation.nodes[member].engine.get_status(self._session_id.hex()).phase
+        return self.simulation.nodes[member].engine.owner.get_status(self._session_id.hex()).phase
 
     def _inject_in_uncovered_phase(self, receiver: int) -> None:
         """Cover the phase of `receiver`, even if it is too short for a random injection to hit it."""

@@ -51,7 +51,7 @@ class FreightSession:
         simulation.wait_until_final(self.id, members, timeout_seconds)
         first_member, *other_members = members
         result = simulation.get_result(first_member, self.id)
-        verify_outcome(simulation.roster, simulation.nodes[first_member].engine.get_outcome(self.id))
+        verify_outcome(simulation.roster, simulation.nodes[first_member].engine.owner.get_outcome(self.id))
         for member in other_members:
             assert simulation.get_result(member, self.id) == result, f"member {member} has another result"
         expected = self.market.compute_expected(self.list_counted(result), max_input_members)

@@ -41,7 +41,7 @@ class SimulatedClient:
                 if acknowledge():
                     on_announced(session_id)
 
-            node.engine.announce_session(spec, handle_response)
+            node.engine.owner.announce_session(spec, handle_response)
 
         self._add_request(ORGANIZER, send_request)
 
@@ -50,7 +50,7 @@ class SimulatedClient:
         node = self._simulation.nodes[member]
 
         def send_request(acknowledge: Callable[[], bool]) -> None:
-            node.engine.get_status(session_id)
+            node.engine.owner.get_status(session_id)
             attempt = self._history.record_submission(member, session_id, submissions[0])
 
             def handle_commit() -> None:
@@ -59,7 +59,7 @@ class SimulatedClient:
                     self.submit_inputs(member, session_id, submissions[1:])
 
             try:
-                node.engine.submit_input(session_id, submissions[0], allow_repeat=False)
+                node.engine.owner.submit_input(session_id, submissions[0], allow_repeat=False)
             except PeermeanError:
                 attempt.response = "rejected"
                 raise
@@ -115,13 +115,13 @@ class SimulatedClient:
         simulation, node = self._simulation, self._simulation.nodes[ORGANIZER]
         is_live = node.host is not None and not node.is_paused
         if is_live and simulation.get_status(ORGANIZER, session_id) == "open":
-            node.execute(node.host, partial(node.engine.close_session, session_id))
+            node.execute(node.host, partial(node.engine.owner.close_session, session_id))
 
     def _read_sessions(self, member: int) -> None:
         node, roster = self._simulation.nodes[member], self._simulation.roster
-        statuses = {status.id: status for status in node.engine.list_sessions()}
+        statuses = {status.id: status for status in node.engine.owner.list_sessions()}
         for session_id in statuses.keys() - self._history.sessions.keys():
-            self._history.record_session(session_id, node.engine.get_spec(session_id))
+            self._history.record_session(session_id, node.engine.owner.get_spec(session_id))
         for session_id in self._history.sessions:
             status = statuses.get(session_id)
             if status is None:
@@ -130,7 +130,7 @@ class SimulatedClient:
             self._history.record_status(member, session_id, status.status, status.reason, status.has_input)
             if status.status == "done" and self._result_hosts.get((member, session_id)) is not node.host:
                 self._result_hosts[member, session_id] = node.host
-                outcome = node.engine.get_outcome(session_id)
+                outcome = node.engine.owner.get_outcome(session_id)
                 if outcome not in self._results:
                     verify_outcome(roster, outcome)
                     self._results[outcome] = render_result(roster, outcome)

@@ -241,14 +241,14 @@ class Simulation:
         """Announce `spec`, and return its ID once the organizer has stored it."""
         node = self.nodes[organizer]
         session_ids: list[str] = []
-        self.run_until(lambda: node.engine.is_ready)
-        node.execute(node.host, lambda: node.engine.announce_session(spec, session_ids.append))
+        self.run_until(lambda: node.engine.owner.is_ready)
+        node.execute(node.host, lambda: node.engine.owner.announce_session(spec, session_ids.append))
         self.run_until(lambda: session_ids, step_seconds=0.002)
         return session_ids[0]
 
     def get_status(self, member: int, session_id: str) -> str | None:
         """Return the session's status on `member`, or None if it does not know the session."""
-        statuses = self.nodes[member].engine.list_sessions()
+        statuses = self.nodes[member].engine.owner.list_sessions()
         return next((status.status for status in statuses if status.id == session_id), None)
 
     def submit(
@@ -256,12 +256,12 @@ class Simulation:
     ) -> None:
         """Wait until `member` is ready and knows the session, then submit. It is durable a commit later."""
         node = self.nodes[member]
-        self.run_until(lambda: node.engine.is_ready and self.get_status(member, session_id))
-        node.execute(node.host, lambda: node.engine.submit_input(session_id, submission, allow_repeat))
+        self.run_until(lambda: node.engine.owner.is_ready and self.get_status(member, session_id))
+        node.execute(node.host, lambda: node.engine.owner.submit_input(session_id, submission, allow_repeat))
 
     def close(self, session_id: str, organizer: int = 0) -> None:
         node = self.nodes[organizer]
-        node.execute(node.host, lambda: node.engine.close_session(session_id))
+        node.execute(node.host, lambda: node.engine.owner.close_session(session_id))
 
     def wait_until_final(
         self, session_id: str, members: Collection[int], timeout_seconds: float = 120.0
@@ -277,7 +277,7 @@ class Simulation:
         self.run_until(update_pending, timeout_seconds, step_seconds=0.05)
 
     def get_result(self, member: int, session_id: str) -> SessionResult:
-        return compute_result(self.roster, self.nodes[member].engine.get_outcome(session_id))
+        return compute_result(self.roster, self.nodes[member].engine.owner.get_outcome(session_id))
 
     # Faults
 

@@ -1,12 +1,10 @@
-"""The statements that leaders and voters sign, and the transferable proof of a decision."""
+"""The statements that leaders and voters sign, and a decision."""
 
 import msgspec
 
 from peermean.crypto.hashing import compute_digest
-from peermean.membership.roster import Roster
 from peermean.protocol.consensus.messages import Certificate, Phase
-from peermean.protocol.core.quorum import QuorumCertificate, verify_quorum
-from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.core.quorum import QuorumCertificate
 
 
 class Decision(msgspec.Struct, array_like=True, frozen=True):
@@ -26,20 +24,12 @@ def compute_value_digest(value: bytes) -> bytes:
 
 
 def compute_vote_statement(
-    session_id: bytes, role: str, view: int, phase: Phase, value_digest: bytes
+    consensus_id: bytes, role: str, view: int, phase: Phase, value_digest: bytes
 ) -> bytes:
-    return compute_digest("consensus vote", session_id, role, view, phase, value_digest)
+    return compute_digest("consensus vote", consensus_id, role, view, phase, value_digest)
 
 
 def compute_proposal_statement(
-    session_id: bytes, role: str, view: int, value_digest: bytes, justification: Certificate | None
+    consensus_id: bytes, role: str, view: int, value_digest: bytes, justification: Certificate | None
 ) -> bytes:
-    return compute_digest("consensus proposal", session_id, role, view, value_digest, justification)
-
-
-def verify_commit(roster: Roster, session_id: bytes, role: str, decision: Decision) -> None:
-    """Raise ProtocolViolationError unless a quorum committed `decision.value` in the instance `role`."""
-    value_digest = compute_value_digest(decision.value)
-    statement = compute_vote_statement(session_id, role, decision.view, Phase.COMMIT, value_digest)
-    if not verify_quorum(roster, statement, decision.certificate):
-        raise ProtocolViolationError(f"the commit certificate of the {role} is invalid")
+    return compute_digest("consensus proposal", consensus_id, role, view, value_digest, justification)

@@ -50,7 +50,7 @@ class Proposer(Generic[Value]):
     def sign_proposal(self, view: int, value: bytes, justification: Certificate | None) -> Proposal:
         context, role = self.context, self.subject.role
         digest = compute_value_digest(value)
-        statement = compute_proposal_statement(context.session_id, role, view, digest, justification)
+        statement = compute_proposal_statement(context.consensus_id, role, view, digest, justification)
         return Proposal(role, view, value, justification, context.identity.sign(statement))
 
     def send_proposal(self, proposal: Proposal) -> None:
@@ -107,5 +107,5 @@ class Proposer(Generic[Value]):
             evidence = build_evidence(quorum) if build_evidence else b""
             self.send_certificate(Certificate(role, view, phase, value_digest, quorum, evidence))
 
-        statement = compute_vote_statement(self.context.session_id, role, view, phase, value_digest)
+        statement = compute_vote_statement(self.context.consensus_id, role, view, phase, value_digest)
         self.collector.collect_votes(statement, certify, find_awaited)

@@ -118,7 +118,7 @@ class Consensus(Step, Generic[Value]):
         context, leader = self.context, self.clock.get_leader(view)
         digest = compute_value_digest(proposal.value)
         statement = compute_proposal_statement(
-            context.session_id, self.role, view, digest, proposal.justification
+            context.consensus_id, self.role, view, digest, proposal.justification
         )
         if not verify_signature(context.roster.members[leader].signing_key, statement, proposal.signature):
             raise ProtocolViolationError(f"the proposal of view {view} has an invalid signature")
@@ -226,7 +226,7 @@ class Consensus(Step, Generic[Value]):
         if certificate.evidence and phase is not Phase.PREPARE:
             raise ProtocolViolationError(f"a {phase.name} certificate has evidence")
         statement = compute_vote_statement(
-            self.context.session_id, self.role, view, phase, certificate.value_digest
+            self.context.consensus_id, self.role, view, phase, certificate.value_digest
         )
         if not verify_quorum(self.context.roster, statement, certificate.quorum):
             raise ProtocolViolationError(f"the {phase.name} certificate of view {view} has no valid quorum")

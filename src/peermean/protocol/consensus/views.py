@@ -185,7 +185,7 @@ class ViewClock(Step):
             self._enter_view(self.view + 1)
 
     def _compute_skip_statement(self, view: int) -> bytes:
-        return compute_digest("skip view", self.context.session_id, self.role, view)
+        return compute_digest("skip view", self.context.consensus_id, self.role, view)
 
     def _is_skipped(self, view: int) -> bool:
         signers = self._skip_signers.get(view)

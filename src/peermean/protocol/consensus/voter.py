@@ -119,5 +119,5 @@ class Voter:
         context = self._context
         if self.lock is None or self.lock.certificate.phase is not Phase.COMMIT:
             leader = get_leader(context.roster, context.rotation_seed, self._role, view)
-            statement = compute_vote_statement(context.session_id, self._role, view, phase, value_digest)
+            statement = compute_vote_statement(context.consensus_id, self._role, view, phase, value_digest)
             send_vote(context, leader, self._role, statement)

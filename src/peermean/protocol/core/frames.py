@@ -4,6 +4,9 @@ import msgspec
 
 from peermean.decoding import decode_peer_data
 
+CONSENSUS_ID_SIZE = 24
+"""An instance ID starts with its consensus ID; see `instance.composition`."""
+
 
 class _Frame(msgspec.Struct, array_like=True, frozen=True, gc=False):
     pass
@@ -84,32 +87,60 @@ class Resend(_Frame, tag=8, frozen=True):
 
 
 class Close(_Frame, tag=9, frozen=True):
-    """The organizer's signed end of the submission window."""
+    """The organizer's signed end of the submission window, with the session's batch and history."""
 
     session_id: bytes
-    signature: bytes
+    batch_number: int
+    history_id: bytes
+    is_first_session: bool
+    """Whether the alliance has opened no sum before."""
+    signature: bytes = b""
+
+
+class Seal(_Frame, tag=22, frozen=True):
+    """The organizer's signed statement that a batch is complete."""
+
+    organizer: int
+    batch_number: int
+    session_count: int
+    signature: bytes = b""
 
 
 class Finished(_Frame, tag=10, frozen=True):
-    """The sender stores the outcome of this session and serves it on request."""
+    """The sender serves the outcome of this session ID, or the result of this consensus ID."""
 
-    session_id: bytes
+    result_id: bytes
 
 
 class OutcomeRequest(_Frame, tag=11, frozen=True):
-    session_id: bytes
+    result_id: bytes
 
 
 class OutcomeReply(_Frame, tag=12, frozen=True):
-    session_id: bytes
+    result_id: bytes
     outcome: bytes
 
 
+class HistoryRequest(_Frame, tag=23, frozen=True):
+    """An empty `session_id` asks for the topic's newest history."""
+
+    topic_digest: bytes
+    session_id: bytes
+
+
+class HistoryReply(_Frame, tag=24, frozen=True):
+    request: HistoryRequest
+    record: bytes
+
+
 class Inventory(_Frame, tag=13, frozen=True):
-    """The number of announcements that the sender has per organizer, and its unfinished sessions."""
+    """The number of announcements that the sender has per organizer, and what it is waiting for."""
 
     announcement_counts: dict[int, int]
-    unfinished_ids: tuple[bytes, ...]
+    open_ids: tuple[bytes, ...]
+    closed_ids: tuple[bytes, ...]
+    consensus_ids: tuple[bytes, ...]
+    """The current instance of each unfinished batch."""
     forked_ids: tuple[bytes, ...]
     """The sessions that share their organizer and sequence number with another one."""
 
@@ -152,13 +183,16 @@ class WitnessAnswer(_Frame, tag=19, frozen=True):
 
 
 ProbeFrame = Probe | ProbeReply | LoadReport
-SessionFrame = Direct | Gossip | GossipOffer | GossipRequest | Poll | Resend
+InstanceFrame = Direct | Gossip | GossipOffer | GossipRequest | Poll | Resend
 Frame = (
-    SessionFrame
+    InstanceFrame
     | ProbeFrame
     | Relayed
     | RouteUpdate
     | Close
+    | Seal
+    | HistoryRequest
+    | HistoryReply
     | Finished
     | OutcomeRequest
     | OutcomeReply

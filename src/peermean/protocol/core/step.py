@@ -35,6 +35,8 @@ class Context(Protocol):
     own_index: int
     neighbors: tuple[int, ...]
     session_id: bytes
+    consensus_id: bytes
+    """Names the instance's decisions. Members that disagree on its sessions still share it."""
     layout: "Layout"
     rotation_seed: bytes
     """Public randomness that the organizer cannot choose. It selects coordinators and committees."""

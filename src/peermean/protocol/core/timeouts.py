@@ -1,4 +1,4 @@
-"""Every timeout that counts ticks of the logical clock; see `Context`."""
+"""The timeouts of the protocol. Ticks are those of the logical clock; see `Context`."""
 
 # Contribution
 OFFER_TIMEOUT_TICKS = 6
@@ -66,3 +66,17 @@ DELAY_REPORT_TICKS = 30
 
 # Gossip
 GOSSIP_REQUEST_TICKS = 1
+
+# Batches, in seconds
+BATCH_IDLE_SECONDS = 0.25
+"""An idle organizer seals a batch this long after its last close."""
+BATCH_WINDOW_SECONDS = 2.0
+"""The longest time from a batch's first close to its seal."""
+SEAL_TIMEOUT_SECONDS = 3 * BATCH_WINDOW_SECONDS
+HISTORY_TIMEOUT_SECONDS = SEAL_TIMEOUT_SECONDS
+RETRY_DELAY_SECONDS = 0.5
+"""Before the instance that follows a failed one. It doubles with each further failure."""
+MAX_RETRY_DELAY_SECONDS = 8 * RETRY_DELAY_SECONDS
+
+# Certification
+RESULT_COLLECTOR_TICKS = STALL_TICKS

@@ -2,8 +2,10 @@
 
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.quorum import format_member_names
+from peermean.protocol.engine.batch_runner import BatchRunner
 from peermean.protocol.instance.context import Services
-from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.instance.state_machine import Instance
+from peermean.protocol.sessions.batches import BatchRecord
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.status import SessionStatus, Status
 
@@ -12,19 +14,18 @@ UNEXPLAINED_DELAY_SECONDS = 120.0
 
 
 def describe_session(
-    services: Services, record: SessionRecord, session: Session | None, is_outcome_durable: bool
+    services: Services, record: SessionRecord, runner: BatchRunner, is_outcome_durable: bool
 ) -> SessionStatus:
     status: Status
-    reason = None
+    reason, instance = None, runner.get_instance(record)
     if is_outcome_durable:
         status, reason, phase = "refused" if record.refusal else "done", record.refusal, "finished"
     elif record.finished_at is not None:
         status, phase = "running", "finished"
-    elif session is not None:
-        reason = _describe_delay(services, session)
-        status, phase = "delayed" if reason else "running", session.phase
-    elif record.close_signature is not None:
-        status, phase = "running", "queued"
+    elif not record.is_open:
+        reason = _describe_failure(runner.get_batch(record), instance)
+        reason = reason or (_describe_delay(services, instance) if instance else None)
+        status, phase = "delayed" if reason else "running", instance.phase.value if instance else "queued"
     else:
         status, phase = "open", "submission"
     return SessionStatus(
@@ -36,22 +37,34 @@ def describe_session(
         phase,
         record.has_input,
         record.finished_at if is_outcome_durable else None,
-        list(record.observations),
+        list(dict.fromkeys([*record.observations, *(instance.context.observations if instance else ())])),
     )
 
 
-def _describe_delay(services: Services, session: Session) -> str | None:
-    elapsed_seconds = services.host.get_unix_seconds() - session.phase_started_at_seconds
+def _describe_failure(batch: BatchRecord | None, instance: Instance | None) -> str | None:
+    """Return why the batch's last instance opened nothing, until a later one has a manifest."""
+    if (
+        batch is None
+        or not batch.failure_count
+        or (instance and instance.decision and not instance.failure_reason)
+    ):
+        return None
+    cause = batch.failure_reason or "too many members were absent"
+    return f"attempt {batch.instance_index} opened nothing, and the next starts by itself: {cause}"
+
+
+def _describe_delay(services: Services, instance: Instance) -> str | None:
+    elapsed_seconds = services.host.get_unix_seconds() - instance.phase_started_at_seconds
     if elapsed_seconds < DELAYED_AFTER_SECONDS:
         return None
-    neighbors = session.context.neighbors
+    neighbors = instance.context.neighbors
     absent = [peer for peer in neighbors if services.clock.is_unreachable(peer)]
-    reasons = [session.describe_delay()]
+    reasons = [instance.describe_delay()]
     if len(absent) > FAULT_BOUND:
         names = format_member_names(services.roster, absent)
         reasons.append(f"{len(absent)} of {len(neighbors)} neighbors are unreachable: {names}")
     if not any(reasons) and elapsed_seconds > UNEXPLAINED_DELAY_SECONDS:
         reasons.append(
-            f"the {session.phase} phase is waiting for members that are not neighbors of this node"
+            f"the {instance.phase} phase is waiting for members that are not neighbors of this node"
         )
     return "; ".join(filter(None, reasons)) or None

@@ -74,15 +74,15 @@ class StoreRepair:
             self._host.send_frame(neighbor, encode(OutcomeRequest(session_id)))
 
     def handle_outcome_reply(self, peer: int, frame: OutcomeReply) -> None:
-        if (peer, frame.session_id) not in self._pending_requests:
+        if (peer, frame.result_id) not in self._pending_requests:
             return
-        self._pending_requests.remove((peer, frame.session_id))
-        key = _OUTCOME_PREFIX + frame.session_id.hex()
+        self._pending_requests.remove((peer, frame.result_id))
+        key = _OUTCOME_PREFIX + frame.result_id.hex()
         if self._host.list_lost_keys(key):
             verified = verify_outcome(self._roster, frame.outcome)
-            if verified.session_id != frame.session_id:
+            if verified.session_id != frame.result_id:
                 raise ProtocolViolationError("the outcome belongs to another session")
-            self._host.write(key, encode(verified.outcome))
+            self._host.write(key, verified.encoded)
 
     def check_outcome_available(self, record: SessionRecord) -> None:
         if self._host.list_lost_keys(_OUTCOME_PREFIX + record.session_id.hex()):
@@ -111,6 +111,6 @@ class StoreRepair:
         open_sequences: set[tuple[int, int]] = set()
         started_sequences: set[tuple[int, int]] = set()
         for record in self._registry.unfinished.values():
-            is_open = record.close_signature is None and record.session_id not in lost_ids
+            is_open = record.is_open and record.session_id not in lost_ids
             (open_sequences if is_open else started_sequences).add((record.organizer, record.sequence))
         return open_sequences - started_sequences

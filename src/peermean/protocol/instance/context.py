@@ -1,22 +1,22 @@
-"""The `Context` that a session gives to its steps, on top of the services of its engine."""
+"""The `Context` that an instance gives to its steps, on top of the services of its engine."""
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
-from functools import partial
+from functools import cached_property, partial
 
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
-from peermean.protocol.core.frames import LazyFrame, Poll, encode, encode_direct_prefix
+from peermean.protocol.core.frames import CONSENSUS_ID_SIZE, LazyFrame, Poll, encode, encode_direct_prefix
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.core.step import Callback, Message, PeerMemory
 from peermean.protocol.delivery.gossip import Broadcaster
 from peermean.protocol.delivery.outbox import Outbox
 from peermean.protocol.delivery.relay import MAX_RELAYED_BYTES, Relay
+from peermean.protocol.instance.composition import InstanceKey
 from peermean.protocol.liveness.clock import LogicalClock, PeerState
 from peermean.protocol.liveness.rollback_detector import Witness
-from peermean.protocol.sessions.registry import SessionRecord, get_scratch_prefix
 from peermean.protocol.status import Observation
 from peermean.statistics.layout import Layout
 
@@ -25,7 +25,7 @@ MAX_OBSERVATIONS = 64
 
 @dataclass(frozen=True)
 class Services:
-    """What all sessions of one engine share."""
+    """What all instances of one engine share."""
 
     roster: Roster
     identity: Identity
@@ -37,16 +37,30 @@ class Services:
     memory: PeerMemory
     counters: Counter[str]
 
+    @cached_property
+    def own_index(self) -> int:
+        return self.roster.get_index(self.identity.name)
 
-class SessionContext:
+    @property
+    def neighbors(self) -> tuple[int, ...]:
+        return self.roster.neighbors[self.own_index]
+
+
+def get_scratch_prefix(consensus_id: bytes) -> str:
+    """Return the prefix of the keys, such as shares and votes, that are erased when the instance ends."""
+    return f"scratch/{consensus_id.hex()}/"
+
+
+class InstanceContext:
     """See `Context` for the meaning of the methods."""
 
     def __init__(
         self,
         services: Services,
-        record: SessionRecord,
+        key: InstanceKey,
+        instance_id: bytes,
+        sequences: range,
         layout: Layout,
-        rotation_seed: bytes,
         priority: int,
         dispatch: Callable[[int, Message], None],
     ) -> None:
@@ -54,9 +68,10 @@ class SessionContext:
         self.identity = services.identity
         self.own_index = self.roster.get_index(self.identity.name)
         self.neighbors = self.roster.neighbors[self.own_index]
-        self.session_id = record.session_id
+        self.session_id = instance_id
+        self.consensus_id = instance_id[:CONSENSUS_ID_SIZE]
         self.layout = layout
-        self.rotation_seed = rotation_seed
+        self.rotation_seed = key.compute_rotation_seed(self.roster)
         self.memory = services.memory
         self.priority = priority
         self.outbox = Outbox(services.host, services.clock)
@@ -64,11 +79,13 @@ class SessionContext:
         self.alive_until_ticks = 0.0
         self.watched_peers: set[int] = set()
         """The non-neighbors whose state a step of the current phase has asked for."""
+        self.observations: list[Observation] = []
         self._services = services
-        self._record = record
+        self._organizer = key.organizer
+        self._sequences = sequences
         self._dispatch = dispatch
-        self._direct_prefix = encode_direct_prefix(record.session_id)
-        self._scratch_prefix = get_scratch_prefix(record.session_id)
+        self._direct_prefix = encode_direct_prefix(instance_id)
+        self._scratch_prefix = get_scratch_prefix(self.consensus_id)
         self._stored_keys = set(services.host.list_keys(self._scratch_prefix))
         """Most loads only look for a record from before a restart, and need not reach the store."""
         self._relayed_messages: defaultdict[int, list[Message]] = defaultdict(list)
@@ -77,8 +94,13 @@ class SessionContext:
         self._deferred_callbacks: dict[object, Callback] = {}
         self._has_ended = False
 
+    @property
+    def is_forgotten(self) -> bool:
+        """Whether this member may have acted in the batch, or on one of its sessions, and lost the record."""
+        return self._services.witness.may_have_forgotten(self._organizer, self._sequences.start)
+
     def end(self) -> None:
-        """Cancel every callback and erase what the session stored."""
+        """Cancel every callback and erase what the instance stored."""
         self._has_ended = True
         self._deferred_callbacks.clear()
         self._services.host.delete_prefix(self._scratch_prefix)
@@ -153,10 +175,8 @@ class SessionContext:
         self._services.job_queue.call_when_durable(self._defer_callback(callback))
 
     def call_when_witnessed(self, callback: Callback) -> None:
-        record = self._record
-        self._services.witness.call_when_witnessed(
-            record.organizer, record.sequence, self._defer_callback(callback)
-        )
+        trigger = self._defer_callback(callback)
+        self._services.witness.call_when_witnessed(self._organizer, self._sequences, trigger)
 
     def generate_random_bytes(self, size: int) -> bytes:
         return self._services.host.generate_random_bytes(size)
@@ -166,7 +186,7 @@ class SessionContext:
 
     def record_observation(self, member: int, description: str) -> None:
         observation = Observation(self.roster.members[member].name, description)
-        observations = self._record.observations
+        observations = self.observations
         if observation not in observations and len(observations) < MAX_OBSERVATIONS:
             observations.append(observation)
 

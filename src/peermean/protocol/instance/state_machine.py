@@ -1,37 +1,47 @@
-"""One running session: the order of its steps, and the delivery of messages to them."""
+"""One running instance: the order of its phases, and the delivery of messages to them."""
 
 import operator
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial, reduce
 from typing import Any
 
 import msgspec
 import numpy as np
 
-from peermean.crypto.field import FieldVector
+from peermean.crypto.field import FieldVector, encode_vector
 from peermean.decoding import decode_peer_data
+from peermean.protocol.consensus import messages as consensus_messages
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.frames import (
     Direct,
     Gossip,
     GossipOffer,
     GossipRequest,
+    InstanceFrame,
     Poll,
     Relayed,
-    SessionFrame,
 )
+from peermean.protocol.core.quorum import encode_bitmap
 from peermean.protocol.core.step import Message, Step
-from peermean.protocol.instance.context import Services, SessionContext
-from peermean.protocol.manifest.model import Manifest
+from peermean.protocol.delivery.early_messages import EarlyMessageBuffer
+from peermean.protocol.instance.composition import InstanceKey, SessionPart, compute_instance_id
+from peermean.protocol.instance.context import InstanceContext, Services
+from peermean.protocol.instance.results import InstanceResult, PassResult
+from peermean.protocol.instance.transitions import Event, Phase, get_next_phase
+from peermean.protocol.manifest.model import Manifest, RefusalCause
 from peermean.protocol.phases.agreement import messages as agreement_messages
+from peermean.protocol.phases.agreement.messages import Evidence, Report
 from peermean.protocol.phases.agreement.phase import ManifestAgreement
 from peermean.protocol.phases.audit import messages as audit_messages
 from peermean.protocol.phases.audit.messages import CertifiedSum
 from peermean.protocol.phases.audit.phase import Audit
 from peermean.protocol.phases.blame import messages as blame_messages
 from peermean.protocol.phases.blame.phase import Blame
+from peermean.protocol.phases.certification import messages as certification_messages
+from peermean.protocol.phases.certification.phase import Certification
 from peermean.protocol.phases.contribution import messages as contribution_messages
+from peermean.protocol.phases.contribution.messages import Abstention, MaskOffer
 from peermean.protocol.phases.contribution.phase import Contribution
 from peermean.protocol.phases.lane_opening import messages as lane_opening_messages
 from peermean.protocol.phases.lane_opening.evidence import apply_lane_evidence
@@ -43,10 +53,7 @@ from peermean.protocol.phases.opening import messages as opening_messages
 from peermean.protocol.phases.opening.phase import Opening
 from peermean.protocol.phases.prices import messages as prices_messages
 from peermean.protocol.phases.prices.phase import PriceAgreement
-from peermean.protocol.sessions.announcement import Announcement
-from peermean.protocol.sessions.outcome import Outcome
-from peermean.protocol.sessions.registry import SessionRecord
-from peermean.statistics.layout import Layout
+from peermean.statistics.plan import PassTotals
 from peermean.statistics.submission import Submission
 
 _MESSAGE_MODULES = (
@@ -58,29 +65,36 @@ _MESSAGE_MODULES = (
     blame_messages,
     lane_opening_messages,
     prices_messages,
+    certification_messages,
 )
 MESSAGE_TYPES: tuple[type[Message], ...] = tuple(
     dict.fromkeys(kind for module in _MESSAGE_MODULES for kind in module.MESSAGE_TYPES)
 )
+MAX_RESENDS_PER_PEER = 16
+MAX_EARLY_MESSAGES_PER_PEER = 32
+MAX_ATTEMPTS_WITH_FEW_INPUTS = 5
+"""From this instance of a batch on, a session is refused even if absent members may have more inputs."""
+
+_MESSAGE_FRAMES = (Direct, Relayed)
+_SHARED_TYPES = (*consensus_messages.MESSAGE_TYPES, *certification_messages.MESSAGE_TYPES)
+"""The messages that do not depend on the composition."""
+
 _message_decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
     reduce(operator.or_, MESSAGE_TYPES)
 )
-MAX_RESENDS_PER_PEER = 16
-MAX_EARLY_MESSAGES_PER_PEER = 32
-_MESSAGE_FRAMES = (Direct, Relayed)
 
 
 def decode_message(body: msgspec.Raw | bytes) -> Message:
     return decode_peer_data(body, _message_decoder, "message")
 
 
-class Session:
-    """Contribution, agreement, opening, mixing, audit, then the opening of lanes.
+class Instance:
+    """Runs one pass of each of `parts`, through the phases in `transitions`.
 
     A member that restarts runs the same sequence again on what it stored and what its peers resend.
     """
 
-    context_class = SessionContext
+    context_class = InstanceContext
     contribution_class = Contribution
     agreement_class = ManifestAgreement
     opening_class = Opening
@@ -89,26 +103,34 @@ class Session:
     audit_class = Audit
     lane_opening_class = LaneOpening
     price_agreement_class = PriceAgreement
+    certification_class = Certification
 
     def __init__(
         self,
         services: Services,
-        record: SessionRecord,
-        announcement: Announcement,
-        layout: Layout,
+        key: InstanceKey,
+        parts: Sequence[SessionPart],
+        sequences: range,
         priority: int,
-        on_outcome: Callable[[Outcome, Manifest], None],
+        on_result: Callable[[InstanceResult], None],
     ) -> None:
-        self.record = record
-        self.phase = "contribution"
+        """`sequences` spans the batch number and the sessions' sequence numbers, for the rollback check."""
+        self.key = key
+        self.parts = parts
+        self.phase = Phase.CONTRIBUTION
         self.phase_started_at_seconds = services.host.get_unix_seconds()
+        self.failure_reason: str | None = None
+        """Why this instance advanced no session."""
+        self.decision: Decision | None = None
+        self.price_decision: Decision | None = None
+        self.certified_sum: CertifiedSum | None = None
         self._services = services
-        self._announcement = announcement
-        self._on_outcome = on_outcome
+        self._on_result = on_result
+        (layout,) = (part.layout for part in parts)
         _ = layout.circuit.constraint_system  # Compiled at once, because that frees most of the layout.
-        rotation_seed = announcement.compute_rotation_seed(services.roster)
+        instance_id = compute_instance_id(key.compute_consensus_id(services.roster), parts)
         context = self.context = self.context_class(
-            services, record, layout, rotation_seed, priority, self.dispatch
+            services, key, instance_id, sequences, layout, priority, self.dispatch
         )
         self.contribution = self.contribution_class(context, self._handle_report)
         self.agreement = self.agreement_class(context, self.contribution, self._handle_decision)
@@ -121,47 +143,49 @@ class Session:
         self.lane_opening = self.lane_opening_class(
             context, self.contribution.records, self._handle_lane_evidence
         )
+        self.certification = self.certification_class(context, self._finish_if_certified)
         self._steps: list[Step] = []
         self._handlers: defaultdict[type[Message], list[Callable[[int, Any], None]]] = defaultdict(list)
         self._add_steps(*self.contribution.steps, *self.agreement.steps, self.opening, self.lane_opening)
         self._add_steps(self.mixing, self.blame, *self.audit.steps)
+        self._add_steps(*self.certification.steps)
         self.price_agreement = None
         if layout.needs_price_agreement:
             self.price_agreement = self.price_agreement_class(context, self._handle_prices)
             self._add_steps(*self.price_agreement.consensus.steps)
-        self._early_messages: defaultdict[int, list[Message]] = defaultdict(list)
+        self._early_messages: EarlyMessageBuffer[Message] = EarlyMessageBuffer(MAX_EARLY_MESSAGES_PER_PEER)
         self._resend_counts: Counter[int] = Counter()
         self._is_peer_change_queued = False
+        self._advanced_parts: Sequence[SessionPart] = ()
         self._manifest: Manifest
         self._masked_sum: FieldVector
-        self._outcome: Outcome
+        self._totals: PassTotals
 
     def start(self) -> None:
         self.agreement.start()
 
-    def contribute(self, submission: Submission | None) -> None:
-        if self.phase == "contribution":
-            self.contribution.start(submission)
+    def contribute(self, submissions: Sequence[Submission | None]) -> None:
+        if self.phase is Phase.CONTRIBUTION:
+            self.contribution.start(*submissions)
 
     def resume_without_contributing(self) -> None:
-        if self.phase == "contribution":
+        if self.phase is Phase.CONTRIBUTION:
             self.contribution.resume()
 
-    def end(self) -> None:
-        """Break the reference cycles, which frees the session without a garbage collection."""
-        self.context.end()
-        for part in (*self._steps, self.audit.participant, self.agreement, self.context.broadcaster, self):
-            vars(part).clear()
+    def mark_finished(self) -> None:
+        """Note that the result is stored, whether it came from this instance or from a peer."""
+        self._apply_event(Event.RESULT_STORED)
+        self.contribution.stop()
 
-    def handle_frame(self, peer: int, frame: SessionFrame | Relayed) -> None:
-        if self.phase == "mixing":
+    def handle_frame(self, peer: int, frame: InstanceFrame | Relayed) -> None:
+        if self.phase is Phase.MIXING:
             self._services.clock.deadlines.expect_frames(peer)
         broadcaster = self.context.broadcaster
         if isinstance(frame, _MESSAGE_FRAMES):
-            self.dispatch(peer, decode_message(frame.body))
+            self._dispatch_body(peer, frame)
         elif isinstance(frame, Gossip):
             if broadcaster.accept_gossip(peer, frame):
-                self.dispatch(peer, decode_message(frame.body))
+                self._dispatch_body(peer, frame)
         elif isinstance(frame, GossipOffer):
             broadcaster.handle_offer(peer, frame)
         elif isinstance(frame, GossipRequest):
@@ -178,8 +202,8 @@ class Session:
         if handlers is not None:
             for handler in handlers:
                 handler(sender, message)
-        elif len(self._early_messages[sender]) < MAX_EARLY_MESSAGES_PER_PEER:
-            self._early_messages[sender].append(message)
+        else:
+            self._early_messages.add_message(sender, message)
 
     def handle_peer_change(self, peer: int) -> None:
         self.context.outbox.flush(peer)
@@ -189,6 +213,16 @@ class Session:
 
     def describe_delay(self) -> str | None:
         return next(filter(None, (step.describe_delay() for step in self._steps)), None)
+
+    def _dispatch_body(self, sender: int, frame: Direct | Relayed | Gossip) -> None:
+        message = decode_message(frame.body)
+        if frame.session_id == self.context.session_id or isinstance(message, _SHARED_TYPES):
+            self.dispatch(sender, message)
+        # A member with another composition counts as one that is present and contributes nothing.
+        elif isinstance(message, MaskOffer | Abstention):
+            self.dispatch(sender, Abstention())
+        elif isinstance(message, Report):
+            self.dispatch(sender, Report(None, (b"",) * len(message.attestations), Evidence(), (), ()))
 
     def _notify_peer_change(self) -> None:
         self._is_peer_change_queued = False
@@ -203,52 +237,68 @@ class Session:
                 self._handlers[message_type].append(handler)
 
     def _deliver_early_messages(self) -> None:
-        early_messages, self._early_messages = self._early_messages, defaultdict(list)
-        for sender, messages in early_messages.items():
-            for message in messages:
-                self.context.call_soon(partial(self.dispatch, sender, message))
+        for sender, message in self._early_messages.pop_messages():
+            self.context.call_soon(partial(self.dispatch, sender, message))
 
-    def _enter_phase(self, phase: str) -> None:
+    def _apply_event(self, event: Event) -> bool:
+        """Enter the phase that follows `event`. Return False if the event is obsolete in this phase."""
+        next_phase = get_next_phase(self.phase, event)
+        if next_phase is None:
+            return False
         now_seconds = self._services.host.get_unix_seconds()
         elapsed_milliseconds = round(1000 * (now_seconds - self.phase_started_at_seconds))
         self._services.counters[f"milliseconds_in_{self.phase}"] += elapsed_milliseconds
-        self.phase, self.phase_started_at_seconds = phase, now_seconds
+        self.phase, self.phase_started_at_seconds = next_phase, now_seconds
+        return True
 
     def _handle_report(self) -> None:
-        if self.phase == "contribution":
-            self._enter_phase("agreement")
+        self._apply_event(Event.ENTRY_REPORTED)
         self.agreement.submit_report()
 
     def _handle_decision(self, decision: Decision) -> None:
         manifest = self.agreement.manifest
         assert manifest is not None
-        self._manifest = manifest
-        self._outcome = Outcome(self.context.roster.roster_id, self._announcement, decision)
+        self.decision, self._manifest = decision, manifest
         self.contribution.stop()
         self.context.layout.circuit.release_constraints()
-        if manifest.refusal is not None:
-            self._finish_session()
-            return
-        self._enter_phase("mixing")
-        self.context.watched_peers.clear()
-        self._add_steps(self.audit.participant)
-        self._deliver_early_messages()
-        self.audit.start(manifest)
-        self.mixing.start(manifest)
-        self.opening.start(manifest)
+        is_foreign = manifest.columns.instance_id != self.context.session_id
+        if manifest.refusal is not None and not self._is_refusal_final(manifest):
+            self.failure_reason = manifest.refusal
+            self._certify_parts((), Event.NOTHING_OPENED)
+        elif is_foreign:
+            self._apply_event(Event.NOTHING_OPENED)
+        elif manifest.refusal is not None:
+            for part in self.parts:
+                part.refuse_session(manifest.refusal)
+            self._certify_parts(self.parts, Event.NOTHING_OPENED)
+        elif self._apply_event(Event.MANIFEST_DECIDED):
+            self.context.watched_peers.clear()
+            self._add_steps(self.audit.participant)
+            self._deliver_early_messages()
+            self.audit.start(manifest)
+            self.mixing.start(manifest)
+            self.opening.start(manifest)
+
+    def _is_refusal_final(self, manifest: Manifest) -> bool:
+        roster, refusal = self.context.roster, manifest.columns.refusal
+        assert refusal is not None
+        if refusal.cause is not RefusalCause.TOO_FEW_INPUTS or refusal.entry_count < roster.quorum:
+            return False
+        max_input_count = refusal.input_count + roster.member_count - refusal.entry_count
+        is_last_attempt = self.key.instance_index + 1 >= MAX_ATTEMPTS_WITH_FEW_INPUTS
+        return max_input_count < roster.policy.minimum_inputs or is_last_attempt
 
     def _handle_value(self, vertex: int) -> None:
         self.mixing.handle_value(vertex)
         self.audit.handle_value(vertex)
 
     def _handle_mixing_result(self, result: FieldVector) -> None:
-        if self.phase == "mixing":
-            self._enter_phase("audit")
+        if self._apply_event(Event.MIXED):
             self.audit.handle_mixing_result(result)
 
     def _handle_certified_sum(self, certified: CertifiedSum, masked_sum: FieldVector) -> None:
-        self._enter_phase("lanes")
-        self._outcome.certified_sum, self._masked_sum = certified, masked_sum
+        self._apply_event(Event.SUM_CERTIFIED)
+        self.certified_sum, self._masked_sum = certified, masked_sum
         mixing_result = self.mixing.result
         if mixing_result is not None and np.array_equal(mixing_result, masked_sum):
             self.context.call_soon(self.mixing.stop)  # After any accusation that `blame` has queued.
@@ -259,18 +309,41 @@ class Session:
         self.lane_opening.start(self._manifest, masked_sum)
 
     def _handle_lane_evidence(self, evidence: LaneEvidence) -> None:
-        self._outcome.lane_evidence = evidence
+        self._totals = PassTotals(*apply_lane_evidence(self.context.layout, self._masked_sum, evidence))
         if self.price_agreement is None:
-            self._finish_session()
-        else:
-            self._enter_phase("prices")
-            totals = apply_lane_evidence(self.context.layout, self._masked_sum, evidence)
-            self.price_agreement.start(*totals)
+            self._add_passes(b"")
+        elif self._apply_event(Event.SOLVER_NEEDED):
+            self.price_agreement.start(self._totals.total, self._totals.opened_groups)
 
     def _handle_prices(self, decision: Decision) -> None:
-        self._outcome.prices = decision
-        self._finish_session()
+        self.price_decision = decision
+        self._add_passes(decision.value)
 
-    def _finish_session(self) -> None:
-        self._enter_phase("finished")
-        self._on_outcome(self._outcome, self._manifest)
+    def _add_passes(self, prices: bytes) -> None:
+        manifest, totals = self._manifest, self._totals
+        result = PassResult(
+            self.context.session_id,
+            encode_bitmap(manifest.entry_mask & ~manifest.empty_mask),
+            tuple(manifest.get_exclusions().items()),
+            encode_vector(totals.total),
+            encode_bitmap(totals.opened_groups),
+            prices,
+        )
+        for part in self.parts:
+            part.add_pass(result, totals)
+        self._certify_parts(self.parts, Event.PASS_COMPLETED)
+
+    def _certify_parts(self, parts: Sequence[SessionPart], event: Event) -> None:
+        if self._apply_event(event):
+            self._advanced_parts = parts
+            digests = tuple(part.progress.compute_digest() for part in parts)
+            self.certification.start(digests, self._manifest.coordinator, self._manifest.entry_mask)
+            self._finish_if_certified()
+
+    def _finish_if_certified(self) -> None:
+        """A member whose results differ from the certified ones, or come later, fetches them instead."""
+        certificate = self.certification.certificate
+        if certificate is not None and self.phase is not Phase.FINISHED:
+            sessions = tuple(part.progress for part in self._advanced_parts)
+            if certificate.digests == tuple(progress.compute_digest() for progress in sessions):
+                self._on_result(InstanceResult(certificate, sessions))

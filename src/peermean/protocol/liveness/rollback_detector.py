@@ -120,12 +120,12 @@ class Witness:
         self._damage = _Damage(dict(self._progress.joined_sequences), exempt_sequences)
         self._host.write(_DAMAGE_KEY, encode(self._damage))
 
-    def call_when_witnessed(self, organizer: int, sequence: int, callback: Callback) -> None:
+    def call_when_witnessed(self, organizer: int, sequences: range, callback: Callback) -> None:
         def call_unless_forgotten() -> None:
-            if not self.may_have_forgotten(organizer, sequence):
+            if not self.may_have_forgotten(organizer, sequences.start):
                 callback()
 
-        _merge_sequences(self._progress.joined_sequences, {organizer: sequence})
+        _merge_sequences(self._progress.joined_sequences, {organizer: sequences[-1]})
         if self._startup_actions is None:
             self._record_action(call_unless_forgotten)
         else:

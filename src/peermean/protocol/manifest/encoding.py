@@ -55,7 +55,8 @@ def _require_condition(condition: bool | np.bool_, violation: str) -> None:
 
 def _check_refusal(roster: Roster, columns: ManifestColumns, refusal: Refusal) -> None:
     _require_condition(
-        columns == ManifestColumns(columns.coordinator, refusal), "a refusal has other columns"
+        columns == ManifestColumns(columns.coordinator, refusal, instance_id=columns.instance_id),
+        "a refusal has other columns",
     )
     _require_condition(
         0 <= refusal.input_count <= refusal.entry_count <= roster.member_count, "impossible refusal counts"

@@ -76,6 +76,7 @@ class ManifestColumns(msgspec.Struct, array_like=True, frozen=True):
     accusations: tuple[Accusation, ...] = ()
     absences: tuple[tuple[int, AbsenceCause], ...] = ()
     """Why members have no entry, in ascending order. Only the coordinator vouches for the causes."""
+    instance_id: bytes = b""
 
 
 class Manifest:

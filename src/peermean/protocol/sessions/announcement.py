@@ -1,18 +1,21 @@
-"""An organizer's signed announcement of a session, and its signed close."""
+"""An organizer's signed announcement of a session, and its signed close and seal."""
 
 import msgspec
+from msgspec.structs import replace
 
-from peermean.crypto.hashing import compute_digest
+from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.crypto.signatures import verify_signature
 from peermean.decoding import decode_peer_data
 from peermean.errors import PeermeanError
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
+from peermean.protocol.core.frames import Close, Seal
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.statistics.policy import check_policy
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.validation import verify_encoded_spec
 
-PROTOCOL_VERSION = 1
+SESSION_ID_VERSION = 1
 
 
 class Announcement(msgspec.Struct, array_like=True, frozen=True):
@@ -25,17 +28,13 @@ class Announcement(msgspec.Struct, array_like=True, frozen=True):
 
     def compute_session_id(self, roster: Roster) -> bytes:
         return compute_digest(
-            "session", PROTOCOL_VERSION, roster.roster_id, self.organizer, self.sequence, self.encoded_spec
+            "session", SESSION_ID_VERSION, roster.roster_id, self.organizer, self.sequence, self.encoded_spec
         )
-
-    def compute_rotation_seed(self, roster: Roster) -> bytes:
-        """The seed omits the specification, so an organizer cannot search for favorable coordinators."""
-        return compute_digest("rotation", roster.roster_id, self.organizer, self.sequence)
 
 
 def sign_announcement(roster: Roster, identity: Identity, sequence: int, encoded_spec: bytes) -> Announcement:
     unsigned = Announcement(roster.get_index(identity.name), sequence, encoded_spec)
-    return msgspec.structs.replace(unsigned, signature=identity.sign(unsigned.compute_session_id(roster)))
+    return replace(unsigned, signature=identity.sign(unsigned.compute_session_id(roster)))
 
 
 def decode_announcement(data: bytes) -> Announcement:
@@ -51,10 +50,35 @@ def verify_announcement(roster: Roster, announcement: Announcement) -> SessionSp
     ):
         raise ProtocolViolationError("the announcement is not signed by an organizer of this roster")
     try:
-        return verify_encoded_spec(announcement.encoded_spec, roster.member_count)
+        spec = verify_encoded_spec(announcement.encoded_spec, roster.member_count)
+        if spec.encoding_version > 1 or roster.policy.sessions is not msgspec.UNSET:
+            check_policy(spec, roster.policy.session_policy, roster.member_count)
     except (ValueError, RecursionError, PeermeanError) as error:
         raise ProtocolViolationError(f"the announced specification is invalid: {error}") from error
+    return spec
 
 
-def compute_close_statement(session_id: bytes) -> bytes:
-    return compute_digest("close", session_id)
+def sign_close(identity: Identity, unsigned: Close) -> Close:
+    return replace(unsigned, signature=identity.sign(compute_digest("close", unsigned)))
+
+
+def verify_close(roster: Roster, organizer: int, announcement_count: int, close: Close) -> None:
+    """A batch number is a used sequence number, so the organizer has few coordinators to choose from."""
+    statement = compute_digest("close", replace(close, signature=b""))
+    if not verify_signature(roster.members[organizer].signing_key, statement, close.signature):
+        raise ProtocolViolationError("the close is not signed by the organizer")
+    if not 0 <= close.batch_number < announcement_count or len(close.history_id) > DIGEST_SIZE:
+        raise ProtocolViolationError(
+            f"the close has the unknown batch {close.batch_number}, or a long history ID"
+        )
+
+
+def sign_seal(roster: Roster, identity: Identity, batch_number: int, session_count: int) -> Seal:
+    unsigned = Seal(roster.get_index(identity.name), batch_number, session_count)
+    return replace(unsigned, signature=identity.sign(compute_digest("seal", roster.roster_id, unsigned)))
+
+
+def verify_seal(roster: Roster, seal: Seal) -> None:
+    statement = compute_digest("seal", roster.roster_id, replace(seal, signature=b""))
+    if not verify_signature(roster.members[seal.organizer].signing_key, statement, seal.signature):
+        raise ProtocolViolationError("the seal is not signed by the organizer")

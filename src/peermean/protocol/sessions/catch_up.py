@@ -1,4 +1,4 @@
-"""Spreading of announcements and outcomes, which also restores a member that was away or lost its disk.
+"""Spreads announcements, closes and outcomes, which also restores a member that was away or lost its disk.
 
 Neighbors exchange inventories when one changes, when a link returns, and periodically. A member requests the
 announcements that it lacks, in order, and then the outcome of each session that a peer reports as finished.
@@ -49,6 +49,7 @@ class CatchUp:
         clock: LogicalClock,
         registry: Registry,
         on_announcement: Callable[[Announcement, SessionSpec], object],
+        list_consensus_ids: Callable[[], list[bytes]],
     ) -> None:
         self._roster = roster
         self._neighbors = neighbors
@@ -56,6 +57,7 @@ class CatchUp:
         self._clock = clock
         self._registry = registry
         self._on_announcement = on_announcement
+        self._list_consensus_ids = list_consensus_ids
         self._peer_counts: dict[int, dict[int, int]] = {}
         self._announcement_fetches: dict[int, object] = {}
         self._fetch_count = 0
@@ -77,6 +79,11 @@ class CatchUp:
 
     def handle_round(self) -> None:
         self._request_counts.clear()
+        for result_id in self._outcome_sources.keys() - {
+            *self._registry.unfinished,
+            *self._list_consensus_ids(),
+        }:
+            self._cancel_outcome_fetch(result_id)
         if self._host.get_monotonic_seconds() - self._inventory_sent_at_seconds > INVENTORY_INTERVAL_SECONDS:
             self.publish_inventory()
 
@@ -91,19 +98,19 @@ class CatchUp:
 
     def handle_inventory(self, peer: int, frame: Inventory) -> None:
         self._count_request(peer)
-        organizers = self._roster.organizers
+        organizers, session_ids = self._roster.organizers, frame.open_ids + frame.closed_ids
         if (
             peer not in self._neighbors
             or not organizers.issuperset(frame.announcement_counts)
-            or len(frame.unfinished_ids) > MAX_UNFINISHED_SESSIONS * len(organizers)
+            or max(len(session_ids), len(frame.consensus_ids)) > MAX_UNFINISHED_SESSIONS * len(organizers)
             or len(frame.forked_ids) > MAX_FORKED_SESSIONS * len(organizers)
         ):
             raise ProtocolViolationError("inventory from a non-neighbor or past the limits")
         self._peer_counts[peer] = frame.announcement_counts
-        other_ids = list(filterfalse(self._registry.unfinished.__contains__, frame.unfinished_ids))
-        for session_id in other_ids:
-            if self._registry.get_record(session_id):
-                self._host.send_frame(peer, encode(Finished(session_id)))
+        other_ids = list(filterfalse(self._registry.unfinished.__contains__, session_ids))
+        for result_id in filter(self._registry.has_result, (*other_ids, *frame.consensus_ids)):
+            self._host.send_frame(peer, encode(Finished(result_id)))
+        self._send_closes(peer, frame)
         for organizer in frame.announcement_counts:
             self._fetch_announcements(organizer)
         self._fetch_forks(peer, [*other_ids, *frame.forked_ids])
@@ -137,36 +144,48 @@ class CatchUp:
             self._announcement_fetches.pop(organizer, None)
             self._fetch_announcements(organizer)
 
-    def handle_finished(self, peer: int, frame: Finished, is_running: bool) -> None:
-        if frame.session_id not in self._registry.unfinished:
-            return
-        sources = self._outcome_sources.setdefault(frame.session_id, [])
+    def add_source(self, peer: int, result_id: bytes, is_running: bool) -> None:
+        """Note that `peer` serves a result that this member lacks."""
+        sources = self._outcome_sources.setdefault(result_id, [])
         if peer not in sources:
             sources.append(peer)
         if not is_running:
             self._fetch_outcomes()
-        elif len(sources) == 1 and frame.session_id not in self._outcome_fetches:
-            self._track_outcome_fetch(frame.session_id, OWN_FINISH_TICKS)
+        elif len(sources) == 1 and result_id not in self._outcome_fetches:
+            self._track_outcome_fetch(result_id, OWN_FINISH_TICKS)
 
     def handle_outcome_request(self, peer: int, frame: OutcomeRequest) -> None:
         self._count_request(peer)
-        outcome = self._registry.read_outcome(frame.session_id)
+        outcome = self._registry.read_result(frame.result_id)
         if outcome is not None:
-            self._host.send_frame(peer, encode(OutcomeReply(frame.session_id, outcome)))
+            self._host.send_frame(peer, encode(OutcomeReply(frame.result_id, outcome)))
 
-    def accept_outcome_reply(self, peer: int, frame: OutcomeReply) -> bool:
+    def accept_reply(self, peer: int, result_id: bytes) -> bool:
         """Return whether the outcome is worth verifying. Each `Finished` admits one reply."""
-        sources = self._outcome_sources.get(frame.session_id, [])
+        sources = self._outcome_sources.get(result_id, [])
         if peer not in sources:
             return False
         sources.remove(peer)
         return True
 
     def handle_session_finished(self, session_id: bytes, organizer: int) -> None:
-        self._outcome_sources.pop(session_id, None)
-        self._outcome_fetches.pop(session_id, None)
-        self._fetch_outcomes()
+        self._cancel_outcome_fetch(session_id)
         self._fetch_announcements(organizer)
+
+    def _cancel_outcome_fetch(self, result_id: bytes) -> None:
+        self._outcome_sources.pop(result_id, None)
+        self._outcome_fetches.pop(result_id, None)
+        self._fetch_outcomes()
+
+    def _send_closes(self, peer: int, inventory: Inventory) -> None:
+        """Send the closes that `peer` lacks, and then the seals of its batches, once they are durable."""
+        registry, open_ids = self._registry, set(inventory.open_ids)
+        records = filter(None, map(registry.unfinished.get, inventory.open_ids + inventory.closed_ids))
+        closes = [(record.organizer, record.close) for record in records if record.close is not None]
+        batch_names = dict.fromkeys((organizer, close.batch_number) for organizer, close in closes)
+        seals = filter(None, (registry.read_batch(*name).seal for name in batch_names))
+        for frame in (*(close for _, close in closes if close.session_id in open_ids), *seals):
+            self._host.call_when_durable(partial(self._host.send_frame, peer, encode(frame)))
 
     def _count_request(self, peer: int) -> None:
         self._request_counts[peer] += 1
@@ -175,8 +194,12 @@ class CatchUp:
 
     def _encode_inventory(self) -> bytes:
         registry = self._registry
-        unfinished_ids, forked_ids = tuple(registry.unfinished), tuple(registry.forked_ids)
-        return encode(Inventory(registry.announcement_counts, unfinished_ids, forked_ids))
+        open_ids = tuple(key for key, record in registry.unfinished.items() if record.close is None)
+        closed_ids = tuple(key for key, record in registry.unfinished.items() if record.close is not None)
+        consensus_ids, forked_ids = tuple(self._list_consensus_ids()), tuple(registry.forked_ids)
+        return encode(
+            Inventory(registry.announcement_counts, open_ids, closed_ids, consensus_ids, forked_ids)
+        )
 
     def _send_inventories(self, frame: bytes) -> None:
         self._is_inventory_scheduled = False

@@ -1,105 +1,120 @@
-"""The final outcome of a session with its certificates, as members store, exchange and export it."""
+"""The final outcome of a session with its certificate, as members store, exchange and export it."""
 
 from dataclasses import dataclass
 
 import msgspec
 
-from peermean.crypto.field import decode_vector
+import peermean.protocol.version1 as version1
+from peermean.decoding import decode_peer_data
 from peermean.errors import ConflictError
 from peermean.membership.roster import Roster
-from peermean.protocol.consensus.decision import Decision, verify_commit
+from peermean.protocol.core.frames import encode
+from peermean.protocol.core.quorum import decode_bitmap
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.manifest.encoding import decode_manifest
-from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.phases.agreement.phase import verify_decision
-from peermean.protocol.phases.audit.checks import verify_certified_sum
-from peermean.protocol.phases.audit.messages import CertifiedSum
-from peermean.protocol.phases.lane_opening.evidence import apply_lane_evidence, verify_lane_evidence
-from peermean.protocol.phases.lane_opening.messages import LaneEvidence
-from peermean.protocol.phases.prices.phase import PRICES_ROLE
+from peermean.protocol.instance.composition import SessionPart
+from peermean.protocol.instance.results import PassResult, SessionProgress
+from peermean.protocol.phases.certification.messages import ResultCertificate
 from peermean.protocol.sessions.announcement import Announcement, verify_announcement
-from peermean.statistics.layout import build_layout
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import decode_encoded_spec
 
-OUTCOME_FORMAT_VERSION = 1
+OUTCOME_FORMAT_VERSION = 2
 
 
 class Outcome(msgspec.Struct):
-    """Members may hold different certificates, but all valid outcomes of a session give one result."""
+    """Members may hold different certificates, but all valid outcomes of a session have one `progress`.
+
+    Of the other sessions in its batch, the certificate has only digests.
+    """
 
     roster_id: bytes
     announcement: Announcement
-    decision: Decision
-    certified_sum: CertifiedSum | None = None
-    lane_evidence: LaneEvidence | None = None
-    prices: Decision | None = None
+    progress: SessionProgress
+    certificate: ResultCertificate
     format_version: int = OUTCOME_FORMAT_VERSION
+
+    def create_part(self, roster: Roster) -> SessionPart:
+        return SessionPart(roster, decode_encoded_spec(self.announcement.encoded_spec), self.progress)
+
+
+class _FormatVersion(msgspec.Struct):
+    format_version: int = 1
 
 
 @dataclass(frozen=True)
 class VerifiedOutcome:
     session_id: bytes
-    outcome: Outcome
-    manifest: Manifest
+    refusal: str | None
+    contributors: frozenset[int]
+    """The members with an input in any pass."""
+    encoded: bytes
+    outcome: Outcome | None
+    """None for format version 1."""
 
 
-def decode_outcome(data: bytes) -> Outcome:
-    try:
-        outcome = msgspec.msgpack.decode(data, type=Outcome)
-    except (ValueError, RecursionError) as error:
-        raise ProtocolViolationError(f"malformed outcome: {error}") from error
-    if outcome.format_version != OUTCOME_FORMAT_VERSION:
-        raise ProtocolViolationError(f"unsupported outcome format version {outcome.format_version}")
-    return outcome
+def decode_outcome(data: bytes) -> Outcome | None:
+    """Return None for format version 1, which the package `version1` reads."""
+    format_version = decode_peer_data(data, msgspec.msgpack.Decoder(_FormatVersion), "outcome").format_version
+    if format_version not in (1, OUTCOME_FORMAT_VERSION):
+        raise ProtocolViolationError(f"unsupported outcome format version {format_version}")
+    return (
+        None if format_version == 1 else decode_peer_data(data, msgspec.msgpack.Decoder(Outcome), "outcome")
+    )
 
 
 def verify_outcome(roster: Roster, data: bytes) -> VerifiedOutcome:
-    """Check every certificate in `data` against `roster`, or raise ProtocolViolationError."""
+    """Check the certificate in `data` against `roster`, or raise ProtocolViolationError."""
     outcome = decode_outcome(data)
+    if outcome is None:
+        old = version1.verify_outcome(roster, data)
+        return VerifiedOutcome(old.session_id, old.refusal, frozenset(old.counted), encode(old.outcome), None)
     if outcome.roster_id != roster.roster_id:
         raise ProtocolViolationError("the outcome belongs to another roster")
-    announcement = outcome.announcement
-    spec = verify_announcement(roster, announcement)
-    session_id = announcement.compute_session_id(roster)
-    manifest = verify_decision(
-        roster, session_id, announcement.compute_rotation_seed(roster), outcome.decision
-    )
-    if manifest.refusal is None:
-        if outcome.certified_sum is None or outcome.lane_evidence is None:
-            raise ProtocolViolationError("the outcome has no certified sum")
-        layout = build_layout(spec, roster.member_count, roster.policy.contributor_threshold)
-        masked_sum = verify_certified_sum(roster, session_id, layout, manifest, outcome.certified_sum)
-        verify_lane_evidence(roster, session_id, layout, manifest, masked_sum, outcome.lane_evidence)
-        if layout.needs_price_agreement != (outcome.prices is not None):
-            raise ProtocolViolationError("the outcome's prices do not match the session's objective")
-        if outcome.prices is not None:
-            verify_commit(roster, session_id, PRICES_ROLE, outcome.prices)
-    elif outcome.certified_sum is not None or outcome.lane_evidence is not None:
-        raise ProtocolViolationError("the outcome of a refused session has a sum")
-    return VerifiedOutcome(session_id, outcome, manifest)
+    verify_announcement(roster, outcome.announcement)
+    progress = outcome.progress
+    if progress.session_id != outcome.announcement.compute_session_id(roster) or not progress.is_final:
+        raise ProtocolViolationError("the outcome is not the final one of its announcement")
+    if progress.compute_digest() not in outcome.certificate.digests:
+        raise ProtocolViolationError("the outcome does not match its certificate")
+    outcome.certificate.verify(roster)
+    return describe_outcome(roster, outcome)
+
+
+def describe_outcome(roster: Roster, outcome: Outcome) -> VerifiedOutcome:
+    """Return what `verify_outcome` returns, for an outcome that this member has derived itself."""
+    progress = outcome.progress
+    contributors = frozenset().union(*(list_counted(roster, result) for result in progress.passes))
+    return VerifiedOutcome(progress.session_id, progress.refusal, contributors, encode(outcome), outcome)
+
+
+def list_counted(roster: Roster, result: PassResult) -> list[int]:
+    counted: list[int] = decode_bitmap(result.counted, roster.member_count).nonzero()[0].tolist()
+    return counted
 
 
 def compute_result(roster: Roster, data: bytes) -> SessionResult:
     """Derive the result from an outcome that has been verified."""
     outcome = decode_outcome(data)
-    manifest = decode_manifest(roster, outcome.decision.value)
-    if outcome.certified_sum is None or outcome.lane_evidence is None:
-        raise ConflictError(f"the session was refused: {manifest.refusal}")
-    spec = decode_encoded_spec(outcome.announcement.encoded_spec)
-    layout = build_layout(spec, roster.member_count, roster.policy.contributor_threshold)
-    masked_sum = decode_vector(outcome.certified_sum.masked_sum, layout.length)
-    total, opened_groups = apply_lane_evidence(layout, masked_sum, outcome.lane_evidence)
-    prices = outcome.prices.value if outcome.prices else b""
+    if outcome is None:
+        return version1.compute_result(roster, data)
+    progress = outcome.progress
+    if progress.refusal is not None:
+        raise ConflictError(f"the session was refused: {progress.refusal}")
+    part, last_pass = outcome.create_part(roster), progress.passes[-1]
+    names = [member.name for member in roster.members]
+    *earlier_counted, counted = (
+        [names[member] for member in list_counted(roster, result)] for result in progress.passes
+    )
     return SessionResult(
-        id=outcome.announcement.compute_session_id(roster).hex(),
-        topic=spec.topic,
-        period=spec.period,
-        counted=[roster.members[member].name for member in manifest.counted],
-        excluded={
-            roster.members[member].name: reason for member, reason in manifest.get_exclusions().items()
-        },
-        lanes=layout.decode_lanes(total, opened_groups, roster.byzantine_bound, prices),
+        id=progress.session_id.hex(),
+        topic=part.plan.spec.topic,
+        period=part.plan.spec.period,
+        counted=counted,
+        excluded={names[member]: reason for member, reason in last_pass.exclusions},
+        lanes=part.plan.decode_lanes(part.totals, roster.byzantine_bound, last_pass.prices),
+        protections=part.plan.describe_protections(part.totals),
+        history_session=progress.history_id.hex() or None,
+        counted_in_earlier_passes=earlier_counted,
     )
 
 

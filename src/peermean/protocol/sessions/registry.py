@@ -1,13 +1,18 @@
 """The stored sessions of one member: announcements in order, their progress, and their outcomes."""
 
+from collections.abc import Collection
 from functools import lru_cache
 
 import msgspec
 
+from peermean.crypto.hashing import compute_digest
 from peermean.membership.roster import Roster
-from peermean.protocol.core.frames import encode
+from peermean.protocol.core.frames import CONSENSUS_ID_SIZE, Close, encode
 from peermean.protocol.core.host import Host
+from peermean.protocol.instance.context import MAX_OBSERVATIONS, get_scratch_prefix
+from peermean.protocol.instance.results import InstanceResult, SessionProgress
 from peermean.protocol.sessions.announcement import Announcement, decode_announcement
+from peermean.protocol.sessions.batches import BatchRecord
 from peermean.protocol.status import Observation
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec
 
@@ -15,6 +20,7 @@ MAX_UNFINISHED_SESSIONS = 256
 """Per organizer."""
 MAX_FORKED_SESSIONS = 128
 """Per organizer. One that loses its disk, or cheats, can sign two announcements with one sequence number."""
+_FIRST_SESSION_KEY = "first-session"
 
 
 class SessionRecord(msgspec.Struct):
@@ -28,16 +34,23 @@ class SessionRecord(msgspec.Struct):
     is_fork: bool = False
     """Whether this member already had another announcement with this sequence number."""
     has_input: bool = False
+    is_outdated: bool = False
+    """Whether a version 1 specification arrived after this node's upgrade. It then takes no input."""
+    announced_history_id: bytes = b""
+    """The topic's newest history when the announcement arrived."""
+    close: Close | None = None
     close_signature: bytes | None = None
-    has_started: bool = False
+    """A close of protocol version 1. The organizer replaces it with `close`."""
     finished_at: float | None = None
     refusal: str | None = None
     observations: list[Observation] = []
 
+    @property
+    def is_open(self) -> bool:
+        return self.close is None and self.close_signature is None and self.finished_at is None
 
-def get_scratch_prefix(session_id: bytes) -> str:
-    """Return the prefix of the keys, such as shares and votes, that are erased when the session ends."""
-    return f"scratch/{session_id.hex()}/"
+    def add_observations(self, observations: list[Observation]) -> None:
+        self.observations = list(dict.fromkeys([*self.observations, *observations]))[:MAX_OBSERVATIONS]
 
 
 def _get_announcement_key(record: SessionRecord) -> str:
@@ -67,6 +80,17 @@ class Registry:
     def get_record(self, session_id: bytes) -> SessionRecord | None:
         return self.unfinished.get(session_id) or self._read_record(f"finished/{session_id.hex()}")
 
+    def read_required_record(self, session_id: bytes) -> SessionRecord:
+        record = self.get_record(session_id)
+        if record is None:
+            raise KeyError(session_id.hex())
+        return record
+
+    def find_own_session(self, encoded_spec: bytes) -> SessionRecord | None:
+        """Return the latest session that this member has announced with `encoded_spec`."""
+        session_id = self._host.read(_get_spec_key(encoded_spec))
+        return self.get_record(session_id) if session_id else None
+
     def list_records(self) -> list[SessionRecord]:
         records = [*self._read_records("finished/"), *self.unfinished.values()]
         return sorted(records, key=lambda record: record.announced_at)
@@ -90,7 +114,9 @@ class Registry:
             and len(self._host.list_keys(f"forked/{organizer}/")) + 2 <= MAX_FORKED_SESSIONS
         )
 
-    def add_announcement(self, announcement: Announcement, spec: SessionSpec) -> SessionRecord:
+    def add_announcement(
+        self, announcement: Announcement, spec: SessionSpec, history_id: bytes, is_own: bool
+    ) -> SessionRecord:
         record = SessionRecord(
             announcement.compute_session_id(self._roster),
             announcement.organizer,
@@ -99,10 +125,14 @@ class Registry:
             spec.period,
             announced_at=self._host.get_unix_seconds(),
             closes_at=spec.closes_at,
+            is_outdated=spec.encoding_version == 1,
+            announced_history_id=history_id,
             is_fork=announcement.sequence < self.announcement_counts.get(announcement.organizer, 0),
         )
         self.unfinished[record.session_id] = record
         self._host.write(_get_announcement_key(record), encode(announcement))
+        if is_own:
+            self._host.write(_get_spec_key(announcement.encoded_spec), record.session_id)
         if record.is_fork:
             self._record_fork(record)
         else:
@@ -118,21 +148,78 @@ class Registry:
         return decode_announcement(self._read_required(_get_announcement_key(record)))
 
     def finish_session(self, record: SessionRecord, outcome: bytes, refusal: str | None) -> None:
+        has_opened_sums = self.read_progress(record.session_id) is not None
         record.finished_at = self._host.get_unix_seconds()
         record.refusal = refusal
         del self.unfinished[record.session_id]
         self._host.delete_prefix(f"unfinished/{record.session_id.hex()}")
+        self._host.delete_prefix(f"progress/{record.session_id.hex()}")
+        if (
+            refusal is not None
+            and self._host.read(_FIRST_SESSION_KEY) == record.session_id
+            and not has_opened_sums
+        ):
+            self._host.delete_prefix(_FIRST_SESSION_KEY)
         self._host.write(f"outcome/{record.session_id.hex()}", outcome)
         self.save_record(record)
 
     def read_outcome(self, session_id: bytes) -> bytes | None:
         return self._host.read(f"outcome/{session_id.hex()}")
 
-    def erase_stale_scratch(self) -> None:
-        """Erase the shares of sessions that finished shortly before the process ended."""
-        for key_id in {key.split("/")[1] for key in self._host.list_keys("scratch/")}:
-            if bytes.fromhex(key_id) not in self.unfinished:
-                self._host.delete_prefix(get_scratch_prefix(bytes.fromhex(key_id)))
+    def read_result(self, result_id: bytes) -> bytes | None:
+        """Return the outcome of a session ID, or the `InstanceResult` of a consensus ID."""
+        is_instance = len(result_id) == CONSENSUS_ID_SIZE
+        return self._host.read(_get_instance_key(result_id)) if is_instance else self.read_outcome(result_id)
+
+    def has_result(self, result_id: bytes) -> bool:
+        if len(result_id) == CONSENSUS_ID_SIZE:
+            return bool(self._host.list_keys(_get_instance_key(result_id)))
+        return result_id not in self.unfinished and self.get_record(result_id) is not None
+
+    def read_progress(self, session_id: bytes) -> SessionProgress | None:
+        """Return the passes of an unfinished session, if it has any."""
+        stored = self._host.read(f"progress/{session_id.hex()}")
+        return msgspec.msgpack.decode(stored, type=SessionProgress) if stored else None
+
+    def save_progress(self, progress: SessionProgress) -> None:
+        self._host.write(f"progress/{progress.session_id.hex()}", encode(progress))
+
+    def read_batch(self, organizer: int, number: int) -> BatchRecord:
+        stored = self._host.read(f"batch/{organizer}/{number}")
+        return msgspec.msgpack.decode(stored, type=BatchRecord) if stored else BatchRecord(organizer, number)
+
+    def save_batch(self, batch: BatchRecord) -> None:
+        self._host.write(f"batch/{batch.organizer}/{batch.number}", encode(batch))
+
+    def save_instance_result(self, result: InstanceResult) -> None:
+        """Keep `result` for members that are behind, until its batch has only outcomes to offer."""
+        self._host.write(_get_instance_key(result.certificate.consensus_id), encode(result))
+
+    def delete_instance_results(self, batch: BatchRecord) -> None:
+        for index in range(batch.instance_index):
+            consensus_id = batch.key._replace(instance_index=index).compute_consensus_id(self._roster)
+            self._host.delete_prefix(_get_instance_key(consensus_id))
+
+    def may_be_first_session(self, record: SessionRecord) -> bool:
+        """Return whether, as far as this member knows, no other session can have opened a sum."""
+        first_id = self._host.read(_FIRST_SESSION_KEY)
+        if self._roster.version > 1 or first_id not in (None, record.session_id):
+            return False
+        return first_id is not None or all(other.refusal for other in self._read_records("finished/"))
+
+    def mark_first_session(self, session_id: bytes) -> None:
+        if self._host.read(_FIRST_SESSION_KEY) is None:
+            self._host.write(_FIRST_SESSION_KEY, session_id)
+
+    def has_version1_lock(self, record: SessionRecord) -> bool:
+        """Return whether a manifest of protocol version 1 may be final, which rules out a second one."""
+        return self._host.read(f"{get_scratch_prefix(record.session_id)}manifest/certificate") is not None
+
+    def erase_stale_scratch(self, consensus_ids: Collection[bytes]) -> None:
+        """Erase the shares of instances that finished shortly before the process ended."""
+        for key_id in {bytes.fromhex(key.split("/")[1]) for key in self._host.list_keys("scratch/")}:
+            if key_id not in consensus_ids and key_id not in self.unfinished:
+                self._host.delete_prefix(get_scratch_prefix(key_id))
 
     def _record_fork(self, record: SessionRecord) -> None:
         first = decode_announcement(self.read_encoded_announcement(record.organizer, record.sequence))
@@ -156,3 +243,11 @@ class Registry:
 
     def _read_records(self, prefix: str) -> list[SessionRecord]:
         return [record for key in self._host.list_keys(prefix) if (record := self._read_record(key))]
+
+
+def _get_spec_key(encoded_spec: bytes) -> str:
+    return f"announced-spec/{compute_digest('specification', encoded_spec).hex()}"
+
+
+def _get_instance_key(consensus_id: bytes) -> str:
+    return f"instance-result/{consensus_id.hex()}"

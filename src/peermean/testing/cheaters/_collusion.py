@@ -12,8 +12,8 @@ from peermean.protocol.core.step import Context, Message
 from peermean.protocol.dealing.entries import compute_used_digest
 from peermean.protocol.dealing.scheme import PublicDealing
 from peermean.protocol.dealing.structures import EntryRequest, Excerpt
-from peermean.protocol.instance.context import SessionContext
-from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.instance.context import InstanceContext
+from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.contribution.holder import Holder
 from peermean.protocol.phases.contribution.messages import Dealing, DealingReceipt, EntryReceipt
 from peermean.protocol.phases.contribution.phase import Contribution
@@ -22,7 +22,7 @@ from peermean.protocol.phases.mixing.messages import StallReply
 GREETING = StallReply(vertex=-1, round_index=-1)
 
 
-class CollusionContext(SessionContext):
+class CollusionContext(InstanceContext):
     @cached_property
     def accomplices(self) -> set[int]:
         return set()
@@ -65,7 +65,7 @@ class ColludingContribution(Contribution):
     holder_class = ColludingHolder
 
 
-class ColludingSession(Session):
+class ColludingInstance(Instance):
     context_class = CollusionContext
     contribution_class = ColludingContribution
 

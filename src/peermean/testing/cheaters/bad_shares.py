@@ -20,7 +20,7 @@ from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.opening.messages import DealingShares, VertexShares
 from peermean.protocol.phases.opening.phase import Opening
 from peermean.statistics.submission import Submission
-from peermean.testing.cheaters._collusion import ColludingContribution, ColludingSession, get_accomplices
+from peermean.testing.cheaters._collusion import ColludingContribution, ColludingInstance, get_accomplices
 from peermean.testing.cheaters._vectors import add_offset_to_payload
 
 
@@ -68,10 +68,10 @@ def _corrupt_shares(dealing: DealingShares) -> DealingShares:
     return replace(dealing, shares=shares)
 
 
-class _Session(ColludingSession):
+class _Instance(ColludingInstance):
     contribution_class = _Contribution
     opening_class = _Opening
 
 
 class CheatingEngine(Engine):
-    session_class = _Session
+    instance_class = _Instance

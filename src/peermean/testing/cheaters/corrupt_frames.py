@@ -24,7 +24,9 @@ class CheatingEngine(InterceptingEngine):
 
     def send_frame(self, peer: int, frame: bytes) -> None:
         if self._random.random() < CORRUPTED_SHARE:
-            corrupted = corrupt_value(msgspec.msgpack.decode(frame), self._random, self._roster.member_count)
+            corrupted = corrupt_value(
+                msgspec.msgpack.decode(frame), self._random, self.services.roster.member_count
+            )
             super().send_frame(peer, msgspec.msgpack.encode(corrupted))
         super().send_frame(peer, frame)
 

@@ -10,7 +10,7 @@ open the cheater's value, which contradicts the row.
 from peermean.crypto.field import FieldVector, add_vectors, encode_vector, subtract_vectors, sum_vectors
 from peermean.protocol.core.step import Message
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.audit.checks import CandidateCheck, Rows
 from peermean.protocol.phases.audit.messages import Table
 from peermean.protocol.phases.audit.phase import Audit
@@ -59,9 +59,9 @@ class _Audit(Audit):
     auditor_class = _Auditor
 
 
-class _Session(Session):
+class _Instance(Instance):
     audit_class = _Audit
 
 
 class CheatingEngine(Engine):
-    session_class = _Session
+    instance_class = _Instance

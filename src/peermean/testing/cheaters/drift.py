@@ -5,7 +5,7 @@ neighbors recompute its states in later sessions.
 """
 
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.mixing.messages import MixingState
 from peermean.testing.cheaters._states import BiasedMixing
 
@@ -17,9 +17,9 @@ class DriftingMixing(BiasedMixing):
         return BIAS if state.vertex == self.context.own_index else 0
 
 
-class DriftSession(Session):
+class DriftInstance(Instance):
     mixing_class = DriftingMixing
 
 
 class CheatingEngine(Engine):
-    session_class = DriftSession
+    instance_class = DriftInstance

@@ -4,7 +4,7 @@ Defense: as for `drift`.
 """
 
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.mixing.messages import MixingState
 from peermean.testing.cheaters._states import BiasedMixing
 
@@ -17,9 +17,9 @@ class _Mixing(BiasedMixing):
         return neighbors.index(peer) - len(neighbors) // 2
 
 
-class _Session(Session):
+class _Instance(Instance):
     mixing_class = _Mixing
 
 
 class CheatingEngine(Engine):
-    session_class = _Session
+    instance_class = _Instance

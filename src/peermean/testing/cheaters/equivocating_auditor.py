@@ -6,7 +6,7 @@ The next auditor takes over.
 
 from peermean.crypto.field import FieldVector, encode_vector
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.audit.checks import CandidateCheck
 from peermean.protocol.phases.audit.messages import Candidate
 from peermean.protocol.phases.audit.phase import Audit
@@ -30,9 +30,9 @@ class _Audit(Audit):
     auditor_class = _Auditor
 
 
-class _Session(Session):
+class _Instance(Instance):
     audit_class = _Audit
 
 
 class CheatingEngine(Engine):
-    session_class = _Session
+    instance_class = _Instance

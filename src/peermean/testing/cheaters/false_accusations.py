@@ -10,8 +10,8 @@ from peermean.protocol.engine.engine import Engine
 from peermean.protocol.liveness.failure_detector import get_distrust_limit
 from peermean.protocol.phases.blame.messages import StateOrigin
 from peermean.protocol.phases.blame.phase import Blame
-from peermean.testing.cheaters._collusion import ColludingSession, get_accomplices
-from peermean.testing.cheaters.drift import DriftSession
+from peermean.testing.cheaters._collusion import ColludingInstance, get_accomplices
+from peermean.testing.cheaters.drift import DriftInstance
 
 
 class _Blame(Blame):
@@ -26,9 +26,9 @@ class _Blame(Blame):
         return others[: get_distrust_limit(context)]
 
 
-class _Session(ColludingSession, DriftSession):
+class _Instance(ColludingInstance, DriftInstance):
     blame_class = _Blame
 
 
 class CheatingEngine(Engine):
-    session_class = _Session
+    instance_class = _Instance

@@ -13,7 +13,7 @@ from peermean.protocol.dealing.builder import DealingBuilder, Sharing
 from peermean.protocol.dealing.items import INPUT_ITEM
 from peermean.protocol.dealing.records import OwnDealing
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.phase import Contribution
 from peermean.protocol.phases.opening.messages import Share, VertexShares
@@ -49,10 +49,10 @@ class _Opening(Opening):
         super().send_shares(peers, message)
 
 
-class _Session(Session):
+class _Instance(Instance):
     contribution_class = _Contribution
     opening_class = _Opening
 
 
 class CheatingEngine(Engine):
-    session_class = _Session
+    instance_class = _Instance

@@ -11,7 +11,7 @@ import numpy as np
 
 from peermean.protocol.core.step import Callback
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.prices.phase import PriceAgreement
 
 PRICE_FACTOR = 1.01
@@ -28,9 +28,9 @@ class ForgingPriceAgreement(PriceAgreement):
         on_valid()
 
 
-class _Session(Session):
+class _Instance(Instance):
     price_agreement_class = ForgingPriceAgreement
 
 
 class CheatingEngine(Engine):
-    session_class = _Session
+    instance_class = _Instance

@@ -22,7 +22,7 @@ from peermean.protocol.phases.contribution.messages import Dealing
 from peermean.testing.cheaters._collusion import (
     ColludingContribution,
     ColludingHolder,
-    ColludingSession,
+    ColludingInstance,
     CollusionContext,
     get_accomplices,
 )
@@ -73,11 +73,11 @@ class _Agreement(ManifestAgreement):
         return super().encode_proposal(manifest, view)
 
 
-class _Session(ColludingSession):
+class _Instance(ColludingInstance):
     context_class = _Context
     contribution_class = _Contribution
     agreement_class = _Agreement
 
 
 class CheatingEngine(Engine):
-    session_class = _Session
+    instance_class = _Instance

@@ -5,7 +5,7 @@ Defense: the committees check the privacy rule and do not vote, and then every m
 
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.agreement.phase import ManifestAgreement
 from peermean.testing.cheaters._leadership import omit_entries
@@ -21,9 +21,9 @@ class _Agreement(ManifestAgreement):
         return super().encode_proposal(manifest, view)
 
 
-class _Session(Session):
+class _Instance(Instance):
     agreement_class = _Agreement
 
 
 class CheatingEngine(Engine):
-    session_class = _Session
+    instance_class = _Instance

@@ -9,7 +9,7 @@ than its vertex, and members then skip that source.
 import numpy as np
 
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.manifest.mixing_schedule import LIMB_COUNT
 from peermean.protocol.phases.mixing.codec import encode_codes
 from peermean.protocol.phases.mixing.messages import MixingState
@@ -29,9 +29,9 @@ class _Mixing(BiasedMixing):
         return MixingState(state.vertex, state.round_index, encode_codes(codes))
 
 
-class _Session(Session):
+class _Instance(Instance):
     mixing_class = _Mixing
 
 
 class CheatingEngine(Engine):
-    session_class = _Session
+    instance_class = _Instance

@@ -3,15 +3,17 @@
 No protocol can tell this from an honest input. The result's `influence`, `lower` and `upper` bound it.
 """
 
+from collections.abc import Sequence
+
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.instance.state_machine import Instance
 from peermean.statistics.submission import Submission, create_extreme_submission
 
 
-class MaxInputSession(Session):
-    def contribute(self, submission: Submission | None) -> None:
-        super().contribute(create_extreme_submission(self.context.layout.spec))
+class MaxInputInstance(Instance):
+    def contribute(self, submissions: Sequence[Submission | None]) -> None:
+        super().contribute([create_extreme_submission(part.plan.spec) for part in self.parts])
 
 
 class CheatingEngine(Engine):
-    session_class = MaxInputSession
+    instance_class = MaxInputInstance

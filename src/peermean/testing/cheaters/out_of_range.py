@@ -9,8 +9,8 @@ from peermean.protocol.dealing.items import SEED_SIZE
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.statistics.submission import Submission
-from peermean.testing.cheaters._collusion import ColludingContribution, ColludingSession
-from peermean.testing.cheaters.max_input import MaxInputSession
+from peermean.testing.cheaters._collusion import ColludingContribution, ColludingInstance
+from peermean.testing.cheaters.max_input import MaxInputInstance
 
 LOWEST_DIGIT_ROW = 1
 FORGED_DIGIT = 100_000_000
@@ -30,9 +30,9 @@ class _Contribution(ColludingContribution):
     dealer_class = ForgingDealer
 
 
-class _Session(ColludingSession, MaxInputSession):
+class _Instance(ColludingInstance, MaxInputInstance):
     contribution_class = _Contribution
 
 
 class CheatingEngine(Engine):
-    session_class = _Session
+    instance_class = _Instance

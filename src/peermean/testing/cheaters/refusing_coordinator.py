@@ -4,7 +4,7 @@ Defense: members vote for a refusal only after `FIRST_REFUSAL_VIEW` coordinators
 """
 
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.manifest.encoding import encode_manifest
 from peermean.protocol.manifest.model import Manifest, ManifestColumns, Refusal, RefusalCause
 from peermean.protocol.phases.agreement.phase import ManifestAgreement
@@ -16,9 +16,9 @@ class _Agreement(ManifestAgreement):
         return encode_manifest(Manifest(manifest.roster, ManifestColumns(self.context.own_index, refusal)))
 
 
-class _Session(Session):
+class _Instance(Instance):
     agreement_class = _Agreement
 
 
 class CheatingEngine(Engine):
-    session_class = _Session
+    instance_class = _Instance

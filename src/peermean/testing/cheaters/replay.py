@@ -10,39 +10,56 @@ from msgspec.structs import replace
 
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
-from peermean.protocol.core.frames import Close, Direct, Finished, Gossip, OutcomeReply, decode_frame, encode
+from peermean.protocol.core.frames import (
+    CONSENSUS_ID_SIZE,
+    Close,
+    Direct,
+    Finished,
+    Gossip,
+    OutcomeReply,
+    decode_frame,
+    encode,
+)
 from peermean.protocol.core.host import Host
 from peermean.testing.cheaters._frames import InterceptingEngine
-
-_RecordedFrame = Close | Direct | Gossip
 
 
 class CheatingEngine(InterceptingEngine):
     def __init__(self, roster: Roster, identity: Identity, host: Host) -> None:
-        super().__init__(roster, identity, host)
         self._recorded_id = b""
-        self._recorded_frames: list[tuple[int, _RecordedFrame]] = []
+        self._recorded_frames: list[tuple[int, Direct | Gossip]] = []
+        self._recorded_close: Close | None = None
         self._started_ids: set[bytes] = set()
+        super().__init__(roster, identity, host)
 
     def send_frame(self, peer: int, frame: bytes) -> None:
         decoded = decode_frame(frame)
-        if isinstance(decoded, Close) and decoded.session_id not in self._started_ids:
-            self._started_ids.add(decoded.session_id)
-            self._replay_session(decoded)
-        if isinstance(decoded, _RecordedFrame) and decoded.session_id == self._recorded_id:
-            self._recorded_frames.append((peer, decoded))
+        if isinstance(decoded, Direct | Gossip):
+            if decoded.session_id not in self._started_ids:
+                self._started_ids.add(decoded.session_id)
+                self._replay_instance(decoded.session_id)
+            if decoded.session_id == self._recorded_id:
+                self._recorded_frames.append((peer, decoded))
         super().send_frame(peer, frame)
 
-    def _replay_session(self, close: Close) -> None:
-        """Replay the recorded session. Once that has finished, record the one that `close` starts."""
-        session_id, send_frame = close.session_id, self.real_host.send_frame
-        outcome = self._registry.read_outcome(self._recorded_id)
-        for neighbor in self._neighbors:
-            send_frame(neighbor, encode(close))
-            if outcome is not None:
+    def _replay_instance(self, instance_id: bytes) -> None:
+        """Replay the recorded instance. Once that has finished, record the one of `instance_id`."""
+        registry, send_frame, old_close = (
+            self.lifecycle.registry,
+            self.real_host.send_frame,
+            self._recorded_close,
+        )
+        instance = self.pool.instances[instance_id[:CONSENSUS_ID_SIZE]]
+        session_id = instance.parts[0].progress.session_id
+        outcome = old_close and registry.read_outcome(old_close.session_id)
+        for neighbor in self._neighbors if old_close else ():
+            assert old_close is not None
+            send_frame(neighbor, encode(replace(old_close, session_id=session_id)))
+            if isinstance(outcome, bytes):
                 send_frame(neighbor, encode(Finished(session_id)))
                 send_frame(neighbor, encode(OutcomeReply(session_id, outcome)))
         for peer, frame in self._recorded_frames:
-            send_frame(peer, encode(replace(frame, session_id=session_id)))
-        if outcome is not None or not self._recorded_id:
-            self._recorded_id, self._recorded_frames = session_id, []
+            send_frame(peer, encode(replace(frame, session_id=instance_id)))
+        if outcome is not None or old_close is None:
+            self._recorded_id, self._recorded_frames = instance_id, []
+            self._recorded_close = registry.read_required_record(session_id).close

@@ -1,13 +1,18 @@
 """Sends no frame. Its node still serves the HTTP API, but never learns of a session."""
 
+from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.testing.cheaters._frames import InterceptingEngine
 
 
-class CheatingEngine(InterceptingEngine):
+class _OwnerApi(OwnerApi):
     @property
     def is_ready(self) -> bool:
         """The disk check needs answers from the neighbors, which this member never requests."""
         return True
+
+
+class CheatingEngine(InterceptingEngine):
+    owner_class = _OwnerApi
 
     def send_frame(self, peer: int, frame: bytes) -> None:
         pass

@@ -4,7 +4,7 @@ Defense: as for `drift`. Blame has a single accuser, so both ends of that link a
 """
 
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.mixing.messages import MixingState
 from peermean.testing.cheaters._states import BiasedMixing
 
@@ -21,9 +21,9 @@ class _Mixing(BiasedMixing):
         return int((state.vertex, state.round_index, peer) == (context.own_index, round_index, victim))
 
 
-class _Session(Session):
+class _Instance(Instance):
     mixing_class = _Mixing
 
 
 class CheatingEngine(Engine):
-    session_class = _Session
+    instance_class = _Instance

@@ -23,8 +23,8 @@ from peermean.protocol.core.timeouts import (
     VIEW_TIMEOUT_TICKS,
 )
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.context import SessionContext
-from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.instance.context import InstanceContext
+from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.agreement.messages import Report
 from peermean.protocol.phases.audit.auditor import Auditor
@@ -49,7 +49,7 @@ TIMEOUT_TICKS: dict[type[Message], float] = {
 }
 
 
-class SlowContext(SessionContext):
+class SlowContext(InstanceContext):
     @cached_property
     def _mixing_start_ticks(self) -> float:
         return self._services.clock.now_ticks
@@ -95,11 +95,11 @@ class _Audit(Audit):
     auditor_class = _Auditor
 
 
-class _Session(Session):
+class _Instance(Instance):
     context_class = SlowContext
     agreement_class = create_agreement_class(_Proposer)
     audit_class = _Audit
 
 
 class CheatingEngine(Engine):
-    session_class = _Session
+    instance_class = _Instance

@@ -4,7 +4,7 @@ Defense: as for `drift`. Every fallback exposes at least the earliest liar that 
 """
 
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.mixing.messages import MixingState
 from peermean.testing.cheaters.drift import DriftingMixing
 
@@ -15,9 +15,9 @@ class _Mixing(DriftingMixing):
         return super().choose_bias(peer, state) if state.round_index >= first_round else 0
 
 
-class _Session(Session):
+class _Instance(Instance):
     mixing_class = _Mixing
 
 
 class CheatingEngine(Engine):
-    session_class = _Session
+    instance_class = _Instance

@@ -12,7 +12,7 @@ from peermean.protocol.consensus.messages import Certificate, Phase
 from peermean.protocol.consensus.proposer import Proposer
 from peermean.protocol.core.frames import Relayed, decode_frame
 from peermean.protocol.core.step import Message
-from peermean.protocol.instance.state_machine import Session
+from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.audit.auditor import Auditor
 from peermean.protocol.phases.audit.messages import AuditCertificate
@@ -48,16 +48,16 @@ class _Audit(Audit):
     auditor_class = _Auditor
 
 
-class _Session(Session):
+class _Instance(Instance):
     agreement_class = create_agreement_class(_Proposer)
     audit_class = _Audit
     lane_opening_class = _LaneOpening
 
 
 class CheatingEngine(InterceptingEngine):
-    session_class = _Session
+    instance_class = _Instance
 
     def send_frame(self, peer: int, frame: bytes) -> None:
         decoded = decode_frame(frame)
-        if not isinstance(decoded, Relayed) or decoded.source == self._own_index:
+        if not isinstance(decoded, Relayed) or decoded.source == self.services.own_index:
             super().send_frame(peer, frame)

@@ -15,14 +15,15 @@ from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.frames import Gossip, decode_frame
 from peermean.protocol.core.quorum import get_leader
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.instance.state_machine import decode_message
+from peermean.protocol.instance.composition import InstanceKey
+from peermean.protocol.instance.state_machine import Instance, decode_message
 from peermean.protocol.phases.audit.messages import DirectSumRequest
-from peermean.protocol.sessions.announcement import Announcement
-from peermean.protocol.sessions.outcome import VerifiedOutcome, verify_outcome
+from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import Constraint, Objective
 from peermean.testing.cheaters import get_engine_class
 from peermean.testing.freight import MAX_VOLUME, Market
+from peermean.testing.instance_recorder import InstanceRecorder
 from peermean.testing.placement import place_cheaters
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation, SimulationTimeoutError, create_members
@@ -86,7 +87,7 @@ def get_roster(member_count: int, roster_seed: int = 0) -> Roster:
 
 def get_first_leader(roster: Roster, role: str) -> int:
     """Return the leader of view 0 in the first session that member 0 announces."""
-    return get_leader(roster, Announcement(0, 0, b"", b"").compute_rotation_seed(roster), role, 0)
+    return get_leader(roster, InstanceKey(0, 0, 0).compute_rotation_seed(roster), role, 0)
 
 
 def place_coalition(
@@ -124,7 +125,8 @@ class Trial:
         engine_classes = {member: get_engine_class(strategy) for member, strategy in strategies.items()}
         self.simulation = Simulation(member_count, seed, DEGREE, engine_classes, roster_seed)
         self.sessions: list[FreightSession] = []
-        self._direct_sum_ids: set[str] = set()
+        self._direct_sum_ids: set[bytes] = set()
+        self._recorder = InstanceRecorder(self.simulation)
         self.simulation.frame_listeners.append(self._detect_direct_sum)
 
     def list_honest_members(self) -> list[int]:
@@ -157,13 +159,15 @@ class Trial:
         reports = [self._check_session(session) for session in sessions]
         for report, session, duration_seconds in zip(reports, sessions, durations, strict=True):
             report.duration_seconds = duration_seconds
-            report.has_direct_sum = session.id in self._direct_sum_ids
+            report.has_direct_sum = any(
+                instance.context.session_id in self._direct_sum_ids
+                for instance in self._recorder.list_instances(session.id)
+            )
         return reports
 
-    def get_outcome(self, member: int = 0) -> VerifiedOutcome:
-        """Return the verified outcome of the latest session."""
-        engine = self.simulation.nodes[member].engine
-        return verify_outcome(self.simulation.roster, engine.get_outcome(self.sessions[-1].id))
+    def get_instance(self) -> Instance:
+        """Return the last instance of the latest session on member 0."""
+        return self._recorder.list_instances(self.sessions[-1].id)[-1]
 
     def count_observations(self) -> Counter[tuple[int, str]]:
         """Return how many honest members noted each (member, description) in the latest session."""
@@ -171,7 +175,9 @@ class Trial:
         return Counter(
             (simulation.roster.get_index(observation.member), observation.description)
             for member in self.list_honest_members()
-            for observation in simulation.nodes[member].engine.get_status(self.sessions[-1].id).observations
+            for observation in simulation.nodes[member]
+            .engine.owner.get_status(self.sessions[-1].id)
+            .observations
         )
 
     def _wait_for_submitters(self) -> list[int]:
@@ -182,7 +188,7 @@ class Trial:
         ]
 
         def list_ready_members() -> list[int]:
-            return [member for member in members if simulation.nodes[member].engine.is_ready]
+            return [member for member in members if simulation.nodes[member].engine.owner.is_ready]
 
         with suppress(SimulationTimeoutError):
             simulation.run_until(lambda: list_ready_members() == members, READY_TIMEOUT_SECONDS)
@@ -195,7 +201,7 @@ class Trial:
             return SessionReport("wrong")
         if statuses != {"done"}:
             return SessionReport("refused" if statuses == {"refused"} else "delayed")
-        verify_outcome(simulation.roster, simulation.nodes[members[0]].engine.get_outcome(session.id))
+        verify_outcome(simulation.roster, simulation.nodes[members[0]].engine.owner.get_outcome(session.id))
         results = {member: simulation.get_result(member, session.id) for member in members}
         return check_results(simulation.roster, session.market, self.strategies, results)
 
@@ -205,4 +211,4 @@ class Trial:
             with suppress(ProtocolViolationError):
                 decoded = decode_frame(frame)
                 if isinstance(decoded, Gossip) and isinstance(decode_message(decoded.body), DirectSumRequest):
-                    self._direct_sum_ids.add(decoded.session_id.hex())
+                    self._direct_sum_ids.add(decoded.session_id)

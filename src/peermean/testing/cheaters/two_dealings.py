@@ -19,7 +19,7 @@ from peermean.protocol.engine.engine import Engine
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.directory import CertificateDirectory
 from peermean.statistics.submission import Submission
-from peermean.testing.cheaters._collusion import ColludingContribution, ColludingSession, get_accomplices
+from peermean.testing.cheaters._collusion import ColludingContribution, ColludingInstance, get_accomplices
 
 GREETING_TIMEOUT_TICKS = 1
 
@@ -100,9 +100,9 @@ class _Contribution(ColludingContribution):
         self._second_dealer.start(submission)
 
 
-class _Session(ColludingSession):
+class _Instance(ColludingInstance):
     contribution_class = _Contribution
 
 
 class CheatingEngine(Engine):
-    session_class = _Session
+    instance_class = _Instance

@@ -24,7 +24,7 @@ from peermean.protocol.phases.agreement.phase import ManifestAgreement, Plan
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.messages import DealingCertified
 from peermean.statistics.submission import Submission
-from peermean.testing.cheaters._collusion import ColludingContribution, ColludingSession, get_accomplices
+from peermean.testing.cheaters._collusion import ColludingContribution, ColludingInstance, get_accomplices
 from peermean.testing.cheaters._vectors import add_offset
 
 
@@ -91,10 +91,10 @@ class _Agreement(ManifestAgreement):
         )
 
 
-class _Session(ColludingSession):
+class _Instance(ColludingInstance):
     contribution_class = _Contribution
     agreement_class = _Agreement
 
 
 class CheatingEngine(Engine):
-    session_class = _Session
+    instance_class = _Instance

@@ -5,8 +5,8 @@ Defense: the range proof requires every digit to be zero where the presence bit 
 
 from peermean.crypto.circuit import Witness
 from peermean.protocol.engine.engine import Engine
-from peermean.testing.cheaters._collusion import ColludingContribution, ColludingSession
-from peermean.testing.cheaters.max_input import MaxInputSession
+from peermean.testing.cheaters._collusion import ColludingContribution, ColludingInstance
+from peermean.testing.cheaters.max_input import MaxInputInstance
 from peermean.testing.cheaters.out_of_range import ForgingDealer
 
 PRESENCE_ROW = 0
@@ -21,9 +21,9 @@ class _Contribution(ColludingContribution):
     dealer_class = _Dealer
 
 
-class _Session(ColludingSession, MaxInputSession):
+class _Instance(ColludingInstance, MaxInputInstance):
     contribution_class = _Contribution
 
 
 class CheatingEngine(Engine):
-    session_class = _Session
+    instance_class = _Instance

@@ -8,13 +8,14 @@ manifest (`planning`). If it finds no valid one, it skips its view, or proposes 
 from collections.abc import Callable, Generator
 from functools import partial
 
-from peermean.membership.roster import Roster
-from peermean.protocol.consensus.decision import Decision, verify_commit
+from msgspec.structs import replace
+
+from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.consensus.replica import Consensus
 from peermean.protocol.consensus.subject import Subject
 from peermean.protocol.core.certificates import Entry
 from peermean.protocol.core.quorum import MemberMask, QuorumCertificate
-from peermean.protocol.core.step import Callback, Context, ProtocolViolationError, Step
+from peermean.protocol.core.step import Callback, Context, Step
 from peermean.protocol.manifest.encoding import decode_manifest, encode_manifest
 from peermean.protocol.manifest.model import Accusation, Manifest
 from peermean.protocol.manifest.planning import plan_manifest
@@ -25,8 +26,6 @@ from peermean.protocol.phases.agreement.reporter import Reporter
 from peermean.protocol.phases.agreement.validation import (
     FIRST_REFUSAL_VIEW,
     ManifestValidator,
-    check_lane_mask_candidates,
-    verify_accusations,
 )
 
 MANIFEST_ROLE = "manifest"
@@ -90,10 +89,13 @@ class ManifestAgreement(Subject[Manifest]):
     def encode_proposal(self, manifest: Manifest, view: int) -> bytes | None:
         """Return the value to propose in `view`, or None to skip `view`."""
         is_early_refusal = manifest.refusal is not None and view < FIRST_REFUSAL_VIEW
-        return None if is_early_refusal else encode_manifest(manifest)
+        columns = replace(manifest.columns, instance_id=self.context.session_id)
+        return None if is_early_refusal else encode_manifest(Manifest(manifest.roster, columns))
 
     def validate_value(self, value: Manifest, view: int, leader: int, on_valid: Callback) -> None:
         self.reporter.set_leader(None)
+        if value.refusal is None and value.columns.instance_id != self.context.session_id:
+            return
         self.validator.check_proposal(value, view, leader)
         vertices = self.validator.list_uncertified_neighbors(value)
         if not vertices:
@@ -117,7 +119,7 @@ class ManifestAgreement(Subject[Manifest]):
         self._cancel_work()
         self.reporter.set_leader(None)
         self.context.withdraw(Report)
-        if manifest.refusal is None:
+        if manifest.refusal is None and manifest.columns.instance_id == self.context.session_id:
             self._record_omissions(manifest)
         self._on_decision(decision)
 
@@ -152,13 +154,3 @@ class ManifestAgreement(Subject[Manifest]):
                 context.record_observation(
                     manifest.coordinator, f"omitted the certified entry of {name}{cause}"
                 )
-
-
-def verify_decision(roster: Roster, session_id: bytes, rotation_seed: bytes, decision: Decision) -> Manifest:
-    """Return the manifest that `decision` proves final, or raise ProtocolViolationError. It needs no peer."""
-    verify_commit(roster, session_id, MANIFEST_ROLE, decision)
-    manifest = decode_manifest(roster, decision.value)
-    check_lane_mask_candidates(roster, rotation_seed, manifest)
-    if not verify_accusations(session_id, manifest):
-        raise ProtocolViolationError("an accusation in the manifest has an invalid signature")
-    return manifest

@@ -47,6 +47,7 @@ from peermean.protocol.dealing.entries import (
     get_disclosed_seeds,
 )
 from peermean.protocol.dealing.headers import compute_challenge_seed, create_excerpt
+from peermean.protocol.dealing.input_secrets import derive_input_secrets
 from peermean.protocol.dealing.items import FIRST_MASK_ITEM, SEED_SIZE
 from peermean.protocol.dealing.records import (
     DealingStore,
@@ -173,7 +174,8 @@ class Dealer(Step):
             self.context.withdraw(message_type)
 
     def create_prover(self, circuit: Circuit, submission: Submission | None) -> Prover:
-        witness = self.context.layout.build_witness(submission, self.context.generate_random_bytes(SEED_SIZE))
+        secrets = derive_input_secrets(self.context.identity, self.context.session_id, 0)
+        witness = self.context.layout.build_witness(submission, *secrets)
         return Prover(circuit, witness, self.context.generate_random_bytes(SEED_SIZE))
 
     def send_dealing(self, neighbor: int, dealing: CompleteDealing) -> None:

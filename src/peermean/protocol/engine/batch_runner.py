@@ -1,0 +1,262 @@
+"""Takes each closed session through consecutive instances of its batch, until it is final.
+
+No session gets two results. A member keeps the first close that it sees, so it votes on a session in one
+batch only, and it leaves an instance only with that instance's certified result. Both are stored and
+witnessed before any later vote. Two quorums share an honest member, so two manifests never cover the same
+pass of a session.
+"""
+
+from collections.abc import Callable
+from functools import partial
+
+from peermean.protocol.core.frames import Close, Seal
+from peermean.protocol.core.timeouts import (
+    HISTORY_TIMEOUT_SECONDS,
+    MAX_RETRY_DELAY_SECONDS,
+    RETRY_DELAY_SECONDS,
+    SEAL_TIMEOUT_SECONDS,
+)
+from peermean.protocol.engine.instance_pool import InstancePool
+from peermean.protocol.instance.composition import InstanceKey, SessionPart
+from peermean.protocol.instance.context import Services
+from peermean.protocol.instance.results import InstanceResult, SessionProgress
+from peermean.protocol.instance.state_machine import Instance
+from peermean.protocol.sessions.batches import BatchRecord, Participant, estimate_load, select_sessions
+from peermean.protocol.sessions.history import HistoryStore
+from peermean.protocol.sessions.registry import Registry, SessionRecord
+from peermean.protocol.sessions.submissions import SubmissionStore
+from peermean.statistics.submission import Submission
+
+FinishCallback = Callable[[SessionRecord, SessionPart, InstanceResult], None]
+LATEST_HISTORY_FAILURE_COUNT = 3
+"""After this many failed instances, members stop following the organizer's choice of history."""
+
+
+class BatchRunner:
+    def __init__(
+        self,
+        services: Services,
+        registry: Registry,
+        submissions: SubmissionStore,
+        histories: HistoryStore,
+        pool: InstancePool,
+        on_final: FinishCallback,
+    ) -> None:
+        self._services = services
+        self._registry = registry
+        self._submissions = submissions
+        self._histories = histories
+        self._pool = pool
+        self._on_final = on_final
+        self._batches: dict[tuple[int, int], BatchRecord] = {}
+        """Those with an unfinished session, by organizer and number."""
+        self._start_times: dict[tuple[int, int], float] = {}
+        """When each batch without a running instance starts one, in monotonic seconds."""
+        self._awaiting_storage_check: list[Callable[[], None]] = []
+
+    def get_batch(self, record: SessionRecord) -> BatchRecord | None:
+        return self._batches.get((record.organizer, record.close.batch_number)) if record.close else None
+
+    def get_instance(self, record: SessionRecord) -> Instance | None:
+        """Return the running instance that has the session of `record`."""
+        batch = self.get_batch(record)
+        if batch is None or all(item.session_id != record.session_id for item in batch.participants):
+            return None
+        return self._pool.instances.get(batch.key.compute_consensus_id(self._services.roster))
+
+    def find_batch(self, consensus_id: bytes) -> BatchRecord | None:
+        """Return the batch whose current instance has `consensus_id`."""
+        roster = self._services.roster
+        batches = (
+            batch
+            for batch in self._batches.values()
+            if batch.key.compute_consensus_id(roster) == consensus_id
+        )
+        return next(batches, None)
+
+    def list_consensus_ids(self) -> list[bytes]:
+        return [batch.key.compute_consensus_id(self._services.roster) for batch in self._batches.values()]
+
+    def add_closed_session(self, record: SessionRecord, close: Close) -> None:
+        name = (record.organizer, close.batch_number)
+        if name not in self._batches:
+            self._batches[name] = self._registry.read_batch(*name)
+            self._start_times[name] = 0.0
+        batch = self._batches[name]
+        if not self._histories.has_history(record.topic, close.history_id):
+            self._histories.request_history(record.topic, close.history_id)
+        if name in self._start_times:
+            is_due = batch.instance_index > 0 or batch.participants or self._is_sealed(batch)
+            self._schedule_start(batch, 0.0 if is_due else SEAL_TIMEOUT_SECONDS)
+
+    def needs_seal(self, seal: Seal) -> bool:
+        batch = self._batches.get((seal.organizer, seal.batch_number))
+        return batch is not None and batch.seal is None
+
+    def add_seal(self, seal: Seal) -> None:
+        if self.needs_seal(seal):
+            batch = self._batches[seal.organizer, seal.batch_number]
+            batch.seal = seal
+            self._registry.save_batch(batch)
+            if batch.instance_index == 0 and not batch.participants and self._is_sealed(batch):
+                self._schedule_start(batch, 0.0)
+
+    def start_due_instances(self) -> None:
+        now_seconds = self._services.host.get_monotonic_seconds()
+        for batch in sorted(map(self._batches.__getitem__, self._start_times), key=lambda batch: batch.key):
+            overdue_seconds = now_seconds - self._start_times[batch.organizer, batch.number]
+            if overdue_seconds < 0 or not self._pool.has_room(batch.key):
+                continue
+            if overdue_seconds > HISTORY_TIMEOUT_SECONDS or self._has_histories(batch):
+                self._start_instance(batch)
+
+    def handle_storage_checked(self) -> None:
+        callbacks, self._awaiting_storage_check = self._awaiting_storage_check, []
+        for callback in callbacks:
+            callback()
+
+    def apply_result(self, batch: BatchRecord, result: InstanceResult) -> None:
+        """Store the verified `result` of the current instance of `batch`, and move on to the next."""
+        roster, registry = self._services.roster, self._registry
+        consensus_id = result.certificate.consensus_id
+        if batch.key.compute_consensus_id(roster) != consensus_id:
+            return
+        instance = self._pool.instances.get(consensus_id)
+        parts = {part.progress.session_id: part for part in instance.parts} if instance else {}
+        for progress in result.sessions:
+            record = registry.unfinished.get(progress.session_id)
+            if record is not None and progress.is_final:
+                part = parts.get(progress.session_id)
+                if part is None or part.progress != progress:
+                    part = SessionPart(roster, registry.get_spec(record), progress)
+                self._on_final(record, part, result)
+            elif record is not None and progress.passes:
+                registry.save_progress(progress)
+        has_advanced = any(progress.passes or progress.is_final for progress in result.sessions)
+        batch.failure_count = 0 if has_advanced else batch.failure_count + 1
+        batch.failure_reason = instance.failure_reason if instance else None
+        if self._list_records(batch):
+            registry.save_instance_result(result)
+        self._advance_batch(batch, batch.instance_index + 1)
+
+    def handle_fetched_outcome(self, record: SessionRecord, key: InstanceKey | None) -> None:
+        """Move past the instance `key` that finished `record`, once the own instance has no session left."""
+        bound_batch = self.get_batch(record)
+        if key is not None:
+            name = (key.organizer, key.batch_number)
+            batch = self._batches.get(name) or self._registry.read_batch(*name)
+            is_running = any(item.session_id in self._registry.unfinished for item in batch.participants)
+            if batch.key <= key and not is_running:
+                self._advance_batch(batch, key.instance_index + 1)
+        if bound_batch is not None and not self._list_records(bound_batch):
+            self._pool.finish_instance(bound_batch.key)
+            self._remove_batch(bound_batch)
+
+    def _advance_batch(self, batch: BatchRecord, instance_index: int) -> None:
+        self._pool.finish_instance(batch.key)
+        batch.instance_index = instance_index
+        batch.participants, batch.has_contributed = (), False
+        self._registry.save_batch(batch)
+        if self._list_records(batch):
+            delay_seconds = RETRY_DELAY_SECONDS * (2 ** min(batch.failure_count, 16) - 1)
+            self._schedule_start(batch, min(delay_seconds, MAX_RETRY_DELAY_SECONDS))
+        else:
+            self._remove_batch(batch)
+
+    def _remove_batch(self, batch: BatchRecord) -> None:
+        self._registry.delete_instance_results(batch)
+        self._batches.pop((batch.organizer, batch.number), None)
+        self._start_times.pop((batch.organizer, batch.number), None)
+        self.start_due_instances()
+
+    def _schedule_start(self, batch: BatchRecord, delay_seconds: float) -> None:
+        host = self._services.host
+        self._start_times[batch.organizer, batch.number] = host.get_monotonic_seconds() + delay_seconds
+        if delay_seconds:
+            host.call_later(delay_seconds, self.start_due_instances)
+        else:
+            self.start_due_instances()
+
+    def _list_records(self, batch: BatchRecord) -> list[SessionRecord]:
+        records = (record for record in self._registry.unfinished.values() if self.get_batch(record) is batch)
+        return sorted(records, key=lambda record: (record.sequence, record.session_id))
+
+    def _is_sealed(self, batch: BatchRecord) -> bool:
+        return batch.seal is not None and len(self._list_records(batch)) >= batch.seal.session_count
+
+    def _has_histories(self, batch: BatchRecord) -> bool:
+        return all(
+            record.close and self._histories.has_history(record.topic, record.close.history_id)
+            for record in self._list_records(batch)
+        )
+
+    def _choose_participants(self, batch: BatchRecord) -> tuple[Participant, ...]:
+        registry, histories = self._registry, self._histories
+        loads = ((record, estimate_load(registry.get_spec(record))) for record in self._list_records(batch))
+        records = select_sessions(loads)
+        first_ids = [
+            record.session_id
+            for record in records
+            if record.close and record.close.is_first_session and registry.may_be_first_session(record)
+        ]
+        registry.mark_first_session(first_ids[0] if first_ids else records[0].session_id)
+        participants = []
+        for record in records:
+            candidate_ids = [record.close.history_id if record.close else b"", record.announced_history_id]
+            if batch.failure_count >= LATEST_HISTORY_FAILURE_COUNT:
+                candidate_ids.append(histories.get_latest_id(record.topic))
+            history_id = histories.read_newest(record.topic, candidate_ids).rank.session_id
+            participants.append(
+                Participant(record.session_id, history_id, record.session_id in first_ids[:1])
+            )
+        return tuple(participants)
+
+    def _start_instance(self, batch: BatchRecord) -> None:
+        services, registry = self._services, self._registry
+        del self._start_times[batch.organizer, batch.number]
+        batch.participants = batch.participants or self._choose_participants(batch)
+        registry.save_batch(batch)
+        records = [registry.read_required_record(item.session_id) for item in batch.participants]
+        parts = list(map(self._create_part, records, batch.participants))
+        sequences = [batch.number, *(record.sequence for record in records)]
+        instance = self._pool.start_instance(
+            batch.key, parts, range(min(sequences), max(sequences) + 1), partial(self.apply_result, batch)
+        )
+        contribute = partial(instance.context.call_soon, partial(self._contribute, batch, instance, records))
+        if batch.has_contributed:
+            instance.context.call_soon(instance.resume_without_contributing)
+        elif services.witness.is_ready:
+            contribute()
+        else:
+            self._awaiting_storage_check.append(contribute)
+
+    def _create_part(self, record: SessionRecord, participant: Participant) -> SessionPart:
+        progress = self._registry.read_progress(record.session_id)
+        if progress is None:
+            history = self._histories.read_newest(record.topic, [participant.history_id])
+            progress = SessionProgress(
+                record.session_id,
+                history.rank.session_id,
+                history.summary,
+                history.rank.generation,
+                participant.is_first_session,
+            )
+        return SessionPart(self._services.roster, self._registry.get_spec(record), progress)
+
+    def _contribute(self, batch: BatchRecord, instance: Instance, records: list[SessionRecord]) -> None:
+        if batch.key != instance.key:
+            return
+        batch.has_contributed = True
+        self._registry.save_batch(batch)
+        if instance.context.is_forgotten:
+            instance.resume_without_contributing()
+        else:
+            instance.contribute([self._read_submission(instance, record) for record in records])
+
+    def _read_submission(self, instance: Instance, record: SessionRecord) -> Submission | None:
+        conflict = self._submissions.find_late_conflict(record)
+        if conflict is None:
+            return self._submissions.read_submission(record)
+        description = f"withheld its submission, because session {conflict} has the same topic and period"
+        instance.context.record_observation(self._services.own_index, description)
+        return None

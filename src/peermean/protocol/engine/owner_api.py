@@ -1,0 +1,163 @@
+"""The requests of a member's owner. Methods raise the classes of `peermean.errors`."""
+
+from collections.abc import Callable
+from functools import partial
+
+from peermean.errors import ConflictError, ForbiddenError, LimitExceededError, NotFoundError, UnavailableError
+from peermean.protocol.engine.lifecycle import SessionLifecycle
+from peermean.protocol.engine.progress import describe_session
+from peermean.protocol.instance.context import Services
+from peermean.protocol.sessions.announcement import sign_announcement
+from peermean.protocol.sessions.registry import MAX_UNFINISHED_SESSIONS, SessionRecord
+from peermean.protocol.status import SessionStatus
+from peermean.statistics.policy import check_policy
+from peermean.statistics.spec import SessionSpec, encode_spec
+from peermean.statistics.submission import Submission, validate_submission
+from peermean.statistics.validation import validate_spec
+
+_NOT_READY_MESSAGE = "this node has not caught up with its neighbors since it started; retry"
+
+
+class OwnerApi:
+    def __init__(self, services: Services, lifecycle: SessionLifecycle) -> None:
+        self.accepts_announcements = True
+        self._services = services
+        self._roster = services.roster
+        self._own_index = services.own_index
+        self._lifecycle = lifecycle
+        self._registry = lifecycle.registry
+        self._submissions = lifecycle.submissions
+        self._is_caught_up = False
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether the disk has been checked against the neighbors, and the announcements are current."""
+        self._is_caught_up = self._is_caught_up or self._lifecycle.has_all_announcements()
+        return self._services.witness.is_ready and self._is_caught_up
+
+    @property
+    def is_storage_intact(self) -> bool:
+        return self._services.witness.is_storage_intact
+
+    def add_status_listener(self, listener: Callable[[str], None]) -> None:
+        """Call `listener` with a session's ID when it is announced, closed or finished."""
+        self._lifecycle.status_listeners.append(listener)
+
+    def announce_session(self, spec: SessionSpec, on_done: Callable[[str], None]) -> None:
+        """Announce `spec`, unless it already has a session that is not refused, and report the ID."""
+        identity = self._services.identity
+        if self._own_index not in self._roster.organizers:
+            raise ForbiddenError(f"{identity.name} is not an organizer in the roster")
+        validate_spec(spec, self._roster.member_count)
+        check_policy(spec, self._roster.policy.session_policy, self._roster.member_count)
+        encoded_spec = encode_spec(spec)
+        record = self._registry.find_own_session(encoded_spec)
+        if record is None or record.refusal is not None:
+            self._check_announcement_allowed()
+            sequence = self._registry.announcement_counts.get(self._own_index, 0)
+            announcement = sign_announcement(self._roster, identity, sequence, encoded_spec)
+            record = self._lifecycle.add_announcement(announcement, spec)
+        self._services.host.call_when_durable(partial(on_done, record.session_id.hex()))
+
+    def submit_input(
+        self, session_id: str, submission: Submission, allow_repeat: bool, is_dry_run: bool = False
+    ) -> None:
+        record = self._find_record(session_id)
+        self._check_submission_allowed(record)
+        if not record.is_open:
+            stored = self._submissions.read_submission(record)
+            if stored is not None and stored.to_bytes() == submission.to_bytes():
+                return
+            raise ConflictError(f"session {session_id} is closed, so its input can no longer change")
+        spec = self.get_spec(session_id)
+        validate_submission(spec, submission)
+        if is_dry_run:
+            self._submissions.check_locks(record, spec, submission, allow_repeat)
+            return
+        self._submissions.save_submission(record, spec, submission, allow_repeat)
+        record.has_input = True
+        self._registry.save_record(record)
+
+    def close_session(self, session_id: str) -> None:
+        record = self._find_record(session_id)
+        if record.organizer != self._own_index:
+            organizer_name = self._roster.members[record.organizer].name
+            raise ForbiddenError(f"only the organizer {organizer_name} can close session {session_id}")
+        if record.is_open:
+            self._lifecycle.former.close_session(record)
+
+    def get_spec(self, session_id: str) -> SessionSpec:
+        return self._registry.get_spec(self._find_record(session_id))
+
+    def get_submission(self, session_id: str) -> Submission | None:
+        return self._submissions.read_submission(self._find_record(session_id))
+
+    def get_status(self, session_id: str) -> SessionStatus:
+        return self._describe_record(self._find_record(session_id))
+
+    def list_sessions(self) -> list[SessionStatus]:
+        return [self._describe_record(record) for record in self._registry.list_records()]
+
+    def get_outcome(self, session_id: str) -> bytes:
+        record = self._find_record(session_id)
+        self._lifecycle.repair.check_outcome_available(record)
+        outcome = self._registry.read_outcome(record.session_id)
+        if outcome is None or record.session_id in self._lifecycle.unreported_ids:
+            raise ConflictError(
+                f"session {session_id} is {self._describe_record(record).status}, and has no result yet"
+            )
+        return outcome
+
+    def get_neighbor_health(self) -> dict[int, str]:
+        """Return `up`, `down`, `late` or `distrusted` for each neighbor."""
+        memory, neighbors = self._services.memory, self._services.neighbors
+        health = dict.fromkeys(neighbors, "up")
+        for neighbor in neighbors:
+            if self._services.clock.is_unreachable(neighbor):
+                health[neighbor] = "down"
+            elif neighbor in memory.distrusted_members:
+                health[neighbor] = "distrusted"
+            elif neighbor in memory.late_members:
+                health[neighbor] = "late"
+        return health
+
+    def _find_record(self, session_id: str) -> SessionRecord:
+        try:
+            record = self._registry.get_record(bytes.fromhex(session_id))
+        except ValueError:
+            record = None
+        if record is None:
+            raise NotFoundError(f"session {session_id[:80]!r} is not known to this node")
+        return record
+
+    def _describe_record(self, record: SessionRecord) -> SessionStatus:
+        lifecycle = self._lifecycle
+        is_outcome_durable = record.session_id not in lifecycle.unreported_ids
+        status = describe_session(self._services, record, lifecycle.runner, is_outcome_durable)
+        return lifecycle.repair.annotate_status(record, status)
+
+    def _check_submission_allowed(self, record: SessionRecord) -> None:
+        """On an old disk, a session can look open although it has counted an earlier input."""
+        if not self.is_ready:
+            raise UnavailableError(_NOT_READY_MESSAGE)
+        if record.is_outdated:
+            raise ConflictError(
+                f"session {record.session_id.hex()} was announced in the format of version 0.1.0, which "
+                "lacks later protections; ask its organizer to announce it again"
+            )
+        if self._services.witness.may_have_forgotten(record.organizer, record.sequence):
+            raise ConflictError(
+                f"this node lost data after it may have joined session {record.session_id.hex()}, "
+                "so it accepts no input for it"
+            )
+
+    def _check_announcement_allowed(self) -> None:
+        if not self.accepts_announcements:
+            raise ConflictError(f"roster version {self._roster.version} is superseded")
+        is_caught_up = self._lifecycle.catch_up.has_all_announcements(self._own_index)
+        if not self._services.witness.is_ready or not is_caught_up:
+            raise UnavailableError(_NOT_READY_MESSAGE)
+        if not self._registry.has_room(self._own_index):
+            raise LimitExceededError(
+                f"this organizer already has {MAX_UNFINISHED_SESSIONS} unfinished sessions"
+            )

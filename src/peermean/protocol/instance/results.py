@@ -1,0 +1,59 @@
+"""What an instance adds to each of its sessions, and the certificate that makes it transferable.
+
+These structures are part of the outcome format. They name no manifest, dealing or audit, so those can change
+without a new format version.
+"""
+
+import msgspec
+
+from peermean.crypto.hashing import compute_digest
+from peermean.decoding import decode_peer_data
+from peermean.membership.roster import Roster
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.phases.certification.messages import ResultCertificate
+
+
+class PassResult(msgspec.Struct, array_like=True, frozen=True):
+    """The sum of one pass of a session. `counted` and `opened_groups` are bitmaps."""
+
+    instance_id: bytes
+    counted: bytes
+    exclusions: tuple[tuple[int, str], ...]
+    """Every other member, with the reason."""
+    total: bytes
+    opened_groups: bytes
+    prices: bytes
+
+
+class SessionProgress(msgspec.Struct, array_like=True, frozen=True):
+    """Everything besides the specification that determines a session's next pass, or its result."""
+
+    session_id: bytes
+    history_id: bytes
+    """The earlier session that `history` summarizes. Both are empty if there is none."""
+    history: bytes
+    history_generation: int
+    is_first_session: bool
+    passes: tuple[PassResult, ...] = ()
+    refusal: str | None = None
+    is_final: bool = False
+
+    def compute_digest(self) -> bytes:
+        return compute_digest("session progress", self)
+
+
+class InstanceResult(msgspec.Struct, array_like=True, frozen=True):
+    """The end of an instance. It has no sessions if the instance opened nothing."""
+
+    certificate: ResultCertificate
+    sessions: tuple[SessionProgress, ...]
+
+
+def verify_instance_result(roster: Roster, consensus_id: bytes, data: bytes) -> InstanceResult:
+    result = decode_peer_data(data, msgspec.msgpack.Decoder(InstanceResult), "instance result")
+    certificate = result.certificate
+    digests = tuple(progress.compute_digest() for progress in result.sessions)
+    if certificate.consensus_id != consensus_id or certificate.digests != digests:
+        raise ProtocolViolationError("the instance result does not match its certificate")
+    certificate.verify(roster)
+    return result

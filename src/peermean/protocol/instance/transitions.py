@@ -1,0 +1,46 @@
+"""The phases of an instance, and the events that lead from one to another."""
+
+from enum import Enum, StrEnum, auto
+
+
+class Phase(StrEnum):
+    CONTRIBUTION = auto()
+    AGREEMENT = auto()
+    MIXING = auto()
+    AUDIT = auto()
+    LANES = auto()
+    PRICES = auto()
+    CERTIFICATION = auto()
+    FINISHED = auto()
+
+
+class Event(Enum):
+    ENTRY_REPORTED = auto()
+    MANIFEST_DECIDED = auto()
+    NOTHING_OPENED = auto()
+    """The decision is a refusal, or a manifest for another composition."""
+    MIXED = auto()
+    SUM_CERTIFIED = auto()
+    SOLVER_NEEDED = auto()
+    PASS_COMPLETED = auto()
+    RESULT_STORED = auto()
+
+
+_DECISIONS = {Event.MANIFEST_DECIDED: Phase.MIXING, Event.NOTHING_OPENED: Phase.CERTIFICATION}
+TRANSITIONS: dict[Phase, dict[Event, Phase]] = {
+    Phase.CONTRIBUTION: {Event.ENTRY_REPORTED: Phase.AGREEMENT, **_DECISIONS},
+    Phase.AGREEMENT: _DECISIONS,
+    Phase.MIXING: {Event.MIXED: Phase.AUDIT, Event.SUM_CERTIFIED: Phase.LANES},
+    Phase.AUDIT: {Event.SUM_CERTIFIED: Phase.LANES},
+    Phase.LANES: {Event.SOLVER_NEEDED: Phase.PRICES, Event.PASS_COMPLETED: Phase.CERTIFICATION},
+    Phase.PRICES: {Event.PASS_COMPLETED: Phase.CERTIFICATION},
+    Phase.CERTIFICATION: {},
+    Phase.FINISHED: {},
+}
+
+
+def get_next_phase(phase: Phase, event: Event) -> Phase | None:
+    """Return None if `event` is obsolete in `phase`. A result from a peer ends every phase."""
+    if event is Event.RESULT_STORED and phase is not Phase.FINISHED:
+        return Phase.FINISHED
+    return TRANSITIONS[phase].get(event)

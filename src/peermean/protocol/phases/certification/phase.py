@@ -1,0 +1,81 @@
+"""Collects a quorum's votes for the results, so that each can be verified without the other sessions.
+
+The manifest determines the results, so honest members sign the same digests and collectors need no agreement.
+A member votes to two collectors at once, and to one more after each timeout.
+"""
+
+import itertools
+from collections.abc import Iterator
+from functools import partial
+
+from peermean.protocol.core.quorum import MemberMask, QuorumCertificate, get_leader, send_vote
+from peermean.protocol.core.step import Callback, Context, Handlers, ProtocolViolationError, Step
+from peermean.protocol.core.timeouts import RESULT_COLLECTOR_TICKS
+from peermean.protocol.delivery.collector import VoteCollector
+from peermean.protocol.phases.certification.messages import (
+    ResultAnnouncement,
+    ResultCertificate,
+    compute_result_statement,
+)
+
+RESULT_ROLE = "result"
+INITIAL_COLLECTOR_COUNT = 2
+
+
+class Certification(Step):
+    """Calls `on_certificate` once it has `certificate`, possibly before `start`."""
+
+    def __init__(self, context: Context, on_certificate: Callback) -> None:
+        super().__init__(context)
+        self.collector = VoteCollector(context, RESULT_ROLE)
+        self.steps: tuple[Step, ...] = (self, self.collector)
+        self.certificate: ResultCertificate | None = None
+        self._on_certificate = on_certificate
+
+    def get_handlers(self) -> Handlers:
+        return {ResultAnnouncement: self._handle_announcement}
+
+    def start(self, digests: tuple[bytes, ...], coordinator: int, live_members: MemberMask) -> None:
+        """Vote for `digests`. The collectors are `coordinator`, then `live_members`, then the others."""
+        context = self.context
+        leaders = (
+            get_leader(context.roster, context.rotation_seed, RESULT_ROLE, view)
+            for view in range(context.roster.member_count)
+        )
+        others = sorted(
+            (leader for leader in leaders if leader != coordinator),
+            key=lambda leader: not live_members[leader],
+        )
+        self._send_votes(digests, itertools.cycle([coordinator, *others]), INITIAL_COLLECTOR_COUNT)
+
+    def _send_votes(self, digests: tuple[bytes, ...], collectors: Iterator[int], count: int) -> None:
+        if self.certificate is not None:
+            return
+        context = self.context
+        statement = compute_result_statement(context.roster, context.consensus_id, digests)
+        for collector in itertools.islice(collectors, count):
+            if collector == context.own_index:
+                self.collector.collect_votes(statement, partial(self._announce_certificate, digests))
+            send_vote(context, collector, RESULT_ROLE, statement)
+        context.call_after_ticks(RESULT_COLLECTOR_TICKS, partial(self._send_votes, digests, collectors, 1))
+
+    def _announce_certificate(self, digests: tuple[bytes, ...], quorum: QuorumCertificate) -> None:
+        certificate = ResultCertificate(self.context.consensus_id, digests, quorum)
+        self._accept_announcement(ResultAnnouncement(self.context.own_index, certificate))
+
+    def _handle_announcement(self, sender: int, message: ResultAnnouncement) -> None:
+        if self.certificate is not None:
+            return
+        context = self.context
+        is_member = 0 <= message.collector < context.roster.member_count
+        if not is_member or message.certificate.consensus_id != context.consensus_id:
+            raise ProtocolViolationError("the result certificate has a wrong collector or instance")
+        message.certificate.verify(context.roster)
+        self._accept_announcement(message)
+
+    def _accept_announcement(self, message: ResultAnnouncement) -> None:
+        if self.certificate is None:
+            self.certificate = message.certificate
+            self.collector.cancel()
+            self.context.broadcast(message, message.collector)
+            self._on_certificate()

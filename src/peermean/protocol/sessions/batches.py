@@ -1,0 +1,80 @@
+"""The stored state of a batch, and the rule for which sessions share an instance."""
+
+from collections.abc import Iterable
+from typing import NamedTuple, TypeVar
+
+import msgspec
+
+from peermean.protocol.core.frames import Seal
+from peermean.protocol.instance.composition import InstanceKey
+from peermean.statistics.spec import SessionSpec
+
+MAX_BATCH_SESSIONS = 1
+MAX_BATCH_WEIGHT = 128_000
+"""Bounds the memory of an instance. A heavier session runs alone."""
+
+Item = TypeVar("Item")
+
+
+class SessionLoad(NamedTuple):
+    """`weight` is 1 per lane for a mean. An instance has sessions of one `kind`, or one with None."""
+
+    weight: int
+    kind: int | None
+
+
+class Participant(msgspec.Struct, array_like=True, frozen=True):
+    """A session of an instance, with the choices that this member made for its first pass."""
+
+    session_id: bytes
+    history_id: bytes
+    is_first_session: bool
+
+
+class BatchRecord(msgspec.Struct):
+    organizer: int
+    number: int
+    instance_index: int = 0
+    failure_count: int = 0
+    """The number of consecutive instances that advanced no session."""
+    failure_reason: str | None = None
+    seal: Seal | None = None
+    participants: tuple[Participant, ...] = ()
+    """The composition of the current instance, once it has started. A restart keeps it."""
+    has_contributed: bool = False
+
+    @property
+    def key(self) -> InstanceKey:
+        return InstanceKey(self.number, self.organizer, self.instance_index)
+
+
+def estimate_load(spec: SessionSpec) -> SessionLoad:
+    """Separate the sessions that open in several stages or need a solver, so that they delay no others."""
+    objective = spec.objective
+    grid_size = objective.grid_size if objective is not None and objective.is_tabulated else 0
+    bucket_weight = spec.bucket_count // 3 if spec.needs_buckets else 0
+    weight = spec.lane_count * (1 + 2 * spec.needs_volumes + bucket_weight + grid_size)
+    is_linked = objective is not None and bool(objective.constraints or objective.couplings)
+    return SessionLoad(weight, None if is_linked else int(bucket_weight + grid_size > 0))
+
+
+def can_share_instance(loads: list[SessionLoad]) -> bool:
+    kinds = {load.kind for load in loads}
+    return len(loads) == 1 or (
+        len(loads) <= MAX_BATCH_SESSIONS
+        and sum(load.weight for load in loads) <= MAX_BATCH_WEIGHT
+        and len(kinds) == 1
+        and None not in kinds
+    )
+
+
+def select_sessions(candidates: Iterable[tuple[Item, SessionLoad]]) -> list[Item]:
+    """Return the first candidates that can share an instance. An honest organizer's whole batch can."""
+    items: list[Item] = []
+    loads: list[SessionLoad] = []
+    for item, load in candidates:
+        loads.append(load)
+        if not can_share_instance(loads):
+            break
+        items.append(item)
+    return items
