@@ -12,7 +12,7 @@ from peermean.protocol.consensus.replica import Consensus
 from peermean.protocol.core.frames import Direct, decode_frame
 from peermean.protocol.core.quorum import send_vote
 from peermean.protocol.instance.state_machine import decode_message
-from peermean.protocol.liveness.rollback_detector import Witness
+from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.sessions.catch_up import CatchUp
 from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.testing.cheaters import get_engine_class
@@ -76,7 +76,7 @@ def test_double_vote_is_detected(monkeypatch, has_bug):
 @pytest.mark.parametrize("has_bug", [False, True])
 def test_second_dealing_after_a_rollback_is_detected(monkeypatch, has_bug):
     if has_bug:
-        monkeypatch.setattr(Witness, "may_have_forgotten", lambda *_: False)
+        monkeypatch.setattr(RollbackDetector, "may_have_forgotten", lambda *_: False)
     simulation = Simulation(MEMBER_COUNT, seed=1)
     history = create_history(simulation, {})
     session = FreightSession(simulation, dense=True)

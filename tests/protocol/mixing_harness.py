@@ -220,9 +220,9 @@ def create_cheater(change_state):
 Drifter = create_cheater(
     lambda mixing, peer, state: add_bias(mixing, state, 3) if state.round_index else state
 )
-Staller = create_cheater(lambda mixing, peer, state: None if state.round_index >= 10 else state)
+StalledSender = create_cheater(lambda mixing, peer, state: None if state.round_index >= 10 else state)
 
 
-class Withholder(Staller):
+class Withholder(StalledSender):
     def handle_stall_query(self, sender, query):
         pass

@@ -24,7 +24,7 @@ def test_every_member_is_counted_in_the_first_view(member_count):
     assert manifest.counted == [member for member in network.members if member != 3]
     assert manifest.get_exclusions() == {3: "no input"}
     assert network.get_decision().view == 0
-    assert network.message_counts["Poll"] == network.message_counts["EvidenceRequest"] == 0
+    assert network.message_counts["Poll"] == network.message_counts["CertificateRequest"] == 0
     assert network.violations == network.observations == []
 
 

@@ -27,12 +27,12 @@ from peermean.protocol.manifest.model import (
     get_lane_mask_candidates,
 )
 from peermean.protocol.manifest.planning import select_lane_mask_issuers
-from peermean.protocol.phases.agreement.messages import Evidence
+from peermean.protocol.phases.agreement.messages import CertificateSet
 from peermean.protocol.phases.agreement.phase import ManifestAgreement
 from peermean.protocol.phases.agreement.validation import COMMITTEE_COUNT
 from tests.protocol.agreement_harness import SESSION_ID, MemoryContext, Network, create_entry
 
-NO_EVIDENCE = msgspec.msgpack.encode(Evidence())
+NO_EVIDENCE = msgspec.msgpack.encode(CertificateSet())
 
 
 def with_proposer(proposer_class):
@@ -265,7 +265,7 @@ def test_verifier_checks_the_schedule_if_no_committee_signed():
     certificates = tuple(
         contribution.own_entry_certificate for contribution in network.contributions.values()
     )
-    evidence = msgspec.msgpack.encode(Evidence(certificates))
+    evidence = msgspec.msgpack.encode(CertificateSet(certificates))
     for candidate, is_adopted in [(shorten_schedule(context, manifest), False), (manifest, True)]:
         message = sign_certificate(network, signers, 0, Phase.PREPARE, encode_manifest(candidate), evidence)
         context.dispatch(2, msgspec.msgpack.encode(message))

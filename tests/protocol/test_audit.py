@@ -104,7 +104,7 @@ def test_uncovered_vertex_needs_valid_evidence(session, instance):
         verify_sum(instance, forged)
 
 
-def test_vertex_with_too_few_live_neighbors_volunteers_its_evidence():
+def test_vertex_with_too_few_live_neighbors_sends_its_value_unsolicited():
     simulation = Simulation(MEMBER_COUNT, seed=1)
     roster, session = simulation.roster, FreightSession(simulation, dense=True)
     auditor = get_first_leader(roster, "audit")

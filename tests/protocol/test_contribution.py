@@ -171,23 +171,23 @@ class FalseEmptyFlagBuilder(DealingBuilder):
 
 
 class HiddenMaskDealer(Dealer):
-    def choose_mask_evidence(self, dealing, offset):
-        return None if offset == 0 else super().choose_mask_evidence(dealing, offset)
+    def choose_mask_justification(self, dealing, offset):
+        return None if offset == 0 else super().choose_mask_justification(dealing, offset)
 
 
 class WrongSeedDealer(Dealer):
-    def choose_mask_evidence(self, dealing, offset):
-        return bytes(32) if offset == 0 else super().choose_mask_evidence(dealing, offset)
+    def choose_mask_justification(self, dealing, offset):
+        return bytes(32) if offset == 0 else super().choose_mask_justification(dealing, offset)
 
 
 class WrongExcerptDealer(Dealer):
-    def choose_mask_evidence(self, dealing, offset):
-        return replace(super().choose_mask_evidence(dealing, offset), binding_seeds=bytes(256))
+    def choose_mask_justification(self, dealing, offset):
+        return replace(super().choose_mask_justification(dealing, offset), binding_seeds=bytes(256))
 
 
 class WrongMaskFingerprintDealer(Dealer):
-    def choose_mask_evidence(self, dealing, offset):
-        return replace(super().choose_mask_evidence(dealing, offset), mask_fingerprints=bytes(128))
+    def choose_mask_justification(self, dealing, offset):
+        return replace(super().choose_mask_justification(dealing, offset), mask_fingerprints=bytes(128))
 
 
 @pytest.mark.parametrize(
@@ -397,7 +397,7 @@ def test_no_seed_or_share_is_sent_in_plaintext():
     assert own.header.fingerprints in traffic
     assert not any(secret in traffic for secret in secrets)
     for _, _, request in network.get_sent_messages(EntryRequest):
-        assert all(isinstance(evidence, Excerpt) for evidence in request.mask_evidence)
+        assert all(isinstance(evidence, Excerpt) for evidence in request.mask_justification)
 
 
 def test_ciphertext_is_bound_to_role_direction_and_session():

@@ -17,7 +17,7 @@ from peermean.protocol.core.certificates import (
 )
 from peermean.protocol.core.quorum import Vote
 from peermean.protocol.phases.agreement.evidence import MAX_REQUESTS_PER_PEER
-from peermean.protocol.phases.agreement.messages import Evidence, EvidenceRequest, Report
+from peermean.protocol.phases.agreement.messages import CertificateRequest, CertificateSet, Report
 from tests.protocol.injection_harness import (
     CONSENSUS_ID,
     IDENTITIES,
@@ -37,10 +37,10 @@ PEERS = ROSTER.neighbors[NEIGHBOR]
 """The neighbors of the sender."""
 STRANGER = max(set(range(ROSTER.member_count)) - {NEIGHBOR, *PEERS})
 REPORT = Report(
-    certificate=None, attestations=(b"",) * len(PEERS), evidence=Evidence(), suspects=(), complaints=()
+    certificate=None, attestations=(b"",) * len(PEERS), evidence=CertificateSet(), suspects=(), complaints=()
 )
 ENTRY = Entry(member=NEIGHBOR, dealing_digest=DIGEST, is_empty=False, used_dealings=(b"",) * len(PEERS))
-OVERSIZED_EVIDENCE = Evidence(dealings=(DealingCertificate(NEIGHBOR, DIGEST, ()),) * 1000)
+OVERSIZED_EVIDENCE = CertificateSet(dealings=(DealingCertificate(NEIGHBOR, DIGEST, ()),) * 1000)
 
 
 @pytest.fixture
@@ -74,7 +74,7 @@ def create_report(**changes):
         (create_report(complaints=((PEERS[0], Receipt(NEIGHBOR, bytes(64))),)), "invalid signature"),
         (create_report(evidence=OVERSIZED_EVIDENCE), "a message has more than"),
         (OVERSIZED_EVIDENCE, "a message has more than"),
-        (EvidenceRequest(NEIGHBOR, (DIGEST,) * 1000), "more dealings than"),
+        (CertificateRequest(NEIGHBOR, (DIGEST,) * 1000), "more dealings than"),
     ],
 )
 def test_malformed_message_is_rejected(injector, message, violation):
@@ -88,7 +88,7 @@ def test_value_is_served_only_to_neighbors(injector):
 
 
 def test_evidence_requests_have_a_quota(injector):
-    request = EvidenceRequest(NEIGHBOR, ())
+    request = CertificateRequest(NEIGHBOR, ())
     assert not any(injector.inject_message(NON_NEIGHBOR, request) for _ in range(MAX_REQUESTS_PER_PEER))
     assert "evidence requests" in injector.inject_message(NON_NEIGHBOR, request)
 
@@ -115,7 +115,7 @@ def test_complaint_of_another_member_does_not_count_for_the_sender(injector):
 def test_dealing_certificate_needs_distinct_neighbors(injector, signers, signed_digest, is_valid):
     statement = compute_dealing_statement(injector.instance_id, NEIGHBOR, signed_digest)
     receipts = tuple(Receipt(signer, IDENTITIES[signer].sign(statement)) for signer in signers)
-    evidence = Evidence(dealings=(DealingCertificate(NEIGHBOR, DIGEST, receipts),))
+    evidence = CertificateSet(dealings=(DealingCertificate(NEIGHBOR, DIGEST, receipts),))
     assert ("is invalid" in injector.inject_message(NEIGHBOR, evidence)) != is_valid
 
 

@@ -11,7 +11,7 @@ from peermean.protocol.phases.mixing.subscriptions import MAX_REQUESTS_PER_STREA
 from peermean.testing.placement import place_cheaters
 from tests.protocol.mixing_harness import (
     MixingNetwork,
-    Staller,
+    StalledSender,
     Withholder,
     add_bias,
     create_alliance,
@@ -84,7 +84,7 @@ def test_mixing_waits_for_a_vertex_without_sources_and_resumes():
     assert network.run_events().list_wrong_members() == []
 
 
-@pytest.mark.parametrize("cheater_class", [Withholder, Staller, OutOfBandSender, GarbageSender])
+@pytest.mark.parametrize("cheater_class", [Withholder, StalledSender, OutOfBandSender, GarbageSender])
 def test_only_the_cheater_is_recomputed(cheater_class):
     network = MixingNetwork(MEMBER_COUNT, mixing_classes={5: cheater_class}).run_events()
 
@@ -94,7 +94,8 @@ def test_only_the_cheater_is_recomputed(cheater_class):
 
 
 @pytest.mark.parametrize(
-    ("cheater_class", "session_count"), [(Withholder, SILENT_SESSION_COUNT), (Staller, STALLED_SESSION_COUNT)]
+    ("cheater_class", "session_count"),
+    [(Withholder, SILENT_SESSION_COUNT), (StalledSender, STALLED_SESSION_COUNT)],
 )
 def test_neighbors_do_not_wait_twice_for_a_cheater(cheater_class, session_count):
     network = MixingNetwork(MEMBER_COUNT, mixing_classes={5: cheater_class}).run_events()
@@ -108,7 +109,7 @@ def test_neighbors_do_not_wait_twice_for_a_cheater(cheater_class, session_count)
 
 
 def test_overloaded_member_is_trusted_again_when_it_replies():
-    class Overloaded(Staller):
+    class Overloaded(StalledSender):
         def handle_stall_query(self, sender, query):
             self.context.call_later(20, partial(super().handle_stall_query, sender, query))
 
@@ -187,7 +188,7 @@ def test_a_request_does_not_start_a_recomputation():
 @pytest.mark.parametrize("seed", range(12))
 def test_cheaters_crashes_and_restarts_never_change_the_sum(seed):
     roster, _ = create_alliance(MEMBER_COUNT)
-    strategies = [Withholder, Staller, OutOfBandSender, GarbageSender, SelectiveSender]
+    strategies = [Withholder, StalledSender, OutOfBandSender, GarbageSender, SelectiveSender]
     cheaters = place_cheaters(roster.neighbors, None, seed)
     classes = {index: strategies[(seed + rank) % len(strategies)] for rank, index in enumerate(cheaters)}
     network = MixingNetwork(MEMBER_COUNT, seed, absent=[seed + 1], mixing_classes=classes)

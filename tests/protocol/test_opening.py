@@ -25,7 +25,7 @@ from peermean.protocol.phases.lane_opening.messages import (
     LaneRelease,
     LaneShare,
 )
-from peermean.protocol.phases.opening.assembler import verify_opening_evidence
+from peermean.protocol.phases.opening.assembler import verify_value_proof
 from peermean.protocol.phases.opening.messages import ShareRequest, VertexShares
 from peermean.statistics.submission import Submission
 from tests.protocol.contribution_harness import (
@@ -51,9 +51,7 @@ def run_openings(network):
 
 
 def verify_evidence(network, vertex, evidence):
-    return verify_opening_evidence(
-        network.roster, SESSION_ID, network.layout, network.manifest, vertex, evidence
-    )
+    return verify_value_proof(network.roster, SESSION_ID, network.layout, network.manifest, vertex, evidence)
 
 
 def get_opened_items(network, vertex):
@@ -205,7 +203,7 @@ def test_shares_open_an_item_whose_own_hash_is_false():
 def test_padded_evidence_is_rejected():
     network = create_finalized_network()
     network.run_opening()
-    evidence = network.members[0].opening.get_evidence(0)
+    evidence = network.members[0].opening.get_value_proof(0)
     assert verify_evidence(network, 0, evidence) is not None
     message = msgspec.msgpack.decode(evidence, type=VertexShares)
     (dealing,) = message.dealings
@@ -262,7 +260,7 @@ def test_opening_evidence_proves_the_value_and_no_other():
     for vertex in (0, 1, 2):
         for neighbor in set(network.roster.neighbors[vertex]) - {2}:
             opening = network.members[neighbor].opening
-            value, evidence = opening.get_value(vertex), opening.get_evidence(vertex)
+            value, evidence = opening.get_value(vertex), opening.get_value_proof(vertex)
             assert np.array_equal(verify_evidence(network, vertex, evidence), value)
             assert verify_evidence(network, 3, evidence) is None
             assert verify_evidence(network, vertex, evidence[:-1]) is None

@@ -7,7 +7,7 @@ from peermean.protocol.consensus.voter import Voter
 from peermean.protocol.core.frames import Direct, Gossip, GossipOffer, decode_frame
 from peermean.protocol.core.quorum import Vote
 from peermean.protocol.instance.state_machine import decode_message
-from peermean.protocol.liveness.rollback_detector import Witness
+from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.testing.cheaters import get_engine_class
 from peermean.testing.cheaters.trials import get_first_leader, get_roster
 from peermean.testing.frame_recorder import FrameRecorder
@@ -78,7 +78,7 @@ def remove_restart_checks(monkeypatch):
         voter._spent_view = -1
 
     monkeypatch.setattr(Voter, "__init__", ignore_reservation)
-    monkeypatch.setattr(Witness, "may_have_forgotten", lambda *_: False)
+    monkeypatch.setattr(RollbackDetector, "may_have_forgotten", lambda *_: False)
 
 
 @pytest.mark.parametrize("has_bug", [False, True])

@@ -27,11 +27,11 @@ def verify_entry(dealing: PublicDealing, request: EntryRequest) -> Entry:
     scheme, commitment = dealing.scheme, dealing.header.commitment
     if request.dealing_digest != dealing.digest:
         raise ProtocolViolationError("the entry is for another dealing")
-    if len(request.mask_evidence) != scheme.degree:
+    if len(request.mask_justification) != scheme.degree:
         raise ProtocolViolationError(f"expected evidence for {scheme.degree} masks")
     used_dealings = [b""] * scheme.degree
     mask_fingerprints = b""
-    for offset, evidence in enumerate(request.mask_evidence):
+    for offset, evidence in enumerate(request.mask_justification):
         if isinstance(evidence, Excerpt):
             used_dealings[offset] = compute_used_digest(dealing, offset, evidence)
             if (mask_fingerprint := find_binding(dealing, offset, evidence)) is None:
@@ -73,7 +73,7 @@ def compute_seed_fingerprint(dealing: PublicDealing, offset: int, seed: bytes) -
 
 
 def get_disclosed_seeds(request: EntryRequest) -> tuple[bytes, ...]:
-    return tuple(evidence for evidence in request.mask_evidence if isinstance(evidence, bytes))
+    return tuple(evidence for evidence in request.mask_justification if isinstance(evidence, bytes))
 
 
 def _compute_input_fingerprint(dealing: PublicDealing, mask_fingerprints: bytes) -> FieldVector:

@@ -55,6 +55,6 @@ class EntryRequest(Message, frozen=True, tag=15):
     """Round 4, from a member to a holder of its dealing."""
 
     dealing_digest: bytes
-    mask_evidence: tuple[Excerpt | bytes | None, ...]
+    mask_justification: tuple[Excerpt | bytes | None, ...]
     """Per neighbor: the excerpt of a used mask, the seed of a disclosed one, or None if none was added."""
     proof: bytes

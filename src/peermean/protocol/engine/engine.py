@@ -17,7 +17,7 @@ from peermean.protocol.engine.repair import reset_unrepairable_store
 from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.liveness.clock import LogicalClock
-from peermean.protocol.liveness.rollback_detector import Witness
+from peermean.protocol.liveness.rollback_detector import RollbackDetector
 
 STORAGE_CHECK_ROUNDS = 4
 """How long the disk check waits for neighbors that still have their records."""
@@ -44,7 +44,9 @@ class Engine:
             self._handle_peer_change,
         )
         relay = self._relay = Relay(roster, identity, host, clock, memory)
-        witness = self._witness = Witness(roster, identity, host, job_queue, self._handle_storage_checked)
+        witness = self._witness = RollbackDetector(
+            roster, identity, host, job_queue, self._handle_storage_checked
+        )
         self.services = Services(
             roster, identity, host, clock, job_queue, relay, witness, memory, self.counters
         )

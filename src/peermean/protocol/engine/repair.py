@@ -16,7 +16,7 @@ from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import OutcomeReply, OutcomeRequest, encode
 from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.liveness.rollback_detector import Witness
+from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.sessions.catch_up import MAX_OUTCOME_FETCHES
 from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.protocol.sessions.registry import Registry, SessionRecord
@@ -42,7 +42,12 @@ def reset_unrepairable_store(host: Host) -> None:
 
 class StoreRepair:
     def __init__(
-        self, roster: Roster, neighbors: tuple[int, ...], host: Host, registry: Registry, witness: Witness
+        self,
+        roster: Roster,
+        neighbors: tuple[int, ...],
+        host: Host,
+        registry: Registry,
+        witness: RollbackDetector,
     ) -> None:
         self._roster = roster
         self._neighbors = neighbors

@@ -16,7 +16,7 @@ from peermean.protocol.delivery.outbox import Outbox
 from peermean.protocol.delivery.relay import MAX_RELAYED_BYTES, Relay
 from peermean.protocol.instance.composition import InstanceKey
 from peermean.protocol.liveness.clock import LogicalClock, PeerState
-from peermean.protocol.liveness.rollback_detector import Witness
+from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.status import Observation
 from peermean.statistics.layout import Layout
 
@@ -33,7 +33,7 @@ class Services:
     clock: LogicalClock
     job_queue: JobQueue
     relay: Relay
-    witness: Witness
+    witness: RollbackDetector
     memory: PeerMemory
     counters: Counter[str]
 

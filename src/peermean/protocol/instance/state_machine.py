@@ -31,7 +31,7 @@ from peermean.protocol.instance.results import InstanceResult, PassResult
 from peermean.protocol.instance.transitions import Event, Phase, get_next_phase
 from peermean.protocol.manifest.model import Manifest, RefusalCause
 from peermean.protocol.phases.agreement import messages as agreement_messages
-from peermean.protocol.phases.agreement.messages import Evidence, Report
+from peermean.protocol.phases.agreement.messages import CertificateSet, Report
 from peermean.protocol.phases.agreement.phase import ManifestAgreement
 from peermean.protocol.phases.audit import messages as audit_messages
 from peermean.protocol.phases.audit.messages import CertifiedSum
@@ -222,7 +222,7 @@ class Instance:
         elif isinstance(message, MaskOffer | Abstention):
             self.dispatch(sender, Abstention())
         elif isinstance(message, Report):
-            self.dispatch(sender, Report(None, (b"",) * len(message.attestations), Evidence(), (), ()))
+            self.dispatch(sender, Report(None, (b"",) * len(message.attestations), CertificateSet(), (), ()))
 
     def _notify_peer_change(self) -> None:
         self._is_peer_change_queued = False

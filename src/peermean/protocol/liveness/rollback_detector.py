@@ -72,7 +72,7 @@ GENESIS_RECORDS = {_COMPLETE_KEY: b"1", _OWN_KEY: encode(Progress())}
 """What a store holds when it is created for a new member. A store without them is a lost disk."""
 
 
-class Witness:
+class RollbackDetector:
     def __init__(
         self,
         roster: Roster,

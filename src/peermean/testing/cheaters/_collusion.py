@@ -55,7 +55,7 @@ class ColludingHolder(Holder):
             return
         used_dealings = tuple(
             compute_used_digest(dealing, offset, evidence) if isinstance(evidence, Excerpt) else b""
-            for offset, evidence in enumerate(message.mask_evidence)
+            for offset, evidence in enumerate(message.mask_justification)
         )
         entry = Entry(sender, dealing.digest, dealing.header.commitment.is_empty, used_dealings)
         self._sign_when_durable(sender, EntryReceipt, compute_entry_statement(self.context.session_id, entry))

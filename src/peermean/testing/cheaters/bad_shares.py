@@ -56,7 +56,7 @@ class _Contribution(ColludingContribution):
 
 
 class _Opening(Opening):
-    def get_evidence(self, vertex: int) -> bytes | None:
+    def get_value_proof(self, vertex: int) -> bytes | None:
         return None
 
     def send_shares(self, peers: Sequence[int], message: VertexShares) -> None:

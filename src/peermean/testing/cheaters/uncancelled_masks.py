@@ -52,11 +52,11 @@ class _Dealer(Dealer):
             excerpt = create_excerpt(dealing.header, public.challenge_seed)
             context.send(neighbor, DealingCertified(certificate, excerpt))
 
-    def choose_mask_evidence(self, dealing: PublicDealing, offset: int) -> Excerpt | bytes | None:
+    def choose_mask_justification(self, dealing: PublicDealing, offset: int) -> Excerpt | bytes | None:
         issuer = self.context.neighbors[offset]
         if self._is_colluding_issuer(issuer) and issuer in self._certified_masks:
             return self._certified_masks[issuer].excerpt
-        return super().choose_mask_evidence(dealing, offset)
+        return super().choose_mask_justification(dealing, offset)
 
     def _is_colluding_user(self, neighbor: int) -> bool:
         return neighbor in get_accomplices(self.context) and neighbor > self.context.own_index

@@ -12,8 +12,8 @@ from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.certificates import EntryCertificate
 from peermean.protocol.core.step import Context, ProtocolViolationError
-from peermean.protocol.phases.agreement.evidence import EvidenceStore
-from peermean.protocol.phases.agreement.messages import Evidence, Report
+from peermean.protocol.phases.agreement.evidence import CertificateStore
+from peermean.protocol.phases.agreement.messages import CertificateSet, Report
 
 MAX_CERTIFICATE_BYTES_PER_NEIGHBOR = 176
 
@@ -25,7 +25,7 @@ def compute_attestation(certificate: EntryCertificate | None) -> bytes:
 class UnverifiedEntries:
     """Holds the certificates that members report for themselves, until they move to `store`."""
 
-    def __init__(self, context: Context, store: EvidenceStore) -> None:
+    def __init__(self, context: Context, store: CertificateStore) -> None:
         self._context = context
         self._store = store
         self._certificates: dict[int, EntryCertificate] = {}
@@ -57,6 +57,6 @@ class UnverifiedEntries:
                 self._store.add_valid_entry(certificate)
                 continue
             try:
-                self._store.add_evidence(Evidence((certificate,)))
+                self._store.add_certificates(CertificateSet((certificate,)))
             except ProtocolViolationError as violation:
                 self._context.record_observation(member, str(violation))

@@ -34,8 +34,13 @@ from peermean.protocol.delivery.collector import Collector
 from peermean.protocol.delivery.fetcher import MessageFetcher, create_message_fetcher
 from peermean.protocol.manifest.model import AbsenceCause, Accusation, find_dealings_without_entry
 from peermean.protocol.phases.agreement.attestation import UnverifiedEntries
-from peermean.protocol.phases.agreement.evidence import EvidenceStore, check_evidence_size
-from peermean.protocol.phases.agreement.messages import EvidenceRequest, ProgressQuery, ProgressReply, Report
+from peermean.protocol.phases.agreement.evidence import CertificateStore, check_certificate_count
+from peermean.protocol.phases.agreement.messages import (
+    CertificateRequest,
+    ProgressQuery,
+    ProgressReply,
+    Report,
+)
 
 EARLY_POLL_SHARE = 0.005
 """In a large roster, resuming members keep reports arriving, so idleness alone would start the polls late."""
@@ -60,7 +65,7 @@ class _Attempt:
 class ReportCollector(Step):
     """Reports are kept whenever they arrive, because their senders can reach a view before its leader."""
 
-    def __init__(self, context: Context, store: EvidenceStore) -> None:
+    def __init__(self, context: Context, store: CertificateStore) -> None:
         super().__init__(context)
         self._store = store
         self._unverified = UnverifiedEntries(context, store)
@@ -94,7 +99,7 @@ class ReportCollector(Step):
                 self._attempt.fetcher.stop()
             self._reports.stop()
             self._attempt = None
-            self.context.withdraw(EvidenceRequest)
+            self.context.withdraw(CertificateRequest)
 
     def queue_evaluation(self) -> None:
         self._reports.queue_evaluation()
@@ -128,9 +133,9 @@ class ReportCollector(Step):
             raise ProtocolViolationError(
                 f"the report of member {sender} names members that are not its neighbors"
             )
-        check_evidence_size(self.context, report.evidence)
+        check_certificate_count(self.context, report.evidence)
         self._unverified.add_report(sender, report)
-        self._store.add_evidence(report.evidence)
+        self._store.add_certificates(report.evidence)
         for accused, complaint in report.complaints:
             statement = compute_complaint_statement(self.context.session_id, accused)
             if complaint.signer != sender or not verify_receipts(roster, accused, statement, (complaint,), 1):
@@ -195,7 +200,7 @@ class ReportCollector(Step):
                 for holder in self._list_reported_neighbors(member)[: FAULT_BOUND + 1]:
                     if (holder, member) not in attempt.asked_holders:
                         attempt.asked_holders.add((holder, member))
-                        self.context.send(holder, EvidenceRequest(member, ()))
+                        self.context.send(holder, CertificateRequest(member, ()))
                 if member not in self._queried_members:
                     self._queried_members.add(member)
                     self.context.send(member, ProgressQuery())
@@ -223,7 +228,7 @@ class ReportCollector(Step):
         """Ask one user of each uncertified dealing, and then all its users and holders."""
         for (issuer, digest), users in attempt.uncertified_dealings.items():
             peers = [*users, *self._list_reported_neighbors(issuer)] if fetch_attempt else users[:1]
-            yield from ((peer, EvidenceRequest(issuer, (digest,))) for peer in peers)
+            yield from ((peer, CertificateRequest(issuer, (digest,))) for peer in peers)
 
     def _evaluate_attempt(self, attempt: _Attempt) -> None:
         if attempt.fetch_ticks is None:

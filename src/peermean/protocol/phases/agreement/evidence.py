@@ -14,7 +14,7 @@ from peermean.protocol.core.certificates import (
 )
 from peermean.protocol.core.step import Callback, Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.phases.agreement.messages import Evidence, EvidenceRequest
+from peermean.protocol.phases.agreement.messages import CertificateRequest, CertificateSet
 
 MAX_REQUESTS_PER_PEER = 256
 
@@ -36,7 +36,7 @@ class ContributionView(Protocol):
     def get_dealing_certificate(self, dealer: int, digest: bytes, /) -> DealingCertificate | None: ...
 
 
-class EvidenceStore(Step):
+class CertificateStore(Step):
     """Its size is bounded by validity: a certificate needs the receipts of F + 1 honest neighbors."""
 
     def __init__(self, context: Context, contribution: ContributionView, on_evidence: Callback) -> None:
@@ -49,7 +49,7 @@ class EvidenceStore(Step):
         self._request_counts: Counter[int] = Counter()
 
     def get_handlers(self) -> Handlers:
-        return {Evidence: self._handle_evidence, EvidenceRequest: self._handle_request}
+        return {CertificateSet: self._handle_evidence, CertificateRequest: self._handle_request}
 
     def list_entry_certificates(self, member: int) -> list[EntryCertificate]:
         received = self.entries.get(member, [])
@@ -78,7 +78,7 @@ class EvidenceStore(Step):
             self.is_dealing_certified(vertex, digest) for digest in manifest.get_dealing_digests(vertex)
         )
 
-    def gather_evidence(self, dealings: Iterable[tuple[int, Iterable[bytes]]]) -> Evidence:
+    def gather_certificates(self, dealings: Iterable[tuple[int, Iterable[bytes]]]) -> CertificateSet:
         """For each (vertex, digests), return its entry certificates and those of the dealings beyond them."""
         entries: list[EntryCertificate] = []
         dealing_certificates: list[DealingCertificate | None] = []
@@ -91,9 +91,9 @@ class EvidenceStore(Step):
                 for digest in digests
                 if digest not in implied_digests
             )
-        return Evidence(tuple(entries), tuple(filter(None, dealing_certificates)))
+        return CertificateSet(tuple(entries), tuple(filter(None, dealing_certificates)))
 
-    def add_evidence(self, evidence: Evidence) -> None:
+    def add_certificates(self, evidence: CertificateSet) -> None:
         """Verify and keep the certificates that are new. Raise ProtocolViolationError at an invalid one."""
         roster, session_id = self.context.roster, self.context.session_id
         for certificate in evidence.entries:
@@ -124,23 +124,23 @@ class EvidenceStore(Step):
     def _is_local(self, vertex: int) -> bool:
         return vertex == self.context.own_index or vertex in self.context.neighbors
 
-    def _handle_evidence(self, sender: int, evidence: Evidence) -> None:
-        check_evidence_size(self.context, evidence)
-        self.add_evidence(evidence)
+    def _handle_evidence(self, sender: int, evidence: CertificateSet) -> None:
+        check_certificate_count(self.context, evidence)
+        self.add_certificates(evidence)
         self._on_evidence()
 
-    def _handle_request(self, sender: int, request: EvidenceRequest) -> None:
+    def _handle_request(self, sender: int, request: CertificateRequest) -> None:
         self._request_counts[sender] += 1
         if self._request_counts[sender] > MAX_REQUESTS_PER_PEER:
             raise ProtocolViolationError(f"more than {MAX_REQUESTS_PER_PEER} evidence requests")
         if len(request.dealing_digests) > len(self.context.neighbors) + 1:
             raise ProtocolViolationError("an evidence request lists more dealings than a vertex can have")
-        evidence = self.gather_evidence([(request.vertex, request.dealing_digests)])
+        evidence = self.gather_certificates([(request.vertex, request.dealing_digests)])
         if evidence.entries or evidence.dealings:
             self.context.send(sender, evidence)
 
 
-def check_evidence_size(context: Context, evidence: Evidence) -> None:
+def check_certificate_count(context: Context, evidence: CertificateSet) -> None:
     """Raise ProtocolViolationError if `evidence` is larger than an honest report or reply can be."""
     limit = (len(context.neighbors) + 1) ** 2
     if len(evidence.entries) + len(evidence.dealings) > limit:

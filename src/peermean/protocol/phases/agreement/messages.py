@@ -5,14 +5,14 @@ from peermean.protocol.core.certificates import DealingCertificate, EntryCertifi
 from peermean.protocol.core.step import Message
 
 
-class Evidence(Message, tag=47, frozen=True):
+class CertificateSet(Message, tag=47, frozen=True):
     """Certificates of entries and dealings. They authenticate themselves."""
 
     entries: tuple[EntryCertificate, ...] = ()
     dealings: tuple[DealingCertificate, ...] = ()
 
 
-class EvidenceRequest(Message, tag=48, frozen=True):
+class CertificateRequest(Message, tag=48, frozen=True):
     """Asks for the entry certificates of `vertex`, and the certificates of the listed dealings of it."""
 
     vertex: int
@@ -26,7 +26,7 @@ class Report(Message, tag=49, frozen=True):
     """That of the member's own entry."""
     attestations: tuple[bytes, ...]
     """Per neighbor, in roster order: the digest of its entry certificate if verified, or `b""`."""
-    evidence: Evidence
+    evidence: CertificateSet
     """What the member has of the certificates of `suspects`."""
     suspects: tuple[int, ...]
     """The neighbors that it has seen as down, late or cheating."""
@@ -44,8 +44,8 @@ class ProgressReply(Message, tag=51, frozen=True):
 
 MESSAGE_TYPES: tuple[type[Message], ...] = (
     *consensus_messages.MESSAGE_TYPES,
-    Evidence,
-    EvidenceRequest,
+    CertificateSet,
+    CertificateRequest,
     Report,
     ProgressQuery,
     ProgressReply,

@@ -20,8 +20,8 @@ from peermean.protocol.manifest.encoding import decode_manifest, encode_manifest
 from peermean.protocol.manifest.model import Accusation, Manifest
 from peermean.protocol.manifest.planning import plan_manifest
 from peermean.protocol.phases.agreement.collection import ReportCollector
-from peermean.protocol.phases.agreement.evidence import ContributionView, EvidenceStore
-from peermean.protocol.phases.agreement.messages import EvidenceRequest, Report
+from peermean.protocol.phases.agreement.evidence import CertificateStore, ContributionView
+from peermean.protocol.phases.agreement.messages import CertificateRequest, Report
 from peermean.protocol.phases.agreement.reporter import Reporter
 from peermean.protocol.phases.agreement.validation import (
     FIRST_REFUSAL_VIEW,
@@ -43,7 +43,7 @@ class ManifestAgreement(Subject[Manifest]):
     ) -> None:
         self.context = context
         self.manifest: Manifest | None = None
-        self.store = EvidenceStore(context, contribution, self._handle_evidence)
+        self.store = CertificateStore(context, contribution, self._handle_evidence)
         self.reporter = Reporter(context, contribution, self.store)
         self.collector = ReportCollector(context, self.store)
         self.validator = ManifestValidator(context, self.store)
@@ -103,7 +103,7 @@ class ManifestAgreement(Subject[Manifest]):
             return
         self._pending_vote = (value, on_valid)
         for vertex in vertices:
-            self.context.send(leader, EvidenceRequest(vertex, value.get_dealing_digests(vertex)))
+            self.context.send(leader, CertificateRequest(vertex, value.get_dealing_digests(vertex)))
 
     def find_awaited_vertices(self, value: Manifest, signers: MemberMask) -> list[int]:
         return self.validator.find_awaited_vertices(value, signers)

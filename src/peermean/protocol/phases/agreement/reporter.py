@@ -8,7 +8,7 @@ each member that resumes and starts dealing, and in a large roster there is alwa
 from peermean.protocol.core.step import Context, Handlers, Step
 from peermean.protocol.core.timeouts import REFRESH_INTERVAL_TICKS
 from peermean.protocol.phases.agreement.attestation import compute_attestation
-from peermean.protocol.phases.agreement.evidence import ContributionView, EvidenceStore
+from peermean.protocol.phases.agreement.evidence import CertificateStore, ContributionView
 from peermean.protocol.phases.agreement.messages import ProgressQuery, ProgressReply, Report
 from peermean.protocol.phases.contribution.messages import EntryCertified
 
@@ -16,7 +16,7 @@ UNAWAITED_NEIGHBOR_COUNT = 1
 
 
 class Reporter(Step):
-    def __init__(self, context: Context, contribution: ContributionView, store: EvidenceStore) -> None:
+    def __init__(self, context: Context, contribution: ContributionView, store: CertificateStore) -> None:
         super().__init__(context)
         self._answered_peers: set[int] = set()
         self._contribution = contribution
@@ -85,7 +85,7 @@ class Reporter(Step):
         }
         certificates = map(contribution.get_entry_certificate, context.neighbors)
         attestations = tuple(map(compute_attestation, certificates))
-        evidence = self._store.gather_evidence((vertex, digests.get(vertex, ())) for vertex in suspects)
+        evidence = self._store.gather_certificates((vertex, digests.get(vertex, ())) for vertex in suspects)
         complaints = tuple(sorted(contribution.complaints.items()))
         return Report(own_certificate, attestations, evidence, suspects, complaints)
 

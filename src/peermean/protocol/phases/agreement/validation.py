@@ -26,8 +26,8 @@ from peermean.protocol.core.step import Context, ProtocolViolationError
 from peermean.protocol.manifest.mixing_schedule import verify_schedule
 from peermean.protocol.manifest.model import Manifest, get_lane_mask_candidates
 from peermean.protocol.manifest.privacy_rule import satisfies_privacy_rule
-from peermean.protocol.phases.agreement.evidence import EvidenceStore
-from peermean.protocol.phases.agreement.messages import Evidence
+from peermean.protocol.phases.agreement.evidence import CertificateStore
+from peermean.protocol.phases.agreement.messages import CertificateSet
 
 FIRST_REFUSAL_VIEW = 4
 """A refusal needs this many earlier coordinators to have failed, so that a few cheaters cannot force one."""
@@ -35,7 +35,7 @@ COMMITTEE_COUNT = 3
 UNAWAITED_VERTEX_SHARE = 0.003
 """The evidence of a vertex is only a few signatures, so the leader does not wait for the last votes."""
 
-_evidence_decoder = msgspec.msgpack.Decoder(Evidence)
+_evidence_decoder = msgspec.msgpack.Decoder(CertificateSet)
 
 
 def check_lane_mask_candidates(roster: Roster, rotation_seed: bytes, manifest: Manifest) -> None:
@@ -57,7 +57,7 @@ def verify_accusations(session_id: bytes, manifest: Manifest) -> bool:
 
 
 class ManifestValidator:
-    def __init__(self, context: Context, store: EvidenceStore) -> None:
+    def __init__(self, context: Context, store: CertificateStore) -> None:
         self._context = context
         self._store = store
         self._committee_centers = [
@@ -109,12 +109,12 @@ class ManifestValidator:
     def build_evidence(self, manifest: Manifest, certificate: QuorumCertificate) -> bytes:
         vertices = find_uncovered_vertices(self._context.roster, certificate, manifest.dealer_mask)
         dealings = ((vertex, manifest.get_dealing_digests(vertex)) for vertex in vertices)
-        return msgspec.msgpack.encode(self._store.gather_evidence(dealings))
+        return msgspec.msgpack.encode(self._store.gather_certificates(dealings))
 
     def verify_evidence(self, manifest: Manifest, certificate: QuorumCertificate, data: bytes) -> bool:
         roster = self._context.roster
         try:
-            self._store.add_evidence(decode_peer_data(data, _evidence_decoder, "certificates"))
+            self._store.add_certificates(decode_peer_data(data, _evidence_decoder, "certificates"))
         except ProtocolViolationError:
             return False
         if manifest.refusal is not None:

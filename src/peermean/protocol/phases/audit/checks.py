@@ -12,7 +12,7 @@ from peermean.protocol.core.quorum import find_uncovered_vertices, get_leader, v
 from peermean.protocol.core.step import Context, ProtocolViolationError
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.audit.messages import AuditCertificate, CertifiedSum
-from peermean.protocol.phases.opening.assembler import verify_opening_evidence
+from peermean.protocol.phases.opening.assembler import verify_value_proof
 from peermean.statistics.layout import Layout
 
 AUDIT_ROLE = "audit"
@@ -96,7 +96,7 @@ def verify_certified_sum(
     if len(uncovered_vertices) != len(certificate.evidence):
         raise ProtocolViolationError("the audit certificate lacks evidence for an uncovered vertex")
     for vertex, evidence in zip(uncovered_vertices, certificate.evidence, strict=True):
-        value = verify_opening_evidence(roster, session_id, layout, manifest, vertex, evidence)
+        value = verify_value_proof(roster, session_id, layout, manifest, vertex, evidence)
         if value is None or not np.array_equal(candidate.compute_row(value), rows[vertex]):
             raise ProtocolViolationError(f"the evidence for vertex {vertex} does not match its audit row")
     return candidate.vector

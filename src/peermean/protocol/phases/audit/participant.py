@@ -217,7 +217,7 @@ class AuditParticipant(Step):
             self._serve_value(request.vertex, partial(self.context.send, sender))
 
     def _serve_value(self, vertex: int, send: Callable[[Message], None]) -> None:
-        evidence = self._opening.get_evidence(vertex)
+        evidence = self._opening.get_value_proof(vertex)
         if evidence is None:
             self._value_waiters.setdefault(vertex, []).append(partial(self._serve_value, vertex, send))
         else:

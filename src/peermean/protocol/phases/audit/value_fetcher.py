@@ -12,7 +12,7 @@ from peermean.protocol.core.timeouts import VALUE_RETRY_TICKS
 from peermean.protocol.delivery.fetcher import MessageFetcher, create_message_fetcher
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.audit.messages import ValueReply, ValueRequest
-from peermean.protocol.phases.opening.assembler import verify_opening_evidence
+from peermean.protocol.phases.opening.assembler import verify_value_proof
 
 MAX_FETCHES = 3
 """Per auditor: missing rows, the direct sum, and the evidence for the certificate."""
@@ -92,7 +92,7 @@ class ValueFetcher:
 
     def _verify_reply(self, reply: ValueReply) -> FieldVector:
         context = self._context
-        value = verify_opening_evidence(
+        value = verify_value_proof(
             context.roster, context.session_id, context.layout, self._manifest, reply.vertex, reply.evidence
         )
         if value is None:

@@ -187,7 +187,7 @@ class Dealer(Step):
         excerpt = create_excerpt(dealing.header, dealing.challenge_seed)
         self._send_to_neighbors(DealingCertified(certificate, excerpt))
 
-    def choose_mask_evidence(self, dealing: PublicDealing, offset: int) -> Excerpt | bytes | None:
+    def choose_mask_justification(self, dealing: PublicDealing, offset: int) -> Excerpt | bytes | None:
         """Return the excerpt of the mask from the neighbor at `offset` if it is usable, and else its seed."""
         if dealing.header.commitment.received_masks[offset] is None:
             return None
@@ -264,11 +264,13 @@ class Dealer(Step):
 
     def _request_entry(self, dealing: PublicDealing, certificate: DealingCertificate) -> None:
         context = self.context
-        evidence = tuple(self.choose_mask_evidence(dealing, offset) for offset in range(self.scheme.degree))
+        evidence = tuple(
+            self.choose_mask_justification(dealing, offset) for offset in range(self.scheme.degree)
+        )
         used = {
             issuer: self._certified_masks[issuer].certificate
-            for issuer, mask_evidence in zip(context.neighbors, evidence, strict=True)
-            if isinstance(mask_evidence, Excerpt)
+            for issuer, mask_justification in zip(context.neighbors, evidence, strict=True)
+            if isinstance(mask_justification, Excerpt)
         }
         digests = tuple(
             used[issuer].dealing_digest if issuer in used else b"" for issuer in context.neighbors

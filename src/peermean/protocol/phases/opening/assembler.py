@@ -120,7 +120,7 @@ class VertexAssembler:
         total = reduce(add_vectors, added) if added else np.zeros(self._scheme.layout.length, np.uint32)
         return reduce(subtract_vectors, subtracted, total)
 
-    def export_evidence(self) -> bytes:
+    def export_value_proof(self) -> bytes:
         dealings = tuple(
             DealingShares(digest, dealing.dealing.header, tuple(dealing.accepted_shares))
             for digest, dealing in self._dealings.items()
@@ -165,7 +165,7 @@ class VertexAssembler:
                 self._disclosed_seeds = seeds
 
 
-def verify_opening_evidence(
+def verify_value_proof(
     roster: Roster, session_id: bytes, layout: Layout, manifest: Manifest, vertex: int, evidence: bytes
 ) -> FieldVector | None:
     """Return the value of `vertex` that `evidence` proves, or None if it is invalid or incomplete.
@@ -179,4 +179,4 @@ def verify_opening_evidence(
         assembler.add_shares(decode_peer_data(evidence, _evidence_decoder, "shares"))
     except ProtocolViolationError:
         return None
-    return assembler.compute_value() if assembler.export_evidence() == evidence else None
+    return assembler.compute_value() if assembler.export_value_proof() == evidence else None

@@ -72,15 +72,15 @@ class Opening(Step):
         """Return the verified value of this member or a neighbor. It is zero outside V."""
         return self._values.get(vertex)
 
-    def get_evidence(self, vertex: int) -> bytes | None:
-        """Return what `verify_opening_evidence` needs, once the value of `vertex` is known."""
+    def get_value_proof(self, vertex: int) -> bytes | None:
+        """Return what `verify_value_proof` needs, once the value of `vertex` is known."""
         if vertex not in self._values:
             return None
         assembler = VertexAssembler(self._scheme, self._manifest, vertex)
         for message in (self._stored.create_response(vertex), *self._useful_messages.get(vertex, ())):
             with suppress(ProtocolViolationError):
                 assembler.add_shares(message)
-        return assembler.export_evidence()
+        return assembler.export_value_proof()
 
     def send_shares(self, peers: Sequence[int], message: VertexShares) -> None:
         self.context.multicast(peers, message)
