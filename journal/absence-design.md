@@ -69,7 +69,7 @@ The risk is a union bound over the cheaters among 900 members. Counted shares ar
 | Degree 8, seeds at two-hop members | | | Three neighborhoods may hold 6 cheaters, which takes up to 1,000 seeds |
 | Degree 8, one challenge for all members, and 8 of 16 verifiers | Not simulated | 7.5e-6 / 0.004 without lane masks | A global round before the proofs; flaw 1 remains |
 
-## Choice
+## First choice, since rejected
 
 Degree 26 with 13 roles, as the default from 64 members on. One threshold, 9 of 26, then protects the proof, the bindings, the openings, the audit and the lane
 masks. The same neighbors are the rollback witnesses, and every seed has 7 honest signers. The privacy rule, the proof and the four rounds stay as they are.
@@ -87,3 +87,57 @@ What it costs:
   so the stronger form of promise 4, in which all other neighbors hand over their keys, does not hold. The promise itself does.
 - **Time.** An estimated 10 ms per member and session more than with 5 roles, or 1.6 s in a burst of 40.
 - The further goals of 35% absent and 1e-6 are missed.
+
+## Second review: keep degree 8
+
+A second model review rejects the choice above. `python -m benchmarks.absence_ring` prints the counted shares and risks of this section. They are simulated on graphs or computed, and the costs are estimates.
+
+**Degree 26 weakens privacy and misses its own target.** The 5.3e-5 counts only cheating dealers. Nine cheaters next to any vertex, honest or not, can confirm a false audit row or lane opening,
+which gives 1.3e-3. Ten signers of 26 give 9.4e-5 for that event alone. The same oversight let 3 signatures certify a lane opening at degree 8, which some neighborhood can forge in 99% of alliances; it stays at 5.
+
+The review of the seed dealing also found that a lane opening's receipts must cover the table of block fingerprints. Otherwise one cheater sends each holder a table with the error in a block that this holder lacks.
+
+### Absence
+
+- **Ring masks.** About 60 disjoint neighborhoods form a ring, and each issues masks to the next. Today's masks stay. That adds 3.8 masks per member, or an estimated 1.5 ms per session.
+- **Closure rule.** Three members each of two consecutive neighborhoods, joined by all nine masks, are the root. A member joins with masks to three accepted members of one neighborhood, one of whom is honest.
+  The ring makes the accepted set large enough to spread over the ordinary edges. Any link of the ring can be the root, so no order or liveness bitmap is needed.
+- **Guest dealings.** A member with fewer than 5 live neighbors deals to the neighborhood of a live neighbor, its host, and its value joins the host's vertex. It issues no mask, so all its secrets are opened and can be checked
+  afterwards: the choice of a host adds no way to shift a sum. Its secrets stay in memory and its masks are bound to the process, so it needs no rollback witness.
+
+Live members counted, as the mean of 100 graphs of 1,000 members:
+
+| Absent | Sessions finished | Ring and closure rule | With guests | Members able to vote (Q is 62.6%) |
+|---|---|---|---|---|
+| A greedy maximal coalition | 100% | 100% | 100% | 84.5% |
+| 15% | 100% | 97.9% | 100% | 83.2% |
+| 20% | 100% | 94.4% | 99.99% | 75.5% |
+| 25% | 100% | 88.7% | 99.84% | 66.5% |
+| 20%, and 5% during the attempt | 100% | 94.3% | 99.53% | 66.5% |
+| 27% | 53 to 55% | 84.3% | 98.0% | 62.6% |
+| 30% | 0 | 65.1% | 79.6% | 56.5% |
+
+At 25% absent, 40 members finish in 87% of the graphs. The mixing graph's `lambda_2` falls to 0.75, for which the planner takes about 41 rounds instead of 23.
+
+| Rejected | Reason |
+|---|---|
+| A fixed public order with one root | The root neighborhood lacks three entries in about 1% of the sessions at 25% absent |
+| Guests that also issue masks | Each has up to nine committees to try, and the shift risk is 0.80 |
+| Guests that also use their neighbors' masks | 99.89% instead of 99.84%, but a restarted guest could disclose a mask that its earlier entry uses |
+| Votes witnessed by any neighbor's neighborhood | A restart must hear 5 of 7 in all eight, which succeeds in about 11% of the cases at 25% absent |
+| The spectral rule over two-hop masks | Each further neighborhood raises the threshold by 2. Not simulated |
+
+### Integrity
+
+No cheap mechanism reaches 1e-4. Someone has to check that a mask's two fingerprints belong to one vector, and whoever can do that from the seeds also learns them.
+
+| Option | Shift at 5% of 900 | Obstacle |
+|---|---|---|
+| Today, and with ring masks and guests | 0.21 (0.23 as a union bound) | |
+| The user of a mask checks both fingerprints | 0.21 | Three cheating holders are users too |
+| Masks in the proof's commitment | 0.011 without lane masks | A new linear test; five cheaters still forge an audit row |
+| Every secret dealt to 3 neighborhoods | 6.2e-6 for the dealing alone | Two public offset vectors per mask, or 1,000 seeds |
+| Degree 26 with blocks that hide a seed from 3 holders | 1.3e-3 or more | Exposure is 0.28%, but a degree-8 placement can still fill the wider committee |
+| One challenge for all members, 11 of 24 verifiers for proofs and audit rows, and lane masks dealt to 3 neighborhoods | About 1e-5 | One more global round, and 0.3 to 0.5 MB per member and session |
+
+The last row keeps privacy in the model, because its verifiers see only public data. It also closes flaw 1, since only the few candidates pay for offset vectors. It is the design to build for integrity, after the absence mechanisms.
