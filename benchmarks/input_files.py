@@ -60,8 +60,9 @@ def generate_cases() -> Iterator[tuple[str, bytes, ReadOptions]]:
             insert_elements("xl/styles.xml", b"</cellXfs>", b"<xf/>" * count),
             MEAN,
         )
-    wide_row = insert_elements("xl/worksheets/sheet1.xml", b"</row>", b"<c/>" * 9_000_000)
-    yield "xlsx, one row of 9,000,000 cells", wide_row, MEAN
+    for name, element in (("cells", b"<c/>"), ("unknown elements", b"<x/>")):
+        wide_row = insert_elements("xl/worksheets/sheet1.xml", b"</row>", element * 9_000_000)
+        yield f"xlsx, one row of 9,000,000 {name}", wide_row, MEAN
 
 
 def measure_worker_rss(node: psutil.Process) -> int:

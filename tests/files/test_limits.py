@@ -23,7 +23,8 @@ SHEET = "xl/worksheets/sheet1.xml"
     ("part_name", "old", "element", "count", "message"),
     [
         ("xl/styles.xml", b"</cellXfs>", b"<xf/>", 250_000, "'xl/styles.xml' has more than 250,000 XML"),
-        (SHEET, b"</row>", b"<c/>", 10_000_000, "more than 10,000,000 XML elements"),
+        (SHEET, b"</row>", b"<x/>", 10_000_000, "more than 10,000,000 XML elements"),
+        (SHEET, b"</row>", b"<c/>", 1_000_000, "a row has more than 16,384 cells"),
         (SHEET, b"</sheetData>", b'<row r="2000000000"/>', 1, "more than 1,048,576 rows"),
         (SHEET, b"</row>", b'<c r="ZZZ1"><v>1</v></c>', 1, "more than 16,384 columns"),
     ],
@@ -52,7 +53,7 @@ def test_rows_that_do_not_count_take_no_memory():
 
 
 def test_worker_refuses_a_workbook_that_exhausts_its_memory():
-    data = replace_in_workbook(WORKBOOK, SHEET, b"</row>", b"<c/>" * 2_000_000 + b"</row>")
+    data = replace_in_workbook(WORKBOOK, SHEET, b"</row>", b"<x/>" * 2_000_000 + b"</row>")
     call = partial(parse_file_for_encoded_spec, data, encode_spec(SPEC), ReadOptions(), None)
     with pytest.raises(LimitExceededError, match="more than 64 MiB of memory"):
         asyncio.run(run_worker(call, max_memory_bytes=64 * 2**20))

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from peermean.errors import InvalidInputError, LimitExceededError, PeermeanError
+from peermean.files.cells import MAX_COLUMN_COUNT
 
 MAX_UNCOMPRESSED_BYTES = 256 * 2**20
 MAX_PART_COUNT = 5_000
@@ -14,6 +15,7 @@ MAX_METADATA_ELEMENT_COUNT = 250_000
 """For each part that openpyxl keeps in memory as objects. Excel's maximum of 65,490 cell formats fits."""
 
 _METADATA_SUFFIXES = ("styles.xml", "workbook.xml", "[Content_Types].xml", ".rels", "core.xml", "custom.xml")
+_CELL_TAGS = (b"<c ", b"<c>", b"<c/")
 _CHUNK_BYTES = 2**20
 _ZIP_SIGNATURE = b"PK\x03\x04"
 _ZIP_DIRECTORY_SIGNATURE = b"PK\x01\x02"
@@ -57,10 +59,12 @@ def check_workbook_limits(data: bytes) -> None:
 
 
 def _count_elements(archive: zipfile.ZipFile, part: zipfile.ZipInfo) -> Iterator[int]:
-    """Yield the number of start tags in each chunk of an XML part."""
+    """Yield the number of start tags in each chunk of an XML part. Refuse a chunk within one huge row."""
     if part.filename.endswith((".xml", ".rels")):
         with archive.open(part) as stream:
             while chunk := stream.read(_CHUNK_BYTES):
+                if b"<row" not in chunk and "worksheets/" in part.filename:
+                    _check_count("a row", sum(map(chunk.count, _CELL_TAGS)), "cells", MAX_COLUMN_COUNT)
                 yield chunk.count(b"<") - chunk.count(b"</")
 
 
