@@ -94,6 +94,13 @@ def test_subtotals_that_repeat_the_lane_do_not_count(rows):
     assert (lane.cost, lane.volume) == (1412.5, 2)
 
 
+def test_other_windows_code_page_needs_its_encoding():
+    data = "lane;cost\nSEA-PDX;700,50 zł\n".encode("cp1250")
+    with pytest.raises(InvalidInputError, match="set encoding"):
+        read_costs(data)
+    assert read_costs(data, encoding="cp1250") == {"SEA-PDX": 700.5}
+
+
 def test_rows_with_empty_cells_do_not_hide_a_total():
     text = "lane,customer,cost\nSEA-PDX,A,1400\nSEA-PDX,,1425\nSEA-PDX,Total,2825\nDEN-SLC,Subtotal,99\n"
     assert read_costs(text, duplicates="mean") == {"SEA-PDX": 1412.5}

@@ -35,6 +35,7 @@ _PLACEHOLDER = re.compile(
     re.IGNORECASE,
 )
 _WHOLE_AMOUNT_SUFFIX = re.compile(r"(?<=[0-9][.,])[-\u2013]{1,2}(?![0-9])")
+_DOLLAR_AFTER_CODE = re.compile(r"(?<=^[A-Z]{3}) ?\$")
 _NON_DIGIT = re.compile(r"[^0-9]")
 
 
@@ -82,7 +83,7 @@ def _parse_readings(text: str) -> tuple[dict[DecimalSeparator, Decimal], str | N
         text = "-" + text[1:-1]
     if len(text) > MAX_CELL_LENGTH:
         return {}, None
-    match = _DECORATED_NUMBER.fullmatch(_WHOLE_AMOUNT_SUFFIX.sub("00", text))
+    match = _DECORATED_NUMBER.fullmatch(_WHOLE_AMOUNT_SUFFIX.sub("00", _DOLLAR_AFTER_CODE.sub("", text)))
     if match is None or not _has_valid_currency(match):
         return {}, None
     signs = [sign for sign in match.group("sign", "inner_sign", "parenthesis") if sign]
@@ -123,7 +124,8 @@ class NumberParser:
         else:
             readings, currency = _parse_readings(cell)
             if not readings:
-                raise NumberFormatError("is not a number")
+                hint = "" if cell.isascii() else "; if its characters look wrong, set encoding"
+                raise NumberFormatError(f"is not a number{hint}")
             value = self._select_reading(readings)
         try:
             self._currency_checker.check_marks(currency, row_currency)
