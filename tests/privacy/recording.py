@@ -78,7 +78,7 @@ class Recording:
 
     @cached_property
     def scheme(self):
-        return Scheme(self.roster, self.instance.context.session_id, self.layout)
+        return Scheme(self.roster, self.instance.context.instance_id, self.layout)
 
     @cached_property
     def manifest(self):
@@ -147,7 +147,7 @@ class Recording:
             roster=self.roster,
             identity=self.simulation.identities[destination],
             own_index=destination,
-            session_id=self.scheme.session_id,
+            instance_id=self.scheme.instance_id,
         )
         for message in self.messages[source, destination]:
             if isinstance(message, MaskOffer):

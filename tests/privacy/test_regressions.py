@@ -74,7 +74,7 @@ def test_payload_key_is_specific_to_the_session_and_the_direction():
         cipher = AESGCM(compute_digest("payload key", shared_key, SEED_ROLE, *key_parts))
         return cipher.decrypt(offer.encrypted_seed[:NONCE_SIZE], offer.encrypted_seed[NONCE_SIZE:], None)
 
-    assert len(decrypt_seed(recording.scheme.session_id, sender, receiver)) == 32
-    for key_parts in ((recording.scheme.session_id, receiver, sender), (bytes(32), sender, receiver)):
+    assert len(decrypt_seed(recording.scheme.instance_id, sender, receiver)) == 32
+    for key_parts in ((recording.scheme.instance_id, receiver, sender), (bytes(32), sender, receiver)):
         with pytest.raises(InvalidTag):
             decrypt_seed(*key_parts)

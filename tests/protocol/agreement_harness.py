@@ -76,7 +76,7 @@ class MemoryContext(HarnessContext):
 
     def __init__(self, network, index):
         super().__init__(network, index, network.identities[index])
-        self.session_id = self.consensus_id = SESSION_ID
+        self.instance_id = self.consensus_id = SESSION_ID
         self.rotation_seed = network.rotation_seed
         self.memory = PeerMemory()
         self.is_alive = True

@@ -70,7 +70,7 @@ class Member(HarnessContext):
 
     def __init__(self, network, index, storage):
         super().__init__(network, index, network.identities[index])
-        self.session_id = self.consensus_id = SESSION_ID
+        self.instance_id = self.consensus_id = SESSION_ID
         self.rotation_seed = ROTATION_SEED
         self.layout = network.layout
         self.memory = PeerMemory()

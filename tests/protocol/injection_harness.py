@@ -63,7 +63,7 @@ class Injector:
 
     @property
     def instance_id(self):
-        return self.instance.context.session_id
+        return self.instance.context.instance_id
 
     def get_status(self):
         return self.node.engine.owner.get_status(self.session.id)

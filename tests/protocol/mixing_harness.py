@@ -39,7 +39,7 @@ def create_alliance(member_count):
 class MemberContext(HarnessContext):
     def __init__(self, network, index, identity):
         super().__init__(network, index, identity)
-        self.session_id = self.rotation_seed = network.rotation_seed
+        self.instance_id = self.rotation_seed = network.rotation_seed
         self.layout = SimpleNamespace(length=network.length)
         self.memory = network.memories[index]
         self.opened_vertices = set()

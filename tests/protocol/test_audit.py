@@ -58,7 +58,7 @@ def shift_rows(certified, offsets):
 def verify_sum(instance, certified):
     context = instance.context
     verify_certified_sum(
-        context.roster, context.session_id, context.layout, instance.agreement.manifest, certified
+        context.roster, context.instance_id, context.layout, instance.agreement.manifest, certified
     )
 
 

@@ -408,7 +408,7 @@ def test_ciphertext_is_bound_to_role_direction_and_session():
     for context, role, peer in [(receiver, SHARES_ROLE, 0), (sender, SEED_ROLE, 1)]:
         with pytest.raises(ProtocolViolationError):
             decrypt_payload(context, role, peer, ciphertext)
-    receiver.session_id = bytes(32)
+    receiver.instance_id = bytes(32)
     with pytest.raises(ProtocolViolationError):
         decrypt_payload(receiver, SEED_ROLE, 0, ciphertext)
 

@@ -38,7 +38,7 @@ class RecordingMember:
     """The host, the clock and the session context of one member."""
 
     def __init__(self, index):
-        self.roster, self.session_id, self.own_index = ROSTER, SESSION_ID, index
+        self.roster, self.instance_id, self.own_index = ROSTER, SESSION_ID, index
         self.neighbors = ROSTER.neighbors[index]
         self.peers = {neighbor: PeerState(is_connected=True) for neighbor in self.neighbors}
         self.sent, self.timers = [], []
@@ -160,7 +160,7 @@ def test_relay_routes_recent_frames_again_once_on_advice(member, round_count, re
     [
         ({"body": Raw(encode("other"))}, "authenticator"),
         ({"source": NEIGHBORS[0]}, "authenticator"),
-        ({"session_id": b"\1" * 32}, "authenticator"),
+        ({"instance_id": b"\1" * 32}, "authenticator"),
         ({"source": -1}, "outside the roster"),
         ({"remaining_hops": MAX_HOPS + 1}, "limit"),
         ({"body": Raw(encode(bytes(MAX_RELAYED_BYTES)))}, "limit"),

@@ -30,7 +30,7 @@ class FrameRecorder:
             message = _decoder.decode(frame.body)
         except (ProtocolViolationError, ValueError):
             return
-        consensus_id = frame.session_id[:CONSENSUS_ID_SIZE]
+        consensus_id = frame.instance_id[:CONSENSUS_ID_SIZE]
         if isinstance(message, Proposal):
             self._register_proposal(consensus_id, message)
         elif not isinstance(frame, Relayed) or frame.source == source:

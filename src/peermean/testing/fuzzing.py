@@ -133,7 +133,9 @@ class FrameFuzzer:
         match info:
             case inspect.StructType():
                 fields = {
-                    field.name: self._session_id if field.name == "session_id" else generate(field.type)
+                    field.name: self._session_id
+                    if field.name in ("session_id", "instance_id")
+                    else generate(field.type)
                     for field in info.fields
                 }
                 value = info.cls(**fields)

@@ -41,17 +41,17 @@ class EntryCertificate(msgspec.Struct, array_like=True, frozen=True, gc=False):
     receipts: tuple[Receipt, ...]
 
 
-def compute_dealing_statement(session_id: bytes, dealer: int, dealing_digest: bytes) -> bytes:
-    return compute_digest("dealing receipt", session_id, dealer, dealing_digest)
+def compute_dealing_statement(instance_id: bytes, dealer: int, dealing_digest: bytes) -> bytes:
+    return compute_digest("dealing receipt", instance_id, dealer, dealing_digest)
 
 
-def compute_entry_statement(session_id: bytes, entry: Entry) -> bytes:
-    return compute_digest("entry receipt", session_id, entry)
+def compute_entry_statement(instance_id: bytes, entry: Entry) -> bytes:
+    return compute_digest("entry receipt", instance_id, entry)
 
 
-def compute_complaint_statement(session_id: bytes, accused: int) -> bytes:
+def compute_complaint_statement(instance_id: bytes, accused: int) -> bytes:
     """Return what a neighbor signs after `accused` sent it an invalid dealing, proof or entry."""
-    return compute_digest("complaint", session_id, accused)
+    return compute_digest("complaint", instance_id, accused)
 
 
 def verify_receipts(
@@ -75,11 +75,11 @@ def verify_receipts(
     )
 
 
-def verify_dealing_certificate(roster: Roster, session_id: bytes, certificate: DealingCertificate) -> bool:
-    statement = compute_dealing_statement(session_id, certificate.dealer, certificate.dealing_digest)
+def verify_dealing_certificate(roster: Roster, instance_id: bytes, certificate: DealingCertificate) -> bool:
+    statement = compute_dealing_statement(instance_id, certificate.dealer, certificate.dealing_digest)
     return verify_receipts(roster, certificate.dealer, statement, certificate.receipts)
 
 
-def verify_entry_certificate(roster: Roster, session_id: bytes, certificate: EntryCertificate) -> bool:
-    statement = compute_entry_statement(session_id, certificate.entry)
+def verify_entry_certificate(roster: Roster, instance_id: bytes, certificate: EntryCertificate) -> bool:
+    statement = compute_entry_statement(instance_id, certificate.entry)
     return verify_receipts(roster, certificate.entry.member, statement, certificate.receipts)

@@ -32,14 +32,14 @@ class LoadReport(_Frame, tag=20, frozen=True):
 class Direct(_Frame, tag=2, frozen=True):
     """A session message from the peer at the other end of the link."""
 
-    session_id: bytes
+    instance_id: bytes
     body: msgspec.Raw
 
 
 class Gossip(_Frame, tag=3, frozen=True):
     """A session message for every member, spreading from member `origin`."""
 
-    session_id: bytes
+    instance_id: bytes
     origin: int
     are_children_served: bool
     """Whether the receiver's children in the broadcast tree need no copy from it."""
@@ -47,20 +47,20 @@ class Gossip(_Frame, tag=3, frozen=True):
 
 
 class GossipOffer(_Frame, tag=4, frozen=True):
-    session_id: bytes
+    instance_id: bytes
     origin: int
     digest: bytes
 
 
 class GossipRequest(_Frame, tag=5, frozen=True):
-    session_id: bytes
+    instance_id: bytes
     digest: bytes
 
 
 class Relayed(_Frame, tag=6, frozen=True):
     """A session message on its way from `source` to `destination` over neighbor links."""
 
-    session_id: bytes
+    instance_id: bytes
     source: int
     destination: int
     remaining_hops: int
@@ -77,13 +77,13 @@ class RouteUpdate(_Frame, tag=25, frozen=True):
 class Poll(_Frame, tag=7, frozen=True):
     """A collector asks for the receiver's messages over a direct link."""
 
-    session_id: bytes
+    instance_id: bytes
 
 
 class Resend(_Frame, tag=8, frozen=True):
     """The sender dropped frames of this session and can now accept them."""
 
-    session_id: bytes
+    instance_id: bytes
 
 
 class Close(_Frame, tag=9, frozen=True):
@@ -210,14 +210,14 @@ encode = msgspec.msgpack.Encoder().encode
 _frame_decoder: msgspec.msgpack.Decoder[Frame] = msgspec.msgpack.Decoder(Frame)
 
 
-def encode_direct_prefix(session_id: bytes) -> bytes:
+def encode_direct_prefix(instance_id: bytes) -> bytes:
     """Return the bytes that precede the body in an encoded `Direct` frame."""
-    return encode(Direct(session_id, msgspec.Raw(b"\0")))[:-1]
+    return encode(Direct(instance_id, msgspec.Raw(b"\0")))[:-1]
 
 
-def encode_gossip_prefix(session_id: bytes, origin: int, are_children_served: bool) -> bytes:
+def encode_gossip_prefix(instance_id: bytes, origin: int, are_children_served: bool) -> bytes:
     """Return the bytes that precede the body in an encoded `Gossip` frame."""
-    return encode(Gossip(session_id, origin, are_children_served, msgspec.Raw(b"\0")))[:-1]
+    return encode(Gossip(instance_id, origin, are_children_served, msgspec.Raw(b"\0")))[:-1]
 
 
 class LazyFrame(msgspec.Struct, frozen=True, gc=False):

@@ -34,7 +34,7 @@ class Context(Protocol):
     identity: "Identity"
     own_index: int
     neighbors: tuple[int, ...]
-    session_id: bytes
+    instance_id: bytes
     consensus_id: bytes
     """Names the instance's decisions. Members that disagree on its sessions still share it."""
     layout: "Layout"

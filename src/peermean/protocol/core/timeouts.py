@@ -80,3 +80,10 @@ MAX_RETRY_DELAY_SECONDS = 8 * RETRY_DELAY_SECONDS
 
 # Certification
 RESULT_COLLECTOR_TICKS = STALL_TICKS
+
+# Instances and catch-up
+LINGER_TICKS = 3
+"""How long a finished instance keeps serving, so that slower neighbors need not fetch its outcomes."""
+FETCH_TIMEOUT_TICKS = 2
+OWN_FINISH_TICKS = 2
+"""How long a running session may take to finish by itself before its outcome is fetched."""

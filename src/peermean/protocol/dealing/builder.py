@@ -92,7 +92,7 @@ class DealingBuilder:
             if item == self.scheme.lane_item:
                 self._lane_roots = self.compute_lane_roots(sharing)
         return compute_issuer_commitment(
-            self.scheme.session_id, self.dealer, self._mask_hashes, self._lane_roots
+            self.scheme.instance_id, self.dealer, self._mask_hashes, self._lane_roots
         )
 
     def commit_input(
@@ -115,7 +115,7 @@ class DealingBuilder:
     def complete_dealing(self, commitment: Commitment, user_seeds: Sequence[bytes | None]) -> CompleteDealing:
         """Fingerprint every item under the own challenge, and each mask under its entry in `user_seeds`."""
         scheme = self.scheme
-        challenge_seed = compute_challenge_seed(scheme.session_id, self.dealer, commitment)
+        challenge_seed = compute_challenge_seed(scheme.instance_id, self.dealer, commitment)
         challenge = scheme.create_challenge(challenge_seed)
         binding_seeds = [user_seed or challenge_seed for user_seed in user_seeds]
         table = binding_table = lane_table = b""

@@ -56,7 +56,9 @@ def compute_used_digest(dealing: PublicDealing, offset: int, excerpt: Excerpt) -
     if received_mask is None:
         raise ProtocolViolationError(f"used mask {offset} did not enter the challenge")
     issuer = dealing.scheme.roster.neighbors[dealing.dealer][offset]
-    return compute_dealing_digest(dealing.scheme.session_id, issuer, received_mask.issuer_commitment, excerpt)
+    return compute_dealing_digest(
+        dealing.scheme.instance_id, issuer, received_mask.issuer_commitment, excerpt
+    )
 
 
 def find_binding(dealing: PublicDealing, offset: int, excerpt: Excerpt) -> bytes | None:

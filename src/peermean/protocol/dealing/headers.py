@@ -21,13 +21,13 @@ class HeaderDigests(Record, frozen=True):
 
 
 def compute_issuer_commitment(
-    session_id: bytes, dealer: int, mask_hashes: tuple[bytes, ...], lane_roots: tuple[bytes, ...]
+    instance_id: bytes, dealer: int, mask_hashes: tuple[bytes, ...], lane_roots: tuple[bytes, ...]
 ) -> bytes:
-    return compute_digest("issuer commitment", session_id, dealer, mask_hashes, lane_roots)
+    return compute_digest("issuer commitment", instance_id, dealer, mask_hashes, lane_roots)
 
 
-def compute_challenge_seed(session_id: bytes, dealer: int, commitment: Commitment) -> bytes:
-    return compute_digest("dealing challenge", session_id, dealer, commitment)
+def compute_challenge_seed(instance_id: bytes, dealer: int, commitment: Commitment) -> bytes:
+    return compute_digest("dealing challenge", instance_id, dealer, commitment)
 
 
 def compute_lane_table_digest(lane_table: bytes) -> bytes:
@@ -47,24 +47,24 @@ def create_excerpt(header: DealingHeader, challenge_seed: bytes) -> Excerpt:
 
 
 def compute_dealing_digest(
-    session_id: bytes, dealer: int, issuer_commitment: bytes, excerpt: Excerpt
+    instance_id: bytes, dealer: int, issuer_commitment: bytes, excerpt: Excerpt
 ) -> bytes:
-    return compute_digest("dealing", session_id, dealer, issuer_commitment, excerpt)
+    return compute_digest("dealing", instance_id, dealer, issuer_commitment, excerpt)
 
 
 def compute_header_digests(
-    session_id: bytes, dealer: int, header: DealingHeader, degree: int
+    instance_id: bytes, dealer: int, header: DealingHeader, degree: int
 ) -> HeaderDigests:
     """Raise ProtocolViolationError unless every field of `header` has the size that `degree` determines."""
     _validate_header(header, degree)
     commitment = header.commitment
     issuer_commitment = compute_issuer_commitment(
-        session_id, dealer, commitment.share_hashes[1:], commitment.lane_roots
+        instance_id, dealer, commitment.share_hashes[1:], commitment.lane_roots
     )
-    challenge_seed = compute_challenge_seed(session_id, dealer, commitment)
+    challenge_seed = compute_challenge_seed(instance_id, dealer, commitment)
     excerpt = create_excerpt(header, challenge_seed)
     return HeaderDigests(
-        compute_dealing_digest(session_id, dealer, issuer_commitment, excerpt), challenge_seed
+        compute_dealing_digest(instance_id, dealer, issuer_commitment, excerpt), challenge_seed
     )
 
 

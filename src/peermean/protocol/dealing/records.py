@@ -62,7 +62,7 @@ class DealingStore:
     """The scheme and the records of one session, which contribution and both openings share."""
 
     def __init__(self, context: Context) -> None:
-        self.scheme = Scheme(context.roster, context.session_id, context.layout)
+        self.scheme = Scheme(context.roster, context.instance_id, context.layout)
         self._context = context
         self._cache: dict[str, Record] = {}
 

@@ -41,9 +41,9 @@ from peermean.statistics.layout import Layout
 class Scheme:
     """What all dealings of one session have in common."""
 
-    def __init__(self, roster: Roster, session_id: bytes, layout: Layout) -> None:
+    def __init__(self, roster: Roster, instance_id: bytes, layout: Layout) -> None:
         self.roster = roster
-        self.session_id = session_id
+        self.instance_id = instance_id
         self.layout = layout
         self.degree = len(roster.neighbors[0])
         self.lane_item = get_lane_item(self.degree)
@@ -79,7 +79,7 @@ class PublicDealing:
         self, scheme: Scheme, dealer: int, header: DealingHeader, digests: HeaderDigests | None = None
     ) -> None:
         """Validate `header`, unless its `digests` are known from an earlier validation."""
-        self.digests = digests or compute_header_digests(scheme.session_id, dealer, header, scheme.degree)
+        self.digests = digests or compute_header_digests(scheme.instance_id, dealer, header, scheme.degree)
         self.digest = self.digests.dealing_digest
         self.challenge_seed = self.digests.challenge_seed
         self.scheme = scheme

@@ -52,7 +52,7 @@ class Broadcaster:
             return
         context = self._context
         self._mark_seen(digest)
-        prefix = encode_gossip_prefix(context.session_id, origin, are_children_served=False)
+        prefix = encode_gossip_prefix(context.instance_id, origin, are_children_served=False)
         self._forwarded_frames[digest] = LazyFrame(prefix, message)
         subtrees, is_small = self._get_subtrees(origin), len(body) <= MAX_FLOODED_BYTES
         are_children_served = digest in self._digests_served_to_children
@@ -63,8 +63,8 @@ class Broadcaster:
             frame = prefix + body
             for member in grandchildren:
                 self._outbox.send_once(member, frame)
-            prefix = encode_gossip_prefix(context.session_id, origin, are_children_served=True)
-        offer, holders = encode(GossipOffer(context.session_id, origin, digest)), self._holders[digest]
+            prefix = encode_gossip_prefix(context.instance_id, origin, are_children_served=True)
+        offer, holders = encode(GossipOffer(context.instance_id, origin, digest)), self._holders[digest]
         receivers = []
         for neighbor in context.neighbors:
             if neighbor in holders:
@@ -172,5 +172,5 @@ class Broadcaster:
             return False
         peer = offerers.pop(0)
         self._missing[digest] = (peer, offerers)
-        self._outbox.send(peer, GossipRequest, encode(GossipRequest(self._context.session_id, digest)))
+        self._outbox.send(peer, GossipRequest, encode(GossipRequest(self._context.instance_id, digest)))
         return True

@@ -63,9 +63,9 @@ class Relay:
         self._recent_frames: deque[_SentFrame] = deque(maxlen=MAX_RETAINED_FRAME_COUNT)
         self._members_without_key = iter(roster.members)
 
-    def send(self, session_id: bytes, destination: int, body: bytes) -> None:
-        authenticator = self._compute_authenticator(session_id, self._own_index, destination, body)
-        frame = Relayed(session_id, self._own_index, destination, MAX_HOPS, authenticator, msgspec.Raw(body))
+    def send(self, instance_id: bytes, destination: int, body: bytes) -> None:
+        authenticator = self._compute_authenticator(instance_id, self._own_index, destination, body)
+        frame = Relayed(instance_id, self._own_index, destination, MAX_HOPS, authenticator, msgspec.Raw(body))
         self._forward_frame(frame, excluded_hop=None)
 
     def handle_frame(self, peer: int, frame: Relayed) -> bool:
@@ -79,7 +79,7 @@ class Relay:
             self._relay_frame(frame, peer)
             return False
         expected = self._compute_authenticator(
-            frame.session_id, frame.source, frame.destination, bytes(frame.body)
+            frame.instance_id, frame.source, frame.destination, bytes(frame.body)
         )
         if not hmac.compare_digest(expected, frame.authenticator):
             raise ProtocolViolationError("relayed frame has a wrong authenticator")
@@ -109,10 +109,10 @@ class Relay:
         for member in itertools.islice(self._members_without_key, KEYS_PER_IDLE_ROUND):
             self._identity.get_shared_key(member.exchange_key)
 
-    def _compute_authenticator(self, session_id: bytes, source: int, destination: int, body: bytes) -> bytes:
+    def _compute_authenticator(self, instance_id: bytes, source: int, destination: int, body: bytes) -> bytes:
         other = destination if source == self._own_index else source
         key = self._identity.get_shared_key(self._roster.members[other].exchange_key)
-        return compute_digest("relay", key, session_id, source, destination, body)[:AUTHENTICATOR_SIZE]
+        return compute_digest("relay", key, instance_id, source, destination, body)[:AUTHENTICATOR_SIZE]
 
     def _apply_route_update(self, reporter: int, update: RouteUpdate) -> None:
         """Record `update`, and route again what was recently sent to the members that it newly names."""

@@ -7,6 +7,7 @@ from functools import partial
 
 from peermean.protocol.core.frames import CONSENSUS_ID_SIZE, Finished, InstanceFrame, Relayed, Resend, encode
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.core.timeouts import LINGER_TICKS
 from peermean.protocol.instance.composition import InstanceKey, SessionPart
 from peermean.protocol.instance.context import Services, get_scratch_prefix
 from peermean.protocol.instance.results import InstanceResult
@@ -20,8 +21,6 @@ MAX_RUNNING_ELEMENTS = 300_000
 SLOT_SECONDS = 120.0
 """An instance that stays in one phase for this long no longer counts toward the two limits."""
 COLLECTOR_PRIORITY = -1
-LINGER_TICKS = 3
-"""How long a finished instance keeps serving, so that slower neighbors need not fetch its outcomes."""
 MAX_QUEUED_BYTES_PER_PEER = 64 * 2**20
 QUEUED_FRAME_OVERHEAD_BYTES = 512
 MAX_REMEMBERED_INSTANCES_PER_PEER = 1024
@@ -89,7 +88,7 @@ class InstancePool:
                 services.host.send_frame(neighbor, encode(Finished(consensus_id)))
 
     def handle_frame(self, sender: int, frame: InstanceFrame | Relayed, size: int) -> None:
-        consensus_id = frame.session_id[:CONSENSUS_ID_SIZE]
+        consensus_id = frame.instance_id[:CONSENSUS_ID_SIZE]
         instance = self.instances.get(consensus_id)
         if instance is not None and self._queued_bytes[sender] < MAX_QUEUED_BYTES_PER_PEER:
             size += QUEUED_FRAME_OVERHEAD_BYTES
@@ -154,7 +153,7 @@ class InstancePool:
         while inbox:
             sender, frame, size = inbox.popleft()
             self._queued_bytes[sender] -= size
-            instance = self.instances.get(frame.session_id[:CONSENSUS_ID_SIZE])
+            instance = self.instances.get(frame.instance_id[:CONSENSUS_ID_SIZE])
             if instance is None:
                 continue
             try:
@@ -172,4 +171,4 @@ class InstancePool:
                 for consensus_id in [key for key in self.instances if key in dropped_ids]:
                     del dropped_ids[consensus_id]
                     context = self.instances[consensus_id].context
-                    context.outbox.send(peer, Resend, encode(Resend(context.session_id)))
+                    context.outbox.send(peer, Resend, encode(Resend(context.instance_id)))

@@ -68,7 +68,7 @@ class InstanceContext:
         self.identity = services.identity
         self.own_index = self.roster.get_index(self.identity.name)
         self.neighbors = self.roster.neighbors[self.own_index]
-        self.session_id = instance_id
+        self.instance_id = instance_id
         self.consensus_id = instance_id[:CONSENSUS_ID_SIZE]
         self.layout = layout
         self.rotation_seed = key.compute_rotation_seed(self.roster)
@@ -131,13 +131,13 @@ class InstanceContext:
             self.send(collector, message)
         else:
             self._relayed_messages[collector].append(message)
-            self._services.relay.send(self.session_id, collector, body)
+            self._services.relay.send(self.instance_id, collector, body)
 
     def poll_member(self, member: int) -> None:
         if member != self.own_index and member not in self.neighbors and member not in self._polled_members:
             self._polled_members.add(member)
             self._services.counters["polls"] += 1
-            self.outbox.send(member, Poll, encode(Poll(self.session_id)))
+            self.outbox.send(member, Poll, encode(Poll(self.instance_id)))
 
     def handle_poll(self, collector: int) -> None:
         self._polling_collectors.add(collector)

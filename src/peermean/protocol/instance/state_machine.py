@@ -216,7 +216,7 @@ class Instance:
 
     def _dispatch_body(self, sender: int, frame: Direct | Relayed | Gossip) -> None:
         message = decode_message(frame.body)
-        if frame.session_id == self.context.session_id or isinstance(message, _SHARED_TYPES):
+        if frame.instance_id == self.context.instance_id or isinstance(message, _SHARED_TYPES):
             self.dispatch(sender, message)
         # A member with another composition counts as one that is present and contributes nothing.
         elif isinstance(message, MaskOffer | Abstention):
@@ -261,7 +261,7 @@ class Instance:
         self.decision, self._manifest = decision, manifest
         self.contribution.stop()
         self.context.layout.circuit.release_constraints()
-        is_foreign = manifest.columns.instance_id != self.context.session_id
+        is_foreign = manifest.columns.instance_id != self.context.instance_id
         if manifest.refusal is not None and not self._is_refusal_final(manifest):
             self.failure_reason = manifest.refusal
             self._certify_parts((), Event.NOTHING_OPENED)
@@ -322,7 +322,7 @@ class Instance:
     def _add_passes(self, prices: bytes) -> None:
         manifest, totals = self._manifest, self._totals
         result = PassResult(
-            self.context.session_id,
+            self.context.instance_id,
             encode_bitmap(manifest.entry_mask & ~manifest.empty_mask),
             tuple(manifest.get_exclusions().items()),
             encode_vector(totals.total),

@@ -8,6 +8,7 @@ Two announcements with one sequence number, a fork, are two sessions. A member n
 that is not ahead lists an unknown session. From then on its inventory lists both, so that everyone gets both.
 """
 
+import math
 from collections import Counter
 from collections.abc import Callable
 from functools import partial
@@ -26,15 +27,14 @@ from peermean.protocol.core.frames import (
 )
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.core.timeouts import FETCH_TIMEOUT_TICKS, OWN_FINISH_TICKS
+from peermean.protocol.delivery.fetcher import Fetcher
 from peermean.protocol.liveness.clock import LogicalClock
 from peermean.protocol.sessions.announcement import Announcement, decode_announcement, verify_announcement
 from peermean.protocol.sessions.registry import MAX_FORKED_SESSIONS, MAX_UNFINISHED_SESSIONS, Registry
 from peermean.statistics.spec import SessionSpec
 
 ANNOUNCEMENT_BATCH_BYTES = 262_144
-FETCH_TIMEOUT_TICKS = 2
-OWN_FINISH_TICKS = 2
-"""How long a running session may take to finish by itself before its outcome is fetched."""
 MAX_OUTCOME_FETCHES = 8
 INVENTORY_INTERVAL_SECONDS = 15.0
 MAX_REQUESTS_PER_ROUND = 512
@@ -59,7 +59,7 @@ class CatchUp:
         self._on_announcement = on_announcement
         self._list_consensus_ids = list_consensus_ids
         self._peer_counts: dict[int, dict[int, int]] = {}
-        self._announcement_fetches: dict[int, object] = {}
+        self._announcement_fetches: dict[int, Fetcher[int]] = {}
         self._fetch_count = 0
         self._outcome_sources: dict[bytes, list[int]] = {}
         self._outcome_fetches: dict[bytes, int] = {}
@@ -141,7 +141,8 @@ class CatchUp:
                 self._on_announcement(announcement, verify_announcement(self._roster, announcement))
                 advanced_organizers.add(announcement.organizer)
         for organizer in advanced_organizers:
-            self._announcement_fetches.pop(organizer, None)
+            if organizer in self._announcement_fetches:
+                self._announcement_fetches.pop(organizer).stop()
             self._fetch_announcements(organizer)
 
     def add_source(self, peer: int, result_id: bytes, is_running: bool) -> None:
@@ -211,27 +212,36 @@ class CatchUp:
             self.publish_inventory()
 
     def _fetch_announcements(self, organizer: int) -> None:
-        if organizer in self._announcement_fetches or not self._registry.has_room(organizer):
+        if organizer in self._announcement_fetches:
             return
+
+        def send_request(peers: list[int]) -> None:
+            own_count = self._registry.announcement_counts.get(organizer, 0)
+            self._host.send_frame(peers[0], encode(AnnouncementRequest(organizer, own_count)))
+
+        fetcher = self._announcement_fetches[organizer] = Fetcher(
+            self._clock.call_after_ticks,
+            FETCH_TIMEOUT_TICKS,
+            lambda _: self._choose_announcement_source(organizer),
+            send_request,
+            attempt_count=math.inf,
+            repeats_requests=True,
+        )
+        fetcher.start()
+
+    def _choose_announcement_source(self, organizer: int) -> list[int]:
+        """Return the next live neighbor that is ahead, or end the fetch if there is none."""
         own_count = self._registry.announcement_counts.get(organizer, 0)
         sources = [
             peer
             for peer, counts in self._peer_counts.items()
             if counts.get(organizer, 0) > own_count and not self._clock.peers[peer].is_down
         ]
-        if not sources:
-            return
+        if not sources or not self._registry.has_room(organizer):
+            self._announcement_fetches.pop(organizer).stop()
+            return []
         self._fetch_count += 1
-        source = sources[self._fetch_count % len(sources)]
-        self._host.send_frame(source, encode(AnnouncementRequest(organizer, own_count)))
-        fetch = self._announcement_fetches[organizer] = object()
-
-        def retry() -> None:
-            if self._announcement_fetches.get(organizer) is fetch:
-                del self._announcement_fetches[organizer]
-                self._fetch_announcements(organizer)
-
-        self._clock.call_after_ticks(FETCH_TIMEOUT_TICKS, retry)
+        return [sources[self._fetch_count % len(sources)]]
 
     def _fetch_forks(self, peer: int, session_ids: list[bytes]) -> None:
         """Request each unknown session of a peer that is not ahead. The next inventory is the retry."""

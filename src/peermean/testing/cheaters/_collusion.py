@@ -45,7 +45,7 @@ class ColludingHolder(Holder):
             return
         dealing = PublicDealing(self.scheme, sender, message.header)
         self._dealings[dealing.digest] = dealing
-        statement = compute_dealing_statement(self.context.session_id, sender, dealing.digest)
+        statement = compute_dealing_statement(self.context.instance_id, sender, dealing.digest)
         self._sign_when_durable(sender, DealingReceipt, statement)
 
     def _handle_entry_request(self, sender: int, message: EntryRequest) -> None:
@@ -58,7 +58,9 @@ class ColludingHolder(Holder):
             for offset, evidence in enumerate(message.mask_justification)
         )
         entry = Entry(sender, dealing.digest, dealing.header.commitment.is_empty, used_dealings)
-        self._sign_when_durable(sender, EntryReceipt, compute_entry_statement(self.context.session_id, entry))
+        self._sign_when_durable(
+            sender, EntryReceipt, compute_entry_statement(self.context.instance_id, entry)
+        )
 
 
 class ColludingContribution(Contribution):

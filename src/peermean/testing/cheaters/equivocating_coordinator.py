@@ -24,7 +24,7 @@ class _Proposer(Proposer[Manifest]):
         super().send_proposal(proposal)
         if manifest.refusal is None:
             other = omit_entries(context, manifest, [choose_victim(context, manifest)])
-            columns = replace(other.columns, instance_id=context.session_id)
+            columns = replace(other.columns, instance_id=context.instance_id)
             other_value = encode_manifest(Manifest(context.roster, columns))
             proposals = (proposal, self.sign_proposal(proposal.view, other_value, None))
             for member in range(context.roster.member_count):

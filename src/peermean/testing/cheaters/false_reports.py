@@ -30,7 +30,7 @@ from peermean.testing.cheaters._leadership import choose_victim, omit_entries
 
 
 def _sign_complaint(context: Context, accused: int) -> bytes:
-    return context.identity.sign(compute_complaint_statement(context.session_id, accused))
+    return context.identity.sign(compute_complaint_statement(context.instance_id, accused))
 
 
 class _Context(CollusionContext):

@@ -35,10 +35,10 @@ class CheatingEngine(InterceptingEngine):
     def send_frame(self, peer: int, frame: bytes) -> None:
         decoded = decode_frame(frame)
         if isinstance(decoded, Direct | Gossip):
-            if decoded.session_id not in self._started_ids:
-                self._started_ids.add(decoded.session_id)
-                self._replay_instance(decoded.session_id)
-            if decoded.session_id == self._recorded_id:
+            if decoded.instance_id not in self._started_ids:
+                self._started_ids.add(decoded.instance_id)
+                self._replay_instance(decoded.instance_id)
+            if decoded.instance_id == self._recorded_id:
                 self._recorded_frames.append((peer, decoded))
         super().send_frame(peer, frame)
 
@@ -59,7 +59,7 @@ class CheatingEngine(InterceptingEngine):
                 send_frame(neighbor, encode(Finished(session_id)))
                 send_frame(neighbor, encode(OutcomeReply(session_id, outcome)))
         for peer, frame in self._recorded_frames:
-            send_frame(peer, encode(replace(frame, session_id=instance_id)))
+            send_frame(peer, encode(replace(frame, instance_id=instance_id)))
         if outcome is not None or old_close is None:
             self._recorded_id, self._recorded_frames = instance_id, []
             self._recorded_close = registry.read_required_record(session_id).close

@@ -14,7 +14,7 @@ class _Mixing(BiasedMixing):
 
     def choose_bias(self, peer: int, state: MixingState) -> int:
         context = self.context
-        choice = int.from_bytes(context.session_id[:4]) + context.own_index
+        choice = int.from_bytes(context.instance_id[:4]) + context.own_index
         victim = context.neighbors[choice % len(context.neighbors)]
         # A lie in the last rounds is too small to change the rounded sum.
         round_index = 1 + choice % (self.manifest.schedule.round_count // 2)

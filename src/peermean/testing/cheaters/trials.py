@@ -160,7 +160,7 @@ class Trial:
         for report, session, duration_seconds in zip(reports, sessions, durations, strict=True):
             report.duration_seconds = duration_seconds
             report.has_direct_sum = any(
-                instance.context.session_id in self._direct_sum_ids
+                instance.context.instance_id in self._direct_sum_ids
                 for instance in self._recorder.list_instances(session.id)
             )
         return reports
@@ -211,4 +211,4 @@ class Trial:
             with suppress(ProtocolViolationError):
                 decoded = decode_frame(frame)
                 if isinstance(decoded, Gossip) and isinstance(decode_message(decoded.body), DirectSumRequest):
-                    self._direct_sum_ids.add(decoded.session_id)
+                    self._direct_sum_ids.add(decoded.instance_id)

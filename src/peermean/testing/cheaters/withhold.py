@@ -21,7 +21,7 @@ class CheatingEngine(InterceptingEngine):
     def send_frame(self, peer: int, frame: bytes) -> None:
         decoded = decode_frame(frame)
         if isinstance(decoded, InstanceFrame | Relayed):
-            instance = self.pool.instances.get(decoded.session_id[:CONSENSUS_ID_SIZE])
+            instance = self.pool.instances.get(decoded.instance_id[:CONSENSUS_ID_SIZE])
             if instance is not None and instance.agreement.manifest is not None:
                 return
         if not isinstance(decoded, Finished | OutcomeReply):

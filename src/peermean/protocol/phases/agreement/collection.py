@@ -137,7 +137,7 @@ class ReportCollector(Step):
         self._unverified.add_report(sender, report)
         self._store.add_certificates(report.evidence)
         for accused, complaint in report.complaints:
-            statement = compute_complaint_statement(self.context.session_id, accused)
+            statement = compute_complaint_statement(self.context.instance_id, accused)
             if complaint.signer != sender or not verify_receipts(roster, accused, statement, (complaint,), 1):
                 raise ProtocolViolationError(f"the complaint about member {accused} has an invalid signature")
             self._complaints[accused][sender] = complaint

@@ -95,18 +95,18 @@ class CertificateStore(Step):
 
     def add_certificates(self, evidence: CertificateSet) -> None:
         """Verify and keep the certificates that are new. Raise ProtocolViolationError at an invalid one."""
-        roster, session_id = self.context.roster, self.context.session_id
+        roster, instance_id = self.context.roster, self.context.instance_id
         for certificate in evidence.entries:
             entry = certificate.entry
             if not self._is_entry_known(entry) and not verify_entry_certificate(
-                roster, session_id, certificate
+                roster, instance_id, certificate
             ):
                 raise ProtocolViolationError(f"the entry certificate of member {entry.member} is invalid")
             self.add_valid_entry(certificate)
         for dealing in evidence.dealings:
             key = (dealing.dealer, dealing.dealing_digest)
             if key not in self._dealings:
-                if not verify_dealing_certificate(roster, session_id, dealing):
+                if not verify_dealing_certificate(roster, instance_id, dealing):
                     raise ProtocolViolationError(
                         f"the dealing certificate of member {dealing.dealer} is invalid"
                     )

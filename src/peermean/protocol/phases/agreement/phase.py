@@ -89,12 +89,12 @@ class ManifestAgreement(Subject[Manifest]):
     def encode_proposal(self, manifest: Manifest, view: int) -> bytes | None:
         """Return the value to propose in `view`, or None to skip `view`."""
         is_early_refusal = manifest.refusal is not None and view < FIRST_REFUSAL_VIEW
-        columns = replace(manifest.columns, instance_id=self.context.session_id)
+        columns = replace(manifest.columns, instance_id=self.context.instance_id)
         return None if is_early_refusal else encode_manifest(Manifest(manifest.roster, columns))
 
     def validate_value(self, value: Manifest, view: int, leader: int, on_valid: Callback) -> None:
         self.reporter.set_leader(None)
-        if value.refusal is None and value.columns.instance_id != self.context.session_id:
+        if value.refusal is None and value.columns.instance_id != self.context.instance_id:
             return
         self.validator.check_proposal(value, view, leader)
         vertices = self.validator.list_uncertified_neighbors(value)
@@ -119,7 +119,7 @@ class ManifestAgreement(Subject[Manifest]):
         self._cancel_work()
         self.reporter.set_leader(None)
         self.context.withdraw(Report)
-        if manifest.refusal is None and manifest.columns.instance_id == self.context.session_id:
+        if manifest.refusal is None and manifest.columns.instance_id == self.context.instance_id:
             self._record_omissions(manifest)
         self._on_decision(decision)
 

@@ -43,12 +43,12 @@ def check_lane_mask_candidates(roster: Roster, rotation_seed: bytes, manifest: M
         raise ProtocolViolationError("a lane-mask issuer of the manifest is not a candidate")
 
 
-def verify_accusations(session_id: bytes, manifest: Manifest) -> bool:
+def verify_accusations(instance_id: bytes, manifest: Manifest) -> bool:
     return all(
         verify_receipts(
             manifest.roster,
             accusation.accused,
-            compute_complaint_statement(session_id, accusation.accused),
+            compute_complaint_statement(instance_id, accusation.accused),
             accusation.complaints,
             FAULT_BOUND + 1,
         )
@@ -128,7 +128,7 @@ class ManifestValidator:
     def _verify_global_rules(self, manifest: Manifest) -> bool:
         if self._global_verdict is None or self._global_verdict[0] != manifest.digest:
             is_valid = (
-                verify_accusations(self._context.session_id, manifest)
+                verify_accusations(self._context.instance_id, manifest)
                 and satisfies_privacy_rule(manifest, self._context.generate_random_bytes(DIGEST_SIZE))
                 and verify_schedule(manifest.roster, manifest.dealer_mask, manifest.schedule)
             )

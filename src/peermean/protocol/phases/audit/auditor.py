@@ -144,7 +144,7 @@ class Auditor(Step):
             self._begin_audit()
 
     def _sign_statement(self, kind: str, *parts: object) -> bytes:
-        return self.context.identity.sign(compute_auditor_statement(self.context.session_id, kind, *parts))
+        return self.context.identity.sign(compute_auditor_statement(self.context.instance_id, kind, *parts))
 
     def _begin_audit(self) -> None:
         self._has_started = True
@@ -164,7 +164,7 @@ class Auditor(Step):
         signature = self._sign_statement("candidate", self._view, is_direct, masked_sum)
         self.publish_message(Candidate(self._view, is_direct, masked_sum, signature))
         self._rows = np.zeros((context.roster.member_count, ROW_LENGTH), dtype=np.uint32)
-        return CandidateCheck(context.session_id, context.layout, self._manifest, masked_sum)
+        return CandidateCheck(context.instance_id, context.layout, self._manifest, masked_sum)
 
     def _handle_row_report(self, sender: int, report: RowReport) -> None:
         expected_sizes = (DIGEST_SIZE, ROW_SIZE * len(self.context.neighbors))

@@ -33,8 +33,8 @@ def iterate_auditors(context: Context, manifest: Manifest) -> Iterator[tuple[int
             yield view, auditor
 
 
-def compute_auditor_statement(session_id: bytes, kind: str, *parts: object) -> bytes:
-    return compute_digest("auditor", session_id, kind, *parts)
+def compute_auditor_statement(instance_id: bytes, kind: str, *parts: object) -> bytes:
+    return compute_digest("auditor", instance_id, kind, *parts)
 
 
 def compute_table_digest(rows: bytes) -> bytes:
@@ -59,10 +59,10 @@ def decode_rows(data: bytes, row_count: int) -> Rows:
 class CandidateCheck:
     """A candidate and the challenge that it determines. Its digest binds session and manifest."""
 
-    def __init__(self, session_id: bytes, layout: Layout, manifest: Manifest, masked_sum: bytes) -> None:
+    def __init__(self, instance_id: bytes, layout: Layout, manifest: Manifest, masked_sum: bytes) -> None:
         self.masked_sum = masked_sum
         self.vector = decode_elements(masked_sum, layout.length)
-        self.digest = compute_digest("audit candidate", session_id, manifest.digest, masked_sum)
+        self.digest = compute_digest("audit candidate", instance_id, manifest.digest, masked_sum)
         self.compute_row = layout.circuit.create_challenge(self.digest).compute_fingerprint
         self._dealer_mask = manifest.dealer_mask
 
@@ -78,11 +78,11 @@ def verify_audit_quorum(roster: Roster, certificate: AuditCertificate) -> None:
 
 
 def verify_certified_sum(
-    roster: Roster, session_id: bytes, layout: Layout, manifest: Manifest, certified: CertifiedSum
+    roster: Roster, instance_id: bytes, layout: Layout, manifest: Manifest, certified: CertifiedSum
 ) -> FieldVector:
     """Return the masked sum, or raise ProtocolViolationError."""
     certificate = certified.certificate
-    candidate = CandidateCheck(session_id, layout, manifest, certified.masked_sum)
+    candidate = CandidateCheck(instance_id, layout, manifest, certified.masked_sum)
     rows = decode_rows(certified.rows, roster.member_count)
     if (candidate.digest, compute_table_digest(certified.rows)) != (
         certificate.candidate_digest,
@@ -96,7 +96,7 @@ def verify_certified_sum(
     if len(uncovered_vertices) != len(certificate.evidence):
         raise ProtocolViolationError("the audit certificate lacks evidence for an uncovered vertex")
     for vertex, evidence in zip(uncovered_vertices, certificate.evidence, strict=True):
-        value = verify_value_proof(roster, session_id, layout, manifest, vertex, evidence)
+        value = verify_value_proof(roster, instance_id, layout, manifest, vertex, evidence)
         if value is None or not np.array_equal(candidate.compute_row(value), rows[vertex]):
             raise ProtocolViolationError(f"the evidence for vertex {vertex} does not match its audit row")
     return candidate.vector

@@ -113,7 +113,7 @@ class AuditParticipant(Step):
     def _get_candidate(self, masked_sum: bytes) -> CandidateCheck:
         if self._own_candidate is not None and self._own_candidate.masked_sum == masked_sum:
             return self._own_candidate
-        return CandidateCheck(self.context.session_id, self.context.layout, self._manifest, masked_sum)
+        return CandidateCheck(self.context.instance_id, self.context.layout, self._manifest, masked_sum)
 
     def _get_own_rows(self, candidate: CandidateCheck) -> Rows | None:
         """Return the rows of this member's neighbors, or None until all their values are opened."""
@@ -151,7 +151,7 @@ class AuditParticipant(Step):
         if not 0 <= message.view < context.roster.member_count:
             raise ProtocolViolationError(f"audit view {message.view} is out of range")
         signing_key = context.roster.members[get_auditor(context, message.view)].signing_key
-        statement = compute_auditor_statement(context.session_id, kind, message.view, *parts)
+        statement = compute_auditor_statement(context.instance_id, kind, message.view, *parts)
         if not verify_signature(signing_key, statement, message.signature):
             raise ProtocolViolationError(f"the {kind} of audit view {message.view} has a wrong signature")
         if message.view < PROMPT_VIEW_COUNT:
@@ -260,7 +260,7 @@ class AuditParticipant(Step):
             return
         context = self.context
         total = verify_certified_sum(
-            context.roster, context.session_id, context.layout, self._manifest, certified
+            context.roster, context.instance_id, context.layout, self._manifest, certified
         )
         self._certified = certified
         self._attempts, self._own_candidate = {}, None

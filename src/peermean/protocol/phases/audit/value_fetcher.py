@@ -93,7 +93,7 @@ class ValueFetcher:
     def _verify_reply(self, reply: ValueReply) -> FieldVector:
         context = self._context
         value = verify_value_proof(
-            context.roster, context.session_id, context.layout, self._manifest, reply.vertex, reply.evidence
+            context.roster, context.instance_id, context.layout, self._manifest, reply.vertex, reply.evidence
         )
         if value is None:
             raise ProtocolViolationError(f"invalid evidence for the value of vertex {reply.vertex}")

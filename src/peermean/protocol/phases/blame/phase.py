@@ -161,7 +161,7 @@ class Blame(Step):
 
     def _compute_statement(self, message: Trace | Verdict) -> bytes:
         return compute_digest(
-            "blame", self.context.session_id, msgspec.structs.replace(message, signature=b"")
+            "blame", self.context.instance_id, msgspec.structs.replace(message, signature=b"")
         )
 
     def _sign_message(self, message: _SignedT) -> _SignedT:

@@ -174,7 +174,7 @@ class Dealer(Step):
             self.context.withdraw(message_type)
 
     def create_prover(self, circuit: Circuit, submission: Submission | None) -> Prover:
-        secrets = derive_input_secrets(self.context.identity, self.context.session_id, 0)
+        secrets = derive_input_secrets(self.context.identity, self.context.instance_id, 0)
         witness = self.context.layout.build_witness(submission, *secrets)
         return Prover(circuit, witness, self.context.generate_random_bytes(SEED_SIZE))
 
@@ -225,7 +225,7 @@ class Dealer(Step):
         prover = self.create_prover(circuit.empty_circuit if submission is None else circuit, submission)
         offers = [self._offers.get(neighbor) for neighbor in context.neighbors]
         commitment = builder.commit_input(prover.output, prover.commitment, submission is None, offers)
-        challenge_seed = compute_challenge_seed(context.session_id, context.own_index, commitment)
+        challenge_seed = compute_challenge_seed(context.instance_id, context.own_index, commitment)
         for neighbor, offer in zip(context.neighbors, offers, strict=True):
             context.send(neighbor, MaskChallenge(None if offer is None else challenge_seed))
         self._proof = prover.prove(challenge_seed)
@@ -245,7 +245,7 @@ class Dealer(Step):
         self.records.store_record(context.own_index, record)
         self._dealing_receipts = ReceiptCollector(
             context.roster,
-            compute_dealing_statement(context.session_id, context.own_index, dealing.digest),
+            compute_dealing_statement(context.instance_id, context.own_index, dealing.digest),
             lambda receipts: self._certify_dealing(dealing, receipts),
         )
         for neighbor in context.neighbors:
@@ -278,7 +278,7 @@ class Dealer(Step):
         entry = Entry(context.own_index, dealing.digest, dealing.header.commitment.is_empty, digests)
         request = EntryRequest(dealing.digest, evidence, self._proof)
         self._proof = b""
-        statement = compute_entry_statement(context.session_id, entry)
+        statement = compute_entry_statement(context.instance_id, entry)
         self.records.store_record(context.own_index, SignedEntry(statement, get_disclosed_seeds(request)))
         certificates = (certificate, *used.values())
         self._entry_sender = EntrySender(

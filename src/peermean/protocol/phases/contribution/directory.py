@@ -22,7 +22,7 @@ class CertificateDirectory:
         if self.dealing_certificates.get(key) == certificate:
             return
         if certificate.dealer != dealer or not verify_dealing_certificate(
-            self._context.roster, self._context.session_id, certificate
+            self._context.roster, self._context.instance_id, certificate
         ):
             raise ProtocolViolationError(f"the dealing certificate of member {dealer} is invalid")
         self.dealing_certificates[key] = certificate
@@ -31,7 +31,7 @@ class CertificateDirectory:
         if member in self.entry_certificates:
             return
         if certificate.entry.member != member or not verify_entry_certificate(
-            self._context.roster, self._context.session_id, certificate
+            self._context.roster, self._context.instance_id, certificate
         ):
             raise ProtocolViolationError(f"the entry certificate of member {member} is invalid")
         self.entry_certificates[member] = certificate

@@ -32,4 +32,4 @@ def decrypt_payload(context: Context, role: str, sender: int, ciphertext: bytes)
 def _create_cipher(context: Context, role: str, sender: int, receiver: int) -> AESGCM:
     peer = receiver if sender == context.own_index else sender
     shared_key = context.identity.get_shared_key(context.roster.members[peer].exchange_key)
-    return AESGCM(compute_digest("payload key", shared_key, role, context.session_id, sender, receiver))
+    return AESGCM(compute_digest("payload key", shared_key, role, context.instance_id, sender, receiver))

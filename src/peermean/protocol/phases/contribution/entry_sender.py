@@ -39,7 +39,7 @@ class EntrySender:
         self._candidates = list(dict.fromkeys([*dealing_signers, *context.neighbors]))
         self._collector = ReceiptCollector(
             context.roster,
-            compute_entry_statement(context.session_id, entry),
+            compute_entry_statement(context.instance_id, entry),
             lambda receipts: on_certificate(EntryCertificate(entry, receipts)),
         )
 

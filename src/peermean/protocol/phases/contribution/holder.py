@@ -78,7 +78,7 @@ class Holder(Step):
         dealing.verify_holder_shares(point, payloads, lane_table)
 
     def verify_request(self, dealing: PublicDealing, request: EntryRequest) -> SignedEntry:
-        statement = compute_entry_statement(self.context.session_id, verify_entry(dealing, request))
+        statement = compute_entry_statement(self.context.instance_id, verify_entry(dealing, request))
         return SignedEntry(statement, get_disclosed_seeds(request))
 
     def _handle_dealing(self, sender: int, message: Dealing) -> None:
@@ -91,7 +91,7 @@ class Holder(Step):
             with self._complain_on_violation(sender, "dealing"):
                 held = self._store_dealing(sender, message)
         self._answered_dealers.add(sender)
-        statement = compute_dealing_statement(context.session_id, sender, held.digests.dealing_digest)
+        statement = compute_dealing_statement(context.instance_id, sender, held.digests.dealing_digest)
         self._sign_when_durable(sender, DealingReceipt, statement)
         for _, request in self._early_requests.pop_messages(sender):
             self._handle_entry_request(sender, request)
@@ -143,7 +143,7 @@ class Holder(Step):
         try:
             yield
         except ProtocolViolationError as error:
-            statement = compute_complaint_statement(self.context.session_id, accused)
+            statement = compute_complaint_statement(self.context.instance_id, accused)
             self.complaints[accused] = Receipt(self.context.own_index, self.context.identity.sign(statement))
             self.context.record_observation(accused, f"sent an invalid {subject}: {error}")
             raise

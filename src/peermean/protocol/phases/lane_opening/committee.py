@@ -127,7 +127,7 @@ class CommitteeMember:
     def _attest_values(self, values: bytes) -> None:
         context = self._context
         statement = compute_opening_statement(
-            context.session_id, self._manifest, self._issuer, self._groups, values
+            context.instance_id, self._manifest, self._issuer, self._groups, values
         )
         self._collector = ReceiptCollector(
             context.roster, statement, lambda receipts: self._release_attested(values, receipts)

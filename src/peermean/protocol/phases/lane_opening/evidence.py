@@ -47,10 +47,10 @@ class LaneProgress:
 
 
 def compute_opening_statement(
-    session_id: bytes, manifest: Manifest, issuer: int, groups: GroupMask, values: bytes
+    instance_id: bytes, manifest: Manifest, issuer: int, groups: GroupMask, values: bytes
 ) -> bytes:
     group_bitmap = np.packbits(groups).tobytes()
-    return compute_digest("lane opening", session_id, manifest.digest, issuer, group_bitmap, values)
+    return compute_digest("lane opening", instance_id, manifest.digest, issuer, group_bitmap, values)
 
 
 def verify_group_opening(
@@ -59,7 +59,7 @@ def verify_group_opening(
     """Raise ProtocolViolationError unless `opening` is the lane mask of `issuer` on `groups`."""
     decode_peer_vector(opening.values, len(get_group_positions(scheme.layout, groups)))
     if opening.proof is None:
-        statement = compute_opening_statement(scheme.session_id, manifest, issuer, groups, opening.values)
+        statement = compute_opening_statement(scheme.instance_id, manifest, issuer, groups, opening.values)
         if not verify_receipts(scheme.roster, issuer, statement, opening.receipts):
             raise ProtocolViolationError(f"the lane opening of member {issuer} is not attested")
         return
@@ -75,14 +75,14 @@ def verify_group_opening(
 
 def verify_lane_evidence(
     roster: Roster,
-    session_id: bytes,
+    instance_id: bytes,
     layout: Layout,
     manifest: Manifest,
     masked_sum: FieldVector,
     evidence: LaneEvidence,
 ) -> tuple[FieldVector, GroupMask]:
     """Return the unmasked total and the opened groups, or raise ProtocolViolationError."""
-    scheme = Scheme(roster, session_id, layout)
+    scheme = Scheme(roster, instance_id, layout)
     progress = LaneProgress(layout, masked_sum)
     for openings in evidence.stages:
         if progress.is_complete or len(openings) != len(manifest.lane_mask_issuers):

@@ -166,7 +166,7 @@ class VertexAssembler:
 
 
 def verify_value_proof(
-    roster: Roster, session_id: bytes, layout: Layout, manifest: Manifest, vertex: int, evidence: bytes
+    roster: Roster, instance_id: bytes, layout: Layout, manifest: Manifest, vertex: int, evidence: bytes
 ) -> FieldVector | None:
     """Return the value of `vertex` that `evidence` proves, or None if it is invalid or incomplete.
 
@@ -174,7 +174,7 @@ def verify_value_proof(
     """
     if not 0 <= vertex < roster.member_count:
         return None
-    assembler = VertexAssembler(Scheme(roster, session_id, layout), manifest, vertex)
+    assembler = VertexAssembler(Scheme(roster, instance_id, layout), manifest, vertex)
     try:
         assembler.add_shares(decode_peer_data(evidence, _evidence_decoder, "shares"))
     except ProtocolViolationError:
