@@ -167,6 +167,12 @@ class Client:
         )
         return msgspec.json.decode(body, type=SubmissionPreview)
 
+    def withdraw_input(self, session_id: str) -> SessionInfo:
+        """Take back this member's input before the close. A standing submission does not restore it."""
+        return msgspec.json.decode(
+            self._request_bytes("DELETE", f"/v1/sessions/{session_id}/input"), type=SessionInfo
+        )
+
     def close_session(self, session_id: str) -> SessionInfo:
         """End the submission window. Only the node that announced the session can."""
         return msgspec.json.decode(

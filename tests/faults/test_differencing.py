@@ -1,11 +1,17 @@
 """A member's data is counted once, across concurrent sessions, restarts and lost disks."""
 
+from hashlib import blake2s
+
+import msgspec
 import numpy as np
 import pytest
 
-from peermean.errors import ConflictError
+from peermean.crypto.hashing import compute_digest
+from peermean.errors import ConflictError, InvalidInputError
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore
+from peermean.statistics.catalog import LaneSpec
+from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 from peermean.testing.freight import generate_market
 from peermean.testing.scenario import FreightSession
@@ -90,21 +96,44 @@ def test_exclusion_releases_the_lock_only_once_it_is_final(simulation):
     simulation.submit(MEMBER, other_session.id, submission)
 
 
-def test_submission_without_lanes_is_not_taken_for_a_lost_one(simulation):
+def test_input_without_lanes_is_an_error_and_a_withdrawal_is_not_taken_for_a_loss(simulation):
     session = FreightSession(simulation, 0, dense=True)
-    lane_count = session.spec.lane_count
+    lane_count, node = session.spec.lane_count, simulation.nodes[MEMBER]
     empty = Submission(np.zeros(lane_count, np.bool_), np.zeros(lane_count, np.int64), None)
-    simulation.submit(MEMBER, session.id, empty)
+    with pytest.raises(InvalidInputError, match="serves no lane"):
+        simulation.submit(MEMBER, session.id, empty)
+    node.execute(node.host, lambda: node.engine.owner.withdraw_input(session.id))
+    submit_same_data(simulation, session, 1)
     session.close()
-    simulation.wait_until_final(session.id, MEMBERS)
-    result = simulation.get_result(MEMBER, session.id)
-    assert (result.excluded, result.lanes[0].count) == ({}, len(MEMBERS) - 1)
-    assert simulation.nodes[MEMBER].engine.owner.get_status(session.id).observations == []
+    result = session.wait_for_result(MEMBERS)
+    assert session.list_counted(result) == [member for member in MEMBERS if member != MEMBER]
+    assert node.engine.owner.get_status(session.id).observations == []
+
+
+def test_locks_of_the_first_release_are_normalized_at_the_start(simulation):
+    spec = SessionSpec("Van", "2027-01", [LaneSpec("A, 01", 0, 9)], mode="exact")
+    submission = Submission(np.ones(1, np.bool_), np.array([500]))
+    session_id = simulation.announce(spec)
+    simulation.submit(MEMBER, session_id, submission)
+    simulation.run_for(1)
+    simulation.crash(MEMBER)
+    node = simulation.nodes[MEMBER]
+    node.disk = {key: value for key, value in node.disk.items() if not key.startswith("lock")} | {
+        f"lock/{compute_digest('period', 'Van', '2027-01')[:12].hex()}/{session_id}": b"\x92\x01\xc2",
+        f"lock/summary/{session_id}/1": blake2s(b"a, 01").digest()[:8] + np.float64(5).tobytes(),
+    }
+    simulation.restart(MEMBER)
+    for period, message in (("2027-01 ", "already have a submission"), ("2027-02", "mostly repeats")):
+        other_id = simulation.announce(msgspec.structs.replace(spec, period=period))
+        with pytest.raises(ConflictError, match=message):
+            simulation.submit(MEMBER, other_id, submission)
 
 
 def test_correction_under_another_roster_version_moves_the_lock_to_the_new_data(simulation):
     market = generate_market(3, 20, seed=1, dense=True)
-    old_version, new_version = (SubmissionStore(simulation.nodes[MEMBER].host) for _ in range(2))
+    old_version, new_version = (
+        SubmissionStore(simulation.nodes[MEMBER].host, simulation.roster) for _ in range(2)
+    )
 
     def save_submission(store, sequence, data_index):
         record = SessionRecord(bytes([sequence]), 0, sequence, "topic", str(sequence), 0, None)

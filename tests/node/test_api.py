@@ -208,6 +208,7 @@ def test_every_operation_answers_as_the_openapi_description_says(clients, http, 
         "get_history": (None, {"params": {"topic": clients[0].get_session(done_session[0]).topic}}),
         "preview_input": (open_id, file),
         "submit_input": (open_id, file),
+        "withdraw_input": (clients[0].create_session(create_spec("openapi-3")), {}),
     }
 
     def validate(document, content):

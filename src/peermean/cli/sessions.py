@@ -136,6 +136,15 @@ def submit_file(
         _print_report(receipt)
 
 
+@app.command("withdraw")
+def withdraw_input(
+    session: SessionArgument, config_file: ConfigOption = DEFAULT_CONFIG_FILE, as_json: JsonOption = False
+) -> None:
+    """Take back your submission before the session closes."""
+    with Client.from_config(config_file) as client:
+        _print_session(client.withdraw_input(resolve_session_id(client, session)), as_json)
+
+
 @app.command("close")
 def close_session(
     session: SessionArgument, config_file: ConfigOption = DEFAULT_CONFIG_FILE, as_json: JsonOption = False
@@ -220,6 +229,11 @@ def _print_report(report: ReadReport) -> None:
     lines += _format_list(
         f"Check {_format_count(report.outlier_count, 'outlier')}", outliers, report.outlier_count
     )
+    limits = [
+        f"lane {item.lane!r}: {item.field} {item.submitted:,.15g} counts as {item.limited:,.15g}"
+        for item in report.limits
+    ]
+    lines += _format_list(f"Limited {_format_count(len(limits), 'value')}", limits, len(limits))
     for line in lines:
         print(escape_text(line.replace("\n", " ")))
 

@@ -32,7 +32,7 @@ from peermean.files.comparisons import Comparison, export_comparison
 from peermean.files.export import MEDIA_TYPES
 from peermean.files.options import ReadOptions, parse_option_pairs
 from peermean.files.results import export_result
-from peermean.files.submissions import ParsedFile, describe_submission
+from peermean.files.submissions import describe_submission
 from peermean.files.templates import export_template
 from peermean.node.announcements import read_announcement
 from peermean.node.comparisons import ComparisonService
@@ -42,7 +42,6 @@ from peermean.node.middleware import create_authentication, translate_errors
 from peermean.node.node import SOFTWARE_VERSION, Node
 from peermean.node.openapi import ENDPOINTS, build_openapi_document
 from peermean.node.participation import build_participation_report
-from peermean.statistics.submission import Submission
 
 LARGE_UPLOAD_BYTES = 2 * 2**20
 MAX_LARGE_UPLOAD_COUNT = 2
@@ -139,13 +138,16 @@ class _Handlers:
         session_id = request.match_info["id"]
         async with self._receive_upload(request) as data:
             if request.content_type == SUBMISSION_MEDIA_TYPE:
-                parsed = ParsedFile(_decode_submission(data))
-                receipt = await self._sessions.submit_input(session_id, parsed, allow_repeat, request_number)
+                receipt = await self._sessions.submit_encoded(session_id, data, allow_repeat, request_number)
             else:
                 receipt = await self._sessions.submit_file(
                     session_id, data, options, allow_repeat, request_number
                 )
         return _encode_response(receipt)
+
+    async def withdraw_input(self, request: web.Request) -> web.Response:
+        await self._sessions.withdraw_input(request.match_info["id"], next(self._request_numbers))
+        return _encode_response(self._sessions.get_session(request.match_info["id"]))
 
     async def get_input(self, request: web.Request) -> web.Response:
         session_id = request.match_info["id"]
@@ -204,13 +206,6 @@ class _Handlers:
             return await request.read()
         except web.HTTPRequestEntityTooLarge:
             raise error from None
-
-
-def _decode_submission(data: bytes) -> Submission:
-    try:
-        return Submission.from_bytes(data)
-    except (ValueError, MemoryError) as error:
-        raise InvalidInputError(f"the body is not {SUBMISSION_MEDIA_TYPE}: {error}") from error
 
 
 async def _encode_comparison(request: web.Request, comparison: Comparison) -> web.Response:

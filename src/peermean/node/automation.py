@@ -1,7 +1,7 @@
 """Recurring sessions and standing submissions, which the owner enables in the configuration file.
 
-Both are derived from the node's sessions on every run and keep no state of their own, so a restart neither
-repeats nor skips an action. A standing submission never replaces an input or overrides a differencing lock.
+Both are derived from the node's sessions on every run, so a restart neither repeats nor skips an action. A
+standing submission never replaces an input, undoes a withdrawal or overrides a differencing lock.
 """
 
 import logging
@@ -14,7 +14,7 @@ from pathlib import Path
 import msgspec
 
 from peermean.api.config import NodeConfig, RecurringSession, StandingSubmission
-from peermean.api.documents import SessionInfo
+from peermean.api.documents import SessionInfo, SubmissionReceipt
 from peermean.errors import InvalidInputError, PeermeanError
 from peermean.files.options import parse_read_options
 from peermean.node.sessions import SessionService
@@ -22,6 +22,9 @@ from peermean.statistics.spec import decode_spec
 
 MIN_FILE_AGE_SECONDS = 2.0
 """A file that changed more recently may be incomplete."""
+_STANDING_OPTIONS = {"saved_options": "ignore", "unknown_lanes": "skip", "rounding": "nearest"}
+"""The organizer chooses the catalog and the decimals, so neither may decide whether a file is accepted."""
+_MAX_LISTED_CHANGES = 10
 _SAFE_PERIOD = re.compile(r"\w[\w. -]*")
 
 logger = logging.getLogger(__name__)
@@ -48,13 +51,15 @@ def get_source_file(source: StandingSubmission, period: str) -> Path:
 
 
 class Automation:
-    """`errors` describes each action that is due and has failed."""
+    """`errors` describes each action that is due and has failed, or that did not submit a file as it is."""
 
     def __init__(self, config: NodeConfig, sessions: SessionService) -> None:
         self.errors: dict[str, str] = {}
         self._config = config
         self._sessions = sessions
         self._previous_errors: dict[str, str] = {}
+        self._notices: dict[str, str] = {}
+        """Per topic, how its latest standing submission differs from the file."""
 
     async def run_due_actions(self) -> None:
         if not self._config.recurring_sessions and not self._config.standing_submissions:
@@ -70,6 +75,7 @@ class Automation:
             if session.status == "open" and not session.has_input and session.topic in sources:
                 action = self._submit_file(sources[session.topic], session)
                 await self._run_action(f"standing submission to session {session.id}", action)
+        self.errors |= self._notices
 
     async def _run_action(self, name: str, action: Awaitable[None]) -> None:
         try:
@@ -92,10 +98,28 @@ class Automation:
             await self._sessions.announce_session(spec)
 
     async def _submit_file(self, source: StandingSubmission, session: SessionInfo) -> None:
+        if self._sessions.is_withdrawn(session.id):
+            return
         file = get_source_file(source, session.period)
         data = file.read_bytes()
         if abs(time.time() - file.stat().st_mtime) < MIN_FILE_AGE_SECONDS:
             return
-        options = parse_read_options(source.read_options | {"saved_options": "ignore"})
-        # The owner's requests are numbered from 1, so one that arrives during parsing takes precedence.
-        await self._sessions.submit_file(session.id, data, options, allow_repeat=False, request_number=0)
+        options = parse_read_options(source.read_options | _STANDING_OPTIONS)
+        receipt = await self._sessions.submit_standing_file(session.id, data, options)
+        self._notices.pop(source.topic, None)
+        if changes := describe_changes(receipt):
+            self._notices[source.topic] = f"standing submission to session {session.id}: {changes}"
+
+
+def describe_changes(receipt: SubmissionReceipt) -> str:
+    """Describe the values and rows that do not count as the file has them; empty if there are none."""
+    changes = [
+        f"lane {limit.lane!r}: {limit.field} {limit.submitted:.15g} counts as {limit.limited:.15g}"
+        for limit in receipt.limits
+    ]
+    changes += [f"row {row.row} was skipped: {row.reason}" for row in receipt.skipped_rows]
+    changes += [f"row {outlier.row} is an outlier" for outlier in receipt.outliers if outlier.is_counted]
+    unlisted_count = (
+        len(changes[_MAX_LISTED_CHANGES:]) + receipt.skipped_row_count - len(receipt.skipped_rows)
+    )
+    return "; ".join(changes[:_MAX_LISTED_CHANGES] + [f"and {unlisted_count} more"] * (unlisted_count > 0))

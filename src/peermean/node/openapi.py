@@ -98,6 +98,13 @@ ENDPOINTS = (
         (*_SPREADSHEETS, documents.SUBMISSION_MEDIA_TYPE),
         (documents.SubmissionQuery, ReadOptions),
     ),
+    Endpoint(
+        "DELETE",
+        f"{_SESSION}/input",
+        "withdraw_input",
+        "Withdraw this member's submission.",
+        (documents.SessionInfo,),
+    ),
     Endpoint("GET", f"{_SESSION}/input", "get_input", "This member's submission.", (documents.StoredInput,)),
     Endpoint(
         "POST",

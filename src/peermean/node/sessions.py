@@ -2,23 +2,26 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import time
 from datetime import UTC, datetime
 from typing import TypeVar
 
 import msgspec
 
-from peermean.api.documents import SessionInfo, SubmissionReceipt
+from peermean.api.documents import SUBMISSION_MEDIA_TYPE, SessionInfo, SubmissionReceipt
 from peermean.errors import ConflictError, ForbiddenError, InvalidInputError, NotFoundError, UnavailableError
 from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
 from peermean.files.submissions import ParsedFile, build_preview
+from peermean.node.consent import ConsentStore
 from peermean.node.engines import EngineGroup, RosterEngine
 from peermean.node.uploads import UploadParser
+from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.sessions.outcome import render_result
 from peermean.protocol.status import SessionStatus
 from peermean.statistics.spec import SessionSpec
-from peermean.statistics.submission import Submission
+from peermean.statistics.submission import Submission, list_limits, remove_limits, validate_submission
 from peermean.storage.store import Store
 
 ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 120
@@ -33,6 +36,7 @@ class SessionService:
     def __init__(self, engines: EngineGroup, store: Store) -> None:
         self._engines = engines
         self._store = store
+        self._consent = ConsentStore(store)
         self.uploads = UploadParser(store)
         self._status_events: dict[str, asyncio.Event] = {}
         self._applied_request_numbers: dict[bytes, int] = {}
@@ -53,38 +57,50 @@ class SessionService:
     async def submit_file(
         self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool, request_number: int
     ) -> SubmissionReceipt:
-        parsed = await self.uploads.parse_upload(data, self.get_spec(session_id), options)
-        return await self.submit_input(session_id, parsed, allow_repeat, request_number)
+        """Make `data` this member's input, in place of one with a lower `request_number`."""
+        spec = self.get_spec(session_id)
+        parsed = await self.uploads.parse_upload(data, self._consent.select_limits(data, spec), options)
+        return await self._submit_parsed(session_id, parsed, allow_repeat, request_number)
+
+    async def submit_encoded(
+        self, session_id: str, data: bytes, allow_repeat: bool, request_number: int
+    ) -> SubmissionReceipt:
+        """Like `submit_file`, for the encoding of `Submission.to_bytes`."""
+        try:
+            submission = Submission.from_bytes(data)
+        except (ValueError, MemoryError) as error:
+            raise InvalidInputError(f"the body is not {SUBMISSION_MEDIA_TYPE}: {error}") from error
+        validate_submission(self._consent.select_limits(data, self.get_spec(session_id)), submission)
+        return await self._submit_parsed(session_id, ParsedFile(submission), allow_repeat, request_number)
+
+    async def submit_standing_file(
+        self, session_id: str, data: bytes, options: ReadOptions
+    ) -> SubmissionReceipt:
+        """Submit `data` if the session has approved terms. No value is rejected for being out of range."""
+        spec = self.get_spec(session_id)
+        self._consent.require_approved_terms(spec)
+        parsed = await self.uploads.parse_upload(data, remove_limits(spec), options)
+        # The owner's requests are numbered from 1, so one that arrives during parsing takes precedence.
+        return await self._submit_parsed(session_id, parsed, allow_repeat=False, request_number=0)
 
     async def preview_file(
         self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool
     ) -> SubmissionPreview:
-        """Raise what `submit_file` would, and store nothing."""
+        """Raise what `submit_file` would, and submit nothing."""
         spec = self.get_spec(session_id)
-        parsed = await self.uploads.parse_upload(data, spec, options)
+        parsed = await self.uploads.parse_upload(data, self._consent.select_limits(data, spec), options)
         self._check_storage()
-        engine = self._find_version(session_id).engine
-        engine.owner.submit_input(session_id, parsed.submission, allow_repeat, is_dry_run=True)
-        return build_preview(spec, parsed)
+        owner = self._find_version(session_id).engine.owner
+        owner.submit_input(session_id, parsed.submission, allow_repeat, is_dry_run=True)
+        return build_preview(spec, self._report_limits(session_id, parsed))
 
-    async def submit_input(
-        self, session_id: str, parsed: ParsedFile, allow_repeat: bool, request_number: int
-    ) -> SubmissionReceipt:
-        """Make `parsed` this member's input, in place of one with a lower `request_number`.
-
-        Requests are numbered on arrival, because reading and parsing their bodies can end in any order.
-        """
-        self._check_storage()
-        engine, key = self._find_version(session_id).engine, bytes.fromhex(session_id)
-        if request_number < self._applied_request_numbers.get(key, 0):
-            raise ConflictError(f"a later request has already submitted an input to session {session_id}")
-        engine.owner.submit_input(session_id, parsed.submission, allow_repeat)
-        if parsed.options_to_save is not None:
-            self.uploads.save_options(engine.owner.get_status(session_id).topic, parsed.options_to_save)
-        self._applied_request_numbers[key] = request_number
+    async def withdraw_input(self, session_id: str, request_number: int) -> None:
+        self._check_request_order(session_id, request_number).withdraw_input(session_id)
+        self._applied_request_numbers[bytes.fromhex(session_id)] = request_number
         await self._wait_until_durable()
-        lane_count = int(parsed.submission.present.sum())
-        return SubmissionReceipt(session_id, lane_count, **msgspec.structs.asdict(parsed.report))
+
+    def is_withdrawn(self, session_id: str) -> bool:
+        return self._find_version(session_id).engine.owner.is_withdrawn(session_id)
 
     async def close_session(self, session_id: str) -> None:
         """End the submission window."""
@@ -129,6 +145,36 @@ class SessionService:
         """Return the result as JSON."""
         roster = self._find_version(session_id).roster
         return await asyncio.to_thread(render_result, roster, self.get_outcome(session_id))
+
+    async def _submit_parsed(
+        self, session_id: str, parsed: ParsedFile, allow_repeat: bool, request_number: int
+    ) -> SubmissionReceipt:
+        owner = self._check_request_order(session_id, request_number)
+        owner.submit_input(session_id, parsed.submission, allow_repeat)
+        spec = owner.get_spec(session_id)
+        self._consent.approve_terms(spec)
+        if parsed.options_to_save is not None:
+            self.uploads.save_options(spec.topic, parsed.options_to_save)
+        self._applied_request_numbers[bytes.fromhex(session_id)] = request_number
+        report = self._report_limits(session_id, parsed).report
+        await self._wait_until_durable()
+        return SubmissionReceipt(
+            session_id, int(parsed.submission.present.sum()), **msgspec.structs.asdict(report)
+        )
+
+    def _check_request_order(self, session_id: str, request_number: int) -> OwnerApi:
+        """Requests are numbered on arrival, because reading and parsing their bodies can end in any order."""
+        self._check_storage()
+        owner = self._find_version(session_id).engine.owner
+        if request_number < self._applied_request_numbers.get(bytes.fromhex(session_id), 0):
+            raise ConflictError(
+                f"a later request has already submitted or withdrawn the input of {session_id}"
+            )
+        return owner
+
+    def _report_limits(self, session_id: str, parsed: ParsedFile) -> ParsedFile:
+        limits = list_limits(self.get_spec(session_id), parsed.submission)
+        return dataclasses.replace(parsed, report=msgspec.structs.replace(parsed.report, limits=limits))
 
     def _find_version(self, session_id: str) -> RosterEngine:
         for version in reversed(self._engines.versions):

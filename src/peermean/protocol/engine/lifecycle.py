@@ -30,7 +30,8 @@ class SessionLifecycle:
         registry = self.registry = Registry(roster, host)
         self.unreported_ids = set(registry.unfinished)
         """Sessions whose outcome is not durable yet."""
-        self.submissions = SubmissionStore(host)
+        self.submissions = SubmissionStore(host, roster)
+        self.submissions.migrate_locks(registry)
         self.repair = StoreRepair(roster, neighbors, host, registry, services.witness)
         self.histories = HistoryStore(host, neighbors, lambda: self.runner.start_due_instances())
         self.pool = InstancePool(services, registry, instance_class)

@@ -3,7 +3,14 @@
 from collections.abc import Callable
 from functools import partial
 
-from peermean.errors import ConflictError, ForbiddenError, LimitExceededError, NotFoundError, UnavailableError
+from peermean.errors import (
+    ConflictError,
+    ForbiddenError,
+    InvalidInputError,
+    LimitExceededError,
+    NotFoundError,
+    UnavailableError,
+)
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.engine.progress import describe_session
 from peermean.protocol.instance.context import Services
@@ -12,7 +19,7 @@ from peermean.protocol.sessions.registry import MAX_UNFINISHED_SESSIONS, Session
 from peermean.protocol.status import SessionStatus
 from peermean.statistics.policy import check_policy
 from peermean.statistics.spec import SessionSpec, encode_spec
-from peermean.statistics.submission import Submission, validate_submission
+from peermean.statistics.submission import Submission, validate_structure
 from peermean.statistics.validation import validate_spec
 
 _NOT_READY_MESSAGE = "this node has not caught up with its neighbors since it started; retry"
@@ -70,13 +77,29 @@ class OwnerApi:
                 return
             raise ConflictError(f"session {session_id} is closed, so its input can no longer change")
         spec = self.get_spec(session_id)
-        validate_submission(spec, submission)
+        validate_structure(spec, submission)
+        if not submission.present.any():
+            raise InvalidInputError("the input serves no lane; to take back an earlier one, withdraw it")
         if is_dry_run:
             self._submissions.check_locks(record, spec, submission, allow_repeat)
             return
         self._submissions.save_submission(record, spec, submission, allow_repeat)
         record.has_input = True
         self._registry.save_record(record)
+
+    def withdraw_input(self, session_id: str) -> None:
+        """Remove the input, so that the session does not count this member, and release its locks."""
+        record = self._find_record(session_id)
+        self._check_submission_allowed(record)
+        if record.is_open:
+            self._submissions.withdraw_submission(record)
+            record.has_input = False
+            self._registry.save_record(record)
+        elif not self._submissions.is_withdrawn(record):
+            raise ConflictError(f"session {session_id} is closed, so its input can no longer change")
+
+    def is_withdrawn(self, session_id: str) -> bool:
+        return self._submissions.is_withdrawn(self._find_record(session_id))
 
     def close_session(self, session_id: str) -> None:
         record = self._find_record(session_id)

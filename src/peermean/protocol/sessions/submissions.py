@@ -1,21 +1,34 @@
 """A member's stored submissions, and the locks that prevent differencing.
 
 Two exact sums over the same data whose counted sets differ by one member reveal that member. A submission
-therefore locks its topic and period, and its data, until its session is refused or excludes this member.
+therefore locks its topic and period, and its data, until it is withdrawn, or its session is refused or
+excludes this member.
+
+| An earlier submission of either mode has    | Exact session           | Protected session |
+|---------------------------------------------|-------------------------|-------------------|
+| The same topic and period                   | Only with allow_repeat  | Refused           |
+| The same data                               | Only with allow_repeat  | Accepted          |
+| Either topic or data, in `min_period_hours` | Refused                 | Refused           |
 """
 
 import msgspec
 
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import ConflictError
+from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.host import LOCK_PREFIX, Host
-from peermean.protocol.sessions.registry import SessionRecord
+from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.statistics.differencing import RepeatFilter, is_repeat, summarize_submission
+from peermean.statistics.names import normalize_name
+from peermean.statistics.policy import check_policy
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 
 _SUMMARY_PREFIX = f"{LOCK_PREFIX}summary/"
+_RECENT_PREFIX = f"{LOCK_PREFIX}recent/"
+_MIGRATED_KEY = "locks-normalized"
+_WITHDRAWN = b"withdrawn"
 _OVERRIDE_HINT = (
     "Two results over the same data can reveal a member's costs; pass allow_repeat to submit anyway"
 )
@@ -27,36 +40,72 @@ class _Lock(msgspec.Struct, array_like=True):
     allows_repeat: bool = False
 
 
+class _RecentSubmission(msgspec.Struct, array_like=True):
+    """Kept for `min_period_hours` after `submitted_at`, so that checking the rate needs no older history."""
+
+    topic: str
+    announced_at: float
+    submitted_at: float
+    summary_key: str
+
+
 class SubmissionStore:
-    def __init__(self, host: Host) -> None:
+    def __init__(self, host: Host, roster: Roster) -> None:
         self._host = host
+        self._policy = roster.policy.session_policy
+        self._member_count = roster.member_count
         self._repeat_filter = RepeatFilter()
+
+    def migrate_locks(self, registry: Registry) -> None:
+        """Rebuild the locks of version 0.1.0, which did not normalize names, from the stored submissions."""
+        if self._host.read(_MIGRATED_KEY) is not None:
+            return
+        for record in registry.list_records():
+            period_digest = compute_digest("period", record.topic, record.period)[:12]
+            old_key = f"{LOCK_PREFIX}{period_digest.hex()}/{record.session_id.hex()}"
+            if (lock := self._read_lock(old_key)) is not None:
+                self._host.delete_prefix(old_key)
+                self._host.write(_get_lock_key(record), encode(lock))
+                if (submission := self.read_submission(record)) is not None:
+                    summary = summarize_submission(registry.get_spec(record), submission)
+                    self._write_lock(record, summary, lock.allows_repeat)
+        self._host.write(_MIGRATED_KEY, b"1")
 
     def check_locks(
         self, record: SessionRecord, spec: SessionSpec, submission: Submission, allow_repeat: bool
     ) -> bytes:
         """Raise ConflictError if a lock forbids `submission`. Return the summary that would lock its data."""
+        check_policy(spec, self._policy, self._member_count)
         summary = summarize_submission(spec, submission)
-        if not allow_repeat:
-            self._check_period(record)
+        if spec.mode != "exact":
+            self._check_period(record, "A protected session counts a member once in a period")
+        elif not allow_repeat:
+            self._check_period(record, _OVERRIDE_HINT)
             self._check_data(record, summary)
+        self._check_rate(record, summary)
         return summary
 
     def save_submission(
         self, record: SessionRecord, spec: SessionSpec, submission: Submission, allow_repeat: bool
     ) -> None:
         summary = self.check_locks(record, spec, submission, allow_repeat)
-        lock_key, summary_prefix = _get_lock_key(record), _get_summary_prefix(record)
-        revision = (self._read_lock(lock_key) or _Lock()).revision + 1
-        self._host.write(lock_key, encode(_Lock(revision, allow_repeat)))
-        # A correction gets a new key, which the filters of all roster versions then load.
-        self._host.delete_prefix(summary_prefix)
-        self._host.write(f"{summary_prefix}{revision}", summary)
-        self._host.write(f"submission/{record.session_id.hex()}", submission.to_bytes())
+        summary_key = self._write_lock(record, summary, allow_repeat and spec.mode == "exact")
+        if self._policy.min_period_hours:
+            self._record_recent_submission(record, summary_key)
+        self._host.write(_get_submission_key(record), submission.to_bytes())
+
+    def withdraw_submission(self, record: SessionRecord) -> None:
+        self.release_lock(record)
+        self._host.write(_get_submission_key(record), _WITHDRAWN)
+
+    def is_withdrawn(self, record: SessionRecord) -> bool:
+        return self._host.read(_get_submission_key(record)) == _WITHDRAWN
 
     def read_submission(self, record: SessionRecord) -> Submission | None:
-        stored = self._host.read(f"submission/{record.session_id.hex()}")
-        return Submission.from_bytes(stored) if stored else None
+        stored = self._host.read(_get_submission_key(record))
+        submission = Submission.from_bytes(stored) if stored and stored != _WITHDRAWN else None
+        # Version 0.1.0 stored a withdrawal as a submission without lanes.
+        return submission if submission is not None and submission.present.any() else None
 
     def find_late_conflict(self, record: SessionRecord) -> str | None:
         """Return a session whose lock was restored after `record` got its submission, unless overridden."""
@@ -75,14 +124,57 @@ class SubmissionStore:
     def release_lock(self, record: SessionRecord) -> None:
         self._host.delete_prefix(_get_lock_key(record))
         self._host.delete_prefix(_get_summary_prefix(record))
+        self._host.delete_prefix(_RECENT_PREFIX + record.session_id.hex())
 
-    def _check_period(self, record: SessionRecord) -> None:
+    def _write_lock(self, record: SessionRecord, summary: bytes, allow_repeat: bool) -> str:
+        """Return the key of the summary."""
+        lock_key, summary_prefix = _get_lock_key(record), _get_summary_prefix(record)
+        revision = (self._read_lock(lock_key) or _Lock()).revision + 1
+        self._host.write(lock_key, encode(_Lock(revision, allow_repeat)))
+        # A correction gets a new key, which the filters of all roster versions then load.
+        self._host.delete_prefix(summary_prefix)
+        self._host.write(f"{summary_prefix}{revision}", summary)
+        return f"{summary_prefix}{revision}"
+
+    def _check_period(self, record: SessionRecord, hint: str) -> None:
         for session_id in map(_get_session_id, self._host.list_keys(_get_period_prefix(record))):
             if session_id != record.session_id.hex():
                 raise ConflictError(
                     f"topic {record.topic!r} and period {record.period!r} already have a submission in "
-                    f"session {session_id}. {_OVERRIDE_HINT}"
+                    f"session {session_id}. {hint}"
                 )
+
+    def _check_rate(self, record: SessionRecord, summary: bytes) -> None:
+        """Random weights average out over many sessions, which an organizer can announce under any topic."""
+        hours, topic = self._policy.min_period_hours, normalize_name(record.topic)
+        for key, recent in self._read_recent_submissions():
+            session_id = _get_session_id(key)
+            is_near = abs(record.announced_at - recent.announced_at) < 3600 * hours
+            if session_id == record.session_id.hex() or not is_near or self._has_expired(recent):
+                continue
+            earlier_summary = self._host.read(recent.summary_key)  # None if it is damaged.
+            if recent.topic == topic or earlier_summary is None or is_repeat(summary, earlier_summary):
+                raise ConflictError(
+                    f"this node has submitted the same {'topic' if recent.topic == topic else 'data'} to "
+                    f"session {session_id}, and the roster's policy sets min_period_hours to {hours:g}"
+                )
+
+    def _read_recent_submissions(self) -> list[tuple[str, _RecentSubmission]]:
+        stored = ((key, self._host.read(key)) for key in self._host.list_keys(_RECENT_PREFIX))
+        return [(key, msgspec.msgpack.decode(data, type=_RecentSubmission)) for key, data in stored if data]
+
+    def _has_expired(self, recent: _RecentSubmission) -> bool:
+        return self._host.get_unix_seconds() - recent.submitted_at >= 3600 * self._policy.min_period_hours
+
+    def _record_recent_submission(self, record: SessionRecord, summary_key: str) -> None:
+        for key, recent in self._read_recent_submissions():
+            if self._has_expired(recent):
+                self._host.delete_prefix(key)
+        now_seconds = self._host.get_unix_seconds()
+        recent = _RecentSubmission(
+            normalize_name(record.topic), record.announced_at, now_seconds, summary_key
+        )
+        self._host.write(_RECENT_PREFIX + record.session_id.hex(), encode(recent))
 
     def _check_data(self, record: SessionRecord, summary: bytes) -> None:
         if self._host.list_lost_keys(LOCK_PREFIX):
@@ -109,7 +201,12 @@ class SubmissionStore:
 
 
 def _get_period_prefix(record: SessionRecord) -> str:
-    return f"{LOCK_PREFIX}{compute_digest('period', record.topic, record.period)[:12].hex()}/"
+    digest = compute_digest("normalized period", normalize_name(record.topic), normalize_name(record.period))
+    return f"{LOCK_PREFIX}{digest[:12].hex()}/"
+
+
+def _get_submission_key(record: SessionRecord) -> str:
+    return f"submission/{record.session_id.hex()}"
 
 
 def _get_lock_key(record: SessionRecord) -> str:
