@@ -9,7 +9,7 @@ results byte for byte.
 | Store each old result during the migration | It does not verify exported files, and a member with an empty disk could not check what it fetches |
 | Check only the quorum certificates | A voter vouches only for its neighbors' audit rows. With an auditor, a member with fewer than 5 voting neighbors could shift the sum |
 
-So `protocol/version1` is a separate verifier of about 550 lines. It leaves out what an honest member of the commit quorum has checked: the
+So `protocol/version1` is a separate verifier of about 530 lines. It leaves out what an honest member of the commit quorum has checked: the
 specification, the manifest's rules, the accusations and the lane-mask candidates. A header whose digest is in the manifest needs no
 structural check. It keeps the share evidence for uncovered vertices and for lane masks, with hashes and fingerprints. Unlike the release it
 accepts evidence with unused parts, which cannot change the result.
