@@ -51,7 +51,9 @@ def read_records(node):
 
 
 def test_costs_occur_only_in_the_state_directory_of_their_owner(tmp_path):
-    lanes = [{"lane": f"lane-{index}", "min": 0, "max": MAX_COST} for index in range(LANE_COUNT)]
+    lanes = [
+        {"lane": f"lane-{index}", "min": MAX_COST // 1000, "max": MAX_COST} for index in range(LANE_COUNT)
+    ]
     with run_cluster(tmp_path) as cluster:
         clients = [node.create_client() for node in cluster.nodes]
         session_id = clients[0].create_session({"topic": "topic", "period": "period", "lanes": lanes})

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from peermean.statistics.constraints import PriceConstraints
+from peermean.statistics.plan import PassTotals, Plan
 from peermean.statistics.spec import Constraint, Coupling, Objective
 from tests.statistics.support import aggregate_submissions, create_spec, create_submissions, get_column
 
@@ -16,9 +16,11 @@ def compute_prices(penalty=1, **objective_fields):
     spec = create_spec([(400, 6000)] * 3, statistics=(), objective=objective, mode="exact")
     present = np.ones(COSTS.shape, bool)
     present[2:, 2] = False
-    lanes = aggregate_submissions(spec, create_submissions(COSTS, None, present)).decode_lanes()
-    is_published = np.array([lane.price is not None for lane in lanes])
-    return get_column(lanes, "price")[:2], PriceConstraints(spec).list_unapplied_rows(is_published)
+    result = aggregate_submissions(spec, create_submissions(COSTS, None, present))
+    protections = Plan(spec, 1000, 5, b"", False).describe_protections(
+        [PassTotals(result.total, result.opened_groups)]
+    )
+    return get_column(result.decode_lanes(), "price")[:2], list(protections.unapplied_constraints)
 
 
 @pytest.mark.parametrize("penalty", [1, 3])

@@ -50,13 +50,19 @@ def describe_protections(document: ResultDocument) -> list[str]:
     sentences = [text for field, text in _PROTECTION_DESCRIPTIONS.items() if protections.get(field)]
     if noise := protections.get("noise"):
         sentences.append(f"Each member added random noise of up to {100 * noise:g}% of a lane's range.")
+    if names := ", ".join(protections.get("unapplied_constraints", ())):
+        sentences.append(f"The prices ignore {names}, which depend on a withheld lane.")
     return sentences
 
 
 def label_protections(document: ResultDocument) -> str:
     """Return the short form of `describe_protections`, for a cell."""
     protections = document.get("protections", {})
-    fields = [field for field in (*_PROTECTION_DESCRIPTIONS, "noise") if protections.get(field)]
+    fields = [
+        field
+        for field in (*_PROTECTION_DESCRIPTIONS, "noise", "unapplied_constraints")
+        if protections.get(field)
+    ]
     return "; ".join(field.removeprefix("has_").replace("_", " ") for field in fields)
 
 

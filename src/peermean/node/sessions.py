@@ -21,7 +21,7 @@ from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.sessions.outcome import render_result
 from peermean.protocol.status import SessionStatus
 from peermean.statistics.spec import SessionSpec
-from peermean.statistics.submission import Submission, list_limits, remove_limits, validate_submission
+from peermean.statistics.submission import Submission, remove_limits, validate_submission
 from peermean.storage.store import Store
 
 ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 120
@@ -173,7 +173,7 @@ class SessionService:
         return owner
 
     def _report_limits(self, session_id: str, parsed: ParsedFile) -> ParsedFile:
-        limits = list_limits(self.get_spec(session_id), parsed.submission)
+        limits = self._find_version(session_id).engine.owner.preview_limits(session_id, parsed.submission)
         return dataclasses.replace(parsed, report=msgspec.structs.replace(parsed.report, limits=limits))
 
     def _find_version(self, session_id: str) -> RosterEngine:

@@ -84,6 +84,11 @@ class Layout(ABC):
     def select_groups(self, partial_sum: FieldVector, opened_groups: BooleanArray) -> BooleanArray:
         """Return the groups to open next, given the sum with `opened_groups` unmasked; none at the end."""
 
+    def list_unapplied_constraints(self, total: FieldVector, opened_groups: BooleanArray) -> tuple[str, ...]:
+        if not self.needs_price_agreement:
+            return ()
+        return tuple(self._read_cost(total, opened_groups).list_unapplied_constraints())
+
     def propose_prices(self, total: FieldVector, opened_groups: BooleanArray) -> bytes:
         """Solve for the linked lanes' prices. The result may differ between machines."""
         from peermean.statistics.solver import solve_problem

@@ -85,6 +85,9 @@ class Plan:
             has_random_weights=self._is_noisy,
             has_volume_caps=is_protected and bool(list_weight_ranges(self.spec)),
             pass_count=len(passes),
+            unapplied_constraints=self.get_last_layout(passes).list_unapplied_constraints(
+                passes[-1].total, passes[-1].opened_groups
+            ),
         )
 
     def summarize_history(self, passes: Sequence[PassTotals]) -> bytes:

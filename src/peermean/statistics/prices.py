@@ -59,6 +59,9 @@ class SummedCost(ABC):
         constraints = self._constraints.drop_unapplied_rows(self._totals.is_published)
         return JointProblem(constraints, knots[:, self._linked], self._select_linked(slopes))
 
+    def list_unapplied_constraints(self) -> list[str]:
+        return self._constraints.list_unapplied_rows(self._totals.is_published)
+
     def compute_columns(self, solution: Solution | None, byzantine_bound: int) -> Columns:
         """Return the `price` columns. Without a `solution`, they are NaN on the linked lanes."""
         bounds = self._constraints.min_prices, self._constraints.max_prices

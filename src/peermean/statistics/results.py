@@ -66,6 +66,8 @@ class Protections(msgspec.Struct, frozen=True):
     has_random_weights: bool = False
     has_volume_caps: bool = False
     pass_count: int = 1
+    unapplied_constraints: tuple[str, ...] = ()
+    """The constraints and couplings, such as `constraints[0]`, that depend on a withheld price."""
 
 
 class SessionResult(msgspec.Struct, frozen=True):

@@ -15,8 +15,6 @@ Rows = IntegerArray
 """One row for each served lane of each member: lane index, cost in fixed-point units, and volume."""
 NO_ROWS: Rows = np.zeros((0, 3), dtype=np.int64)
 BISECTION_STEPS = 128
-FREE_LANE_WEIGHT = 1e-9
-"""Stands for the weight 0 of a withheld lane, whose price yields to a constraint before any other does."""
 
 
 def extract_rows(submission: Submission) -> Rows:
@@ -78,7 +76,9 @@ def _compute_prices(
     prices = _find_roots(compute_slopes, spec.minimums.astype(np.float64), spec.maximums.astype(np.float64))
     lane_weights = _add_by_lane(spec, lanes, weights)
     for constraint in objective.constraints:
-        _apply_constraint(spec, constraint, np.maximum(lane_weights, FREE_LANE_WEIGHT), prices)
+        # A constraint on a withheld lane, which has no rows here, does not apply.
+        if all(lane_weights[spec.lane_indexes[name]] > 0 for name in constraint.terms):
+            _apply_constraint(spec, constraint, lane_weights, prices)
     return np.where(lane_weights > 0, prices, np.nan)
 
 

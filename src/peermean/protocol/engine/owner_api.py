@@ -17,9 +17,11 @@ from peermean.protocol.instance.context import Services
 from peermean.protocol.sessions.announcement import sign_announcement
 from peermean.protocol.sessions.registry import MAX_UNFINISHED_SESSIONS, SessionRecord
 from peermean.protocol.status import SessionStatus
+from peermean.statistics.contribution import Limit
+from peermean.statistics.plan import Plan
 from peermean.statistics.policy import check_policy
 from peermean.statistics.spec import SessionSpec, encode_spec
-from peermean.statistics.submission import Submission, validate_structure
+from peermean.statistics.submission import Submission, list_limits, validate_structure
 from peermean.statistics.validation import validate_spec
 
 _NOT_READY_MESSAGE = "this node has not caught up with its neighbors since it started; retry"
@@ -86,6 +88,16 @@ class OwnerApi:
         self._submissions.save_submission(record, spec, submission, allow_repeat)
         record.has_input = True
         self._registry.save_record(record)
+
+    def preview_limits(self, session_id: str, submission: Submission) -> list[Limit]:
+        """Return the values that the session limits, given the topic's latest history on this node."""
+        spec, histories = self.get_spec(session_id), self._lifecycle.histories
+        if spec.mode == "exact":
+            return list_limits(spec, submission)  # It needs no layout.
+        history = histories.read_newest(spec.topic, [histories.get_latest_id(spec.topic)]).summary
+        threshold = self._roster.policy.contributor_threshold
+        plan = Plan(spec, self._roster.member_count, threshold, history, is_first_session=False)
+        return plan.preview_limits(submission)
 
     def withdraw_input(self, session_id: str) -> None:
         """Remove the input, so that the session does not count this member, and release its locks."""
