@@ -1,9 +1,14 @@
 // The client of the node's HTTP API. The token stays in this tab's session storage.
 
+import { translateError } from "./guidance.js";
+
+// Longer than the node waits for its disk.
+const DEFAULT_TIMEOUT_MILLISECONDS = 150_000;
 const TOKEN_KEY = "peermean-token";
 const MAX_CACHED_DOCUMENTS = 64;
 const documentCache = new Map();
 
+/** `status` is the HTTP status, or 0 if the node did not answer. */
 export class ApiError extends Error {
   constructor(status, message) {
     super(message);
@@ -25,23 +30,39 @@ export function clearToken() {
   documentCache.clear();
 }
 
-async function sendRequest(path, { method = "GET", query = {}, body } = {}) {
-  const headers = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` };
-  let response;
+async function sendRequest(path, { method = "GET", query = {}, body, headers, timeoutMilliseconds } = {}) {
+  const signal = AbortSignal.timeout(timeoutMilliseconds ?? DEFAULT_TIMEOUT_MILLISECONDS);
+  const authorization = { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` };
+  let response, content;
   try {
-    response = await fetch(`/v1${path}?${new URLSearchParams(query)}`, { method, headers, body });
+    const url = `/v1${path}?${new URLSearchParams(query)}`;
+    response = await fetch(url, { method, headers: { ...headers, ...authorization }, body, signal });
+    content = await response.blob();
   } catch {
-    throw new ApiError(0, "The node is unreachable.");
+    const advice = method === "GET" ? "" : " The request may not have taken effect; it is safe to repeat.";
+    throw new ApiError(0, `Your node does not answer.${advice}`);
   }
-  if (!response.ok) {
-    const document = await response.json().catch(() => ({}));
-    throw new ApiError(response.status, document.error ?? `HTTP status ${response.status}`);
+  if (response.status >= 400) {
+    const document = await parseJson(content).catch(() => ({}));
+    throw new ApiError(response.status, translateError(document.error ?? `HTTP status ${response.status}`));
   }
-  return response;
+  return { status: response.status, etag: response.headers.get("ETag"), content };
 }
 
+async function parseJson(content) {
+  return JSON.parse(await content.text());
+}
+
+/** `options.query` is an object, or a list of pairs if a parameter is repeated. */
 export async function requestJson(path, options) {
-  return (await sendRequest(path, options)).json();
+  return parseJson((await sendRequest(path, options)).content);
+}
+
+/** Return `{etag, document}`, or null if the document still has `knownEtag`. */
+export async function requestChangedJson(path, knownEtag) {
+  const headers = knownEtag ? { "If-None-Match": knownEtag } : {};
+  const { status, etag, content } = await sendRequest(path, { headers });
+  return status === 304 ? null : { etag, document: await parseJson(content) };
 }
 
 /** Fetch a document that never changes, such as a result, at most once. */
@@ -59,27 +80,21 @@ export function getSpec(session) {
   return getImmutableJson(`/sessions/${session.id}/spec`);
 }
 
-export function getResult(session) {
-  return getImmutableJson(`/sessions/${session.id}/result`);
-}
-
-/** Return the lanes that this member submitted to `session`. */
-export async function getOwnLanes(session) {
-  if (!session.has_input) return [];
-  const getJson = session.status === "done" ? getImmutableJson : requestJson;
-  try {
-    return (await getJson(`/sessions/${session.id}/input`)).lanes;
-  } catch (error) {
-    if (error.status === 404) return []; // A node restores results from its peers, but not its inputs.
-    throw error;
-  }
-}
-
-export async function downloadFile(session, resource, extension, query) {
-  const response = await sendRequest(`/sessions/${session.id}/${resource}`, { query });
+async function saveResponse(path, query, fileName) {
+  const { content } = await sendRequest(path, { query });
   const link = document.createElement("a");
-  link.href = URL.createObjectURL(await response.blob());
-  link.download = `${session.topic}-${session.period}-${resource}.${extension}`;
+  link.href = URL.createObjectURL(content);
+  link.download = fileName;
   link.click();
   URL.revokeObjectURL(link.href);
+}
+
+export function downloadFile(session, resource, extension, query) {
+  const name = resource === "comparison" ? "comparison-confidential" : resource;
+  const fileName = `${session.topic}-${session.period}-${name}.${extension}`;
+  return saveResponse(`/sessions/${session.id}/${resource}`, query, fileName);
+}
+
+export function downloadHistory(topic, query) {
+  return saveResponse("/history", { topic, ...query }, `${topic}-history-confidential.${query.format}`);
 }

@@ -1,21 +1,34 @@
 // The entry point: sign-in, polling, navigation and routing by URL fragment.
 //
 // A view is `{element, update(state)}`, where the state is `{node, sessions}` from the latest poll.
+// `update` follows each change of the state. A view may also have `poll()`, which follows every poll.
 
 import { clearToken, hasToken, requestJson, setToken } from "./api.js";
 import { createBadge, createElement, createMessage, createNote, replaceChildren } from "./dom.js";
+import {
+  createConnectionGuidance,
+  formatSessionLabel,
+  registerSessions,
+  translateError,
+} from "./guidance.js";
 import { createMembersView } from "./members.js";
 import { createAnnouncementView } from "./announcement.js";
 import { createSessionView } from "./session.js";
 
 const POLL_INTERVAL_MILLISECONDS = 1000;
+const POLL_TIMEOUT_MILLISECONDS = 5000;
+const MAX_SESSIONS_WITHOUT_SEARCH = 8;
 const SESSION_ROUTE = "#/sessions/";
 
 const signInForm = document.querySelector("#sign-in");
 const signOutButton = document.querySelector("#sign-out");
 const alerts = document.querySelector("#alerts");
+const menuButton = document.querySelector("#menu");
+const sessionSearch = document.querySelector("#session-search");
 
 let state = null;
+let pollError = null;
+let lastContactTime = null;
 let view = null;
 
 function createView() {
@@ -43,11 +56,15 @@ function createSessionLink(session) {
 function renderNavigation({ node, sessions }) {
   const createNeighborLink = ([name, health]) =>
     createElement("a", { href: "#/members" }, createElement("span", {}, name), createBadge(health));
+  const text = sessionSearch.value.trim().toLowerCase();
+  const matches = sessions.filter((session) =>
+    `${formatSessionLabel(session)} ${session.status}`.toLowerCase().includes(text),
+  );
+  sessionSearch.hidden = sessions.length <= MAX_SESSIONS_WITHOUT_SEARCH;
   replaceChildren(
-    document.querySelector("nav"),
-    createElement("h2", {}, "Sessions"),
-    createElement("div", { class: "session-list" }, sessions.map(createSessionLink).reverse()),
+    document.querySelector("#links"),
     node.is_organizer && createLink("#/announce", "+ Announce a session"),
+    createElement("div", { class: "session-list" }, matches.map(createSessionLink).reverse()),
     createElement("h2", {}, "Neighbors"),
     createElement("div", { class: "neighbor-list" }, Object.entries(node.neighbors).map(createNeighborLink)),
     createLink("#/members", "Participation report"),
@@ -57,25 +74,36 @@ function renderNavigation({ node, sessions }) {
 function describeNode(node) {
   const roster = node.rosters.at(-1);
   const rosterSummary = roster ? `roster ${roster.version}, ${roster.member_count} members` : "no roster";
+  const status = node.ready && !pollError ? "ready" : "not ready";
   return [
     createElement("b", {}, node.name),
-    ` · ${rosterSummary} `,
-    createBadge(node.ready ? "ready" : "not ready"),
+    createElement("span", { class: "optional" }, ` · ${rosterSummary}`),
+    " ",
+    createBadge(pollError?.status === 0 ? "down" : status),
+  ];
+}
+
+function createAlerts() {
+  if (pollError?.status === 0) return createConnectionGuidance(lastContactTime);
+  if (pollError) return createMessage(pollError.status === 503 ? "warning" : "error", pollError.message);
+  if (state === null) return [];
+  const { storage_error: storageError, warnings } = state.node;
+  return [
+    storageError &&
+      createMessage("error", `Your node cannot save data. Free or repair its disk. (${storageError})`),
+    warnings.map((warning) => createMessage("warning", translateError(warning))),
   ];
 }
 
 function renderPage() {
+  const workspace = document.querySelector("#workspace");
   signInForm.hidden = hasToken();
   signOutButton.hidden = !hasToken();
-  document.querySelector("#workspace").hidden = state === null;
+  workspace.hidden = menuButton.hidden = state === null;
+  document.body.classList.toggle("stale", pollError !== null);
+  replaceChildren(alerts, createAlerts());
   if (state === null) return;
-  const { node } = state;
-  replaceChildren(document.querySelector("#node-summary"), describeNode(node));
-  replaceChildren(
-    alerts,
-    node.storage_error && createMessage("error", `Storage failure: ${node.storage_error}`),
-    node.warnings.map((warning) => createMessage("warning", warning)),
-  );
+  replaceChildren(document.querySelector("#node-summary"), describeNode(state.node));
   renderNavigation(state);
   if (view === null) {
     view = createView();
@@ -87,16 +115,23 @@ function renderPage() {
 /** Fetch the state. The page is rendered only after a change, which preserves focus and selection. */
 async function refreshState() {
   if (!hasToken()) return;
+  const describeState = () => JSON.stringify([state, pollError?.message]);
+  const previousDescription = describeState();
   try {
-    const [node, { sessions }] = await Promise.all([requestJson("/node"), requestJson("/sessions")]);
-    const isChanged = JSON.stringify({ node, sessions }) !== JSON.stringify(state);
-    if (!hasToken() || !(isChanged || alerts.querySelector(".connection"))) return;
-    state = { node, sessions };
-    renderPage();
+    const options = { timeoutMilliseconds: POLL_TIMEOUT_MILLISECONDS };
+    const [node, { sessions }] = await Promise.all([
+      requestJson("/node", options),
+      requestJson("/sessions", options),
+    ]);
+    if (!hasToken()) return;
+    [state, pollError, lastContactTime] = [{ node, sessions }, null, new Date()];
+    registerSessions(sessions);
+    view?.poll?.();
   } catch (error) {
     if (error.status === 401) signOut();
-    alerts.replaceChildren(createMessage("error connection", error.message));
+    pollError = error;
   }
+  if (describeState() !== previousDescription || !hasToken()) renderPage();
 }
 
 async function pollState() {
@@ -106,9 +141,8 @@ async function pollState() {
 
 function signOut() {
   clearToken();
-  state = view = null;
-  for (const element of document.querySelectorAll("#node-summary, #alerts, nav, main"))
-    element.replaceChildren();
+  state = view = pollError = lastContactTime = null;
+  for (const element of document.querySelectorAll("#node-summary, #links, main")) element.replaceChildren();
   renderPage();
 }
 
@@ -128,6 +162,13 @@ signInForm.addEventListener("submit", (event) => {
   refreshState();
 });
 signOutButton.addEventListener("click", signOut);
+menuButton.addEventListener("click", () =>
+  menuButton.setAttribute("aria-expanded", menuButton.getAttribute("aria-expanded") !== "true"),
+);
+document
+  .querySelector("#links")
+  .addEventListener("click", () => menuButton.setAttribute("aria-expanded", false));
+sessionSearch.addEventListener("input", () => renderNavigation(state));
 window.addEventListener("hashchange", handleRouteChange);
 handleRouteChange();
 pollState();

@@ -13,7 +13,7 @@ function populateElement(element, attributes, children) {
 
 /** Replace the children of `element`. Arrays are flattened; null, undefined and false are omitted. */
 export function replaceChildren(element, ...children) {
-  element.replaceChildren(...children.flat(2).filter((child) => child != null && child !== false));
+  element.replaceChildren(...children.flat(3).filter((child) => child != null && child !== false));
 }
 
 export function createElement(tag, attributes = {}, ...children) {
@@ -45,8 +45,8 @@ export function createBadge(status) {
   return createElement("span", { class: "badge", "data-status": status }, status);
 }
 
-export function createMessage(severity, text) {
-  return createElement("p", { class: `message ${severity}` }, text);
+export function createMessage(severity, ...children) {
+  return createElement("div", { class: `message ${severity}` }, ...children);
 }
 
 /** A button that is disabled while `action` runs, and that shows a failure in `output`. */
@@ -60,6 +60,7 @@ export function createActionButton(label, output, action, attributes = {}) {
     } catch (error) {
       output.replaceChildren(createMessage("error", error.message));
     } finally {
+      output.firstElementChild?.scrollIntoView({ block: "nearest" });
       button.disabled = false;
     }
   });
@@ -90,7 +91,11 @@ export function createNumberFormatter(decimals, options = {}) {
 }
 
 export const formatInteger = createNumberFormatter(0);
-export const formatPercent = createNumberFormatter(1, { style: "percent", signDisplay: "exceptZero" });
+export const formatPercent = createNumberFormatter(1, {
+  style: "unit",
+  unit: "percent",
+  signDisplay: "exceptZero",
+});
 
 export function formatCount(count, noun) {
   return `${formatInteger(count)} ${noun}${count === 1 ? "" : "s"}`;

@@ -3,8 +3,11 @@
 import { requestJson } from "./api.js";
 import { createElement, createNote, createSvgElement, formatIdentifier } from "./dom.js";
 
-const MAX_PERIOD_LABELS = 4;
-const CHART = { width: 340, height: 190, left: 62, right: 312, top: 10, bottom: 164 };
+const MAX_PERIOD_LABELS = 3;
+const MAX_PERIOD_LABEL_LENGTH = 10;
+const CHARACTER_WIDTH = 7.2; // At least that of a digit in the chart's font.
+const CHART = { width: 300, height: 170, right: 290, top: 10, bottom: 144 };
+const tickFormat = new Intl.NumberFormat(undefined, { maximumSignificantDigits: 14 });
 
 /** Return round axis values that enclose `values`. */
 function computeTicks(values) {
@@ -37,17 +40,27 @@ function createSeries(points, key, { getX, getY }, formatCost) {
 }
 
 function createChart(points, ticks, formatCost) {
-  const { width, height, left, right, top, bottom } = CHART;
+  const { width, height, right, top, bottom } = CHART;
+  const left = 10 + CHARACTER_WIDTH * Math.max(...ticks.map((tick) => tickFormat.format(tick).length));
   const getX = (index) => left + (right - left) * (points.length > 1 ? index / (points.length - 1) : 0.5);
   const getY = (value) => bottom - ((bottom - top) * (value - ticks[0])) / (ticks.at(-1) - ticks[0]);
   const labelInterval = Math.ceil(points.length / MAX_PERIOD_LABELS);
   const createTick = (tick) => [
     createSvgElement("line", { x1: left, x2: right, y1: getY(tick), y2: getY(tick) }),
-    createSvgElement("text", { x: left - 8, y: getY(tick) + 4, "text-anchor": "end" }, formatCost(tick)),
+    createSvgElement(
+      "text",
+      { x: left - 8, y: getY(tick) + 4, "text-anchor": "end" },
+      tickFormat.format(tick),
+    ),
   ];
-  const createPeriodLabel = ({ period }, index) =>
-    (points.length - 1 - index) % labelInterval === 0 &&
-    createSvgElement("text", { x: getX(index), y: height - 6, "text-anchor": "middle" }, period);
+  const createPeriodLabel = ({ period }, index) => {
+    if ((points.length - 1 - index) % labelInterval !== 0) return null;
+    const text =
+      period.length > MAX_PERIOD_LABEL_LENGTH ? `${period.slice(0, MAX_PERIOD_LABEL_LENGTH - 1)}…` : period;
+    const margin = (CHARACTER_WIDTH * (text.length + 1)) / 2;
+    const x = Math.min(Math.max(getX(index), margin), width - margin);
+    return createSvgElement("text", { x, y: height - 6, "text-anchor": "middle" }, text);
+  };
   return createSvgElement(
     "svg",
     { class: "chart", viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": "Cost by period" },

@@ -43,7 +43,7 @@ async function createReport() {
   const scope = `in the last ${formatCount(report.session_count, "finished session")}`;
   if (report.members.length === 0) return createNote(`No member was absent or accused ${scope}.`);
   return [
-    createNote(`Members that were absent or accused ${scope}. Absentees use up the privacy margin.`),
+    createNote(`Members that were absent or accused ${scope}. Too many absent nodes delay a session.`),
     new PagedTable(REPORT_COLUMNS, report.members).element,
   ];
 }

@@ -4,8 +4,14 @@ import { createElement, createToolbar, formatInteger, replaceChildren } from "./
 
 const collator = new Intl.Collator(undefined, { numeric: true });
 
+function getCellClass({ isText, isOptional }) {
+  return `${isText ? "text" : "number"}${isOptional ? " optional" : ""}`;
+}
+
 export class PagedTable {
   #columns;
+  #page = createElement("div");
+  #searchInput = null;
   #pageSize;
   #unsortedRows = [];
   #rows = [];
@@ -13,9 +19,15 @@ export class PagedTable {
   #sortColumn = null;
   #sortDirection = 1;
 
-  /** A column has `title` and `key`, and optionally `format(value, row)`, `isText` and `description`. */
-  constructor(columns, rows, pageSize = 15) {
-    this.element = createElement("div");
+  /**
+   * A column has `title` and `key`, and optionally `format(value, row)`, `isText`, `description` and
+   * `isOptional`, which hides it on a phone. A table of several pages has a search over its text columns.
+   */
+  constructor(columns, rows, pageSize = 15, { hasSearch = true } = {}) {
+    const oninput = () => this.setRows(this.#unsortedRows);
+    if (hasSearch)
+      this.#searchInput = createElement("input", { type: "search", placeholder: "Search", oninput });
+    this.element = createElement("div", {}, this.#searchInput, this.#page);
     this.#columns = columns;
     this.#pageSize = pageSize;
     this.setRows(rows);
@@ -23,13 +35,26 @@ export class PagedTable {
 
   setRows(rows) {
     this.#unsortedRows = rows;
+    this.#searchInput?.toggleAttribute("hidden", rows.length <= this.#pageSize && !this.#searchInput.value);
+    this.#searchRows();
     this.#sortRows();
     this.#showPage(0);
   }
 
+  #searchRows() {
+    const text = this.#searchInput?.value.trim().toLowerCase();
+    const keys = this.#columns.filter(({ isText }) => isText).map(({ key }) => key);
+    const isMatch = (row) =>
+      keys.some((key) =>
+        String(row[key] ?? "")
+          .toLowerCase()
+          .includes(text),
+      );
+    this.#rows = text ? this.#unsortedRows.filter(isMatch) : this.#unsortedRows;
+  }
+
   /** Sort stably, with missing values last in both directions. */
   #sortRows() {
-    this.#rows = this.#unsortedRows;
     if (this.#sortColumn === null) return;
     const { key, isText } = this.#sortColumn;
     const compareValues = isText ? collator.compare : (first, second) => first - second;
@@ -62,7 +87,7 @@ export class PagedTable {
     const table = createElement("table", {}, createElement("thead", {}, header), body);
     const hasPager = this.#rows.length === 0 || this.#rows.length > this.#pageSize;
     replaceChildren(
-      this.element,
+      this.#page,
       createElement("div", { class: "table-viewport" }, table),
       hasPager && this.#createPager(start, start + pageRows.length),
     );
@@ -72,7 +97,7 @@ export class PagedTable {
     const order = this.#sortDirection > 0 ? "ascending" : "descending";
     return createElement(
       "th",
-      { class: !column.isText && "number", "aria-sort": column === this.#sortColumn && order },
+      { class: getCellClass(column), "aria-sort": column === this.#sortColumn && order },
       createElement(
         "button",
         { title: column.description, onclick: () => this.#toggleSort(column) },
@@ -82,9 +107,10 @@ export class PagedTable {
   }
 
   #createRow(row) {
-    const cells = this.#columns.map(({ key, isText, format = (value) => value }) =>
-      createElement("td", { class: !isText && "number" }, format(row[key], row)),
-    );
+    const cells = this.#columns.map((column) => {
+      const { key, format = (value) => value } = column;
+      return createElement("td", { class: getCellClass(column) }, format(row[key], row));
+    });
     return createElement("tr", {}, cells);
   }
 

@@ -1,22 +1,24 @@
-// The cards of an open session: template, read options, dry run, submission and close.
+// The card in which a member checks and submits a file, and the organizer closes the session.
 
-import { downloadFile, getImmutableJson, getOwnLanes, getSpec, requestJson } from "./api.js";
+import { downloadFile, requestJson } from "./api.js";
 import {
   createActionButton,
-  createAsyncContainer,
   createCard,
   createElement,
   createMessage,
   createNote,
   createNumberFormatter,
   createToolbar,
-  formatIdentifier,
   formatCount,
+  formatIdentifier,
   formatInteger,
+  replaceChildren,
 } from "./dom.js";
+import { createReadOptions } from "./options.js";
+import { createLaneTable } from "./submission.js";
 import { PagedTable } from "./table.js";
 
-const PAGE_SIZE = 10;
+const PAGE_SIZE = 5;
 
 export async function readSelectedFile(fileInput) {
   if (fileInput.files.length === 0) throw new Error("Choose a file first.");
@@ -28,59 +30,51 @@ export async function readSelectedFile(fileInput) {
   }
 }
 
-function createLaneTable(spec, lanes) {
-  const columns = [
-    { title: "Lane", key: "lane", isText: true },
-    { title: "Cost", key: "cost", format: createNumberFormatter(spec.decimals) },
-  ];
-  if (lanes[0]?.volume != null) columns.push({ title: "Volume", key: "volume", format: formatInteger });
-  return new PagedTable(columns, lanes, PAGE_SIZE).element;
+function describeRows(report) {
+  const counts = {
+    skipped: report.skipped_row_count,
+    "filtered out": report.filtered_row_count,
+    "without a cost": report.empty_row_count,
+    merged: report.merged_row_count,
+    rounded: report.rounded_value_count,
+  };
+  const details = Object.entries(counts)
+    .filter(([, count]) => count > 0)
+    .map(([label, count]) => `${formatInteger(count)} ${label}`);
+  return `from ${formatCount(report.row_count, "row")}${details.length > 0 ? ` (${details.join(", ")})` : ""}`;
 }
 
-export function createOwnInputCard(session) {
-  const content = createAsyncContainer(async () =>
-    session.has_input
-      ? createLaneTable(await getSpec(session), await getOwnLanes(session))
-      : createNote("You have submitted nothing."),
+/** Return the elements that say which saved options applied, and which rows were skipped or stand out. */
+function createReadReport(spec, report) {
+  const formatCost = createNumberFormatter(spec.decimals);
+  const savedOptions = Object.entries(report.saved_options).map(
+    ([name, value]) => `${formatIdentifier(name)}: ${[value].flat().join(", ")}`,
   );
-  return createCard("Your submission", content);
-}
-
-/** Create the form field of one query parameter in the OpenAPI description. */
-function createOptionField({ name, schema }) {
-  const choices = schema.enum ?? schema.anyOf?.find((alternative) => alternative.enum)?.enum;
-  const createOption = (value) => createElement("option", { selected: value === schema.default }, value);
-  const input = choices
-    ? createElement(
-        "select",
-        { name },
-        schema.default === null && createOption(""),
-        choices.map(createOption),
-      )
-    : createElement("input", { name, placeholder: schema.default });
-  return createElement(
-    "label",
-    {},
-    formatIdentifier(name),
-    input,
-    createElement("small", {}, schema.description),
-  );
-}
-
-async function createOptionsForm() {
-  const description = await getImmutableJson("/openapi.json");
-  const { parameters } = description.paths["/v1/sessions/{id}/preview"].post;
-  const fields = parameters.filter((parameter) => parameter.in === "query").map(createOptionField);
-  return createElement("form", { class: "options" }, fields);
-}
-
-function describePreview(preview) {
-  const counts = [preview.skipped_row_count, preview.merged_row_count, preview.rounded_value_count];
-  const [skipped, merged, rounded] = counts.map(formatInteger);
-  return (
-    `Dry run: ${formatCount(preview.lanes.length, "lane")} from ${formatCount(preview.row_count, "row")} ` +
-    `(${skipped} skipped, ${merged} merged, ${rounded} rounded). Nothing was submitted.`
-  );
+  const createRowList = (title, rows, count, columns) =>
+    count > 0 && [
+      createMessage("warning", title, count > rows.length && ` The first ${rows.length} are listed.`),
+      new PagedTable([{ title: "Row", key: "row" }, ...columns], rows, PAGE_SIZE).element,
+    ];
+  const { skipped_row_count: skippedCount, outlier_count: outlierCount } = report;
+  return [
+    savedOptions.length > 0 &&
+      createNote(`Read with this topic's saved options. ${savedOptions.join("; ")}.`),
+    createRowList(`Skipped ${formatCount(skippedCount, "row")}.`, report.skipped_rows, skippedCount, [
+      { title: "Content", key: "text", isText: true },
+      { title: "Reason", key: "reason", isText: true },
+    ]),
+    createRowList(
+      `${formatCount(outlierCount, "row")} far from your other rows.`,
+      report.outliers,
+      outlierCount,
+      [
+        { title: "Lane", key: "lane", isText: true },
+        { title: "Cost", key: "cost", format: formatCost },
+        { title: "Your median", key: "median", format: formatCost },
+        { title: "Counted", key: "is_counted", format: (isCounted) => (isCounted ? "yes" : "no") },
+      ],
+    ),
+  ].flat();
 }
 
 function createCloseButton(session, output) {
@@ -91,11 +85,13 @@ function createCloseButton(session, output) {
   });
 }
 
+/** `onSubmit(fileName, error)` follows each attempt to submit; `error` is null if it succeeded. */
 export async function createUploadCard(session, spec, isOrganizer, onSubmit) {
   const fileInput = createElement("input", {
     type: "file",
     accept: ".csv,.tsv,.txt,.xlsx",
     "aria-label": "Cost file",
+    onchange: resetConsent,
   });
   const repeatCheckbox = createElement("input", { type: "checkbox" });
   const repeatLabel = createElement(
@@ -105,36 +101,47 @@ export async function createUploadCard(session, spec, isOrganizer, onSubmit) {
     " Allow repeated data (can reveal it)",
   );
   const output = createElement("div", { role: "status" });
-  const optionsForm = await createOptionsForm();
+  const readOptions = await createReadOptions();
 
-  async function sendFile(method, resource, extraQuery) {
-    const options = [...new FormData(optionsForm)].filter(([, value]) => value !== "");
-    const query = { ...Object.fromEntries(options), ...extraQuery };
-    return requestJson(`/sessions/${session.id}/${resource}`, {
-      method,
-      query,
-      body: await readSelectedFile(fileInput),
-    });
+  /** The consent to repeat data holds for one submission of one file. */
+  function resetConsent() {
+    repeatCheckbox.checked = false;
+    repeatLabel.hidden = true;
+    output.replaceChildren();
+  }
+
+  async function sendFile(method, resource) {
+    const query = [...readOptions.listOptions(), ...(repeatCheckbox.checked ? [["allow_repeat", true]] : [])];
+    const body = await readSelectedFile(fileInput);
+    try {
+      return await requestJson(`/sessions/${session.id}/${resource}`, { method, query, body });
+    } catch (error) {
+      repeatLabel.hidden &&= !error.message.includes("Allow repeated data");
+      throw error;
+    }
   }
 
   async function previewFile() {
     const preview = await sendFile("POST", "preview");
-    output.replaceChildren(
-      createMessage("info", describePreview(preview)),
+    const lanes = formatCount(preview.lanes.length, "lane");
+    replaceChildren(
+      output,
+      createMessage("info", `Dry run: ${lanes} ${describeRows(preview)}. Nothing was submitted.`),
+      createReadReport(spec, preview),
       createLaneTable(spec, preview.lanes),
     );
   }
 
   async function submitFile() {
-    const receipt = await sendFile("PUT", "input", { allow_repeat: repeatCheckbox.checked }).catch(
-      (error) => {
-        repeatLabel.hidden &&= !error.message.includes("allow_repeat");
-        throw error;
-      },
-    );
-    const message = `Submitted ${formatCount(receipt.lane_count, "lane")}.`;
-    output.replaceChildren(createMessage("success", message));
-    onSubmit();
+    const fileName = fileInput.files[0]?.name;
+    const receipt = await sendFile("PUT", "input").catch((error) => {
+      if (fileName) onSubmit(fileName, error);
+      throw error;
+    });
+    resetConsent();
+    const message = `Submitted ${formatCount(receipt.lane_count, "lane")} ${describeRows(receipt)}.`;
+    replaceChildren(output, createMessage("success", message), createReadReport(spec, receipt));
+    onSubmit(fileName, null);
   }
 
   const createTemplateButton = (format) =>
@@ -154,12 +161,7 @@ export async function createUploadCard(session, spec, isOrganizer, onSubmit) {
       ["xlsx", "csv"].map(createTemplateButton),
       isOrganizer && createCloseButton(session, output),
     ),
-    createElement(
-      "details",
-      {},
-      createElement("summary", {}, "Column mapping and read options"),
-      optionsForm,
-    ),
     output,
+    readOptions.element,
   );
 }

@@ -3,91 +3,24 @@
 import csv
 import io
 import json
-import shutil
+import re
 import signal
-from pathlib import Path
 
 import httpx
-import pytest
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 
 from peermean.testing.freight import generate_market
-from tests.node.support import MEMBER_COUNT, TIMEOUT_SECONDS, finish_session, open_session, run_cluster
-
-CHROMIUM_PATH = shutil.which("chromium")
-MARKUP_LANE = "<b>CHI</b>-ATL"
-
-pytestmark = pytest.mark.skipif(CHROMIUM_PATH is None, reason="chromium is not on PATH")
-expect.set_options(timeout=1000 * TIMEOUT_SECONDS)
-
-
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    with run_cluster(tmp_path_factory.mktemp("cluster")) as running_cluster:
-        yield running_cluster
-
-
-@pytest.fixture(scope="module")
-def clients(cluster):
-    return [node.create_client() for node in cluster.nodes]
-
-
-@pytest.fixture(scope="module")
-def browser():
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=CHROMIUM_PATH)
-
-
-@pytest.fixture
-def page(browser, cluster):
-    """The organizer's page. Script errors, policy violations and outside requests fail a test."""
-    node, problems = cluster.nodes[0], []
-    with browser.new_context(locale="en-US", viewport={"width": 1440, "height": 900}) as context:
-        context.set_default_timeout(1000 * TIMEOUT_SECONDS)
-        page = context.new_page()
-        page.on("pageerror", problems.append)
-        page.on("console", lambda message: "Security Policy" in message.text and problems.append(message))
-        page.on("request", lambda request: node.api_url not in request.url and problems.append(request.url))
-        page.goto(f"{node.api_url}/#token={node.token}")
-        expect(page.get_by_role("banner")).to_contain_text(node.name)
-        yield page
-    assert problems == []
-
-
-def show_session(page, session_id):
-    page.locator(f"nav a[href='#/sessions/{session_id}']").click()
-    expect(page.locator("main")).to_contain_text(session_id[:12])
-
-
-def click_button(page, name):
-    page.get_by_role("button", name=name, exact=True).click()
-
-
-def select_file(page, text):
-    file = {"name": "input.csv", "mimeType": "text/csv", "buffer": text.encode()}
-    page.locator("input[type=file]").set_input_files(file)
-
-
-def download_file(page, button_name):
-    with page.expect_download() as download:
-        click_button(page, button_name)
-    return Path(download.value.path()).read_bytes()
-
-
-def get_rows(page, card_name):
-    return page.get_by_role("region", name=card_name, exact=True).locator("tbody tr")
-
-
-def create_spec(topic, period, **fields):
-    lanes = [{"lane": name, "min": 100, "max": 5000} for name in (MARKUP_LANE, "DAL-LAX")]
-    return {"topic": topic, "period": period, "lanes": lanes, **fields}
-
-
-def submit_peer_costs(clients, session_id, cost):
-    """Members 1 to 7 serve the first lane at `cost`; the remaining members submit nothing."""
-    for client in clients[1:8]:
-        client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
-        client.submit_file(session_id, f"lane,cost\n{MARKUP_LANE},{cost}\n".encode())
+from tests.dashboard.support import (
+    MARKUP_LANE,
+    click_button,
+    create_spec,
+    download_file,
+    get_rows,
+    select_file,
+    show_session,
+    submit_peer_costs,
+)
+from tests.node.support import MEMBER_COUNT, TIMEOUT_SECONDS, finish_session, open_session
 
 
 def test_sign_in_needs_the_token_and_keeps_it_out_of_the_url(page, cluster):
@@ -95,7 +28,7 @@ def test_sign_in_needs_the_token_and_keeps_it_out_of_the_url(page, cluster):
     click_button(page, "Sign out")
     page.get_by_label("API token").fill("wrong-token")
     click_button(page, "Sign in")
-    expect(page.get_by_role("alert")).to_have_text("the bearer token is missing or wrong")
+    expect(page.get_by_role("alert")).to_have_text("The API token is wrong. Copy it from peermean.toml.")
     expect(page.locator("nav")).to_be_hidden()
     page.get_by_label("API token").fill(cluster.nodes[0].token)
     click_button(page, "Sign in")
@@ -117,7 +50,7 @@ def test_browser_holds_no_credential_that_another_site_could_use(page, cluster):
 def test_session_from_announcement_to_result(page, clients):
     page.get_by_role("link", name="Announce a session").click()
     expect(page.get_by_label("Session file")).to_be_visible()
-    select_file(page, json.dumps(create_spec("reefer", "2027-01", statistics=["mean"])))
+    select_file(page, "\ufeff" + json.dumps(create_spec("reefer", "2027-01")), "session.json")
     click_button(page, "Announce")
     expect(page.locator("main h1")).to_have_text("reefer · 2027-01 open")
     session_id = page.url.rpartition("/")[2]
@@ -125,10 +58,10 @@ def test_session_from_announcement_to_result(page, clients):
 
     select_file(page, f"lane;rate\n{MARKUP_LANE};1.800,00\nDAL-LAX;9000\n")
     page.get_by_text("Column mapping and read options").click()
-    page.get_by_label("Cost column").fill("rate")
+    page.get_by_label("Cost column", exact=True).fill("rate")
     click_button(page, "Submit")
     expect(page.get_by_role("status")).to_contain_text(
-        "row 3, lane 'DAL-LAX': rate 9000 is outside the range"
+        "Row 3, lane 'DAL-LAX': rate 9000 is outside the range"
     )
     select_file(page, f"lane;rate\n{MARKUP_LANE};1.800,00\nDAL-LAX;900\n")
     click_button(page, "Dry run")
@@ -143,9 +76,9 @@ def test_session_from_announcement_to_result(page, clients):
     lane = clients[0].wait_for_result(session_id, TIMEOUT_SECONDS).lanes[0]
     bounds = [f"{value:,.2f}" for value in (lane.influence, lane.lower, lane.upper)]
     rows = get_rows(page, "Lanes")
-    expect(rows.first.locator("td")).to_have_text(
-        [MARKUP_LANE, "8", "1,100.00", *bounds, "1,800.00", "+63.6%"]
-    )
+    expect(rows.first.locator("td")).to_have_text([MARKUP_LANE, "8", "1,100.00", "1,800.00", "+63.6%"])
+    page.get_by_label("Show bounds").check()
+    expect(rows.first.locator("td")).to_have_text([MARKUP_LANE, "8", "1,100.00", *bounds])
     expect(rows.last).to_contain_text("DAL-LAX1withheld")
     expect(get_rows(page, "Exclusions and evidence")).to_have_text(
         ["member-0008no input", "member-0009no input"]
@@ -153,6 +86,78 @@ def test_session_from_announcement_to_result(page, clients):
     exported_rows = list(csv.DictReader(io.StringIO(download_file(page, "Download csv").decode())))
     assert [row["mean"] for row in exported_rows] == ["1100.0", ""]
     assert download_file(page, "Download certificates") == clients[0].get_outcome(session_id)
+
+
+def test_announcement_from_a_spreadsheet_needs_a_new_period_and_a_future_close(page, clients):
+    def announce(**fields):
+        page.get_by_role("link", name="Announce a session").click()
+        expect(page.get_by_label("Session file")).to_be_visible()
+        select_file(
+            page, "lane,min,max,miles,our cost\n" + "".join(f"L{n},1,900,{n},777\n" for n in range(30))
+        )
+        for label, value in {"Topic": "bulk", **fields}.items():
+            page.get_by_label(label, exact=True).fill(value)
+        page.get_by_label("Median").check()
+        click_button(page, "Announce")
+
+    announce(Period="Jan")
+    about = page.get_by_role("region", name="About this session")
+    expect(about).to_contain_text("The mean and median")
+    about.get_by_text("Ranges of 30 lanes").click()
+    about.get_by_placeholder("Search").fill("l27")
+    expect(about.locator("tbody td")).to_have_text(["L27", "27", "1.00", "900.00"])
+    announce(Period="Jan")
+    expect(page.get_by_role("status")).to_contain_text("bulk · Jan was already announced and is open")
+    page.get_by_label("Period", exact=True).fill("Feb")
+    page.get_by_label("Closes at").fill("2020-01-01T12:00")
+    click_button(page, "Announce")
+    expect(page.get_by_role("status")).to_contain_text(re.compile("“Closes at” 2020-01-0.* is in the past"))
+    assert [session.topic for session in clients[0].list_sessions()].count("bulk") == 1
+
+
+def test_read_options_report_and_errors_are_visible(page, clients):
+    page.set_viewport_size({"width": 1280, "height": 600})
+    session_id = clients[0].create_session(create_spec("options", "2027-01"))
+    show_session(page, session_id)
+    page.get_by_text("Column mapping and read options").click()
+    select_file(page, "lane,rate,type,unit\nDAL-LAX,820,van,a\nDAL-LAX,700,van,b\nX,5,van,a\n")
+    click_button(page, "Submit")
+    expect(page.locator("main .error")).to_be_in_viewport(ratio=1)
+    expect(page.locator("main .error")).to_contain_text("“Cost column”")
+    page.get_by_label("Cost column", exact=True).fill("rate")
+    page.get_by_label("Unknown lanes").select_option("skip")
+    for label, values in (("Filter column", ["type", "unit"]), ("Filter value", ["van", "a"])):
+        click_button(page, f"Add another {label.lower()}")
+        for field, value in zip(page.get_by_label(label, exact=True).all(), values, strict=True):
+            field.fill(value)
+    click_button(page, "Submit")
+    expect(page.get_by_role("status")).to_contain_text(
+        "Submitted 1 lane from 2 rows (1 skipped, 1 filtered out)"
+    )
+    expect(page.get_by_role("status").locator("tbody tr")).to_contain_text(["not in the session's catalog"])
+    expect(get_rows(page, "Your submission")).to_have_text(["DAL-LAX820.00"])
+    clients[0].submit_file(session_id, b"lane,cost\nDAL-LAX,950\n")
+    expect(get_rows(page, "Your submission")).to_have_text(["DAL-LAX950.00"])
+
+
+def test_rejection_after_the_close_stays_beside_the_result(page, clients):
+    session_id = clients[0].create_session(create_spec("late", "2027-01"))
+    clients[0].submit_file(session_id, b"lane,cost\nDAL-LAX,1357\n")
+    submit_peer_costs(clients, session_id, 1300)
+    show_session(page, session_id)
+    select_file(page, "lane,cost\nDAL-LAX,2468\n", "corrected.csv")
+
+    def close_before_upload(route):
+        if route.request.method == "PUT":
+            clients[0].close_session(session_id)
+        route.continue_()
+
+    page.route("**/input*", close_before_upload)
+    click_button(page, "Submit")
+    expect(get_rows(page, "Lanes").last).to_contain_text("1,357.00")
+    expect(page.locator("main .error")).to_contain_text(
+        "corrected.csv was not submitted. Your earlier submission applies. Session late · 2027-01 is closed"
+    )
 
 
 def test_history_follows_a_lane_across_periods_and_statistics(page, clients):
@@ -165,6 +170,9 @@ def test_history_follows_a_lane_across_periods_and_statistics(page, clients):
     show_session(page, session_id)
     points = page.locator("svg [data-series=value] title")
     expect(points).to_have_text(["2027-01: 1,100.00", "2027-02: 1,200.00"])
+    expect(page.locator("main .warning")).to_contain_text(
+        "Your costs are not in this result. Your node held no"
+    )
     page.get_by_label("Statistic").select_option("median")
     expect(points.first).to_have_text(f"2027-01: {result.lanes[0].median:,.2f}")
     click_button(page, "DAL-LAX")
@@ -177,18 +185,29 @@ def test_repeated_data_needs_explicit_consent(page, clients):
     show_session(page, second_id)
     select_file(page, "lane,cost\nDAL-LAX,4321\n")
     click_button(page, "Submit")
-    expect(page.get_by_role("status")).to_contain_text("mostly repeats")
-    page.get_by_label("Allow repeated data").check()
+    expect(page.get_by_role("status")).to_contain_text("repeats the submission to session tanker · 1")
+    expect(page.get_by_role("status")).not_to_contain_text("allow_repeat")
+    consent = page.get_by_label("Allow repeated data")
+    consent.check()
+    select_file(page, "lane,cost\nDAL-LAX,4321.00\n", "other.csv")
+    expect(consent).not_to_be_checked()
+    click_button(page, "Submit")
+    consent.check()
     click_button(page, "Submit")
     expect(get_rows(page, "Your submission")).to_have_text(["DAL-LAX4,321.00"])
 
 
-def test_refused_session_shows_its_reason(page, clients):
+def test_refused_session_shows_its_cause_and_can_be_announced_again(page, clients):
     session_id = clients[0].create_session(create_spec("empty", "2027-01"))
     show_session(page, session_id)
     clients[0].close_session(session_id)
     reason = clients[0].wait_until_final(session_id, TIMEOUT_SECONDS).reason
-    expect(page.locator("main .error")).to_have_text(reason)
+    expect(page.locator("main .error")).to_contain_text("Nothing was published. Only 0 of the required")
+    expect(page.locator("main .error details")).to_contain_text(reason)
+    click_button(page, "Announce this period again")
+    expect(page.locator("main h1")).to_have_text("empty · 2027-01 open")
+    show_session(page, session_id)
+    expect(page.get_by_role("link", name="Go to this period's new session")).to_be_visible()
 
 
 def test_large_result_renders_one_page_and_can_be_searched_and_sorted(page, clients):

@@ -1,0 +1,86 @@
+// The card that says what an open session needs and publishes, and lists its lanes.
+
+import { createCard, createElement, createNumberFormatter, formatCount, formatTime } from "./dom.js";
+import { PagedTable } from "./table.js";
+
+const PAGE_SIZE = 10;
+const listFormat = new Intl.ListFormat("en");
+
+/** Return the result's lane fields that hold a statistic of `spec`. */
+export function listStatistics(spec) {
+  const fields = spec.statistics.flatMap((name) =>
+    name === "quartiles" ? ["first_quartile", "third_quartile"] : name,
+  );
+  return spec.objective ? ["price", ...fields] : fields;
+}
+
+/** Return the columns for the attributes of `lanes`. A row has the attribute NAME under `attribute:NAME`. */
+function createAttributeColumns(lanes) {
+  const names = new Set(lanes.flatMap(({ attributes = {} }) => Object.keys(attributes)));
+  return [...names].map((name) => ({
+    title: name,
+    key: `attribute:${name}`,
+    isText: lanes.some(({ attributes }) => typeof attributes?.[name] === "string"),
+  }));
+}
+
+function createCatalogTable(spec) {
+  const format = createNumberFormatter(spec.decimals);
+  const columns = [
+    { title: "Lane", key: "lane", isText: true },
+    ...createAttributeColumns(spec.lanes),
+    { title: "Lowest cost", key: "min", format },
+    { title: "Highest cost", key: "max", format },
+  ];
+  const rows = spec.lanes.map(({ attributes = {}, ...lane }) => ({
+    ...lane,
+    ...Object.fromEntries(Object.entries(attributes).map(([name, value]) => [`attribute:${name}`, value])),
+  }));
+  return new PagedTable(columns, rows, PAGE_SIZE).element;
+}
+
+function describeInput({ objective, statistics, decimals, max_volume }) {
+  if (objective?.type === "curve")
+    return "A cost curve for each lane that you serve: rows of lane, price and cost.";
+  const isWeighted = max_volume > 1 && (objective || statistics.includes("weighted_mean"));
+  const volume = isWeighted ? ` and your volume (1 to ${max_volume.toLocaleString()})` : "";
+  return `Your cost (at most ${formatCount(decimals, "decimal")})${volume} on each lane that you serve.`;
+}
+
+function describeOutput(spec) {
+  const names = listStatistics(spec).map((name) =>
+    name === "price" ? "joint price" : name.replaceAll("_", " "),
+  );
+  return (
+    `The ${listFormat.format(names)} of each lane, its number of members, and who was counted. ` +
+    "A lane with too few members is withheld."
+  );
+}
+
+function describeProtection({ mode, noise }) {
+  const text =
+    mode === "exact"
+      ? "Exact figures. Comparing two results over unchanged costs can reveal yours."
+      : "Extreme costs are limited and members get secret random weights, so figures are estimates.";
+  return noise
+    ? `${text} Each member adds noise of up to ${+(100 * noise).toPrecision(6)}% of a lane's range.`
+    : text;
+}
+
+export function createCatalogCard(spec) {
+  const facts = {
+    Needs: describeInput(spec),
+    Publishes: describeOutput(spec),
+    Protection: describeProtection(spec),
+    Closes: spec.closes_at ? formatTime(spec.closes_at) : "When the organizer closes it.",
+  };
+  const createFact = ([term, text]) => [createElement("dt", {}, term), createElement("dd", {}, text)];
+  const summary = createElement("summary", {}, `Ranges of ${formatCount(spec.lanes.length, "lane")}`);
+  const details = createElement("details", {}, summary);
+  details.addEventListener("toggle", () => details.append(createCatalogTable(spec)), { once: true });
+  return createCard(
+    "About this session",
+    createElement("dl", {}, Object.entries(facts).map(createFact)),
+    details,
+  );
+}

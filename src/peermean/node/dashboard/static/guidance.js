@@ -1,0 +1,104 @@
+// Turns the node's reasons and errors into what happened and what the member does next.
+
+import { createElement, createMessage, formatIdentifier } from "./dom.js";
+
+const DOCTOR_ADVICE = "Ask your node's operator to run “peermean doctor” before the next session.";
+const EXCLUSIONS = [
+  [/^no input/, "Your node held no submission at the close. Submit before the next session closes."],
+  [/^absent/, `Your node was offline or too slow when the session closed. ${DOCTOR_ADVICE}`],
+  [/^omitted/, "Too many nodes near yours were offline to keep your costs private. No action is needed."],
+  [/^invalid/, `Other nodes rejected the data that your node sent. ${DOCTOR_ADVICE}`],
+];
+const REFUSALS = [
+  [/^too few inputs: (\d+) of the required (\d+).*/s, "Only $1 of the required $2 members submitted costs."],
+  [/^too many members absent.*/s, "Too many nodes were offline to keep the members' costs private."],
+];
+const ERRORS = [
+  [/^the bearer token is missing or wrong$/, "The API token is wrong. Copy it from peermean.toml."],
+  [
+    /^this node lost data after it may have joined (session \w+).*/s,
+    "Your node lost its stored data and cannot tell whether it already contributed to $1. A second " +
+      "contribution could reveal your costs, so it accepts none. You can submit to the next session.",
+  ],
+  [/\bpass allow_repeat\b/, "tick allow_repeat"],
+  [/\bmax_upload_bytes\b/, "the upload limit in bytes"],
+  [/\bthe request body\b/, "the file"],
+];
+// Python's repr of the user's own text, a session ID, or a word that may name a parameter.
+const TOKEN_PATTERN = /(?<!\w)'[^']*'|"[^"]*"|(?:session )?\b([0-9a-f]{64})\b|(\bset )?\b([a-z][a-z_]*)\b/g;
+
+const sessionLabels = new Map();
+const controlLabels = new Map([["allow_repeat", "Allow repeated data"]]);
+
+export function formatSessionLabel({ topic, period }) {
+  return `${topic} · ${period}`;
+}
+
+export function registerSessions(sessions) {
+  sessionLabels.clear();
+  for (const session of sessions) sessionLabels.set(session.id, formatSessionLabel(session));
+}
+
+/** Return the label of the control for the API parameter `name`, which errors use from now on. */
+export function registerControl(name) {
+  controlLabels.set(name, formatIdentifier(name));
+  return controlLabels.get(name);
+}
+
+/** Name sessions by topic and period, and parameters by their controls. Quoted text stays unchanged. */
+export function translateError(message) {
+  const text = ERRORS.reduce(
+    (result, [pattern, replacement]) => result.replace(pattern, replacement),
+    message,
+  );
+  const translated = text.replace(TOKEN_PATTERN, (token, sessionId, verb = "", word) => {
+    if (sessionId)
+      return sessionLabels.has(sessionId) ? `session ${sessionLabels.get(sessionId)}` : "the session";
+    const isParameter = controlLabels.has(word) && (verb !== "" || word.includes("_"));
+    return isParameter ? `${verb}“${controlLabels.get(word)}”` : token;
+  });
+  return translated.charAt(0).toUpperCase() + translated.slice(1);
+}
+
+function createGuidance(severity, title, text, reason, ...actions) {
+  const details =
+    reason && createElement("details", {}, createElement("summary", {}, "Technical reason"), reason);
+  return createMessage(severity, createElement("b", {}, title), " ", text, ...actions, details);
+}
+
+export function createDelayGuidance({ reason, has_input }) {
+  const ownInput = has_input ? "Your submission is saved; do not send it again. " : "";
+  const text =
+    `The session continues by itself when enough nodes answer. ${ownInput}Keep your node running. ` +
+    "If this lasts, ask the organizer to contact the members that are offline.";
+  return createGuidance("warning", "Waiting for other members.", text, reason);
+}
+
+/** `nextStep` says how to get a result for the period. */
+export function createRefusalGuidance({ reason }, nextStep) {
+  const [pattern, replacement] = REFUSALS.find(([candidate]) => candidate.test(reason)) ?? [];
+  const cause = pattern ? reason.replace(pattern, replacement) : `${translateError(reason)}.`;
+  return createGuidance("error", "Nothing was published.", `${cause} `, pattern && reason, nextStep);
+}
+
+/** Return null if the member was counted and its node holds its costs. */
+export function createParticipationGuidance(result, memberName, hasOwnCosts) {
+  if (result.counted.includes(memberName)) {
+    const text =
+      "Its stored data was lost or replaced, and it fetched this result from other members, who never " +
+      "have your costs. Compare the download with your own file. The next session is not affected.";
+    const title = "Your costs were counted, but your node no longer has them.";
+    return hasOwnCosts ? null : createGuidance("warning", title, text);
+  }
+  const reason = result.excluded[memberName];
+  const advice = EXCLUSIONS.find(([pattern]) => pattern.test(reason))?.[1] ?? "";
+  return createGuidance("warning", "Your costs are not in this result.", advice, reason);
+}
+
+export function createConnectionGuidance(lastContactTime) {
+  const age = lastContactTime ? `This page shows its state at ${lastContactTime.toLocaleTimeString()}. ` : "";
+  const text =
+    `${age}Start or resume the node (“peermean node run”), or check your tunnel to it. The page reconnects ` +
+    "by itself. Confirmed submissions are saved, but count only if the node runs when the session closes.";
+  return createGuidance("error", "Your node does not answer.", text);
+}

@@ -1,0 +1,45 @@
+"""Actions on the dashboard, and sessions for it to show."""
+
+from pathlib import Path
+
+from playwright.sync_api import expect
+
+from tests.node.support import TIMEOUT_SECONDS
+
+MARKUP_LANE = "<b>CHI</b>-ATL"
+
+
+def show_session(page, session_id):
+    page.locator(f"nav a[href='#/sessions/{session_id}']").click()
+    expect(page.locator("main")).to_contain_text(session_id[:12])
+
+
+def click_button(page, name):
+    page.get_by_role("button", name=name, exact=True).click()
+
+
+def select_file(page, text, name="input.csv"):
+    file = {"name": name, "mimeType": "text/csv", "buffer": text.encode()}
+    page.locator("input[type=file]").set_input_files(file)
+
+
+def download_file(page, button_name):
+    with page.expect_download() as download:
+        click_button(page, button_name)
+    return Path(download.value.path()).read_bytes()
+
+
+def get_rows(page, card_name):
+    return page.get_by_role("region", name=card_name, exact=True).locator("tbody tr")
+
+
+def create_spec(topic, period, **fields):
+    lanes = [{"lane": name, "min": 100, "max": 5000} for name in (MARKUP_LANE, "DAL-LAX")]
+    return {"topic": topic, "period": period, "lanes": lanes, "mode": "exact", **fields}
+
+
+def submit_peer_costs(clients, session_id, cost):
+    """Members 1 to 7 serve the first lane at `cost`; the remaining members submit nothing."""
+    for client in clients[1:8]:
+        client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
+        client.submit_file(session_id, f"lane,cost\n{MARKUP_LANE},{cost}\n".encode())
