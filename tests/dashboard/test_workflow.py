@@ -138,6 +138,20 @@ def test_read_options_report_and_errors_are_visible(page, clients):
     expect(get_rows(page, "Your submission")).to_have_text(["DAL-LAX820.00"])
     clients[0].submit_file(session_id, b"lane,cost\nDAL-LAX,950\n")
     expect(get_rows(page, "Your submission")).to_have_text(["DAL-LAX950.00"])
+    page.once("dialog", lambda dialog: dialog.accept())
+    click_button(page, "Withdraw")
+    expect(page.get_by_role("region", name="Your submission")).to_contain_text("You have submitted nothing")
+    assert not clients[0].get_session(session_id).has_input
+
+
+def test_limited_cost_is_listed_with_the_value_that_counts(page, clients):
+    text = "lane,cost\nDAL-LAX,3579\n"
+    clients[0].submit_file(clients[0].create_session(create_spec("limits", "1")), text.encode())
+    lanes = [{"lane": "DAL-LAX", "min": 100, "max": 3000}]
+    show_session(page, clients[0].create_session(create_spec("limits", "2", lanes=lanes, mode="protected")))
+    select_file(page, text)
+    click_button(page, "Submit")
+    expect(page.get_by_role("status").locator("td")).to_have_text(["DAL-LAX", "Cost", "3,579.00", "3,000.00"])
 
 
 def test_rejection_after_the_close_stays_beside_the_result(page, clients):

@@ -37,6 +37,7 @@ from peermean.files.templates import export_template
 from peermean.node.announcements import read_announcement
 from peermean.node.comparisons import ComparisonService
 from peermean.node.dashboard.routes import mount_dashboard
+from peermean.node.exports import Exporter
 from peermean.node.metrics import render_metrics
 from peermean.node.middleware import create_authentication, translate_errors
 from peermean.node.node import SOFTWARE_VERSION, Node
@@ -71,6 +72,7 @@ class _Handlers:
         self._is_stopping = is_stopping
         self._sessions = node.sessions
         self._comparisons = ComparisonService(node.sessions)
+        self._exporter = Exporter()
         self._request_numbers = itertools.count(1)
         self._large_upload_semaphore = asyncio.Semaphore(MAX_LARGE_UPLOAD_COUNT)
 
@@ -167,18 +169,23 @@ class _Handlers:
         file_format = _parse_query(request, ResultQuery).format
         body = await self._sessions.render_result(request.match_info["id"])
         if file_format != "json":
-            body = await asyncio.to_thread(export_result, msgspec.json.decode(body), file_format)
+            body = await self._exporter.export_document(export_result, msgspec.json.decode(body), file_format)
         return web.Response(body=body, content_type=MEDIA_TYPES[file_format])
 
     async def get_comparison(self, request: web.Request) -> web.Response:
         query = _parse_query(request, ComparisonQuery, "filter")
         comparison = await self._comparisons.compare_session(request.match_info["id"], query)
-        return await _encode_comparison(request, comparison)
+        return await self._encode_comparison(request, comparison)
 
     async def get_history(self, request: web.Request) -> web.Response:
         history, query = _parse_query(request, HistoryQuery), _parse_query(request, ComparisonQuery, "filter")
         comparison = await self._comparisons.compare_topic(history.topic, history.periods, query)
-        return await _encode_comparison(request, comparison)
+        return await self._encode_comparison(request, comparison)
+
+    async def _encode_comparison(self, request: web.Request, comparison: Comparison) -> web.Response:
+        file_format = _parse_query(request, ResultQuery).format
+        body = await self._exporter.export_document(export_comparison, comparison, file_format)
+        return web.Response(body=body, content_type=MEDIA_TYPES[file_format])
 
     async def get_outcome(self, request: web.Request) -> web.Response:
         return web.Response(body=self._sessions.get_outcome(request.match_info["id"]))
@@ -206,12 +213,6 @@ class _Handlers:
             return await request.read()
         except web.HTTPRequestEntityTooLarge:
             raise error from None
-
-
-async def _encode_comparison(request: web.Request, comparison: Comparison) -> web.Response:
-    file_format = _parse_query(request, ResultQuery).format
-    body = await asyncio.to_thread(export_comparison, comparison, file_format)
-    return web.Response(body=body, content_type=MEDIA_TYPES[file_format])
 
 
 def _parse_submission_query(request: web.Request) -> tuple[ReadOptions, bool]:

@@ -21,6 +21,7 @@ const ERRORS = [
       "contribution could reveal your costs, so it accepts none. You can submit to the next session.",
   ],
   [/\bpass allow_repeat\b/, "tick allow_repeat"],
+  [/run `peermean session withdraw`/, "click “Withdraw”"],
   [/\bmax_upload_bytes\b/, "the upload limit in bytes"],
   [/\bthe request body\b/, "the file"],
 ];

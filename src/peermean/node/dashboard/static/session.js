@@ -118,7 +118,7 @@ export function createSessionView(sessionId) {
   }
 
   function poll() {
-    if (!submission.element.hidden) submission.refresh();
+    if (!submission.element.hidden) submission.refresh(renderedSession.status === "open");
   }
 
   /** The body is replaced only when the status changes, which preserves a half-filled form. */

@@ -1,7 +1,15 @@
 // The card with the member's stored submission. It follows changes from any client of the node.
 
-import { getSpec, requestChangedJson } from "./api.js";
-import { createCard, createElement, createNote, createNumberFormatter, formatInteger } from "./dom.js";
+import { getSpec, requestChangedJson, requestJson } from "./api.js";
+import {
+  createActionButton,
+  createCard,
+  createElement,
+  createNote,
+  createNumberFormatter,
+  createToolbar,
+  formatInteger,
+} from "./dom.js";
 import { PagedTable } from "./table.js";
 
 const PAGE_SIZE = 10;
@@ -15,14 +23,23 @@ export function createLaneTable(spec, lanes) {
   return new PagedTable(columns, lanes, PAGE_SIZE).element;
 }
 
-/** Return the element, and a function that updates it if the submission has changed. */
+/** Return the element, and `refresh(isOpen)`, which updates it if the submission has changed. */
 export function createSubmissionCard(sessionId) {
   const content = createElement("div", {}, createNote("Loading…"));
   const session = { id: sessionId };
   let etag = null;
   let isLoading = false;
 
-  async function refresh() {
+  const output = createElement("div");
+  const withdrawButton = createActionButton("Withdraw", output, withdrawSubmission, { hidden: true });
+
+  async function withdrawSubmission() {
+    if (!confirm("Withdraw your submission? You are not counted unless you submit again.")) return;
+    await requestJson(`/sessions/${sessionId}/input`, { method: "DELETE" });
+  }
+
+  async function refresh(isOpen) {
+    withdrawButton.hidden = !isOpen || etag === null;
     if (isLoading) return;
     isLoading = true;
     try {
@@ -30,6 +47,7 @@ export function createSubmissionCard(sessionId) {
       if (change === null) return;
       content.replaceChildren(createLaneTable(await getSpec(session), change.document.lanes));
       etag = change.etag;
+      withdrawButton.hidden = !isOpen;
     } catch (error) {
       if (error.status === 0) return; // The page's header reports a node that does not answer.
       etag = null;
@@ -41,5 +59,5 @@ export function createSubmissionCard(sessionId) {
     }
   }
 
-  return { element: createCard("Your submission", content), refresh };
+  return { element: createCard("Your submission", content, createToolbar(withdrawButton), output), refresh };
 }

@@ -53,13 +53,21 @@ function createReadReport(spec, report) {
   const createRowList = (title, rows, count, columns) =>
     count > 0 && [
       createMessage("warning", title, count > rows.length && ` The first ${rows.length} are listed.`),
-      new PagedTable([{ title: "Row", key: "row" }, ...columns], rows, PAGE_SIZE).element,
+      new PagedTable(columns, rows, PAGE_SIZE).element,
     ];
   const { skipped_row_count: skippedCount, outlier_count: outlierCount } = report;
+  const limitMessage = `${formatCount(report.limits.length, "value")} outside this session's limits will count as shown.`;
   return [
+    createRowList(limitMessage, report.limits, report.limits.length, [
+      { title: "Lane", key: "lane", isText: true },
+      { title: "Value", key: "field", isText: true, format: formatIdentifier },
+      { title: "Submitted", key: "submitted", format: formatCost },
+      { title: "Counts as", key: "limited", format: formatCost },
+    ]),
     savedOptions.length > 0 &&
       createNote(`Read with this topic's saved options. ${savedOptions.join("; ")}.`),
     createRowList(`Skipped ${formatCount(skippedCount, "row")}.`, report.skipped_rows, skippedCount, [
+      { title: "Row", key: "row" },
       { title: "Content", key: "text", isText: true },
       { title: "Reason", key: "reason", isText: true },
     ]),
@@ -68,6 +76,7 @@ function createReadReport(spec, report) {
       report.outliers,
       outlierCount,
       [
+        { title: "Row", key: "row" },
         { title: "Lane", key: "lane", isText: true },
         { title: "Cost", key: "cost", format: formatCost },
         { title: "Your median", key: "median", format: formatCost },
