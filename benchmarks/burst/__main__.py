@@ -2,39 +2,55 @@
 
     python -m benchmarks.burst
     python -m benchmarks.burst --hosts 10.0.0.1,10.0.0.2 --host-index 0    # and with 1 on the second host
+    python -m benchmarks.burst --runs 40,40:lead=1,40:rate=4                # options for single runs
 
 Bytes and CPU are per node and session, from before the announcement until every node has the result.
 """
 
 import argparse
 import asyncio
+import copy
 import json
 import resource
+import signal
 import tempfile
 import time
 from pathlib import Path
 
 import aiohttp
+from msgspec.structs import replace
 
 from benchmarks.burst.api import NodeRequests
 from benchmarks.burst.report import build_report
 from benchmarks.burst.run import Run
-from benchmarks.burst.workload import create_session
+from benchmarks.burst.workload import Workload
 from benchmarks.rendezvous import Rendezvous
 from peermean.testing.cluster import Cluster, create_cluster
+from peermean.testing.cluster_nodes import save_nodes
 from peermean.testing.cluster_plan import ClusterPlan, create_plan
 
 STRATEGIES = "silent,out-of-range,max-input,drift,equivocate,withhold"
 
 
-def parse_options() -> argparse.Namespace:
+def parse_options(
+    arguments: list[str] | None = None, defaults: argparse.Namespace | None = None
+) -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
     add("--nodes", type=int, default=1000)
     add("--degree", type=int, default=8)
     add("--lanes", type=int, default=2000)
-    add("--runs", default="1,40,40,40", help="sessions per run; the nodes keep running between runs")
+    add("--runs", default="40,40,40,40,1", help="sessions per run; a topic has history after its first")
+    add("--organizers", type=int, default=1)
+    add("--honest-runs", type=int, default=0, help="runs before the cheaters start to cheat")
+    add("--lead", type=float, default=7.0, help="seconds from the last submission to the first close")
     add("--rate", type=float, default=0, help="sessions closed per second; default: all at once")
+    add(
+        "--spread",
+        type=float,
+        default=0,
+        help="seconds over which the closes are spread, after all submissions",
+    )
     add("--dense", action="store_true", help="every member has every lane")
     add(
         "--session-fields", type=json.loads, default={}, help="JSON added to each session, such as statistics"
@@ -50,7 +66,7 @@ def parse_options() -> argparse.Namespace:
     add("--first-port", type=int, help="required with several hosts; the port below it is the rendezvous")
     add("--seed", type=int, default=1)
     add("--directory", type=Path, help="parent of the nodes' temporary directory")
-    return parser.parse_args()
+    return parser.parse_args(arguments, copy.copy(defaults))
 
 
 def create_benchmark_plan(options: argparse.Namespace) -> ClusterPlan:
@@ -59,9 +75,20 @@ def create_benchmark_plan(options: argparse.Namespace) -> ClusterPlan:
     for number in range(round(options.cheater_share * options.nodes)):
         strategy = strategies[number % len(strategies)]
         cheaters[strategy] = cheaters.get(strategy, 0) + 1
-    return create_plan(
+    plan = create_plan(
         options.nodes, options.degree, cheaters, options.seed, options.hosts, first_port=options.first_port
     )
+    return replace(plan, organizer_count=options.organizers)
+
+
+def restart_cheaters(cluster: Cluster, strategies: dict[str, str]) -> None:
+    """Restart the nodes that are named in `strategies`, with those strategies."""
+    for node in cluster.nodes:
+        if node.name in strategies:
+            node.cheater = strategies[node.name]
+            node.send_signal(signal.SIGTERM)
+    save_nodes(cluster.directory, cluster.nodes)
+    cluster.start()
 
 
 async def measure_runs(options: argparse.Namespace, plan: ClusterPlan, cluster: Cluster) -> None:
@@ -72,20 +99,24 @@ async def measure_runs(options: argparse.Namespace, plan: ClusterPlan, cluster: 
     await rendezvous.gather()
     if options.host_index == 0:
         print(json.dumps({"startup_seconds": round(time.monotonic() - started_at, 1)}), flush=True)
-    nodes = dict(zip(plan.get_indexes(options.host_index), cluster.nodes, strict=True))
     connector = aiohttp.TCPConnector(limit=0)
     async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout()) as http:
-        sequence = 0
-        for session_count in map(int, options.runs.split(",")):
-            sessions = [
-                create_session(plan, sequence + number, options.lanes, options.dense, options.session_fields)
-                for number in range(session_count)
-            ]
-            sequence += session_count
-            figures = await Run(options, plan, NodeRequests(nodes, http), rendezvous, sessions).measure()
+        workload = Workload(plan, options.lanes, options.dense, options.session_fields)
+        for run_index, run in enumerate(options.runs.split(",")):
+            if run_index == options.honest_runs > 0:
+                strategies = {plan.get_name(index): name for index, name in plan.strategies.items()}
+                await asyncio.to_thread(restart_cheaters, cluster, strategies)
+                await rendezvous.gather()
+            count, *settings = run.split(":")
+            run_options = parse_options([f"--{setting}" for setting in settings], options)
+            sessions = list(map(workload.create_session, range(int(count))))
+            nodes = dict(zip(plan.get_indexes(options.host_index), cluster.nodes, strict=True))
+            strategies = plan.strategies if run_index >= options.honest_runs else {}
+            requests = NodeRequests(nodes, http)
+            figures = await Run(run_options, plan, strategies, requests, rendezvous, sessions).measure()
             host_figures = await rendezvous.gather(figures, share=False)
             if options.host_index == 0:
-                report = {"lanes": options.lanes} | build_report(host_figures, plan.node_count)
+                report = {"run": run, "lanes": options.lanes} | build_report(host_figures, plan.node_count)
                 print(json.dumps(report), flush=True)
 
 
@@ -95,7 +126,9 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     plan = create_benchmark_plan(options)
     with tempfile.TemporaryDirectory(dir=options.directory) as directory:
-        cluster = create_cluster(Path(directory), plan, options.host_index)
+        cluster = create_cluster(
+            Path(directory), replace(plan, cheaters={}) if options.honest_runs else plan, options.host_index
+        )
         try:
             asyncio.run(measure_runs(options, plan, cluster))
         finally:

@@ -32,6 +32,7 @@ def build_report(host_figures: list[dict[str, Any]], node_count: int) -> dict[st
         "nodes": node_count,
         "sessions": len(sessions),
         "latency_seconds": dict(zip(("p50", "p99", "max"), percentiles, strict=True)),
+        "passes_per_session": round(add_sessions("pass_count") / len(sessions), 2),
         "refused_sessions": len(refusals),
         "live_counted_share": round(add_sessions("counted_live_count") / add_sessions("live_count"), 5),
         "live_exclusions": Counter(

@@ -18,8 +18,6 @@ from benchmarks.rendezvous import Rendezvous
 from peermean.protocol.core.quorum import get_leader
 from peermean.testing.cluster_plan import ClusterPlan
 
-PAUSE_LEAD_SECONDS = 6.0
-"""The pauses start this long before the first close."""
 SUBMISSION_LEAD_SECONDS = 15.0
 FAILURE_SECONDS = 60.0
 CONCURRENT_SUMMARIES = 4
@@ -30,12 +28,14 @@ class Run:
         self,
         options: argparse.Namespace,
         plan: ClusterPlan,
+        strategies: dict[int, str],
         requests: NodeRequests,
         rendezvous: Rendezvous,
         sessions: list[BenchmarkSession],
     ) -> None:
         self._options = options
         self._plan = plan
+        self._strategies = strategies
         self._requests = requests
         self._rendezvous = rendezvous
         self._sessions = sessions
@@ -55,12 +55,13 @@ class Run:
                 await self._announce(session)
             for session in self._sessions:
                 await self._submit(session)
-        lead_seconds = SUBMISSION_LEAD_SECONDS if rate else PAUSE_LEAD_SECONDS
+        lead_seconds = SUBMISSION_LEAD_SECONDS if rate else self._options.lead
+        interval_seconds = 1 / rate if rate else self._options.spread / len(self._sessions)
         await self._rendezvous.gather()
-        start = (await self._rendezvous.gather(time.time()))[0] + 1
+        start = (await self._rendezvous.gather(time.time()))[0]
         for number, session in enumerate(self._sessions):
-            session.closed_at = start + lead_seconds + (number / rate if rate else 0)
-        cpu_figures = await self._run_sessions(start)
+            session.closed_at = start + lead_seconds + number * interval_seconds
+        cpu_figures = await self._run_sessions(start + min(lead_seconds / 2, 1))
         await asyncio.gather(*map(self._wait_for_node, self._honest_nodes))
         cpu_figures["cpu_seconds"] = requests.read_cpu_seconds() - cpu_before
         counters = await requests.read_counters()
@@ -73,8 +74,10 @@ class Run:
         return figures | {"sessions": summaries}
 
     async def _announce(self, session: BenchmarkSession) -> None:
-        if 0 in self._requests.nodes:
-            created = await self._requests.request_json(0, "POST", "/v1/sessions", session.document)
+        if session.organizer in self._requests.nodes:
+            created = await self._requests.request_json(
+                session.organizer, "POST", "/v1/sessions", session.document
+            )
             if created["id"] != session.session_id:
                 raise RuntimeError(f"session {session.session_id} was announced as {created['id']}")
 
@@ -85,7 +88,7 @@ class Run:
             if status == 200:
                 session.submitters.add(index)
 
-        submitters = [index for index in self._requests.nodes if self._plan.strategies.get(index) != "silent"]
+        submitters = [index for index in self._requests.nodes if self._strategies.get(index) != "silent"]
         await asyncio.gather(*map(submit_file, submitters))
 
     async def _drive_session(self, session: BenchmarkSession, tasks: asyncio.TaskGroup) -> None:
@@ -94,12 +97,16 @@ class Run:
             await self._announce(session)
             tasks.create_task(self._submit(session))
         await asyncio.sleep(session.closed_at - time.time())
-        if 0 in self._requests.nodes:
-            await self._requests.request_json(0, "POST", f"/v1/sessions/{session.session_id}/close")
+        if session.organizer in self._requests.nodes:
+            await self._requests.request_json(
+                session.organizer, "POST", f"/v1/sessions/{session.session_id}/close"
+            )
 
     def _plan_faults(self, start: float) -> list[Pause]:
         options, plan = self._options, self._plan
-        candidates = [index for index in range(1, plan.node_count) if index not in plan.strategies]
+        candidates = [
+            index for index in range(plan.organizer_count, plan.node_count) if index not in plan.strategies
+        ]
         duration_seconds = self._sessions[-1].closed_at - start + options.timeout
         paused_count = round(options.paused_share * plan.node_count)
         pauses = plan_pauses(candidates, paused_count, start, duration_seconds, self._sessions[0].session_id)
@@ -107,7 +114,7 @@ class Run:
         if options.fail == "host":
             failed_nodes = list(plan.get_indexes(len(plan.hosts) - 1))
         elif options.fail == "coordinator":
-            failed_nodes = [get_leader(plan.roster, self._sessions[-1].rotation_seed, "manifest", 0)]
+            failed_nodes = [get_leader(plan.roster, self._sessions[0].rotation_seed, "manifest", 0)]
         failed_at = self._sessions[0].closed_at + options.fail_after
         return pauses + [Pause(failed_at, failed_at + FAILURE_SECONDS, index) for index in failed_nodes]
 
@@ -184,12 +191,18 @@ class Run:
         bodies = {body for _, body in responses}
         counted: set[int] = set()
         exclusions: dict[str, str] = {}
+        pass_count = 0
         for body in bodies:
             result = json.loads(body)
             counted.update(map(self._plan.roster.get_index, result["counted"]))
             exclusions = result["excluded"]
             if number % len(self._plan.hosts) == self._options.host_index:
-                check_result(self._plan, session, result)
+                _, outcome = await self._requests.request(
+                    done_nodes[0], "GET", path.replace("result", "outcome")
+                )
+                liars = {index for index, strategy in self._strategies.items() if strategy == "max-input"}
+                check_result(self._plan, session, result, outcome, liars)
+                pass_count = result["protections"]["pass_count"]
         live_submitters = session.submitters.intersection(live_nodes)
         return {
             "latencies": [statuses[index]["finished_at"] - session.closed_at for index in live_nodes],
@@ -197,6 +210,7 @@ class Run:
             "refusals": Counter(
                 status["reason"] for status in statuses.values() if status["status"] != "done"
             ),
+            "pass_count": pass_count,
             "live_count": len(live_submitters),
             "counted_live_count": len(live_submitters & counted),
             "live_exclusions": [

@@ -1,52 +1,109 @@
-"""The sessions of one run, each with fresh data, and the check of their results."""
+"""The sessions of the runs, each with fresh data, and the check of their results."""
 
 import json
+from collections import Counter
 from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
 
+from peermean.protocol.dealing.input_secrets import derive_input_secrets
 from peermean.protocol.instance.composition import InstanceKey
 from peermean.protocol.sessions.announcement import Announcement
+from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.statistics.spec import decode_spec, encode_spec
 from peermean.testing.cluster_plan import ClusterPlan
 from peermean.testing.freight import CENTS_PER_DOLLAR, Market, generate_market
+
+TOPIC_COUNT = 40
 
 
 @dataclass
 class BenchmarkSession:
     market: Market
     document: bytes
+    organizer: int
     session_id: str
     rotation_seed: bytes
+    """That of a batch that starts with this session."""
     closed_at: float = 0.0
     submitters: set[int] = field(default_factory=set)
 
 
-def create_session(
-    plan: ClusterPlan, sequence: int, lane_count: int, dense: bool, extra_fields: dict[str, Any]
-) -> BenchmarkSession:
-    """Every host computes the ID that the organizer's announcement number `sequence` will have."""
-    market = generate_market(plan.node_count, lane_count, plan.seed * 100_000 + sequence, dense)
-    document = json.dumps(market.get_spec_document("benchmark", str(sequence), **extra_fields)).encode()
-    announcement = Announcement(0, sequence, encode_spec(decode_spec(document)))
-    session_id = announcement.compute_session_id(plan.roster).hex()
-    return BenchmarkSession(
-        market, document, session_id, InstanceKey(sequence, 0, 0).compute_rotation_seed(plan.roster)
-    )
+class Workload:
+    """Each run continues the same topics, so a topic has history from its second session on.
+
+    Exact sessions refuse data that resembles earlier data, so each of those gets a new market.
+    """
+
+    def __init__(self, plan: ClusterPlan, lane_count: int, dense: bool, extra_fields: dict[str, Any]) -> None:
+        self._plan = plan
+        self._market_options = lane_count, dense
+        self._extra_fields = extra_fields
+        self._markets: dict[int, Market] = {}
+        self._sequences: Counter[int] = Counter()
+
+    def create_session(self, number: int) -> BenchmarkSession:
+        """Return session `number` of a run. Every host computes the ID that its announcement will have."""
+        plan, topic, period = self._plan, number % TOPIC_COUNT, self._sequences.total()
+        if topic in self._markets and self._extra_fields.get("mode") != "exact":
+            market = self._markets[topic].advance_period()
+        else:
+            lane_count, dense = self._market_options
+            market = generate_market(plan.node_count, lane_count, plan.seed * 100_000 + period, dense)
+        self._markets[topic] = market
+        fields = market.get_spec_document(
+            f"benchmark-{topic}", str(period), **{"mode": "protected"} | self._extra_fields
+        )
+        document, organizer = json.dumps(fields).encode(), topic % plan.organizer_count
+        sequence = self._sequences[organizer]
+        self._sequences[organizer] += 1
+        announcement = Announcement(organizer, sequence, encode_spec(decode_spec(document)))
+        rotation_seed = InstanceKey(sequence, organizer, 0).compute_rotation_seed(plan.roster)
+        return BenchmarkSession(
+            market, document, organizer, announcement.compute_session_id(plan.roster).hex(), rotation_seed
+        )
 
 
-def check_result(plan: ClusterPlan, session: BenchmarkSession, result: dict[str, Any]) -> list[int]:
-    """Compare every count and mean with the direct computation. Return the counted members."""
+def check_result(
+    plan: ClusterPlan, session: BenchmarkSession, result: dict[str, Any], outcome: bytes, liars: set[int]
+) -> None:
+    """Compare every count and mean with the direct computation from the counted members' data."""
     counted = [plan.roster.get_index(name) for name in result["counted"]]
-    liars = [index for index, strategy in plan.strategies.items() if strategy == "max-input"]
-    expected = session.market.compute_expected(counted, liars)
-    is_published = expected.counts >= plan.roster.policy.contributor_threshold
-    expected_means = np.where(
-        is_published, expected.sums / np.maximum(expected.counts * CENTS_PER_DOLLAR, 1), np.nan
-    )
-    np.testing.assert_array_equal([lane["count"] for lane in result["lanes"]], expected.counts)
+    if result["protections"]["mode"] == "exact":
+        expected = session.market.compute_expected(counted, liars)
+        counts = expected.counts
+        is_published = counts >= plan.roster.policy.contributor_threshold
+        expected_means = np.where(
+            is_published, expected.sums / np.maximum(counts * CENTS_PER_DOLLAR, 1), np.nan
+        )
+    else:
+        counts, expected_means = _add_contributions(plan, session, outcome, counted, liars)
+    np.testing.assert_array_equal([lane["count"] for lane in result["lanes"]], counts)
     if "mean" in json.loads(session.document)["statistics"]:
         means = np.array([lane["mean"] for lane in result["lanes"]], dtype=np.float64)
-        np.testing.assert_allclose(means, expected_means, rtol=1e-14)
-    return counted
+        if result["protections"]["mode"] != "exact":
+            assert np.isnan(means[counts >= 10]).mean() < 0.03, "too many lanes are withheld"
+            expected_means[np.isnan(means)] = np.nan
+        np.testing.assert_allclose(means, expected_means, rtol=1e-12)
+
+
+def _add_contributions(
+    plan: ClusterPlan, session: BenchmarkSession, data: bytes, counted: list[int], liars: set[int]
+) -> tuple[np.ndarray, np.ndarray]:
+    """Return the counts and means. The plan has every member's key, and with it the random weights."""
+    outcome = verify_outcome(plan.roster, data).outcome
+    layout = outcome.create_part(plan.roster).layouts[-1]
+    instance_id = outcome.progress.passes[-1].instance_id
+    session_index = outcome.certificate.digests.index(outcome.progress.compute_digest())
+    totals = np.zeros((3, len(session.market.lane_names)))
+    for member in counted:
+        if member in liars:
+            part = layout.create_extreme_contribution()
+        else:
+            secrets = derive_input_secrets(plan.get_identity(member), instance_id, session_index)
+            part = layout.compute_contribution(session.market.get_submission(member), *secrets)
+        totals += np.where(part.present, [part.counts, part.weights, part.costs - part.centers], 0)
+    counts, weights, offsets = totals
+    means = (part.centers + offsets / np.where(weights > 0, weights, np.nan)) / CENTS_PER_DOLLAR
+    return np.floor(counts + 1e-9).astype(np.int64), means

@@ -37,6 +37,8 @@ class ClusterPlan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     hosts: tuple[str, ...] = (LOOPBACK_HOST,)
     api_host: str = LOOPBACK_HOST
     """The interface on which the APIs listen. With 0.0.0.0, `get_api_url` names the node's host."""
+    organizer_count: int = 1
+    """The first nodes are the organizers, and are honest."""
 
     def get_name(self, index: int) -> str:
         return f"member-{index:04}"
@@ -72,16 +74,18 @@ class ClusterPlan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         return create_local_roster(
             [self.get_identity(index) for index in indexes],
             [f"{self.get_host(index)}:{self.get_peer_port(index)}" for index in indexes],
-            Policy(degree=self.degree),
+            Policy(degree=self.degree, organizers=tuple(map(self.get_name, range(self.organizer_count)))),
             str(self.seed).encode(),
         )
 
     @cached_property
     def strategies(self) -> dict[int, str]:
-        """The strategy of each cheater. Node 0 is honest, and no node has more than 2 cheating neighbors."""
+        """The strategy of each cheater. No node has more than 2 cheating neighbors."""
         names = [name for name, count in sorted(self.cheaters.items()) for _ in range(count)]
         try:
-            indexes = place_cheaters(self.roster.neighbors, len(names), str(self.seed).encode())
+            indexes = place_cheaters(
+                self.roster.neighbors, len(names), str(self.seed).encode(), range(self.organizer_count)
+            )
         except ValueError as error:
             raise InvalidInputError(str(error)) from error
         return dict(zip(indexes, names, strict=True))

@@ -13,7 +13,7 @@ import itertools
 import math
 import string
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import numpy as np
@@ -57,6 +57,13 @@ class Market:
     maximum_costs: NDArray[np.int64]
     lane_popularity: NDArray[np.float64]
     carrier_sizes: NDArray[np.float64]
+    period: int = 0
+
+    def advance_period(self) -> "Market":
+        """Return the next period: lanes drift by about 2%, and each cost by another 1.5%."""
+        generator = np.random.default_rng([self.seed, 2, self.period])
+        drift = generator.normal(0.003, 0.01) + generator.normal(0, 0.02, len(self.lane_names))
+        return replace(self, base_costs=self.base_costs * np.exp(drift), period=self.period + 1)
 
     def get_spec_document(self, topic: str, period: str, **extra_fields: Any) -> dict[str, Any]:
         """Return the body of `POST /v1/sessions`: a mean session, unless `extra_fields` override it."""
@@ -112,6 +119,9 @@ class Market:
         present[0] |= not present.any()  # A file without any cost is no submission.
         served_count = int(present.sum())
         deviations = generator.normal(0, 0.12) + 0.08 * generator.standard_t(3, served_count)
+        if self.period:
+            changes = np.random.default_rng([self.seed, 3, member_index, self.period])
+            deviations += changes.normal(0, 0.015, served_count)
         costs, volumes = np.zeros((2, lane_count), dtype=np.int64)
         costs[present] = np.clip(
             self.base_costs[present] * np.exp(np.clip(deviations, -5, 5)),
