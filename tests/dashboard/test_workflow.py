@@ -136,8 +136,10 @@ def test_read_options_report_and_errors_are_visible(page, clients):
     )
     expect(page.get_by_role("status").locator("tbody tr")).to_contain_text(["not in the session's catalog"])
     expect(get_rows(page, "Your submission")).to_have_text(["DAL-LAX820.00"])
-    clients[0].submit_file(session_id, b"lane,cost\nDAL-LAX,950\n")
-    expect(get_rows(page, "Your submission")).to_have_text(["DAL-LAX950.00"])
+    for cost in (950, 960):  # The first can coincide with the change of the session's `has_input`.
+        expect(page.locator("nav [aria-current]")).not_to_contain_text("not submitted")
+        clients[0].submit_file(session_id, f"lane,cost\nDAL-LAX,{cost}\n".encode())
+        expect(get_rows(page, "Your submission")).to_have_text([f"DAL-LAX{cost}.00"])
     page.once("dialog", lambda dialog: dialog.accept())
     click_button(page, "Withdraw")
     expect(page.get_by_role("region", name="Your submission")).to_contain_text("You have submitted nothing")
