@@ -25,6 +25,9 @@ _MIN_OUTSIDE_SHARE, _MAX_OUTSIDE_SHARE = 0.1, 0.3
 # This many members are not believed when they claim to be clamped, because a wider band would serve a liar.
 _DISBELIEVED_COUNT = 2
 _MAX_CAP_CHANGE = 4
+# After a center moves by more than this fraction of a half-width, fewer members are expected inside.
+# Otherwise liars that outnumber a lane's members would force more passes by dragging its band away.
+_ORDINARY_STEP = 0.1
 
 
 class BandLayout(PublishingLayout):
@@ -113,7 +116,9 @@ class BandLayout(PublishingLayout):
                 mean_weights / compute_target_fills(counts), scale.limits / _MAX_CAP_CHANGE
             )
         centers = np.rint(sums.mean.compute_values())
-        updated = Bands(centers, counts, inside_counts.astype(np.float64), np.maximum(stretches, 1), caps)
+        steps = np.abs(centers - bands.centers) / encoding.cost_scale.limits
+        expected_counts = inside_counts * np.clip(1 + _ORDINARY_STEP - steps, 0, 1)
+        updated = Bands(centers, counts, expected_counts, np.maximum(stretches, 1), caps)
         is_lost = bands.has_band & ~opened_groups & (2 * inside_counts <= bands.inside_counts)
         bands = bands.replace_lanes(sums.totals.is_published, updated)
         bands = bands.remove_lanes(is_lost).stretch_lanes(is_lost & (inside_counts > 0), _STRETCH_FACTOR)

@@ -12,26 +12,28 @@ WeightName = Literal["volume", "steepness"]
 
 # A band's half-width relative to its center. A thin lane needs a wider band to keep enough members inside,
 # and a busy one can afford it.
-BASE_HALF_WIDTH = 0.28
+BASE_HALF_WIDTH = 0.30
 _THIN_HALF_WIDTH, _MAX_HALF_WIDTH = 0.40, 0.60
-_THIN_COUNT, _FIRST_BASE_COUNT, _LAST_BASE_COUNT = 8, 14, 28
+_THIN_COUNT, _FIRST_BASE_COUNT, _LAST_BASE_COUNT = 7, 11, 28
 _MIN_HALF_WIDTH_UNITS = 2
+# A penalty multiplies a liar's pull, and beside volumes a narrower band makes up for that.
+_PENALTY_NARROWING = 0.75
 # The share of a lane's members that the public count of a new band is expected to have.
 _INSIDE_SHARE = 0.8
 
 # The expected number of members that leave themselves out of a lane's count.
-_OMITTED_COUNT = 1.25
-MAX_OMISSION_RATE = 0.1
-_MIN_OMISSION_RATE = 1 / 32
+_OMITTED_COUNT = 1.7
+MAX_OMISSION_RATE = 0.12
+_MIN_OMISSION_RATE = 1 / 256
 
 # The variance of a lane's fresh noise, in units of the variance of one member's cost.
-_NOISE_VARIANCE = 0.75
+_NOISE_VARIANCE = 1.1
 _MAX_NOISE_AMPLITUDE = 0.7
-PERSISTENT_NOISE_AMPLITUDE = 0.12
+PERSISTENT_NOISE_AMPLITUDE = 0.1
 
 # The capped weights of a lane add up to about this many caps.
-_CAPS_PER_LANE = 10
-_MIN_FILL, _MAX_FILL = 0.3, 0.6
+_CAPS_PER_LANE = 14
+_MIN_FILL, _MAX_FILL = 0.3, 0.8
 
 
 @dataclass(frozen=True)
@@ -85,6 +87,8 @@ class Bands:
         thinness = np.clip((_FIRST_BASE_COUNT - self.counts) / (_FIRST_BASE_COUNT - _THIN_COUNT), 0, 1)
         fractions = BASE_HALF_WIDTH * np.sqrt(np.maximum(self.counts / _LAST_BASE_COUNT, 1))
         fractions = np.minimum(fractions, _MAX_HALF_WIDTH) + thinness * (_THIN_HALF_WIDTH - BASE_HALF_WIDTH)
+        if spec.needs_volumes and spec.objective is not None and spec.objective.below_cost_penalty != 1:
+            fractions *= _PENALTY_NARROWING
         half_widths = np.maximum(fractions * compute_magnitudes(spec, self.centers), _MIN_HALF_WIDTH_UNITS)
         return np.ceil(half_widths * self.stretches)
 

@@ -29,7 +29,7 @@ from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, Ses
 from peermean.statistics.submission import Submission, limit_submission, list_changes
 
 # A clamped member does not follow the market, so counting it less lets the mean catch up in one period.
-OUTSIDE_WEIGHT = 1 / 3
+OUTSIDE_WEIGHT = 0.5
 SLOPE_POINT_COUNT = 7
 
 _COST_BIT_COUNT, _WEIGHT_BIT_COUNT, _SLOPE_BIT_COUNT = 10, 9, 9

@@ -20,11 +20,11 @@ from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, Ses
 
 # On the search scale, where 1 is a factor of e, or a quarter of the width of a linear range.
 _COST_NOISE_AMPLITUDE, _WEIGHT_NOISE_AMPLITUDE = 0.15, 0.5
-# A larger radius lets one liar move the estimate too far for the band or the cap to correct.
-_MAX_COST_RADIUS, _MAX_WEIGHT_RADIUS = 2.2, 6.0
+# A larger radius lets one liar move the estimate too far for the band to correct.
+_MAX_COST_RADIUS = 2.2
 # A second window covers the shift by this many liars, plus this spread of the honest values.
 _LIAR_COUNT = 2
-_COST_SPREAD, _WEIGHT_SPREAD = 0.7, 2.5
+_COST_SPREAD, _WEIGHT_SPREAD = 0.3, 1.5
 _ROOT_COUNT = 10
 
 
@@ -76,11 +76,9 @@ class Search:
         return cls(spec, _Window.from_ends(cost_ends, _COST_NOISE_AMPLITUDE, _COST_SPREAD), weight_windows)
 
     @property
-    def is_wide(self) -> BooleanArray:
-        is_wide = self.cost_window.radii > _MAX_COST_RADIUS
-        for window in self.weight_windows.values():
-            is_wide |= window.radii > _MAX_WEIGHT_RADIUS
-        return is_wide
+    def needs_second_round(self) -> BooleanArray:
+        """Whether each lane needs a second round. Weighted figures cannot correct a displaced band."""
+        return (self.cost_window.radii > _MAX_COST_RADIUS) | bool(self.weight_windows)
 
     def compute_levels(
         self, inputs: MemberInputs, summands: Mapping[str, Summand], randomness: LaneRandomness

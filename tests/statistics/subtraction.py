@@ -1,0 +1,79 @@
+"""An attacker who subtracts the sessions without one member from those with it.
+
+It sees every opened sum, not only the published figures, and knows that nobody else's data changes. It fits
+its estimator on half of the lanes, for which it is told the answer, and is scored on the other half.
+"""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from peermean.statistics.protected.band_layout import BandLayout
+from peermean.testing.topic import Topic
+
+
+@dataclass(frozen=True)
+class AttackScore:
+    """The cost errors are relative to guessing the mean. `lane_accuracy` is 0.5 by chance."""
+
+    rms_error: float
+    median_error: float
+    lane_accuracy: float
+
+
+def read_observations(session, references):
+    """Return the count, the sum of the relative deviations from `references`, and every other sum."""
+    layout, totals = session.plan.get_last_layout(session.passes), session.passes[-1]
+    if not isinstance(layout, BandLayout):
+        counts = session.get_column("count")
+        return np.stack([counts, counts * (100 * session.get_column("mean") / references - 1)])
+    encoding, inside_counts = layout.encoding, layout.read_counts(totals.total)
+    sums = layout.vector.read_sums(totals.total, totals.opened_groups)
+    shifts = encoding.bands.centers / references - 1
+    deviations = sums.pop("cost") / encoding.cost_scale.multipliers / references
+    widths = encoding.cost_scale.limits / references
+    counts = inside_counts + sums["outside"]
+    rows = [counts, deviations + shifts * inside_counts / (1 - encoding.omission_rates), sums.pop("outside")]
+    rows += [shifts * counts, widths * counts]
+    for name, values in sums.items():
+        rows += [values / 2 ** encoding.summands[name].bit_count * factor for factor in (1, widths)]
+    return np.stack(rows)
+
+
+def predict_held_out(features, targets):
+    """Fit on the even lanes and predict the odd ones, and vice versa."""
+    matrix, predictions = np.column_stack([np.ones(len(targets)), *features]), np.zeros(len(targets))
+    for parity in (0, 1):
+        coefficients = np.linalg.lstsq(matrix[parity::2], targets[parity::2], rcond=1e-9)[0]
+        predictions[1 - parity :: 2] = matrix[1 - parity :: 2] @ coefficients
+    return predictions
+
+
+def attack_member(table, attendance, kind="mean", mode="protected", skipped_count=0, seed=0):
+    """Attack member 0, which serves half of the lanes and takes part where `attendance` is true.
+
+    The attacker does not use the first `skipped_count` periods.
+    """
+    present = table.present.copy()
+    is_served = present[0] = np.random.default_rng(seed).random(present.shape[1]) < 0.5
+    table = replace(table, present=present)
+    spec, topic = table.create_spec(kind, mode), Topic(seed=seed)
+    victim, *others = table.create_submissions(spec)
+    references = np.mean(table.costs[1:], axis=0, where=present[1:])
+    sessions = [topic.run_session(spec, [victim if attends else None, *others]) for attends in attendance]
+    observations = np.stack([read_observations(item, references) for item in sessions[skipped_count:]])
+    attends = np.array(attendance[skipped_count:], bool)
+    differences = observations[attends].mean(axis=0) - observations[~attends].mean(axis=0)
+    # A count is never too large, so its maximum is the best estimate.
+    count_steps = observations[attends, 0].max(axis=0) - observations[~attends, 0].max(axis=0)
+    features = [*differences, *(count_steps >= step for step in (0, 1, 2))]
+    is_guessed = predict_held_out([*features, np.abs(differences[1])], is_served.astype(float)) > 0.5
+    features += [differences[1] * row for row in (*differences[2:3], np.abs(differences[1]), count_steps)]
+    deviations = (table.costs[0] / references - 1)[is_served]
+    guesses = np.clip(predict_held_out([row[is_served] for row in features], deviations), -0.5, 0.5)
+    errors = guesses - deviations
+    return AttackScore(
+        rms_error=np.sqrt(np.mean(errors**2) / np.mean(deviations**2)),
+        median_error=np.median(np.abs(errors)) / np.median(np.abs(deviations)),
+        lane_accuracy=np.mean(is_guessed == is_served),
+    )
