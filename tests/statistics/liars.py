@@ -54,7 +54,7 @@ def list_strategies(has_weights):
 
 
 def run_periods(table, kind, strategy=None, liar_count=0, period_count=12, mode="protected", **fields):
-    """Return the statistic in the first and in the last period, each prepared for and attacked by the liars."""
+    """Return the statistic in the first and the last period, each prepared and attacked by the liars."""
     spec, topic, results = table.create_spec(kind, mode), Topic(**fields), []
     submissions = table.create_submissions(spec)
     preparation, attack = strategy or (None, None)

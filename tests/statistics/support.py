@@ -29,7 +29,7 @@ class Aggregation:
 
 def create_spec(ranges, **fields):
     lanes = tuple(LaneSpec(f"L{index}", *bounds) for index, bounds in enumerate(ranges))
-    return SessionSpec("topic", "period", lanes, **fields)
+    return SessionSpec("topic", "period", lanes, **{"mode": "exact", **fields})
 
 
 def create_submissions(costs, volumes=None, present=None):

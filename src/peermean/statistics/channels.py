@@ -4,17 +4,27 @@ A channel is one field element per lane of a block. No member can prove more tha
 its sum over all members never wraps. A wider value is split into several channels. The first takes the
 most significant bits, as many as fit: a separate sum of the least significant bits says almost nothing
 about the costs, whereas one of the top few bits would count the members with extreme costs.
+
+An organizer can still choose a range so wide that the split falls on a price of its choice, and the first
+channel then counts the members above that price. So at a coarse split each member also moves a random
+amount, the dither, from one channel to the next. Only their total stays meaningful.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
-from peermean.crypto.circuit import CircuitBuilder
+from peermean.crypto.circuit import CircuitBuilder, Witness
 from peermean.crypto.expression import Expression, Variable
 from peermean.crypto.field import MODULUS, FieldVector
-from peermean.statistics.gadgets import BoundedInteger, LaneBlock, compute_bit_lengths
-from peermean.statistics.spec import FloatArray, IntegerArray
+from peermean.statistics.gadgets import BoundedInteger, LaneBlock, assign_digits, compute_bit_lengths
+from peermean.statistics.randomness import LaneRandomness
+from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
+
+_DITHER_BIT_COUNT = 4
+_MAX_DITHER = 2**_DITHER_BIT_COUNT - 1
+# A split at a step of fewer units than 2 to this power separates no prices.
+_MIN_DITHERED_SHIFT = 4
 
 
 @dataclass
@@ -22,6 +32,7 @@ class Channel:
     """`expression` on the first `length` lanes of `block`; it is zero on the others.
 
     The channel counts 2^`shifts` times in its value, and is opened with the lane's group number `slot`.
+    Each contributor adds `biases` to it, from which the number `dither_digits` moves to later channels.
     """
 
     block: LaneBlock
@@ -29,6 +40,8 @@ class Channel:
     slot: int
     length: int
     shifts: IntegerArray | int = 0
+    biases: IntegerArray | int = 0
+    dither_digits: list[Variable] = field(default_factory=list)
     offset: int = 0
 
     @property
@@ -53,40 +66,72 @@ def compute_counter_multipliers(member_count: int) -> list[int]:
     return multipliers
 
 
-def split_integer(block: LaneBlock, integer: BoundedInteger, capacity: int, slot: int) -> list[Channel]:
+def split_integer(
+    block: LaneBlock, integer: BoundedInteger, capacity: int, slot: int, has_dither: bool
+) -> list[Channel]:
     """Split `integer` lane by lane, so that only the wide lanes at the block's start get more channels."""
-    weights, maximums = integer.compute_weights(), integer.maximums
+    digits, weights, maximums = integer.digits, integer.compute_weights(), integer.maximums
     channels: list[Channel] = []
     length = len(block.lanes)
-    while True:
-        if maximums.max() <= capacity:
-            return [*channels, Channel(block, block.combine_digits(integer.digits, weights), slot, length)]
+    while maximums.max() > capacity:
         shifts = compute_bit_lengths(maximums // (capacity + 1))
-        expression = block.combine_digits(integer.digits, weights >> shifts)
-        channels.append(Channel(block, expression, slot, length, shifts[:length]))
+        is_dithered = has_dither & (shifts >= _MIN_DITHERED_SHIFT)
+        shifts = compute_bit_lengths(maximums // (capacity + 1 - is_dithered * _MAX_DITHER))
+        channel = Channel(
+            block, block.combine_digits(digits, weights >> shifts), slot, length, shifts[:length]
+        )
         weights &= (1 << shifts) - 1
+        if is_dithered.any():
+            dither_weights = _add_dither(channel, is_dithered)
+            digits, weights = digits + channel.dither_digits, np.vstack([weights, dither_weights << shifts])
+        channels.append(channel)
         maximums = weights.sum(axis=0)
         length = int(np.flatnonzero(maximums)[-1]) + 1
+    return [*channels, Channel(block, block.combine_digits(digits, weights), slot, length)]
 
 
 def split_digits(
-    block: LaneBlock, digits: list[Variable], maximum: int, capacity: int, slot: int
+    block: LaneBlock, digits: list[Variable], maximum: int, capacity: int, slot: int, has_dither: bool
 ) -> list[Channel]:
     """Split the binary number `digits`, which other constraints bound by `maximum`."""
     channels = []
     while digits:
-        shift = (maximum // (capacity + 1)).bit_length()
-        channels.append(Channel(block, block.combine_digits(digits[shift:]), slot, len(block.lanes), shift))
-        digits, maximum = digits[:shift], (1 << shift) - 1
+        is_dithered = has_dither and (maximum // (capacity + 1)).bit_length() >= _MIN_DITHERED_SHIFT
+        shift = (maximum // (capacity + 1 - is_dithered * _MAX_DITHER)).bit_length()
+        channel = Channel(block, block.combine_digits(digits[shift:]), slot, len(block.lanes), shift)
+        if is_dithered:
+            _add_dither(channel, np.ones(len(block.lanes), bool))
+        channels.append(channel)
+        digits = digits[:shift] + channel.dither_digits
+        maximum = (1 << len(digits)) - 1
     return channels
 
 
-def read_channels(channels: list[Channel], total: FieldVector, lane_count: int) -> FloatArray:
-    """Return the value of `channels` on each lane. It is exact below 2^53."""
-    values = np.zeros(lane_count)
+def assign_dither(
+    witness: Witness, channels: list[Channel], present: BooleanArray, randomness: LaneRandomness
+) -> None:
+    for index, channel in enumerate(channels):
+        if channel.dither_digits:
+            dithers = (randomness.draw_fractions(f"dither {index}") * (_MAX_DITHER + 1)).astype(np.int64)
+            assign_digits(witness, channel.dither_digits, (dithers * present)[channel.block.lanes])
+
+
+def read_channels(channels: list[Channel], total: FieldVector, counts: IntegerArray) -> FloatArray:
+    """Return the value of `channels` on each lane, which has `counts` contributors. It is exact below 2^53."""
+    values = np.zeros(len(counts))
     for channel in channels:
-        values[channel.lanes] += np.ldexp(total[channel.positions].astype(np.float64), channel.shifts)
+        sums = total[channel.positions] - counts[channel.lanes] * channel.biases
+        values[channel.lanes] += np.ldexp(sums.astype(np.float64), channel.shifts)
     return values
+
+
+def _add_dither(channel: Channel, is_dithered: BooleanArray) -> IntegerArray:
+    """Subtract new digits from `channel` on the lanes `is_dithered`, and return their weights."""
+    block, biases = channel.block, is_dithered * _MAX_DITHER
+    weights: IntegerArray = is_dithered * (1 << np.arange(_DITHER_BIT_COUNT))[:, np.newaxis]
+    channel.dither_digits, channel.biases = block.add_digits(_DITHER_BIT_COUNT), biases[: channel.length]
+    channel.expression += block.presence * biases - block.combine_digits(channel.dither_digits, weights)
+    return weights
 
 
 class Placement:

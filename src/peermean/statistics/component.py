@@ -55,7 +55,7 @@ class Totals:
 
     def read_sum(self, channels: list[Channel]) -> FloatArray:
         """Return the value of `channels`, which share a slot, or 0 where that slot is not opened."""
-        values = read_channels(channels, self.vector, len(self.counts))
+        values = read_channels(channels, self.vector, self.counts)
         return np.where(self.is_opened[channels[0].slot], values, 0.0)
 
 

@@ -10,11 +10,17 @@ from dataclasses import dataclass
 import numpy as np
 
 from peermean.crypto.circuit import Witness
-from peermean.statistics.channels import Channel, compute_capacity, split_digits, split_integer
+from peermean.statistics.channels import Channel, assign_dither, compute_capacity, split_digits, split_integer
 from peermean.statistics.columns import Interval
 from peermean.statistics.component import Inputs, LayoutDraft, Totals
 from peermean.statistics.gadgets import BoundedInteger, LaneBlock, Product
-from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
+from peermean.statistics.spec import (
+    LEGACY_ENCODING_VERSION,
+    BooleanArray,
+    FloatArray,
+    IntegerArray,
+    SessionSpec,
+)
 
 
 @dataclass(frozen=True)
@@ -59,6 +65,7 @@ class MeanSums:
         spec = self._spec = draft.spec
         self.slots = draft.allocate_slots(1)
         self._capacity = compute_capacity(draft.member_count)
+        self._has_dither = spec.encoding_version != LEGACY_ENCODING_VERSION
         self._max_volume = (spec.max_volume or 1) if needs_weighted_sum else 1
         self._minimums, widths = spec.minimums, spec.maximums - spec.minimums
         if spec.noise:
@@ -70,7 +77,9 @@ class MeanSums:
         self._product_channels: list[Channel] = []
         for block, cost in self._costs:
             if needs_plain_sum or self._max_volume == 1:
-                self._cost_channels += split_integer(block, cost, self._capacity, self.slots.start)
+                self._cost_channels += split_integer(
+                    block, cost, self._capacity, self.slots.start, self._has_dither
+                )
             if self._max_volume > 1:
                 self._add_product(block, cost)
         self.channels = self._cost_channels + self._volume_channels + self._product_channels
@@ -82,6 +91,7 @@ class MeanSums:
         for block, extra_volume, product in self._products:
             extra_volume.assign_value(witness, (inputs.volumes - inputs.present)[block.lanes])
             product.assign_value(witness, inputs.volumes[block.lanes])
+        assign_dither(witness, self.channels, inputs.present, inputs.randomness)
 
     def select_groups(self, totals: Totals) -> BooleanArray:
         return totals.is_published[np.newaxis]
@@ -104,7 +114,9 @@ class MeanSums:
         product = Product(block, volume, self._max_volume, cost)
         self._products.append((block, extra_volume, product))
         max_product = self._max_volume * int(cost.maximums.max())
-        self._volume_channels += split_integer(block, extra_volume, self._capacity, self.slots.start)
+        self._volume_channels += split_integer(
+            block, extra_volume, self._capacity, self.slots.start, self._has_dither
+        )
         self._product_channels += split_digits(
-            block, product.digits, max_product, self._capacity, self.slots.start
+            block, product.digits, max_product, self._capacity, self.slots.start, self._has_dither
         )

@@ -117,7 +117,7 @@ class BandLayout(PublishingLayout):
             )
         centers = np.rint(sums.mean.compute_values())
         steps = np.abs(centers - bands.centers) / encoding.cost_scale.limits
-        expected_counts = inside_counts * np.clip(1 + _ORDINARY_STEP - steps, 0, 1)
+        expected_counts = inside_counts.astype(np.float64) * np.clip(1 + _ORDINARY_STEP - steps, 0, 1)
         updated = Bands(centers, counts, expected_counts, np.maximum(stretches, 1), caps)
         is_lost = bands.has_band & ~opened_groups & (2 * inside_counts <= bands.inside_counts)
         bands = bands.replace_lanes(sums.totals.is_published, updated)
@@ -135,13 +135,14 @@ class BandLayout(PublishingLayout):
         counts = (self.read_counts(total) + sums.sums["outside"]) / (1 - self.encoding.omission_rates)
         return np.minimum(np.floor(counts + COUNT_MARGIN), self._member_count)
 
-    def _read_sums(self, total: FieldVector, opened_groups: BooleanArray) -> BandSums:
+    def _read_totals(self, vector: FieldVector, opened_groups: BooleanArray) -> Totals:
         is_published = opened_groups & self._bands.has_band
-        counts = np.where(is_published, self.read_counts(total), 1)
-        totals = Totals(total, opened_groups[np.newaxis], is_published, counts)
-        return BandSums(
-            self.encoding, self._member_count, totals, self.vector.read_sums(total, opened_groups)
-        )
+        counts = np.where(is_published, self.read_counts(vector), 1)
+        return Totals(vector, opened_groups[np.newaxis], is_published, counts)
+
+    def _read_sums(self, total: FieldVector, opened_groups: BooleanArray) -> BandSums:
+        totals, sums = self._read_totals(total, opened_groups), self.vector.read_sums(total, opened_groups)
+        return BandSums(self.encoding, self._member_count, totals, sums)
 
     def _read_cost(self, total: FieldVector, opened_groups: BooleanArray) -> SummedCost:
         return self._read_sums(total, opened_groups).read_cost(self._constraints)

@@ -72,7 +72,8 @@ class PassState:
         search, counts = layout.read_search(total, opened_groups)
         found = search.estimate_bands(self.bands, np.floor(counts / (1 - layout.omission_rate)))
         is_first_round = self.second_round is None
-        is_pending = (counts > 0) & layout.search.needs_second_round & is_first_round & (self.index + 2 < MAX_PASS_COUNT)
+        can_repeat = is_first_round and self.index + 2 < MAX_PASS_COUNT
+        is_pending = (counts > 0) & layout.search.needs_second_round & can_repeat
         return replace(
             self,
             bands=self.bands.replace_lanes(self.is_pending if is_first_round else counts > 0, found),

@@ -3,27 +3,23 @@
 Defense: its accomplices sign, but the honest neighbors reject the range proof and sign complaints.
 """
 
-from peermean.crypto.circuit import Circuit, Witness
-from peermean.crypto.range_proof import Prover
-from peermean.protocol.dealing.items import SEED_SIZE
+from peermean.crypto.circuit import Witness
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.phases.contribution.dealer import Dealer
-from peermean.statistics.submission import Submission
 from peermean.testing.cheaters._collusion import ColludingContribution, ColludingInstance
-from peermean.testing.cheaters.max_input import MaxInputInstance
+from peermean.testing.cheaters.max_input import MaxInputDealer, MaxInputInstance
 
 LOWEST_DIGIT_ROW = 1
 FORGED_DIGIT = 100_000_000
 
 
-class ForgingDealer(Dealer):
+class ForgingDealer(MaxInputDealer):
     def forge_witness(self, witness: Witness) -> None:
         witness.blocks[0][LOWEST_DIGIT_ROW] = FORGED_DIGIT
 
-    def create_prover(self, circuit: Circuit, submission: Submission | None) -> Prover:
-        witness = self.context.layout.build_witness(submission, self.context.generate_random_bytes(SEED_SIZE))
+    def create_witness(self) -> Witness:
+        witness = super().create_witness()
         self.forge_witness(witness)
-        return Prover(circuit, witness, self.context.generate_random_bytes(SEED_SIZE))
+        return witness
 
 
 class _Contribution(ColludingContribution):

@@ -1,6 +1,7 @@
 """Contributes the maximum cost on lanes that it does not claim, to raise their sums but not their counts.
 
-Defense: the range proof requires every digit to be zero where the presence bit is.
+Defense: the range proof of an exact session requires every digit to be zero where the presence bit is.
+A protected session lets any member omit itself from the count, and bounds the value by the band.
 """
 
 from peermean.crypto.circuit import Witness
