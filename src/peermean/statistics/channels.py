@@ -117,7 +117,7 @@ def assign_dither(
 
 
 def read_channels(channels: list[Channel], total: FieldVector, counts: IntegerArray) -> FloatArray:
-    """Return the value of `channels` on each lane, which has `counts` contributors. It is exact below 2^53."""
+    """Return the value of `channels` on lanes with `counts` contributors. It is exact below 2^53."""
     values = np.zeros(len(counts))
     for channel in channels:
         sums = total[channel.positions] - counts[channel.lanes] * channel.biases

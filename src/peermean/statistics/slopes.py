@@ -5,6 +5,10 @@ A member contributes its cost's slope at each grid price, rounded to an integer 
 bounds the slope and enforces convexity. Each grid price is a group. A lane whose price is independent is
 searched by bisection, so only the probes and the four prices around the minimum are opened. The solver
 needs the whole table of a lane that constraints link to others.
+
+With a penalty the summed slope bends at each member's cost, and a whole table would show the bends that
+lie alone between grid prices. On a linked lane a member therefore takes each slope at a random distance
+from its grid price, which buries the bends in the noise of all members.
 """
 
 from dataclasses import dataclass
@@ -20,9 +24,11 @@ from peermean.statistics.component import Inputs, LayoutDraft, Totals
 from peermean.statistics.gadgets import LaneBlock, assign_digits
 from peermean.statistics.grids import compute_grid
 from peermean.statistics.slope_table import SlopeTable
-from peermean.statistics.spec import BooleanArray, FloatArray, Objective
+from peermean.statistics.spec import LEGACY_ENCODING_VERSION, BooleanArray, FloatArray, Objective
 
 MAX_LEVEL_BIT_COUNT = 20
+# The largest such distance, as a fraction of the lane's width.
+_JITTER = 1 / 512
 
 
 @dataclass(frozen=True)
@@ -41,6 +47,8 @@ class SlopeSums:
         self._spec = draft.spec
         self._objective = objective
         self._is_linked = is_linked
+        has_jitter = objective.type == "quadratic" and draft.spec.encoding_version != LEGACY_ENCODING_VERSION
+        self._jitters = is_linked * has_jitter * _JITTER
         self._max_level = min(compute_capacity(draft.member_count), 2**MAX_LEVEL_BIT_COUNT - 1)
         # The steepest descent is `penalty` times the steepest ascent. One level of margin at each end.
         penalty = objective.below_cost_penalty
@@ -76,11 +84,16 @@ class SlopeSums:
 
     def read_table(self, totals: Totals) -> SlopeTable:
         levels = np.stack([totals.read_sum(channels) for channels in self._points])
+        slopes = (levels - totals.counts * self._zero_level) * self._level_sizes
+        errors = totals.counts * 0.501 * self._level_sizes
+        # The slope's rise over the range bounds the total volume, and so what jitter can have changed.
+        penalty, rises = self._objective.below_cost_penalty, slopes[-1] - slopes[0] + 2 * errors
+        errors += self._jitters / (1 - 2 * self._jitters) * max(penalty, 1 / penalty) * rises
         return SlopeTable(
             prices=self._grid,
-            slopes=(levels - totals.counts * self._zero_level) * self._level_sizes,
+            slopes=slopes,
             is_opened=totals.is_opened[self.slots],
-            rounding_errors=totals.counts * 0.501 * self._level_sizes,
+            rounding_errors=errors,
             min_member_slopes=-self._zero_level * self._level_sizes,
             max_member_slopes=(self._max_level - self._zero_level) * self._level_sizes,
         )
@@ -100,7 +113,14 @@ class SlopeSums:
         """Return a row per grid price. The quadratic's slopes are halved, which keeps its minimizer."""
         if self._spec.needs_curves and inputs.slopes is not None:
             return inputs.slopes.T
-        margins = self._grid - inputs.costs
+        prices = self._grid
+        if self._jitters.any():
+            offsets = np.stack(
+                [inputs.randomness.draw_offsets(f"jitter {row}") for row in range(len(prices))]
+            )
+            jittered = np.maximum.accumulate(prices + offsets * self._jitters * (prices[-1] - prices[0]))
+            prices = np.where(self._jitters > 0, np.clip(jittered, prices[0], prices[-1]), prices)
+        margins = prices - inputs.costs
         slopes: FloatArray = (
             inputs.volumes * margins * np.where(margins < 0, self._objective.below_cost_penalty, 1)
         )
