@@ -28,7 +28,7 @@ from peermean.statistics.spec import LEGACY_ENCODING_VERSION, BooleanArray, Floa
 
 MAX_LEVEL_BIT_COUNT = 20
 # The largest such distance, as a fraction of the lane's width.
-_JITTER = 1 / 512
+_JITTER = 1 / 256
 
 
 @dataclass(frozen=True)
@@ -48,7 +48,8 @@ class SlopeSums:
         self._objective = objective
         self._is_linked = is_linked
         has_jitter = objective.type == "quadratic" and draft.spec.encoding_version != LEGACY_ENCODING_VERSION
-        self._jitters = is_linked * has_jitter * _JITTER
+        # A larger `noise` moves the bends themselves.
+        self._jitters = is_linked * (has_jitter and draft.spec.noise < _JITTER) * _JITTER
         self._max_level = min(compute_capacity(draft.member_count), 2**MAX_LEVEL_BIT_COUNT - 1)
         # The steepest descent is `penalty` times the steepest ascent. One level of margin at each end.
         penalty = objective.below_cost_penalty
