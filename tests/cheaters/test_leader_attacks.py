@@ -37,7 +37,7 @@ def run_coordinator_attack(strategy, rejection):
 
 def test_equivocating_coordinator_is_replaced():
     manifests = run_coordinator_attack("equivocating-coordinator", "two proposals in one view")
-    assert sorted(len(manifest.counted) for manifest in manifests) == [MEMBER_COUNT - 1, MEMBER_COUNT]
+    assert sorted(len(manifest.list_counted()) for manifest in manifests) == [MEMBER_COUNT - 1, MEMBER_COUNT]
 
 
 def test_early_refusal_gets_no_votes():
@@ -47,7 +47,9 @@ def test_early_refusal_gets_no_votes():
 
 def test_manifest_that_isolates_a_victim_breaks_the_privacy_rule():
     (manifest,) = run_coordinator_attack("isolating-coordinator", "breaks the privacy rule")
-    assert manifest.entry_mask[ROSTER.neighbor_array[manifest.counted]].sum(axis=1).min() == FAULT_BOUND
+    assert (
+        manifest.entry_mask[ROSTER.neighbor_array[manifest.list_counted()]].sum(axis=1).min() == FAULT_BOUND
+    )
 
 
 def test_forged_accusation_is_not_agreed():

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import msgspec
 
 from peermean.crypto.secret_sharing import interpolate_share
+from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.frames import Direct, Gossip, Relayed, decode_frame
 from peermean.protocol.dealing.items import (
     SHARE_THRESHOLD,
@@ -78,7 +79,7 @@ class Recording:
 
     @cached_property
     def scheme(self):
-        return Scheme(self.roster, self.instance.context.instance_id, self.layout)
+        return Scheme(self.roster, self.instance.context.instance_id, BatchLayout([self.layout]))
 
     @cached_property
     def manifest(self):

@@ -91,7 +91,7 @@ def list_contradictions(recording, view, sharings):
 
 def list_hidden_links(recording):
     """Return (victim, issuer) for a few links between counted members."""
-    counted = recording.manifest.counted
+    counted = recording.manifest.list_counted()
     return [
         (victim, next(issuer for issuer in recording.roster.neighbors[victim][offset:] if issuer in counted))
         for offset, victim in enumerate(counted[::11])

@@ -92,7 +92,7 @@ def list_lane_positions(recording, is_published):
 
 
 def list_honest_counted(recording, coalition):
-    return [member for member in recording.manifest.counted if member not in coalition]
+    return [member for member in recording.manifest.list_counted() if member not in coalition]
 
 
 def test_recording_has_a_recovery_of_lane_masks(recording):

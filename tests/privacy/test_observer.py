@@ -26,7 +26,7 @@ def compute_errors(recording, has_keys):
     """Return per counted member the estimate minus the input, from the traffic of that member's links."""
     is_data = recording.layout.position_groups != BLINDING_GROUP
     errors = []
-    for member in recording.manifest.counted:
+    for member in recording.manifest.list_counted():
         view = recording.create_view([member] if has_keys else [], recording.list_links(member))
         estimate = add_known_secrets(recording, view, member).astype(np.int64)
         errors.append((estimate - recording.get_input_vector(member))[is_data] % MODULUS)

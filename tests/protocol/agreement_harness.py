@@ -51,7 +51,7 @@ def create_entry(roster, member, absent=(), is_empty=False):
     used_dealings = tuple(
         b"" if issuer in absent else get_dealing_digest(issuer) for issuer in roster.neighbors[member]
     )
-    return Entry(member, get_dealing_digest(member), is_empty, used_dealings)
+    return Entry(member, get_dealing_digest(member), b"\1" if is_empty else b"", used_dealings)
 
 
 class TableContribution:

@@ -14,6 +14,7 @@ from peermean.crypto.field import sum_vectors
 from peermean.crypto.range_proof import Prover
 from peermean.membership.identity import Identity
 from peermean.membership.roster import create_local_roster
+from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.certificates import verify_entry_certificate
 from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
 from peermean.protocol.instance.state_machine import MESSAGE_TYPES
@@ -122,7 +123,8 @@ class Network:
         self.identities, self.roster = create_members(member_count)
         self.market = generate_market(member_count, lane_count, seed)
         document = self.market.get_spec_document("dry-van", "2027-01", **spec_fields)
-        self.layout = build_layout(decode_spec(msgspec.json.encode(document)), member_count, 5)
+        self.session_layout = build_layout(decode_spec(msgspec.json.encode(document)), member_count, 5)
+        self.layout = BatchLayout([self.session_layout])
         self.submissions = [self.market.get_submission(index) for index in range(member_count)]
         self.contribution_classes = contribution_classes or {}
         self.random = random.Random(seed)
@@ -200,7 +202,7 @@ class Network:
 
     def run_contribution(self, tick_count=100):
         for member in self.get_live_members():
-            member.call_soon(partial(member.contribution.start, self.submissions[member.own_index]))
+            member.call_soon(partial(member.contribution.start, [self.submissions[member.own_index]]))
         self.run_ticks(tick_count)
 
     def get_entries(self):
@@ -246,7 +248,8 @@ class Network:
 
     def compute_input_sum(self):
         witnesses = [
-            self.layout.build_witness(self.submissions[index], bytes(32)) for index in self.manifest.counted
+            self.session_layout.build_witness(self.submissions[index], bytes(32))
+            for index in self.manifest.list_counted()
         ]
         return sum_vectors(Prover(self.layout.circuit, witness, bytes(32)).output for witness in witnesses)
 

@@ -9,7 +9,7 @@ from peermean.protocol.consensus.messages import Phase
 from peermean.protocol.core.frames import Direct, encode
 from peermean.protocol.core.quorum import QuorumCertificate, encode_bitmap, get_leader
 from peermean.protocol.instance.composition import InstanceKey
-from peermean.protocol.manifest.model import ManifestColumns, Refusal, RefusalCause
+from peermean.protocol.manifest.model import ManifestColumns, Refusal
 from peermean.testing.cheaters import trials
 from peermean.testing.instance_recorder import InstanceRecorder
 from peermean.testing.scenario import FreightSession
@@ -30,8 +30,8 @@ def get_leader_of_view(role, view):
     return get_leader(ROSTER, ROTATION_SEED, role, view)
 
 
-def encode_refusal(input_count=0):
-    return encode(ManifestColumns(COORDINATOR, Refusal(RefusalCause.TOO_MANY_ABSENT, 0, input_count)))
+def encode_refusal(entry_count=0):
+    return encode(ManifestColumns(COORDINATOR, Refusal(entry_count)))
 
 
 def sign_quorum(digest, signers=range(MEMBER_COUNT)):

@@ -21,7 +21,7 @@ def list_delays(network, member):
 def test_every_member_is_counted_in_the_first_view(member_count):
     network = Network(member_count, empty=[3]).start()
     manifest = network.run_to_decision()
-    assert manifest.counted == [member for member in network.members if member != 3]
+    assert manifest.list_counted() == [member for member in network.members if member != 3]
     assert manifest.get_exclusions() == {3: "no input"}
     assert network.get_decision().view == 0
     assert network.message_counts["Poll"] == network.message_counts["CertificateRequest"] == 0
@@ -50,7 +50,7 @@ def test_slow_member_is_awaited():
     network.remove_entry(slow_member)
     network.report_ticks[slow_member] = 30
     network.schedule(29, network.certify_entry, entry)
-    assert network.start().run_to_decision().counted == list(network.members)
+    assert network.start().run_to_decision().list_counted() == list(network.members)
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -64,14 +64,16 @@ def test_member_with_a_slow_clock_is_awaited_for_a_bounded_time(report_ticks, is
     network.report_ticks[slow_member] = report_ticks
     network.schedule(report_ticks - 1, network.certify_entry, entry)
     manifest = network.start().run_to_decision()
-    assert manifest.counted == [member for member in network.members if is_counted or member != slow_member]
+    assert manifest.list_counted() == [
+        member for member in network.members if is_counted or member != slow_member
+    ]
     assert network.get_decision().view <= 2
 
 
 def test_coordinator_checks_no_signature_of_an_attested_certificate(monkeypatch):
     monkeypatch.setattr("peermean.protocol.phases.agreement.evidence.verify_entry_certificate", pytest.fail)
     network = Network().start()
-    assert network.run_to_decision().counted == list(network.members)
+    assert network.run_to_decision().list_counted() == list(network.members)
 
 
 @pytest.mark.parametrize("has_valid_copy", [False, True])
@@ -95,7 +97,7 @@ def test_reports_wait_only_briefly_for_neighbors_without_an_entry():
     network = Network(12)
     for member in pick_followers(network, 3):
         network.remove_entry(member)
-    assert len(network.start().run_to_decision(tick_limit=10).counted) == 9
+    assert len(network.start().run_to_decision(tick_limit=10).list_counted()) == 9
 
 
 def test_member_with_too_few_live_neighbors_is_not_awaited():
@@ -104,7 +106,7 @@ def test_member_with_too_few_live_neighbors_is_not_awaited():
     network = Network(100, absent=roster.neighbors[member][:4])
     network.remove_entry(member)
     network.report_ticks[member] = 10_000
-    assert len(network.start().run_to_decision(tick_limit=10).counted) == 95
+    assert len(network.start().run_to_decision(tick_limit=10).list_counted()) == 95
 
 
 def test_member_that_resumes_during_the_dealings_is_not_awaited():
@@ -127,7 +129,7 @@ def test_two_suspicions_do_not_end_the_wait():
     network.start()
     for neighbor in network.roster.neighbors[slow_member][:2]:
         network.contexts[neighbor].memory.late_members.add(slow_member)
-    assert slow_member in network.run_to_decision().counted
+    assert slow_member in network.run_to_decision().list_counted()
 
 
 def test_member_that_never_reports_is_counted_through_its_neighbors():
@@ -135,7 +137,7 @@ def test_member_that_never_reports_is_counted_through_its_neighbors():
     crashed_member, mute_member = pick_followers(network, 2)
     network.report_ticks[mute_member] = 10_000
     network.start().crash(crashed_member)
-    assert network.run_to_decision().counted == list(network.members)
+    assert network.run_to_decision().list_counted() == list(network.members)
     assert network.get_decision().view == 0
 
 
@@ -143,7 +145,7 @@ def test_member_that_never_reports_is_counted_through_its_neighbors():
 def test_lost_reports_and_votes_are_polled(relay_loss):
     network = Network(40)
     network.relay_loss = relay_loss
-    assert network.start().run_to_decision().counted == list(network.members)
+    assert network.start().run_to_decision().list_counted() == list(network.members)
     assert network.get_decision().view == 0
 
 
@@ -155,7 +157,7 @@ def test_dealing_without_an_entry_is_fetched_from_its_users():
     assert manifest.get_entry(dealer) is None
     assert manifest.get_exclusions()[dealer].endswith("it was online, but had no certified contribution")
     assert manifest.get_dealing_digests(dealer) == (get_dealing_digest(dealer),)
-    assert len(manifest.counted) == len(network.members) - 1
+    assert len(manifest.list_counted()) == len(network.members) - 1
 
 
 def test_issuer_with_two_certified_dealings_excludes_no_user():
@@ -171,7 +173,7 @@ def test_issuer_with_two_certified_dealings_excludes_no_user():
     )
     network.certify_entry(msgspec.structs.replace(entry, used_dealings=used))
     manifest = network.start().run_to_decision()
-    assert manifest.counted == list(network.members)
+    assert manifest.list_counted() == list(network.members)
     assert manifest.get_dealing_digests(issuer) == (get_dealing_digest(issuer), second_digest)
     assert manifest.is_mask_used(issuer, second_digest, user)
     assert not manifest.is_mask_used(issuer, get_dealing_digest(issuer), user)
@@ -219,20 +221,21 @@ def test_abstaining_neighborhood_is_covered_by_evidence():
     voter = network.agreements[1].consensus.voter
     assert network.run_until(lambda: voter.lock is not None, 100)
     assert 0 in network.agreements[1].store.entries
-    assert network.run_to_decision().counted == list(network.members)
+    assert network.run_to_decision().list_counted() == list(network.members)
 
 
-def test_too_few_inputs_are_refused():
+def test_manifest_shows_that_a_session_has_too_few_inputs():
     network = Network(12, empty=range(3, 12)).start()
     manifest = network.run_to_decision()
-    assert manifest.refusal.startswith("too few inputs: 3 of the required 5 (")
-    assert manifest.counted == []
-    assert network.get_decision().view == FIRST_REFUSAL_VIEW
+    assert manifest.describe_shortfall(0).startswith("too few inputs: 3 of the required 5 (")
+    assert manifest.find_viable_sessions(2).tolist() == [False, True]
+    assert (manifest.refusal, network.get_decision().view) == (None, 0)
 
 
 def test_too_many_absent_members_are_refused():
     network = Network(120, absent=range(0, 120, 3)).start()
     assert "private: 40 of 120 members were absent" in network.run_to_decision().refusal
+    assert network.get_decision().view >= FIRST_REFUSAL_VIEW
 
 
 def test_missing_quorum_delays_and_resumes():
@@ -246,7 +249,7 @@ def test_missing_quorum_delays_and_resumes():
     assert not any(network.decisions.values())
     assert all("no quorum" in list_delays(network, member)[0] for member in network.members)
     network.partition(())
-    assert network.run_to_decision().counted == list(network.members)
+    assert network.run_to_decision().list_counted() == list(network.members)
     assert not any(list_delays(network, member) for member in network.members)
 
 
@@ -266,4 +269,4 @@ def test_suspicions_from_an_outage_exclude_nobody_afterwards():
     network.restart(slow_member)
     network.partition(())
     network.schedule(9, network.certify_entry, entry)
-    assert slow_member in network.run_to_decision().counted
+    assert slow_member in network.run_to_decision().list_counted()

@@ -22,7 +22,6 @@ from peermean.protocol.manifest.model import (
     Manifest,
     ManifestColumns,
     Refusal,
-    RefusalCause,
     build_manifest,
     get_lane_mask_candidates,
 )
@@ -105,14 +104,12 @@ class LateCertificateProposer(Proposer):
 
 
 def refuse_early(context, manifest):
-    return Manifest(
-        context.roster, ManifestColumns(context.own_index, Refusal(RefusalCause.TOO_MANY_ABSENT, 0, 0))
-    )
+    return Manifest(context.roster, ManifestColumns(context.own_index, Refusal(0)))
 
 
 def forge_entry(context, manifest):
     first, *others = list_entries(manifest)
-    return rebuild_manifest(context, [msgspec.structs.replace(first, is_empty=True), *others])
+    return rebuild_manifest(context, [msgspec.structs.replace(first, empty_sessions=b"\1"), *others])
 
 
 def isolate_victim(context, manifest):
@@ -161,7 +158,7 @@ def test_invalid_manifest_is_never_decided(alter_manifest):
     network.classes[network.get_leader(0)] = with_manifest(alter_manifest)
     manifest = network.start().run_to_decision()
     assert manifest.coordinator == network.get_leader(1)
-    assert manifest.counted == list(network.members)
+    assert manifest.list_counted() == list(network.members)
 
 
 def test_stalling_leader_is_replaced():
@@ -344,7 +341,7 @@ def test_restart_of_most_voters_costs_no_timeout():
     network.run_for(0.5)
     for member in set(network.members) - {network.get_leader(0)}:
         network.restart(member)
-    assert network.run_to_decision(tick_limit=20).counted == list(network.members)
+    assert network.run_to_decision(tick_limit=20).list_counted() == list(network.members)
 
 
 class LeaderName(Subject):
@@ -373,7 +370,7 @@ def test_two_instances_share_a_session():
         context.steps += consensus.steps
         consensus.start()
         consensus.set_ready()
-    assert network.run_to_decision().counted == list(network.members)
+    assert network.run_to_decision().list_counted() == list(network.members)
     assert names == [network.roster.members[network.get_leader(0, "name")].name] * 12
     assert network.violations == []
 

@@ -77,7 +77,7 @@ def test_honest_members_use_every_mask_and_send_five_proofs():
     entries = network.get_entries()
     for member, neighbors in enumerate(ROSTER.neighbors):
         assert entries[member].used_dealings == tuple(entries[issuer].dealing_digest for issuer in neighbors)
-        assert entries[member].is_empty == (member == 3)
+        assert entries[member].empty_sessions == (b"\1" if member == 3 else b"")
         contribution = network.members[member].contribution
         for neighbor in neighbors:
             assert contribution.get_entry_certificate(neighbor).entry == entries[neighbor]
@@ -166,8 +166,8 @@ class ShiftedInputBuilder(DealingBuilder):
 
 
 class FalseEmptyFlagBuilder(DealingBuilder):
-    def commit_input(self, input_vector, proof_commitment, is_empty, offers):
-        return super().commit_input(input_vector, proof_commitment, True, offers)
+    def commit_input(self, input_vector, proof_commitment, empty_sessions, offers):
+        return super().commit_input(input_vector, proof_commitment, b"\1", offers)
 
 
 class HiddenMaskDealer(Dealer):
@@ -349,7 +349,7 @@ def test_concurrent_sessions_share_the_signatures_of_their_receipts():
 
 def test_restarted_member_never_deals_again():
     network = Network()
-    network.schedule_event(0.2, lambda: network.restart_member(CHEATER).contribution.start(None))
+    network.schedule_event(0.2, lambda: network.restart_member(CHEATER).contribution.start([None]))
     network.run_contribution()
     own_messages = [type(message) for sender, _, message in network.sent_messages if sender == CHEATER]
     assert [own_messages.count(kind) for kind in (MaskOffer, Dealing, Abstention, DealingReceipt)] == [

@@ -169,7 +169,7 @@ def test_invalid_accusation_is_rejected(injector, accusations, violation):
 
 
 def test_refusal_with_impossible_counts_is_rejected():
-    assert_manifest_rejected(encode_refusal(input_count=MEMBER_COUNT + 1), "impossible")
+    assert_manifest_rejected(encode_refusal(entry_count=MEMBER_COUNT + 1), "impossible")
 
 
 def test_second_encoding_of_a_manifest_is_rejected(injector):

@@ -39,7 +39,7 @@ STRANGER = max(set(range(ROSTER.member_count)) - {NEIGHBOR, *PEERS})
 REPORT = Report(
     certificate=None, attestations=(b"",) * len(PEERS), evidence=CertificateSet(), suspects=(), complaints=()
 )
-ENTRY = Entry(member=NEIGHBOR, dealing_digest=DIGEST, is_empty=False, used_dealings=(b"",) * len(PEERS))
+ENTRY = Entry(member=NEIGHBOR, dealing_digest=DIGEST, empty_sessions=b"", used_dealings=(b"",) * len(PEERS))
 OVERSIZED_EVIDENCE = CertificateSet(dealings=(DealingCertificate(NEIGHBOR, DIGEST, ()),) * 1000)
 
 

@@ -11,7 +11,7 @@ from peermean.membership.graph import generate_graph
 from peermean.protocol.core.quorum import encode_bitmap
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.manifest.encoding import decode_manifest, encode_manifest
-from peermean.protocol.manifest.model import AbsenceCause, Accusation, Refusal, RefusalCause, build_manifest
+from peermean.protocol.manifest.model import AbsenceCause, Accusation, Refusal, build_manifest
 from peermean.protocol.manifest.planning import plan_manifest
 from peermean.protocol.manifest.privacy_rule import prune_entries, satisfies_privacy_rule
 from peermean.testing.placement import place_cheaters
@@ -70,7 +70,7 @@ def test_decoded_manifest_reproduces_random_entries(roster, manifest, seed):
 
 def test_dealers_are_the_entries_and_the_issuers_of_used_masks(manifest):
     assert np.flatnonzero(~manifest.dealer_mask).tolist() == [ABSENT]
-    assert manifest.counted == list(range(3, MEMBER_COUNT))
+    assert manifest.list_counted() == list(range(3, MEMBER_COUNT))
     assert satisfies_privacy_rule(manifest, secret_seed=bytes(32))
 
 
@@ -80,8 +80,11 @@ def test_dealers_are_the_entries_and_the_issuers_of_used_masks(manifest):
         ({"coordinator": MEMBER_COUNT}, "coordinator"),
         ({"dealers": b""}, "not a bitmap"),
         ({"dealers": encode_members(range(3, MEMBER_COUNT))}, "an entry has no dealing"),
-        ({"empty_entries": encode_members([ABSENT])}, "empty flag"),
-        ({"empty_entries": encode_members(range(2, MEMBER_COUNT - 4))}, "only 4 inputs"),
+        ({"empty_sessions": ((ABSENT, b"\1"),)}, "bitmap has no entry"),
+        ({"empty_sessions": ((5, b"\1"), (5, b"\2"))}, "empty_sessions is unsorted"),
+        ({"empty_sessions": ((5, b""),)}, "bitmap is empty"),
+        ({"empty_sessions": ((5, b"\1\0"),)}, "not a bitmap"),
+        ({"empty_sessions": ((5, b"\1" * 17),)}, "not a bitmap"),
         ({"pruned_members": encode_members([5])}, "omitted member has an entry"),
         ({"dealing_digests": b""}, "dealing_digests"),
         ({"used_masks": b"\1"}, "used_masks"),
@@ -96,7 +99,7 @@ def test_dealers_are_the_entries_and_the_issuers_of_used_masks(manifest):
         ({"accusations": (Accusation(5, ()),)}, "accused has an entry"),
         ({"absences": ((5, AbsenceCause.TIMED_OUT),)}, "absentee has an entry"),
         ({"absences": ((ABSENT, AbsenceCause.TIMED_OUT),) * 2}, "absences is unsorted"),
-        ({"refusal": Refusal(RefusalCause.TOO_FEW_INPUTS, 0, 0)}, "other columns"),
+        ({"refusal": Refusal(0)}, "other columns"),
     ],
 )
 def test_each_structural_rule_is_enforced(roster, manifest, changes, violation):
@@ -120,8 +123,8 @@ def test_mutated_manifest_is_rejected_or_fully_readable(roster, manifest):
         data[offset : offset + generator.randrange(3)] = generator.randbytes(generator.randrange(3))
         with contextlib.suppress(ProtocolViolationError):
             decoded = decode_manifest(roster, bytes(data))
-            assert len(decoded.counted) + len(decoded.get_exclusions()) == MEMBER_COUNT
-            assert all(decoded.get_entry(member).member == member for member in decoded.counted)
+            assert len(decoded.list_counted()) + len(decoded.get_exclusions()) == MEMBER_COUNT
+            assert all(decoded.get_entry(member).member == member for member in decoded.list_counted())
 
 
 @pytest.mark.parametrize("seed", range(10))

@@ -244,7 +244,7 @@ def test_both_dealings_of_an_equivocating_issuer_cancel():
     first.send = partial(send_from_instance, first, honest_neighbors[:3])
     second.send = partial(send_from_instance, second, honest_neighbors[3:])
     network.rewrite = route_to_instances
-    second.contribution.start(None)
+    second.contribution.start([None])
     network.run_contribution()
     network.finalize_manifest()
     assert len(network.manifest.get_dealing_digests(0)) == 2
@@ -274,14 +274,14 @@ def test_thin_lane_stays_masked_even_in_a_recovery():
     network = Network()
     for index, submission in enumerate(network.submissions):
         present = np.arange(len(submission.present)) > (0 if index >= 4 else -1)
-        network.submissions[index] = Submission(present, network.layout.spec.maximums)
+        network.submissions[index] = Submission(present, network.session_layout.spec.maximums)
     network.run_contribution()
     network.finalize_manifest()
     issuer = network.manifest.lane_mask_issuers[0]
     network.crash_member(issuer)
     run_openings(network)
     evidence = network.get_live_members()[0].lane_evidence
-    _, opened_groups = apply_lane_evidence(network.layout, network.masked_sum, evidence)
+    _, opened_groups = apply_lane_evidence(network.layout, network.manifest, network.masked_sum, evidence)
     assert opened_groups.tolist() == [False] + [True] * 11
     traffic = b"".join(msgspec.msgpack.encode(message) for _, _, message in network.sent_messages)
     share = (

@@ -48,10 +48,11 @@ needs one more row if it has a product, a constant term or per-lane constants.
 """
 
 from collections.abc import Sequence
+from copy import copy
 from functools import cached_property
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from peermean.crypto.constraint_system import BlockDefinition, ConstraintSystem
 from peermean.crypto.expression import Expression, Variable
@@ -143,7 +144,8 @@ class Circuit:
         if self.output_length > MAX_OUTPUT_LENGTH:
             raise ValueError(f"output_length is {self.output_length}, the maximum is {MAX_OUTPUT_LENGTH}")
         self.blinding_positions = np.arange(blinding_offset, self.output_length)
-        self._blocks = tuple(blocks)
+        self.blinding_offset = blinding_offset
+        self.blocks = tuple(blocks)
         blinding = Variable(len(blocks), BLINDING_LENGTH, 0)
         blinding_block = BlockDefinition(BLINDING_LENGTH, 1, outputs=[(blinding_offset, blinding)])
         self._all_blocks = (*blocks, blinding_block)
@@ -158,26 +160,34 @@ class Circuit:
     def constraint_system(self) -> ConstraintSystem:
         """The compiled form. It replaces the blocks' constraints, which hold large per-lane constants."""
         system = ConstraintSystem(self._all_blocks, self.parameters, self.output_length)
-        for block in self._blocks:
-            # Deleted rather than cleared, so that a second compilation fails instead of omitting them.
-            del block.constraints
+        self.release_constraints()
         return system
 
     @cached_property
     def empty_circuit(self) -> "Circuit":
         """The circuit with the same output positions, all of them zero except for the blinding."""
-        return Circuit((), self.output_length - BLINDING_LENGTH)
+        return Circuit((), self.blinding_offset)
+
+    def require_zero_outputs(self, is_zero: NDArray[np.bool_]) -> "Circuit":
+        """Return a copy in which the lanes of each source with `is_zero` must have zero outputs."""
+        system = self.constraint_system.require_zero_outputs(is_zero)
+        restricted = copy(self)
+        restricted.constraint_system = system
+        return restricted
 
     def release_constraints(self) -> None:
-        """Free the compiled form. Afterwards no proof of this circuit can be created or verified."""
+        """Free the constraints. Afterwards no proof of this circuit can be created or verified."""
         vars(self).pop("constraint_system", None)
+        for block in self.blocks:
+            # Deleted rather than cleared, so that a second compilation fails instead of omitting them.
+            vars(block).pop("constraints", None)
 
     def create_challenge(self, seed: bytes) -> Challenge:
         return Challenge(seed, self.output_length)
 
     def create_witness(self) -> Witness:
         """Return a witness in which every variable is zero."""
-        return Witness(self._blocks)
+        return Witness(self.blocks)
 
     def is_satisfied(self, witness: Witness) -> bool:
         return not self.constraint_system.evaluate_residuals(self.build_rows(witness)).any()

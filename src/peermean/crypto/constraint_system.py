@@ -10,6 +10,7 @@ fingerprint coefficient of a position that belongs to another output.
 """
 
 from collections.abc import Sequence
+from copy import copy
 from dataclasses import dataclass, field
 from itertools import chain
 
@@ -57,6 +58,8 @@ class BlockDefinition:
     outputs: list[tuple[int, Expression]] = field(default_factory=list)
     # Maps a variable that the prover computes to the index of its constraint `expression - variable`.
     derived_variables: dict[int, int] = field(default_factory=dict)
+    # In a merged circuit, the index of the source circuit of each lane.
+    lane_sources: NDArray[np.int16] | None = None
 
 
 @dataclass(frozen=True)
@@ -77,10 +80,16 @@ class ConstraintSystem:
         self._chunks = _split_blocks(blocks, row_length)
         self.row_count = parameters.row_count
         compiler = _Compiler(self.row_count, row_length)
+        self._chunk_sources: list[tuple[NDArray[np.int16], slice]] = []
+        """The source of each lane of a chunk, and the chunk's output terms."""
         for chunk in self._chunks:
-            compiler.add_chunk(blocks[chunk.block_index], chunk)
+            block, first_term = blocks[chunk.block_index], len(compiler.output_terms)
+            compiler.add_chunk(block, chunk)
+            if block.lane_sources is not None:
+                terms = slice(first_term, len(compiler.output_terms))
+                self._chunk_sources.append((block.lane_sources[chunk.lanes], terms))
         self.constraint_count = compiler.constraint_count
-        public_rows = np.frombuffer(b"".join(compiler.public_rows), np.uint32).reshape(-1, row_length)
+        public_rows = compiler.get_public_rows()
         self.public_polynomials = interpolate_polynomials(public_rows)
         self._output_offsets = np.array(compiler.output_offsets, np.uint32)
         self._output_terms = np.array(compiler.output_terms, np.uint32).reshape(-1, 4)
@@ -91,6 +100,24 @@ class ConstraintSystem:
         self.digest = compute_digest(
             "constraint-system", self.row_count, row_length, output_length, *map(encode_vector, tables)
         )
+
+    def require_zero_outputs(self, is_zero: NDArray[np.bool_]) -> "ConstraintSystem":
+        """Return a copy that constrains each output to zero on the lanes of the sources with `is_zero`."""
+        compiler = _Compiler(self.row_count + len(self.public_polynomials), self.row_length)
+        tables = [self._constraint_terms]
+        for lane_sources, term_slice in self._chunk_sources:
+            if (is_lane_zero := is_zero[lane_sources]).any():
+                terms = self._output_terms[term_slice].copy()
+                terms[:, 0] += self.constraint_count
+                terms[:, 3] = compiler.add_public_row(is_lane_zero)
+                tables.append(terms)
+        system = copy(self)
+        system.constraint_count += len(self._output_offsets)
+        system._constraint_terms = np.concatenate(tables)
+        polynomials = interpolate_polynomials(compiler.get_public_rows())
+        system.public_polynomials = np.concatenate((self.public_polynomials, polynomials))
+        system.digest = compute_digest("zero outputs", self.digest, is_zero.tobytes())
+        return system
 
     def build_rows(self, block_values: Sequence[FieldMatrix]) -> FieldMatrix:
         """Split the variables of each block into witness rows, and compute the derived variables."""
@@ -154,7 +181,10 @@ class _Compiler:
         self.derived_rows: list[int] = []
         self.derived_terms: list[_Term] = []
         self.public_rows: dict[bytes, int] = {}
-        self._ones_row = self._add_public_row(np.ones(row_length, np.uint32))
+        self._ones_row = self.add_public_row(np.ones(row_length, np.uint32))
+
+    def get_public_rows(self) -> FieldMatrix:
+        return np.frombuffer(b"".join(self.public_rows), np.uint32).reshape(-1, self._row_length)
 
     def add_chunk(self, block: BlockDefinition, chunk: _Chunk) -> None:
         constraints = [
@@ -174,7 +204,7 @@ class _Compiler:
             self.output_terms += terms
             self.output_offsets.append(offset + chunk.lanes.start)
             if is_padding[-1]:
-                padding_row = self._add_public_row(is_padding)
+                padding_row = self.add_public_row(is_padding)
                 self.constraint_terms += [(self.constraint_count, *term[1:3], padding_row) for term in terms]
                 self.constraint_count += 1
 
@@ -188,7 +218,7 @@ class _Compiler:
             if not coefficient:
                 continue
             if not rows:
-                rows.append(self._add_public_row(np.ones(chunk.lanes.stop - chunk.lanes.start, np.uint32)))
+                rows.append(self.add_public_row(np.ones(chunk.lanes.stop - chunk.lanes.start, np.uint32)))
             terms.append((sum_index, coefficient, rows[0], rows[1] if len(rows) > 1 else self._ones_row))
         return terms
 
@@ -199,9 +229,9 @@ class _Compiler:
         # The weights of most digits differ only by a power of two, and so share a public row.
         used_bits = int(np.bitwise_or.reduce(constants))
         scalar = used_bits & -used_bits
-        return scalar, [self._add_public_row(constants // scalar)]
+        return scalar, [self.add_public_row(constants // scalar)]
 
-    def _add_public_row(self, values: NDArray[np.uint32] | NDArray[np.bool_]) -> int:
+    def add_public_row(self, values: NDArray[np.uint32] | NDArray[np.bool_]) -> int:
         """Return the index of the row that holds `values` followed by zeros."""
         row = values.astype(np.uint32, copy=False).tobytes().ljust(ELEMENT_SIZE * self._row_length, b"\0")
         return self.public_rows.setdefault(row, self._row_count + len(self.public_rows))

@@ -29,7 +29,8 @@ class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
     member: int
     dealing_digest: bytes
-    is_empty: bool
+    empty_sessions: bytes
+    """The bitmap of the sessions for which the member has no input; see `encode_sessions`."""
     used_dealings: tuple[bytes, ...]
     """Per neighbor, in roster order: the digest of the dealing whose mask is used, or `b""`."""
 

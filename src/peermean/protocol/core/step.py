@@ -11,7 +11,7 @@ if TYPE_CHECKING:
     from peermean.crypto.signature_batches import SignatureBatch
     from peermean.membership.identity import Identity
     from peermean.membership.roster import Roster
-    from peermean.statistics.layout import Layout
+    from peermean.protocol.core.batch_layout import BatchLayout
 
 Callback = Callable[[], None]
 Handlers = Mapping[type["Message"], Callable[[int, Any], None]]
@@ -37,7 +37,7 @@ class Context(Protocol):
     instance_id: bytes
     consensus_id: bytes
     """Names the instance's decisions. Members that disagree on its sessions still share it."""
-    layout: "Layout"
+    layout: "BatchLayout"
     rotation_seed: bytes
     """Public randomness that the organizer cannot choose. It selects coordinators and committees."""
     memory: "PeerMemory"

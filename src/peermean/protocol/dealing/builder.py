@@ -99,7 +99,7 @@ class DealingBuilder:
         self,
         input_vector: FieldVector,
         proof_commitment: bytes,
-        is_empty: bool,
+        empty_sessions: bytes,
         offers: Sequence[OfferedMask | None],
     ) -> Commitment:
         """Add `input_vector` and the offered masks to `masked_input`."""
@@ -110,7 +110,7 @@ class DealingBuilder:
             for offer in offers
         )
         share_hashes = (self.hash_sharing(self.compute_sharing(INPUT_ITEM)), *self._mask_hashes)
-        return Commitment(share_hashes, self._lane_roots, proof_commitment, is_empty, received_masks)
+        return Commitment(share_hashes, self._lane_roots, proof_commitment, empty_sessions, received_masks)
 
     def complete_dealing(self, commitment: Commitment, user_seeds: Sequence[bytes | None]) -> CompleteDealing:
         """Fingerprint every item under the own challenge, and each mask under its entry in `user_seeds`."""

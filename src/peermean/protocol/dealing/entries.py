@@ -42,12 +42,12 @@ def verify_entry(dealing: PublicDealing, request: EntryRequest) -> Entry:
         elif commitment.received_masks[offset] is not None:
             raise ProtocolViolationError(f"received mask {offset} is neither used nor disclosed")
     fingerprint = _compute_input_fingerprint(dealing, mask_fingerprints)
-    circuit = scheme.layout.circuit.empty_circuit if commitment.is_empty else scheme.layout.circuit
+    circuit = scheme.layout.get_circuit(commitment.empty_sessions)
     if not verify_proof(
         circuit, commitment.proof_commitment, dealing.challenge_seed, fingerprint, request.proof
     ):
         raise ProtocolViolationError("the range proof is invalid")
-    return Entry(dealing.dealer, dealing.digest, commitment.is_empty, tuple(used_dealings))
+    return Entry(dealing.dealer, dealing.digest, commitment.empty_sessions, tuple(used_dealings))
 
 
 def compute_used_digest(dealing: PublicDealing, offset: int, excerpt: Excerpt) -> bytes:

@@ -10,6 +10,7 @@ of the header. Every digest covers the session and the dealer.
 
 from peermean.crypto.field import encode_vector
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
+from peermean.protocol.core.batch_layout import decode_sessions
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.dealing.items import SEED_SIZE, decode_table, get_secret_rows
 from peermean.protocol.dealing.structures import Commitment, DealingHeader, Excerpt, Record
@@ -70,6 +71,7 @@ def compute_header_digests(
 
 def _validate_header(header: DealingHeader, degree: int) -> None:
     commitment = header.commitment
+    decode_sessions(commitment.empty_sessions)
     point_count = degree + 1
     item_count = point_count + bool(commitment.lane_roots)
     digests = [header.lane_table_digest, commitment.proof_commitment, *commitment.lane_roots]

@@ -17,8 +17,9 @@ from peermean.crypto.batch_hashing import WordMatrix, hash_rows
 from peermean.crypto.field import ELEMENT_SIZE, FieldMatrix, FieldVector, compute_inner_products, expand_seed
 from peermean.crypto.fingerprint import FINGERPRINT_LENGTH
 from peermean.crypto.hashing import compute_digest
+from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.dealing.items import Payload
-from peermean.statistics.layout import PUBLIC_GROUP, Layout
+from peermean.statistics.layout import PUBLIC_GROUP
 
 SALT_WORD_COUNT = 4
 _LEAF_NODE_DEPTH = 255
@@ -30,7 +31,7 @@ GroupMask = NDArray[np.bool_]
 class LaneGeometry:
     """Maps between a layout's positions, the elements of the dealt vector, and the rows of the groups."""
 
-    def __init__(self, layout: Layout) -> None:
+    def __init__(self, layout: BatchLayout) -> None:
         self.group_count = layout.group_count
         self._layout = layout
         positions = np.flatnonzero(layout.position_groups != PUBLIC_GROUP)
@@ -79,7 +80,7 @@ class LaneGeometry:
         return compute_root(compute_leaves(derive_salts(payload, self.group_count), rows))
 
 
-def get_group_positions(layout: Layout, groups: GroupMask) -> NDArray[np.intp]:
+def get_group_positions(layout: BatchLayout, groups: GroupMask) -> NDArray[np.intp]:
     """Return the layout's positions that belong to `groups`, in ascending order."""
     positions = np.flatnonzero(layout.position_groups >= 0)
     return positions[groups[layout.position_groups[positions]]]

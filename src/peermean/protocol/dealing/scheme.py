@@ -12,6 +12,7 @@ from functools import cached_property
 from peermean.crypto.field import FieldMatrix, FieldVector
 from peermean.crypto.fingerprint import FINGERPRINT_LENGTH, Challenge, compute_paired_fingerprints
 from peermean.membership.roster import Roster
+from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.dealing.headers import (
     HeaderDigests,
@@ -35,13 +36,12 @@ from peermean.protocol.dealing.items import (
 )
 from peermean.protocol.dealing.lane_masks import LaneGeometry, compute_group_fingerprints
 from peermean.protocol.dealing.structures import DealingHeader
-from peermean.statistics.layout import Layout
 
 
 class Scheme:
     """What all dealings of one session have in common."""
 
-    def __init__(self, roster: Roster, instance_id: bytes, layout: Layout) -> None:
+    def __init__(self, roster: Roster, instance_id: bytes, layout: BatchLayout) -> None:
         self.roster = roster
         self.instance_id = instance_id
         self.layout = layout

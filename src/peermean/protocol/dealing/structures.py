@@ -24,7 +24,8 @@ class Commitment(Record, frozen=True):
     lane_roots: tuple[bytes, ...]
     """Per point: the root of the lane mask's group hashes. Empty without a lane mask."""
     proof_commitment: bytes
-    is_empty: bool
+    empty_sessions: bytes
+    """The bitmap of the sessions for which the member has no input; see `encode_sessions`."""
     received_masks: tuple[ReceivedMask | None, ...]
     """Per neighbor."""
 

@@ -7,6 +7,7 @@ from functools import cached_property, partial
 
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
+from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.frames import CONSENSUS_ID_SIZE, LazyFrame, Poll, encode, encode_direct_prefix
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.job_queue import JobQueue
@@ -18,7 +19,6 @@ from peermean.protocol.instance.composition import InstanceKey
 from peermean.protocol.liveness.clock import LogicalClock, PeerState
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.status import Observation
-from peermean.statistics.layout import Layout
 
 MAX_OBSERVATIONS = 64
 
@@ -60,7 +60,7 @@ class InstanceContext:
         key: InstanceKey,
         instance_id: bytes,
         sequences: range,
-        layout: Layout,
+        layout: BatchLayout,
         priority: int,
         dispatch: Callable[[int, Message], None],
     ) -> None:

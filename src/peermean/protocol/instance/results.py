@@ -23,6 +23,8 @@ class PassResult(msgspec.Struct, array_like=True, frozen=True):
     total: bytes
     opened_groups: bytes
     prices: bytes
+    session_index: int
+    """Its index in the instance. With `instance_id`, it selects the members' input secrets."""
 
 
 class SessionProgress(msgspec.Struct, array_like=True, frozen=True):

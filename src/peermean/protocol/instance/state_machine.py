@@ -13,6 +13,7 @@ from peermean.crypto.field import FieldVector, encode_vector
 from peermean.decoding import decode_peer_data
 from peermean.protocol.consensus import messages as consensus_messages
 from peermean.protocol.consensus.decision import Decision
+from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.frames import (
     Direct,
     Gossip,
@@ -29,7 +30,7 @@ from peermean.protocol.instance.composition import InstanceKey, SessionPart, com
 from peermean.protocol.instance.context import InstanceContext, Services
 from peermean.protocol.instance.results import InstanceResult, PassResult
 from peermean.protocol.instance.transitions import Event, Phase, get_next_phase
-from peermean.protocol.manifest.model import Manifest, RefusalCause
+from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.agreement import messages as agreement_messages
 from peermean.protocol.phases.agreement.messages import CertificateSet, Report
 from peermean.protocol.phases.agreement.phase import ManifestAgreement
@@ -73,7 +74,7 @@ MESSAGE_TYPES: tuple[type[Message], ...] = tuple(
 MAX_RESENDS_PER_PEER = 16
 MAX_EARLY_MESSAGES_PER_PEER = 32
 MAX_ATTEMPTS_WITH_FEW_INPUTS = 5
-"""From this instance of a batch on, a session is refused even if absent members may have more inputs."""
+"""From this attempt on, a session is refused even if absent members may have more inputs."""
 
 _MESSAGE_FRAMES = (Direct, Relayed)
 _SHARED_TYPES = (*consensus_messages.MESSAGE_TYPES, *certification_messages.MESSAGE_TYPES)
@@ -120,13 +121,13 @@ class Instance:
         self.phase = Phase.CONTRIBUTION
         self.phase_started_at_seconds = services.host.get_unix_seconds()
         self.failure_reason: str | None = None
-        """Why this instance advanced no session."""
+        """Why this instance left a session unchanged."""
         self.decision: Decision | None = None
         self.price_decision: Decision | None = None
         self.certified_sum: CertifiedSum | None = None
         self._services = services
         self._on_result = on_result
-        (layout,) = (part.layout for part in parts)
+        layout = BatchLayout([part.layout for part in parts])
         _ = layout.circuit.constraint_system  # Compiled at once, because that frees most of the layout.
         instance_id = compute_instance_id(key.compute_consensus_id(services.roster), parts)
         context = self.context = self.context_class(
@@ -156,7 +157,7 @@ class Instance:
         self._early_messages: EarlyMessageBuffer[Message] = EarlyMessageBuffer(MAX_EARLY_MESSAGES_PER_PEER)
         self._resend_counts: Counter[int] = Counter()
         self._is_peer_change_queued = False
-        self._advanced_parts: Sequence[SessionPart] = ()
+        self._advanced_parts: list[SessionPart] = []
         self._manifest: Manifest
         self._masked_sum: FieldVector
         self._totals: PassTotals
@@ -166,7 +167,7 @@ class Instance:
 
     def contribute(self, submissions: Sequence[Submission | None]) -> None:
         if self.phase is Phase.CONTRIBUTION:
-            self.contribution.start(*submissions)
+            self.contribution.start(submissions)
 
     def resume_without_contributing(self) -> None:
         if self.phase is Phase.CONTRIBUTION:
@@ -261,16 +262,13 @@ class Instance:
         self.decision, self._manifest = decision, manifest
         self.contribution.stop()
         self.context.layout.circuit.release_constraints()
-        is_foreign = manifest.columns.instance_id != self.context.instance_id
-        if manifest.refusal is not None and not self._is_refusal_final(manifest):
+        if manifest.refusal is not None:
             self.failure_reason = manifest.refusal
-            self._certify_parts((), Event.NOTHING_OPENED)
-        elif is_foreign:
+            self._certify_parts(Event.NOTHING_OPENED)
+        elif manifest.columns.instance_id != self.context.instance_id:
             self._apply_event(Event.NOTHING_OPENED)
-        elif manifest.refusal is not None:
-            for part in self.parts:
-                part.refuse_session(manifest.refusal)
-            self._certify_parts(self.parts, Event.NOTHING_OPENED)
+        elif not manifest.find_viable_sessions(len(self.parts)).any():
+            self._advance_parts(Event.NOTHING_OPENED)
         elif self._apply_event(Event.MANIFEST_DECIDED):
             self.context.watched_peers.clear()
             self._add_steps(self.audit.participant)
@@ -279,14 +277,14 @@ class Instance:
             self.mixing.start(manifest)
             self.opening.start(manifest)
 
-    def _is_refusal_final(self, manifest: Manifest) -> bool:
-        roster, refusal = self.context.roster, manifest.columns.refusal
-        assert refusal is not None
-        if refusal.cause is not RefusalCause.TOO_FEW_INPUTS or refusal.entry_count < roster.quorum:
+    def _is_shortfall_final(self, session_index: int) -> bool:
+        """Return whether to refuse a session with too few inputs, instead of retrying it."""
+        roster, manifest = self.context.roster, self._manifest
+        if manifest.entry_count < roster.quorum:
             return False
-        max_input_count = refusal.input_count + roster.member_count - refusal.entry_count
-        is_last_attempt = self.key.instance_index + 1 >= MAX_ATTEMPTS_WITH_FEW_INPUTS
-        return max_input_count < roster.policy.minimum_inputs or is_last_attempt
+        max_input_count = manifest.count_inputs(session_index) + roster.member_count - manifest.entry_count
+        attempt_count = self.key.instance_index + 1 - len(self.parts[session_index].progress.passes)
+        return max_input_count < roster.policy.minimum_inputs or attempt_count >= MAX_ATTEMPTS_WITH_FEW_INPUTS
 
     def _handle_value(self, vertex: int) -> None:
         self.mixing.handle_value(vertex)
@@ -309,34 +307,50 @@ class Instance:
         self.lane_opening.start(self._manifest, masked_sum)
 
     def _handle_lane_evidence(self, evidence: LaneEvidence) -> None:
-        self._totals = PassTotals(*apply_lane_evidence(self.context.layout, self._masked_sum, evidence))
+        layout = self.context.layout
+        self._totals = PassTotals(*apply_lane_evidence(layout, self._manifest, self._masked_sum, evidence))
         if self.price_agreement is None:
-            self._add_passes(b"")
+            self._advance_parts(Event.PASS_COMPLETED)
         elif self._apply_event(Event.SOLVER_NEEDED):
             self.price_agreement.start(self._totals.total, self._totals.opened_groups)
 
     def _handle_prices(self, decision: Decision) -> None:
         self.price_decision = decision
-        self._add_passes(decision.value)
+        self._advance_parts(Event.PASS_COMPLETED)
 
-    def _add_passes(self, prices: bytes) -> None:
-        manifest, totals = self._manifest, self._totals
+    def _advance_parts(self, event: Event) -> None:
+        """Add a pass to each viable session. Refuse each other one, or leave it unchanged."""
+        is_viable = self._manifest.find_viable_sessions(len(self.parts))
+        for index, part in enumerate(self.parts):
+            if is_viable[index]:
+                self._add_pass(index, part)
+            elif self._is_shortfall_final(index):
+                part.refuse_session(self._manifest.describe_shortfall(index))
+            else:
+                self.failure_reason = self._manifest.describe_shortfall(index)
+                continue
+            self._advanced_parts.append(part)
+        self._certify_parts(event)
+
+    def _add_pass(self, session_index: int, part: SessionPart) -> None:
+        manifest, batch_totals = self._manifest, self._totals
+        totals = self.context.layout.extract_totals(
+            session_index, batch_totals.total, batch_totals.opened_groups
+        )
         result = PassResult(
             self.context.instance_id,
-            encode_bitmap(manifest.entry_mask & ~manifest.empty_mask),
-            tuple(manifest.get_exclusions().items()),
+            encode_bitmap(manifest.get_counted_mask(session_index)),
+            tuple(manifest.get_exclusions(session_index).items()),
             encode_vector(totals.total),
             encode_bitmap(totals.opened_groups),
-            prices,
+            b"" if self.price_decision is None else self.price_decision.value,
+            session_index,
         )
-        for part in self.parts:
-            part.add_pass(result, totals)
-        self._certify_parts(self.parts, Event.PASS_COMPLETED)
+        part.add_pass(result, totals)
 
-    def _certify_parts(self, parts: Sequence[SessionPart], event: Event) -> None:
+    def _certify_parts(self, event: Event) -> None:
         if self._apply_event(event):
-            self._advanced_parts = parts
-            digests = tuple(part.progress.compute_digest() for part in parts)
+            digests = tuple(part.progress.compute_digest() for part in self._advanced_parts)
             self.certification.start(digests, self._manifest.coordinator, self._manifest.entry_mask)
             self._finish_if_certified()
 

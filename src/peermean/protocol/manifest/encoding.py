@@ -5,7 +5,6 @@
 - Each member has at most one entry, and its dealing is in V.
 - Each used mask belongs to a dealing in V, and each dealing in V belongs to an entry or has a used mask.
   An issuer that certified several dealings appears with all of them, so it cannot exclude its users.
-- S has the policy's minimum of non-empty entries.
 - Exactly F + 1 lane-mask issuers are named. They have entries and a common neighbor.
 """
 
@@ -15,6 +14,7 @@ import numpy as np
 from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.decoding import decode_peer_data
 from peermean.membership.roster import Roster
+from peermean.protocol.core.batch_layout import decode_sessions
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.manifest.mixing_schedule import check_schedule_limits
 from peermean.protocol.manifest.model import LANE_MASK_ISSUER_COUNT, Manifest, ManifestColumns, Refusal
@@ -58,19 +58,21 @@ def _check_refusal(roster: Roster, columns: ManifestColumns, refusal: Refusal) -
         columns == ManifestColumns(columns.coordinator, refusal, instance_id=columns.instance_id),
         "a refusal has other columns",
     )
-    _require_condition(
-        0 <= refusal.input_count <= refusal.entry_count <= roster.member_count, "impossible refusal counts"
-    )
+    _require_condition(0 <= refusal.entry_count <= roster.member_count, "impossible entry count")
 
 
 def _check_entries(manifest: Manifest) -> None:
     roster, entry_mask = manifest.roster, manifest.entry_mask
     _require_condition(not (entry_mask & ~manifest.dealer_mask).any(), "an entry has no dealing")
-    _require_condition(not (manifest.empty_mask & ~entry_mask).any(), "an empty flag has no entry")
+    members = [member for member, _ in manifest.columns.empty_sessions]
+    _require_condition(members == sorted(set(members)), "empty_sessions is unsorted")
+    _require_condition(
+        set(members) <= set(np.flatnonzero(entry_mask).tolist()), "a session bitmap has no entry"
+    )
+    for bitmap in {bitmap for _, bitmap in manifest.columns.empty_sessions}:
+        _require_condition(decode_sessions(bitmap).any(), "a session bitmap is empty")
     _require_condition(not (manifest.pruned_mask & entry_mask).any(), "an omitted member has an entry")
-    input_count = int(np.count_nonzero(entry_mask & ~manifest.empty_mask))
-    _require_condition(input_count >= roster.policy.minimum_inputs, f"only {input_count} inputs are counted")
-    mask_count = int(np.count_nonzero(entry_mask)) * roster.neighbor_array.shape[1]
+    mask_count = manifest.entry_count * roster.neighbor_array.shape[1]
     _require_condition(len(manifest.columns.used_masks) == mask_count, "used_masks has the wrong length")
 
 

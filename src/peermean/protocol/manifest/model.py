@@ -1,4 +1,4 @@
-"""The manifest: the agreed dealings V and entries S of a session, or its refusal.
+"""The manifest: the agreed dealings V and entries S of an instance, or its refusal.
 
 The encoding is columnar, so that a member checks the structure of 1,000 entries in a few array operations.
 `manifest_encoding` has the rules.
@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.membership.roster import FAULT_BOUND, Roster
+from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.certificates import Entry, Receipt
 from peermean.protocol.core.quorum import MemberMask, decode_bitmap, encode_bitmap, get_leader
 from peermean.protocol.manifest.mixing_schedule import Schedule
@@ -22,17 +23,10 @@ LANE_MASK_ISSUER_COUNT = FAULT_BOUND + 1
 LANE_MASK_NEIGHBORHOOD_COUNT = 3
 
 
-class RefusalCause(IntEnum):
-    TOO_FEW_INPUTS = 0
-    TOO_MANY_ABSENT = 1
-
-
 class Refusal(msgspec.Struct, array_like=True, frozen=True):
-    """Why no valid manifest was found. It holds no free text, because the coordinator may be Byzantine."""
+    """No valid manifest was found, so the next instance retries. A Byzantine coordinator can add no text."""
 
-    cause: RefusalCause
     entry_count: int
-    input_count: int
 
 
 class Accusation(msgspec.Struct, array_like=True, frozen=True):
@@ -62,9 +56,10 @@ class ManifestColumns(msgspec.Struct, array_like=True, frozen=True):
     refusal: Refusal | None = None
     dealers: bytes = b""
     entries: bytes = b""
-    empty_entries: bytes = b""
     pruned_members: bytes = b""
-    """Four bitmaps: V, S, the members of S without input, and the members omitted for the privacy rule."""
+    """Three bitmaps: V, S, and the members omitted for the privacy rule."""
+    empty_sessions: tuple[tuple[int, bytes], ...] = ()
+    """The members of S that lack an input for some session, in ascending order, each with its bitmap."""
     dealing_digests: bytes = b""
     """The first dealing of each member of V, in index order. It is the dealing of the member's entry."""
     extra_dealings: tuple[tuple[int, bytes], ...] = ()
@@ -89,7 +84,7 @@ class Manifest:
         self.lane_mask_issuers = columns.lane_mask_issuers
         self.dealer_mask = self._decode_mask(columns.dealers)
         self.entry_mask = self._decode_mask(columns.entries)
-        self.empty_mask = self._decode_mask(columns.empty_entries)
+        self._empty_sessions = dict(columns.empty_sessions)
         self.pruned_mask = self._decode_mask(columns.pruned_members)
         self._dealer_ranks = np.cumsum(self.dealer_mask, dtype=np.int32) - 1
         self._extra_digests: dict[int, tuple[bytes, ...]] = {}
@@ -115,31 +110,51 @@ class Manifest:
         return self.columns.schedule
 
     @property
-    def counted(self) -> list[int]:
-        """The members whose input is in the result."""
-        counted: list[int] = np.flatnonzero(self.entry_mask & ~self.empty_mask).tolist()
-        return counted
-
-    @property
     def refusal(self) -> str | None:
-        """The reason for the refusal, for users, or None if the session proceeds."""
+        """The reason for the refusal, for users, or None if the instance proceeds."""
         refusal = self.columns.refusal
         if refusal is None:
             return None
-        coordinator = self.roster.members[self.coordinator].name
-        member_count = self.roster.member_count
-        absence = (
-            f"{member_count - refusal.entry_count} of {member_count} members were absent or sent invalid data"
-        )
-        if refusal.cause is RefusalCause.TOO_MANY_ABSENT:
-            reason = f"too many members absent to keep the inputs private: {absence}"
-        else:
-            reason = (
-                f"too few inputs: {refusal.input_count} of the required {self.roster.policy.minimum_inputs}"
-            )
-            if refusal.entry_count < member_count:
-                reason += f"; {absence}"
-        return f"{reason} (reported by coordinator {coordinator})"
+        absence = self._describe_absence(refusal.entry_count)
+        return self._attribute_reason(f"too many members absent to keep the inputs private: {absence}")
+
+    @cached_property
+    def entry_count(self) -> int:
+        return int(np.count_nonzero(self.entry_mask))
+
+    @cached_property
+    def _empty_matrix(self) -> NDArray[np.uint8]:
+        """The session bitmap of each member."""
+        size = MAX_SESSION_COUNT // 8
+        matrix = np.zeros((self.roster.member_count, size), np.uint8)
+        bitmaps = b"".join(bitmap.ljust(size, b"\0") for bitmap in self._empty_sessions.values())
+        matrix[list(self._empty_sessions)] = np.frombuffer(bitmaps, np.uint8).reshape(-1, size)
+        return matrix
+
+    def get_counted_mask(self, session_index: int) -> MemberMask:
+        """Return the members whose input is in the result of the session."""
+        is_empty = self._empty_matrix[:, session_index // 8] >> session_index % 8 & 1
+        return self.entry_mask & ~is_empty.view(np.bool_)
+
+    def list_counted(self, session_index: int = 0) -> list[int]:
+        counted: list[int] = np.flatnonzero(self.get_counted_mask(session_index)).tolist()
+        return counted
+
+    def count_inputs(self, session_index: int) -> int:
+        return int(np.count_nonzero(self.get_counted_mask(session_index)))
+
+    def find_viable_sessions(self, session_count: int) -> NDArray[np.bool_]:
+        """Return whether each session has the policy's minimum of inputs. Nothing of the others is opened."""
+        input_counts = np.fromiter(map(self.count_inputs, range(session_count)), np.int64)
+        return input_counts >= self.roster.policy.minimum_inputs
+
+    def describe_shortfall(self, session_index: int) -> str:
+        """Return, for users, why a session that is not viable has no result."""
+        minimum = self.roster.policy.minimum_inputs
+        reason = f"too few inputs: {self.count_inputs(session_index)} of the required {minimum}"
+        if self.entry_count < self.roster.member_count:
+            reason += f"; {self._describe_absence(self.entry_count)}"
+        return self._attribute_reason(reason)
 
     def get_dealing_digests(self, member: int) -> tuple[bytes, ...]:
         """Return the dealings of `member` in V. If it has an entry, the entry's dealing is the first."""
@@ -161,7 +176,7 @@ class Manifest:
             )
         )
         return Entry(
-            member, self.get_dealing_digests(member)[0], bool(self.empty_mask[member]), used_dealings
+            member, self.get_dealing_digests(member)[0], self._empty_sessions.get(member, b""), used_dealings
         )
 
     def is_mask_used(self, issuer: int, dealing_digest: bytes, user: int) -> bool:
@@ -172,16 +187,19 @@ class Manifest:
         ordinal = int(self.used_masks[user, neighbors.index(issuer)])
         return ordinal > 0 and self.get_dealing_digests(issuer)[ordinal - 1] == dealing_digest
 
-    def get_exclusions(self) -> dict[int, str]:
-        """Return the reason for every member that is not counted."""
+    def get_exclusions(self, session_index: int = 0) -> dict[int, str]:
+        """Return the reason for every member that the session does not count."""
+        members = np.flatnonzero(~self.get_counted_mask(session_index)).tolist()
+        return {member: self._absence_reasons.get(member, "no input") for member in members}
+
+    @cached_property
+    def _absence_reasons(self) -> dict[int, str]:
         coordinator = self.roster.members[self.coordinator].name
         accusations = {accusation.accused: accusation for accusation in self.columns.accusations}
         absences = dict(self.columns.absences)
         exclusions = {}
-        for member in np.flatnonzero(~self.entry_mask | self.empty_mask).tolist():
-            if self.empty_mask[member]:
-                exclusions[member] = "no input"
-            elif member in accusations:
+        for member in np.flatnonzero(~self.entry_mask).tolist():
+            if member in accusations:
                 signers = (
                     self.roster.members[receipt.signer].name for receipt in accusations[member].complaints
                 )
@@ -194,6 +212,13 @@ class Manifest:
             else:
                 exclusions[member] = f"absent, or omitted by coordinator {coordinator}"
         return exclusions
+
+    def _describe_absence(self, entry_count: int) -> str:
+        member_count = self.roster.member_count
+        return f"{member_count - entry_count} of {member_count} members were absent or sent invalid data"
+
+    def _attribute_reason(self, reason: str) -> str:
+        return f"{reason} (reported by coordinator {self.roster.members[self.coordinator].name})"
 
     def _decode_mask(self, bitmap: bytes) -> MemberMask:
         if self.columns.refusal is not None:
@@ -242,7 +267,9 @@ def build_manifest(
         coordinator=coordinator,
         dealers=encode_members(dealers),
         entries=encode_members(entry.member for entry in ordered_entries),
-        empty_entries=encode_members(entry.member for entry in ordered_entries if entry.is_empty),
+        empty_sessions=tuple(
+            (entry.member, entry.empty_sessions) for entry in ordered_entries if entry.empty_sessions
+        ),
         pruned_members=encode_members(pruned_members),
         dealing_digests=b"".join(dealings[dealer][0] for dealer in dealers),
         extra_dealings=tuple((dealer, digest) for dealer in dealers for digest in dealings[dealer][1:]),

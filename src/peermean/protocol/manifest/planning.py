@@ -16,7 +16,6 @@ from peermean.protocol.manifest.model import (
     Manifest,
     ManifestColumns,
     Refusal,
-    RefusalCause,
     build_manifest,
     get_lane_mask_centers,
 )
@@ -35,21 +34,17 @@ def plan_manifest(
 
     It yields between expensive steps, so that the caller can run each as a separate job.
     """
-    input_count = sum(not entry.is_empty for entry in entries)
-
-    def refuse(cause: RefusalCause) -> Manifest:
-        return Manifest(roster, ManifestColumns(coordinator, Refusal(cause, len(entries), input_count)))
-
-    if input_count < roster.policy.minimum_inputs:
-        return refuse(RefusalCause.TOO_FEW_INPUTS)
+    refusal = Manifest(roster, ManifestColumns(coordinator, Refusal(len(entries))))
+    if len(entries) < roster.policy.minimum_inputs:
+        return refusal
     draft = build_manifest(roster, entries, (), None, coordinator, (), accusations)
     yield
     kept = yield from prune_entries(roster.neighbor_array, draft.entry_mask, get_edge_mask(draft))
-    if kept is None or np.count_nonzero(kept & ~draft.empty_mask) < roster.policy.minimum_inputs:
-        return refuse(RefusalCause.TOO_MANY_ABSENT)
+    if kept is None or np.count_nonzero(kept) < roster.policy.minimum_inputs:
+        return refusal
     issuers = select_lane_mask_issuers(roster, rotation_seed, kept)
     if issuers is None:
-        return refuse(RefusalCause.TOO_MANY_ABSENT)
+        return refusal
     yield
     pruned_members = np.flatnonzero(draft.entry_mask & ~kept).tolist()
     if pruned_members:
@@ -59,7 +54,7 @@ def plan_manifest(
     try:
         schedule = plan_schedule(roster, draft.dealer_mask)
     except ScheduleError:
-        return refuse(RefusalCause.TOO_MANY_ABSENT)
+        return refusal
     columns = msgspec.structs.replace(
         draft.columns, lane_mask_issuers=issuers, schedule=schedule, absences=tuple(sorted(absences.items()))
     )

@@ -5,11 +5,12 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
+from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.frames import Seal
 from peermean.protocol.instance.composition import InstanceKey
 from peermean.statistics.spec import SessionSpec
 
-MAX_BATCH_SESSIONS = 1
+MAX_BATCH_SESSIONS = MAX_SESSION_COUNT
 MAX_BATCH_WEIGHT = 128_000
 """Bounds the memory of an instance. A heavier session runs alone."""
 

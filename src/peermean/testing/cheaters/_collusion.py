@@ -57,7 +57,7 @@ class ColludingHolder(Holder):
             compute_used_digest(dealing, offset, evidence) if isinstance(evidence, Excerpt) else b""
             for offset, evidence in enumerate(message.mask_justification)
         )
-        entry = Entry(sender, dealing.digest, dealing.header.commitment.is_empty, used_dealings)
+        entry = Entry(sender, dealing.digest, dealing.header.commitment.empty_sessions, used_dealings)
         self._sign_when_durable(
             sender, EntryReceipt, compute_entry_statement(self.context.instance_id, entry)
         )

@@ -29,7 +29,7 @@ def create_agreement_class(proposer_class: type[Proposer[Manifest]]) -> type[Man
 
 def choose_victim(context: Context, manifest: Manifest) -> int:
     """Return the first counted member other than this one."""
-    return next(member for member in manifest.counted if member != context.own_index)
+    return next(member for member in manifest.list_counted() if member != context.own_index)
 
 
 def omit_entries(

@@ -40,7 +40,7 @@ class _Builder(DealingBuilder):
 class _Dealer(Dealer):
     builder_class = _Builder
 
-    def _commit_input(self, builder: DealingBuilder, submission: Submission | None) -> None:
+    def _commit_input(self, builder: DealingBuilder, submissions: Sequence[Submission | None]) -> None:
         accomplices = get_accomplices(self.context)
         honest_points = [
             point for point, peer in enumerate(self.context.neighbors, 1) if peer not in accomplices
@@ -48,7 +48,7 @@ class _Dealer(Dealer):
         cast(_Builder, builder).corrupted_points = honest_points[
             max(RECEIPT_THRESHOLD - len(accomplices), 0) :
         ]
-        super()._commit_input(builder, submission)
+        super()._commit_input(builder, submissions)
 
 
 class _Contribution(ColludingContribution):

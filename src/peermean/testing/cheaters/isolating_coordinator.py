@@ -14,7 +14,7 @@ from peermean.testing.cheaters._leadership import omit_entries
 class _Agreement(ManifestAgreement):
     def encode_proposal(self, manifest: Manifest, view: int) -> bytes | None:
         context = self.context
-        victims = [neighbor for neighbor in context.neighbors if neighbor in manifest.counted]
+        victims = [neighbor for neighbor in context.neighbors if manifest.entry_mask[neighbor]]
         if victims:
             others = [peer for peer in context.roster.neighbors[victims[0]] if peer != context.own_index]
             manifest = omit_entries(context, manifest, others[FAULT_BOUND - 1 :])

@@ -5,9 +5,7 @@ No protocol can tell this from an honest input. The result's `influence`, `lower
 
 from collections.abc import Sequence
 
-from peermean.crypto.circuit import Circuit, Witness
-from peermean.crypto.range_proof import Prover
-from peermean.protocol.dealing.items import SEED_SIZE
+from peermean.crypto.circuit import Witness
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.contribution.dealer import Dealer
@@ -16,11 +14,8 @@ from peermean.statistics.submission import Submission, create_extreme_submission
 
 
 class MaxInputDealer(Dealer):
-    def create_witness(self) -> Witness:
-        return self.context.layout.create_extreme_witness()
-
-    def create_prover(self, circuit: Circuit, submission: Submission | None) -> Prover:
-        return Prover(circuit, self.create_witness(), self.context.generate_random_bytes(SEED_SIZE))
+    def build_witness(self, session_index: int, submission: Submission) -> Witness:
+        return self.context.layout.layouts[session_index].create_extreme_witness()
 
 
 class _Contribution(Contribution):

@@ -5,6 +5,7 @@ Defense: its accomplices sign, but the honest neighbors reject the range proof a
 
 from peermean.crypto.circuit import Witness
 from peermean.protocol.engine.engine import Engine
+from peermean.statistics.submission import Submission
 from peermean.testing.cheaters._collusion import ColludingContribution, ColludingInstance
 from peermean.testing.cheaters.max_input import MaxInputDealer, MaxInputInstance
 
@@ -16,8 +17,8 @@ class ForgingDealer(MaxInputDealer):
     def forge_witness(self, witness: Witness) -> None:
         witness.blocks[0][LOWEST_DIGIT_ROW] = FORGED_DIGIT
 
-    def create_witness(self) -> Witness:
-        witness = super().create_witness()
+    def build_witness(self, session_index: int, submission: Submission) -> Witness:
+        witness = super().build_witness(session_index, submission)
         self.forge_witness(witness)
         return witness
 

@@ -7,7 +7,7 @@ Defense: the manifest lists every used dealing and at most one entry, so the inp
 cancel, and no user is excluded.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Any, cast
@@ -83,21 +83,21 @@ class _Contribution(ColludingContribution):
         )
         self.steps = (_Multiplexer(context, (self.dealer, self._second_dealer)), self.holder)
 
-    def start(self, submission: Submission | None) -> None:
-        self._context.call_after_ticks(GREETING_TIMEOUT_TICKS, partial(self._start_dealers, submission))
+    def start(self, submissions: Sequence[Submission | None]) -> None:
+        self._context.call_after_ticks(GREETING_TIMEOUT_TICKS, partial(self._start_dealers, submissions))
 
     def stop(self) -> None:
         super().stop()
         self._second_dealer.stop()
 
-    def _start_dealers(self, submission: Submission | None) -> None:
+    def _start_dealers(self, submissions: Sequence[Submission | None]) -> None:
         accomplices = get_accomplices(self._context)
         honest_neighbors = [peer for peer in self._context.neighbors if peer not in accomplices]
         first_count = max(RECEIPT_THRESHOLD - len(accomplices), 0)
         self._first_context.audience = accomplices.union(honest_neighbors[:first_count])
         self._second_context.audience = accomplices.union(honest_neighbors[first_count:])
-        self.dealer.start(submission)
-        self._second_dealer.start(submission)
+        self.dealer.start(submissions)
+        self._second_dealer.start(submissions)
 
 
 class _Instance(ColludingInstance):

@@ -64,13 +64,13 @@ class _Dealer(Dealer):
     def _is_colluding_issuer(self, neighbor: int) -> bool:
         return neighbor in get_accomplices(self.context) and neighbor < self.context.own_index
 
-    def _commit_input(self, builder: DealingBuilder, submission: Submission | None) -> None:
+    def _commit_input(self, builder: DealingBuilder, submissions: Sequence[Submission | None]) -> None:
         neighbors = self.context.neighbors
         for _ in filter(self._is_colluding_issuer, neighbors):
             builder.masked_input = add_offset(builder.masked_input)
         users = filter(self._is_colluding_user, neighbors)
         cast(_Builder, builder).forged_offsets = [neighbors.index(user) for user in users]
-        super()._commit_input(builder, submission)
+        super()._commit_input(builder, submissions)
 
     def _handle_dealing_certificate(self, sender: int, message: DealingCertified) -> None:
         if self._is_colluding_issuer(sender):

@@ -8,12 +8,12 @@ from numpy.typing import NDArray
 from peermean.crypto.field import MODULUS, FieldVector, decode_vector
 from peermean.crypto.hashing import compute_digest
 from peermean.membership.roster import Roster
+from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.quorum import find_uncovered_vertices, get_leader, verify_quorum
 from peermean.protocol.core.step import Context, ProtocolViolationError
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.audit.messages import AuditCertificate, CertifiedSum
 from peermean.protocol.phases.opening.assembler import verify_value_proof
-from peermean.statistics.layout import Layout
 
 AUDIT_ROLE = "audit"
 ROW_LENGTH = 4
@@ -59,7 +59,9 @@ def decode_rows(data: bytes, row_count: int) -> Rows:
 class CandidateCheck:
     """A candidate and the challenge that it determines. Its digest binds session and manifest."""
 
-    def __init__(self, instance_id: bytes, layout: Layout, manifest: Manifest, masked_sum: bytes) -> None:
+    def __init__(
+        self, instance_id: bytes, layout: BatchLayout, manifest: Manifest, masked_sum: bytes
+    ) -> None:
         self.masked_sum = masked_sum
         self.vector = decode_elements(masked_sum, layout.length)
         self.digest = compute_digest("audit candidate", instance_id, manifest.digest, masked_sum)
@@ -78,7 +80,7 @@ def verify_audit_quorum(roster: Roster, certificate: AuditCertificate) -> None:
 
 
 def verify_certified_sum(
-    roster: Roster, instance_id: bytes, layout: Layout, manifest: Manifest, certified: CertifiedSum
+    roster: Roster, instance_id: bytes, layout: BatchLayout, manifest: Manifest, certified: CertifiedSum
 ) -> FieldVector:
     """Return the masked sum, or raise ProtocolViolationError."""
     certificate = certified.certificate

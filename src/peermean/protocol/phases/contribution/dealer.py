@@ -11,12 +11,15 @@ needs its certificate, so seeds are disclosed in one entry at most, even across 
 restarts before its entry is certified abstains.
 """
 
+from collections.abc import Sequence
+
 import msgspec
 
-from peermean.crypto.circuit import Circuit
+from peermean.crypto.circuit import Circuit, Witness
 from peermean.crypto.field import encode_vector
 from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.crypto.range_proof import Prover
+from peermean.protocol.core.batch_layout import encode_sessions
 from peermean.protocol.core.certificates import (
     RECEIPT_THRESHOLD,
     DealingCertificate,
@@ -134,7 +137,7 @@ class Dealer(Step):
         if self._entry_sender is not None:
             self._entry_sender.add_verifiers()
 
-    def start(self, submission: Submission | None) -> None:
+    def start(self, submissions: Sequence[Submission | None]) -> None:
         context = self.context
         if self._is_stopped:
             return
@@ -146,7 +149,7 @@ class Dealer(Step):
         context.call_when_witnessed(self._handle_witnessed)
         context.call_after_ticks(ISOLATION_CHECK_TICKS, self._check_isolation)
         context.call_after_idle_ticks(ENTRY_TIMEOUT_TICKS, self._report_abstention)
-        context.call_when_durable(lambda: self._begin_rounds(submission))
+        context.call_when_durable(lambda: self._begin_rounds(submissions))
 
     def resume(self) -> None:
         """Announce the stored entry certificate, or abstain."""
@@ -173,10 +176,21 @@ class Dealer(Step):
         for message_type in (MaskOffer, MaskChallenge, Dealing):
             self.context.withdraw(message_type)
 
-    def create_prover(self, circuit: Circuit, submission: Submission | None) -> Prover:
-        secrets = derive_input_secrets(self.context.identity, self.context.instance_id, 0)
-        witness = self.context.layout.build_witness(submission, *secrets)
+    def build_witness(self, session_index: int, submission: Submission) -> Witness:
+        secrets = derive_input_secrets(self.context.identity, self.context.instance_id, session_index)
+        return self.context.layout.layouts[session_index].build_witness(submission, *secrets)
+
+    def create_prover(self, circuit: Circuit, submissions: Sequence[Submission | None]) -> Prover:
+        witness = self.context.layout.merged_circuit.merge_witnesses(
+            [
+                None if submission is None else self.build_witness(index, submission)
+                for index, submission in enumerate(submissions)
+            ]
+        )
         return Prover(circuit, witness, self.context.generate_random_bytes(SEED_SIZE))
+
+    def declare_empty_sessions(self, submissions: Sequence[Submission | None]) -> bytes:
+        return encode_sessions(submission is None for submission in submissions)
 
     def send_dealing(self, neighbor: int, dealing: CompleteDealing) -> None:
         payloads = dealing.payloads[self.scheme.get_point(self.context.own_index, neighbor)]
@@ -202,11 +216,11 @@ class Dealer(Step):
         digest = compute_used_digest(dealing, offset, message.excerpt)
         return message.excerpt if digest == message.certificate.dealing_digest else seed
 
-    def _begin_rounds(self, submission: Submission | None) -> None:
+    def _begin_rounds(self, submissions: Sequence[Submission | None]) -> None:
         """Run once the start is durable. After a restart, new offers would contradict the earlier ones."""
         if not self._is_stopped:
             builder = self._offer_masks()
-            self._offer_round.begin(lambda: self._commit_input(builder, submission))
+            self._offer_round.begin(lambda: self._commit_input(builder, submissions))
 
     def _offer_masks(self) -> DealingBuilder:
         context = self.context
@@ -219,12 +233,12 @@ class Dealer(Step):
             context.send(neighbor, MaskOffer(issuer_commitment, seed))
         return builder
 
-    def _commit_input(self, builder: DealingBuilder, submission: Submission | None) -> None:
+    def _commit_input(self, builder: DealingBuilder, submissions: Sequence[Submission | None]) -> None:
         context = self.context
-        circuit = context.layout.circuit
-        prover = self.create_prover(circuit.empty_circuit if submission is None else circuit, submission)
+        empty_sessions = self.declare_empty_sessions(submissions)
+        prover = self.create_prover(context.layout.get_circuit(empty_sessions), submissions)
         offers = [self._offers.get(neighbor) for neighbor in context.neighbors]
-        commitment = builder.commit_input(prover.output, prover.commitment, submission is None, offers)
+        commitment = builder.commit_input(prover.output, prover.commitment, empty_sessions, offers)
         challenge_seed = compute_challenge_seed(context.instance_id, context.own_index, commitment)
         for neighbor, offer in zip(context.neighbors, offers, strict=True):
             context.send(neighbor, MaskChallenge(None if offer is None else challenge_seed))
@@ -275,7 +289,7 @@ class Dealer(Step):
         digests = tuple(
             used[issuer].dealing_digest if issuer in used else b"" for issuer in context.neighbors
         )
-        entry = Entry(context.own_index, dealing.digest, dealing.header.commitment.is_empty, digests)
+        entry = Entry(context.own_index, dealing.digest, dealing.header.commitment.empty_sessions, digests)
         request = EntryRequest(dealing.digest, evidence, self._proof)
         self._proof = b""
         statement = compute_entry_statement(context.instance_id, entry)

@@ -1,5 +1,7 @@
 """The contribution step as the session and the agreement see it."""
 
+from collections.abc import Sequence
+
 from peermean.protocol.core.certificates import DealingCertificate, EntryCertificate, Receipt
 from peermean.protocol.core.step import Callback, Context, Step
 from peermean.protocol.dealing.records import DealingStore
@@ -23,9 +25,9 @@ class Contribution:
         self.holder = self.holder_class(context, self.records, self._directory)
         self.steps: tuple[Step, ...] = (self.dealer, self.holder)
 
-    def start(self, submission: Submission | None) -> None:
-        """Deal `submission`, or a proven empty input."""
-        self.dealer.start(submission)
+    def start(self, submissions: Sequence[Submission | None]) -> None:
+        """Deal each session's submission, or a proven empty input for None."""
+        self.dealer.start(submissions)
 
     def resume(self) -> None:
         """Continue after a restart, without a new dealing."""

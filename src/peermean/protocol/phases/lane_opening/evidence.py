@@ -5,6 +5,7 @@ import numpy as np
 from peermean.crypto.field import FieldVector, add_vectors
 from peermean.crypto.hashing import compute_digest
 from peermean.membership.roster import Roster
+from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.certificates import verify_receipts
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.dealing.items import decode_peer_vector
@@ -13,17 +14,17 @@ from peermean.protocol.dealing.scheme import PublicDealing, Scheme
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.lane_opening.group_shares import GroupAssembler
 from peermean.protocol.phases.lane_opening.messages import GroupOpening, LaneEvidence
-from peermean.statistics.layout import Layout
 
 
 class LaneProgress:
     """The partly unmasked sum. `groups` are those of the current stage; none is selected after the last."""
 
-    def __init__(self, layout: Layout, masked_sum: FieldVector) -> None:
+    def __init__(self, layout: BatchLayout, manifest: Manifest, masked_sum: FieldVector) -> None:
         self.total = masked_sum.copy()
         self.opened_groups: GroupMask = np.zeros(layout.group_count, dtype=np.bool_)
         self.stages: list[tuple[GroupOpening, ...]] = []
         self._layout = layout
+        self._count_groups = layout.select_count_groups(manifest.find_viable_sessions(layout.session_count))
         self._select_groups()
 
     @property
@@ -40,9 +41,8 @@ class LaneProgress:
         self._select_groups()
 
     def _select_groups(self) -> None:
-        self.groups: GroupMask = (
-            self._layout.select_groups(self.total, self.opened_groups) & ~self.opened_groups
-        )
+        selected_groups = self._count_groups | self._layout.select_groups(self.total, self.opened_groups)
+        self.groups: GroupMask = selected_groups & ~self.opened_groups
         self._positions = get_group_positions(self._layout, self.groups)
 
 
@@ -76,14 +76,14 @@ def verify_group_opening(
 def verify_lane_evidence(
     roster: Roster,
     instance_id: bytes,
-    layout: Layout,
+    layout: BatchLayout,
     manifest: Manifest,
     masked_sum: FieldVector,
     evidence: LaneEvidence,
 ) -> tuple[FieldVector, GroupMask]:
     """Return the unmasked total and the opened groups, or raise ProtocolViolationError."""
     scheme = Scheme(roster, instance_id, layout)
-    progress = LaneProgress(layout, masked_sum)
+    progress = LaneProgress(layout, manifest, masked_sum)
     for openings in evidence.stages:
         if progress.is_complete or len(openings) != len(manifest.lane_mask_issuers):
             raise ProtocolViolationError(f"stage {len(progress.stages)} of the lane evidence is malformed")
@@ -96,10 +96,10 @@ def verify_lane_evidence(
 
 
 def apply_lane_evidence(
-    layout: Layout, masked_sum: FieldVector, evidence: LaneEvidence
+    layout: BatchLayout, manifest: Manifest, masked_sum: FieldVector, evidence: LaneEvidence
 ) -> tuple[FieldVector, GroupMask]:
     """Return what `verify_lane_evidence` returns, for evidence that was verified before."""
-    progress = LaneProgress(layout, masked_sum)
+    progress = LaneProgress(layout, manifest, masked_sum)
     for openings in evidence.stages:
         progress.apply_stage(openings)
     return progress.total, progress.opened_groups

@@ -62,7 +62,7 @@ class LaneOpening(Step):
 
     def start(self, manifest: Manifest, masked_sum: FieldVector) -> None:
         self._manifest = manifest
-        self._progress = LaneProgress(self.context.layout, masked_sum)
+        self._progress = LaneProgress(self.context.layout, manifest, masked_sum)
         self.context.call_soon(self._begin_stage)
 
     def handle_peer_change(self) -> None:

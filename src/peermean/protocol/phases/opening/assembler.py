@@ -18,12 +18,12 @@ from peermean.crypto.field import FieldVector, add_vectors, subtract_vectors
 from peermean.crypto.secret_sharing import interpolate_share
 from peermean.decoding import decode_peer_data
 from peermean.membership.roster import Roster
+from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.dealing.items import INPUT_ITEM, SHARE_THRESHOLD, get_secret_point
 from peermean.protocol.dealing.scheme import PublicDealing, Scheme
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.opening.messages import DealingShares, Share, VertexShares
-from peermean.statistics.layout import Layout
 
 _evidence_decoder = msgspec.msgpack.Decoder(VertexShares)
 
@@ -166,7 +166,7 @@ class VertexAssembler:
 
 
 def verify_value_proof(
-    roster: Roster, instance_id: bytes, layout: Layout, manifest: Manifest, vertex: int, evidence: bytes
+    roster: Roster, instance_id: bytes, layout: BatchLayout, manifest: Manifest, vertex: int, evidence: bytes
 ) -> FieldVector | None:
     """Return the value of `vertex` that `evidence` proves, or None if it is invalid or incomplete.
 

@@ -25,7 +25,7 @@ class PriceAgreement(Subject[bytes]):
 
     def __init__(self, context: Context, on_decision: Callable[[Decision], None]) -> None:
         self.consensus = Consensus(context, self, lambda decision, _: on_decision(decision))
-        self._layout = context.layout
+        (self._layout,) = context.layout.layouts
         self._totals: tuple[FieldVector, BooleanArray]
 
     def start(self, total: FieldVector, opened_groups: BooleanArray) -> None:
