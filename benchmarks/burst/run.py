@@ -62,7 +62,10 @@ class Run:
         for number, session in enumerate(self._sessions):
             session.closed_at = start + lead_seconds + number * interval_seconds
         cpu_figures = await self._run_sessions(start + min(lead_seconds / 2, 1))
-        await asyncio.gather(*map(self._wait_for_node, self._honest_nodes))
+        try:
+            await asyncio.gather(*map(self._wait_for_node, self._honest_nodes))
+        except TimeoutError as error:
+            raise RuntimeError(f"unfinished sessions: {await self._describe_unfinished()}") from error
         cpu_figures["cpu_seconds"] = requests.read_cpu_seconds() - cpu_before
         counters = await requests.read_counters()
         counters.subtract(counters_before)
@@ -169,6 +172,15 @@ class Run:
                     for other_number, other in enumerate(self._sessions):
                         if other.session_id in final:
                             self._statuses[index, other_number] = final[other.session_id]
+
+    async def _describe_unfinished(self) -> dict[int, Any]:
+        """Return each honest node's first unfinished session."""
+        unfinished = {}
+        for index in self._honest_nodes:
+            listed = (await self._requests.request_json(index, "GET", "/v1/sessions"))["sessions"]
+            for status in [status for status in listed if not status["finished_at"]][:1]:
+                unfinished[index] = [status[field] for field in ("period", "status", "phase", "reason")]
+        return unfinished
 
     async def _sample_memory(self) -> None:
         while True:

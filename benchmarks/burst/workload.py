@@ -70,21 +70,27 @@ def check_result(
 ) -> None:
     """Compare every count and mean with the direct computation from the counted members' data."""
     counted = [plan.roster.get_index(name) for name in result["counted"]]
+    expected = session.market.compute_expected(counted, liars)
+    counts = np.array([lane["count"] for lane in result["lanes"]])
+    means = np.array([lane["mean"] for lane in result["lanes"]], dtype=np.float64)
+    has_means = "mean" in json.loads(session.document)["statistics"]
+    may_be_published = expected.counts >= plan.roster.policy.contributor_threshold
     if result["protections"]["mode"] == "exact":
-        expected = session.market.compute_expected(counted, liars)
-        counts = expected.counts
-        is_published = counts >= plan.roster.policy.contributor_threshold
+        expected_counts = expected.counts
         expected_means = np.where(
-            is_published, expected.sums / np.maximum(counts * CENTS_PER_DOLLAR, 1), np.nan
+            may_be_published, expected.sums / np.maximum(counts * CENTS_PER_DOLLAR, 1), np.nan
         )
     else:
-        counts, expected_means = _add_contributions(plan, session, outcome, counted, liars)
-    np.testing.assert_array_equal([lane["count"] for lane in result["lanes"]], counts)
-    if "mean" in json.loads(session.document)["statistics"]:
-        means = np.array([lane["mean"] for lane in result["lanes"]], dtype=np.float64)
-        if result["protections"]["mode"] != "exact":
-            assert np.isnan(means[counts >= 10]).mean() < 0.03, "too many lanes are withheld"
-            expected_means[np.isnan(means)] = np.nan
+        expected_counts, expected_means = _add_contributions(plan, session, outcome, counted, liars)
+        is_withheld = np.isnan(means)
+        expected_counts[is_withheld], expected_means[is_withheld] = counts[is_withheld], np.nan
+        assert is_withheld[~may_be_published].all(), "a thin lane is published"
+        withheld_share = is_withheld[expected.counts >= 8 + len(liars)].mean()
+        assert not has_means or withheld_share < 0.03, (
+            f"{withheld_share:.1%} of the common lanes are withheld"
+        )
+    np.testing.assert_array_equal(counts, expected_counts)
+    if has_means:
         np.testing.assert_allclose(means, expected_means, rtol=1e-12)
 
 
@@ -95,7 +101,7 @@ def _add_contributions(
     outcome = verify_outcome(plan.roster, data).outcome
     layout = outcome.create_part(plan.roster).layouts[-1]
     instance_id = outcome.progress.passes[-1].instance_id
-    session_index = outcome.certificate.digests.index(outcome.progress.compute_digest())
+    session_index = outcome.progress.passes[-1].session_index
     totals = np.zeros((3, len(session.market.lane_names)))
     for member in counted:
         if member in liars:

@@ -158,6 +158,17 @@ def test_organizer_cannot_claim_old_history_or_a_first_session(simulation):
     assert (progress.history_id.hex(), progress.is_first_session) == (sessions[1].id, False)
 
 
+def test_two_sessions_that_claim_to_be_first_both_finish_with_noise(simulation):
+    sessions, identity = [FreightSession(simulation, number) for number in range(2)], simulation.identities[0]
+    for member in MEMBERS:
+        number = member % 2
+        close = sign_close(identity, Close(bytes.fromhex(sessions[number].id), number, b"", True))
+        deliver_frames(simulation, member, close, sign_seal(simulation.roster, identity, number, 1))
+    for session in sessions:
+        assert len(session.wait_for_result(MEMBERS).counted) == len(MEMBERS)
+        assert not read_progress(simulation, session).is_first_session
+
+
 def test_result_of_few_members_is_no_history():
     simulation = Simulation(24, seed=1)
     first = FreightSession(simulation, 0, submitters=range(5))

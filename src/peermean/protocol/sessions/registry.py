@@ -201,11 +201,16 @@ class Registry:
             self._host.delete_prefix(_get_instance_key(consensus_id))
 
     def may_be_first_session(self, record: SessionRecord) -> bool:
-        """Return whether, as far as this member knows, no other session can have opened a sum."""
-        first_id = self._host.read(_FIRST_SESSION_KEY)
-        if self._roster.version > 1 or first_id not in (None, record.session_id):
+        """Return whether no other known session has opened a sum or claims to be first.
+
+        Two organizers can claim it at once. Members then agree that neither session is first.
+        """
+        if self._roster.version > 1 or self._host.read(_FIRST_SESSION_KEY) not in (None, record.session_id):
             return False
-        return first_id is not None or all(other.refusal for other in self._read_records("finished/"))
+        closes = (other.close for other in self.unfinished.values() if other is not record)
+        return not any(close and close.is_first_session for close in closes) and all(
+            other.refusal for other in self._read_records("finished/")
+        )
 
     def mark_first_session(self, session_id: bytes) -> None:
         if self._host.read(_FIRST_SESSION_KEY) is None:
