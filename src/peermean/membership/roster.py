@@ -32,6 +32,7 @@ from peermean.membership.graph import (
     update_graph,
 )
 from peermean.membership.identity import Identity
+from peermean.membership.mask_ring import MaskRing, extend_neighbors, pad_rows
 from peermean.membership.member import MAX_MEMBER_COUNT, validate_name, verify_member
 from peermean.membership.member import Member as Member
 from peermean.membership.policy import MIN_DEGREE, validate_session_policy
@@ -96,6 +97,24 @@ class Roster:
     @cached_property
     def vote_keys(self) -> VoteKeys:
         return VoteKeys([member.vote_key for member in self.members])
+
+    @cached_property
+    def ring(self) -> MaskRing:
+        return MaskRing(self.neighbors)
+
+    @cached_property
+    def mask_issuers(self) -> Neighbors:
+        """Per member, who issues a mask to it. The neighbors come first, and the rows differ in length."""
+        return extend_neighbors(self.neighbors, {})
+
+    @cached_property
+    def mask_users(self) -> Neighbors:
+        """Per member, to whom it issues a mask. The neighbors come first, and the rows differ in length."""
+        return extend_neighbors(self.neighbors, {})
+
+    @cached_property
+    def mask_issuer_array(self) -> NDArray[np.int32]:
+        return pad_rows(self.mask_issuers)
 
     def find_index(self, name: str) -> int | None:
         return self._indexes.get(name)
