@@ -5,8 +5,10 @@ The layouts are the production ones for 1,000 members. Vectors are added directl
 otherwise, figures are medians in percent over the generated freight lanes with 10 to 30 carriers.
 """
 
+import itertools
 import sys
 import time
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import replace
 
 import msgspec
@@ -22,6 +24,7 @@ from tests.statistics.markets import SESSIONS, compute_errors, generate_table
 from tests.statistics.subtraction import attack_member
 
 PERIOD_COUNT = 12
+PROCESS_COUNT = 8
 # The attendance of the attacked member, and the number of periods that the attacker does not use.
 ATTENDANCES = {
     "absent in the alliance's second session": ([1, 0], 0),
@@ -38,20 +41,27 @@ def format_errors(errors):
 
 def print_liars():
     print("Session | No liar | Exact, 1 liar | 1 liar, first period | 12th | 2 liars, first period | 12th")
+    with ProcessPoolExecutor(PROCESS_COUNT) as executor:
+        for rows in executor.map(measure_liars, SESSIONS):
+            print("\n".join(rows), flush=True)
+
+
+def measure_liars(kind):
+    """A shift is the distance to the same sessions without liars, in which members draw the same noise."""
     table = generate_table()
-    for kind in SESSIONS:
-        truth, honest = table.compute_statistic(kind), run_periods(table, kind, seed=1)
-        (exact,) = run_periods(table, kind, (claim_maximum, claim_maximum), 1, period_count=1, mode="exact")
+    truth, honest = table.compute_statistic(kind), run_periods(table, kind)
+    (exact,) = run_periods(table, kind, (claim_maximum, claim_maximum), 1, period_count=1, mode="exact")
+    strategies = list_strategies(has_weights=kind.startswith(("weighted", "penalty", "curve")))
+    runs = [[run_periods(table, kind, item, liar_count) for item in strategies] for liar_count in (1, 2)]
+
+    def format_row(label, references):
         cells = [compute_errors(honest[-1], truth), compute_errors(exact, truth)]
-        has_weights = kind.startswith(("weighted", "penalty", "curve"))
-        # Caps move a weighted figure by design, so there the liars' effect is the distance to the figure
-        # without them. The noise of the two runs is independent, and counts as their effect.
-        references = honest if has_weights else [truth, truth]
-        for liar_count in (1, 2):
-            runs = [run_periods(table, kind, item, liar_count) for item in list_strategies(has_weights)]
-            for index, reference in enumerate(references):
-                cells.append(max((compute_errors(run[index], reference) for run in runs), key=np.median))
-        print(" | ".join([kind, *map(format_errors, cells)]), flush=True)
+        for results, (index, reference) in itertools.product(runs, enumerate(references)):
+            cells.append(max((compute_errors(item[index], reference) for item in results), key=np.median))
+        return " | ".join([label, *map(format_errors, cells)])
+
+    rows = [format_row(kind, honest)]
+    return rows + [format_row("mean, distance from the plain mean", [truth, truth])] * (kind == "mean")
 
 
 def print_subtraction():
@@ -98,7 +108,7 @@ def print_jumps():
 
 
 def print_alliances():
-    print("Members | Liars | Passes in each period | Lanes with 8 carriers or more published | With under 5")
+    print("Members | Liars | Passes by period | Published of the lanes with 8+ honest carriers | Under 5")
     for member_count, liar_count in (
         (12, 0),
         (20, 1),
@@ -121,11 +131,11 @@ def print_alliances():
                 if generator.random() >= 0.05
             ]
             session = topic.run_session(spec, period_submissions, [claim_maximum] * liar_count)
-            counts = liar_count + sum(item.present.astype(int) for item in period_submissions)
+            counts = sum(item.present.astype(int) for item in period_submissions)
             is_published = ~np.isnan(session.get_column("mean"))
             pass_counts.append(len(session.passes))
             rates.append(is_published[counts >= 8].mean())
-            exposed_count += is_published[counts < 5].sum()
+            exposed_count += is_published[counts + liar_count < 5].sum()
         passes = "".join(map(str, pass_counts))
         rate = f"{np.mean(rates):.1%}, at least {min(rates):.1%}"
         print(f"{member_count} | {liar_count} | {passes} | {rate} | {exposed_count}", flush=True)

@@ -1,4 +1,4 @@
-"""One member claims the maximum. That moves the mean, but hardly the trimmed mean or the quartiles."""
+"""One member claims the maximum. That would move a plain mean by 19%, but hardly moves these figures."""
 
 from local_alliance import announce_session, finish_session, start_alliance
 
@@ -17,6 +17,6 @@ with start_alliance() as clients:
     lane = finish_session(clients, session_id)["CHI-ATL"]
 
 print(f"honest mean {sum(HONEST_COSTS) / len(HONEST_COSTS):.2f}")
-print(f"mean {lane.mean:.2f}")
+print(f"published mean {lane.mean:.2f}")
 for field in ("trimmed_mean", "first_quartile", "median", "third_quartile"):
     print(f"{field} {getattr(lane, field):.2f}, within {getattr(lane, field + '_tolerance'):.2f}")

@@ -16,7 +16,7 @@ from peermean.statistics.spec import Objective, SessionSpec
 
 LANE_NAMES = ("CHI-ATL", "DAL-LAX", "São Paulo-Rio", "1001-2002")
 SPEC = SessionSpec("dry-van", "2027-01", tuple(LaneSpec(name, 400, 6000) for name in LANE_NAMES))
-WEIGHTED_SPEC = replace(SPEC, statistics=("weighted_mean",), max_volume=5000)
+WEIGHTED_SPEC = replace(SPEC, statistics=("weighted_mean",), max_volume=5000, mode="exact")
 EXPECTED_COSTS = {"CHI-ATL": 1873.25, "DAL-LAX": 950.0}
 
 

@@ -170,7 +170,7 @@ def test_session_without_inputs_is_refused(clients):
 
 def test_curves_from_python_functions_give_the_joint_minimum(clients):
     session_id = clients[0].create_session(
-        create_spec("curves", objective={"type": "curve", "max_slope": 12_000})
+        create_spec("curves", mode="exact", objective={"type": "curve", "max_slope": 12_000})
     )
     for index, client in enumerate(clients):
         client.wait_for_announcement(session_id, TIMEOUT_SECONDS)

@@ -1,5 +1,6 @@
 """Runs each example on its own local cluster."""
 
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -7,21 +8,29 @@ from pathlib import Path
 import pytest
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples"
-EXPECTED_OUTPUT = {
-    "means": [
-        "mean 1875.00;",
-        "weighted_mean 1937.72;",
-        "proposed range 937.00 to 3750.00",
-        "mean with noise",
-    ],
-    "robust_statistics": ["mean 2199.17", "trimmed_mean 1878.67", "median 1883.96"],
-    "quadratic_prices": ["price 1958.08", "CHI-ATL: coupled price 2341.25", "premium: coupled price 682.50"],
-    "curve_prices": ["price 1879.16", "pooled minimum 1883"],
+# The figure after each label, and its relative tolerance. Only the first session's mean has no noise.
+EXPECTED_FIGURES = {
+    "means": {
+        "2027-01 mean": (1875, 0),
+        "2027-01 weighted_mean": (1937.72, 0.02),
+        "2027-02 mean": (1875, 0.05),
+    },
+    "robust_statistics": {
+        "published mean": (1853.64, 0.05),
+        "trimmed_mean": (1876.67, 0.03),
+        "median": (1870, 0.04),
+    },
+    "quadratic_prices": {
+        "mean 1875.00, price": (1956.25, 0.01),
+        "CHI-ATL: coupled price": (2341.25, 0.05),
+        "premium: coupled price": (682.5, 0.2),
+    },
+    "curve_prices": {"price": (1883, 0.01), "pooled minimum": (1883, 0)},
 }
 
 
-@pytest.mark.parametrize("name", EXPECTED_OUTPUT)
+@pytest.mark.parametrize("name", EXPECTED_FIGURES)
 def test_example_prints_its_statistics(name):
     output = subprocess.check_output([sys.executable, EXAMPLE_DIRECTORY / f"{name}.py"], text=True)
-    for expected in EXPECTED_OUTPUT[name]:
-        assert expected in output
+    for label, (expected, tolerance) in EXPECTED_FIGURES[name].items():
+        assert float(re.search(rf"{label} ([\d.]+)", output)[1]) == pytest.approx(expected, rel=tolerance)

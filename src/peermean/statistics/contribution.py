@@ -20,11 +20,12 @@ class Contribution:
     `costs` are in units of 10^-decimals, after noise and limits, and `centers` are public. Over the counted
     members, a published lane has
 
-        count = floor(sum(counts))
+        count = min(floor(sum(counts)), member_count)
         mean = center + sum(cost - center) / sum(weights)
 
     and every other statistic is that of the `costs` and `volumes` of the members whose `counts` are not 0.
-    `slopes` has a row per lane with the slopes of the member's cost at the pass's grid prices.
+    A weighted mean divides by at least the lane's entry in `volume_caps`. `slopes` has a row per lane with
+    the slopes of the member's cost at `slope_prices`.
     """
 
     present: BooleanArray
@@ -34,6 +35,8 @@ class Contribution:
     costs: FloatArray
     volumes: FloatArray
     slopes: FloatArray | None = None
+    slope_prices: FloatArray | None = None
+    volume_caps: FloatArray | None = None
 
 
 class Limit(msgspec.Struct, frozen=True, gc=False):

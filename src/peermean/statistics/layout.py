@@ -18,6 +18,7 @@ from peermean.statistics.component import Component, Inputs, LayoutDraft, Totals
 from peermean.statistics.constraints import PriceConstraints, find_exposing_couplings
 from peermean.statistics.contribution import Contribution, Limit
 from peermean.statistics.gadgets import LaneBlock
+from peermean.statistics.grids import compute_grid
 from peermean.statistics.joint_problem import decode_solution
 from peermean.statistics.means import Average, MeanSums
 from peermean.statistics.prices import QuadraticCost, SummedCost, TabulatedCost
@@ -175,7 +176,8 @@ class ExactLayout(PublishingLayout):
         inputs = self._limit_inputs(submission, LaneRandomness(random_seed, self.spec))
         ones = inputs.present.astype(np.float64)
         costs, volumes = inputs.costs.astype(np.float64), inputs.volumes.astype(np.float64)
-        return Contribution(inputs.present, ones, ones, np.zeros_like(ones), costs, volumes, inputs.slopes)
+        prices = None if inputs.slopes is None else compute_grid(self.spec, inputs.slopes.shape[1]).T
+        return Contribution(inputs.present, ones, ones, 0 * ones, costs, volumes, inputs.slopes, prices)
 
     def create_extreme_witness(self) -> Witness:
         return self._encode_submission(create_extreme_submission(self.spec), b"", b"")

@@ -176,7 +176,7 @@ class TabulatedCost(SummedCost):
     def _bound_noise_slopes(self) -> FloatArray:
         """Return the most that noise can have changed each lane's summed slope."""
         spec, table = self._spec, self._table
-        steepest = np.maximum(table.max_member_slopes, -table.min_member_slopes)
+        steepest = np.atleast_2d(np.maximum(table.max_member_slopes, -table.min_member_slopes)).max(axis=0)
         fractions = spec.noise_amplitudes / np.maximum(spec.maximums - spec.minimums, 1)
         slopes: FloatArray = self._totals.counts * steepest * fractions
         return slopes

@@ -22,7 +22,7 @@ from peermean.statistics.catalog import Catalog, LaneSpec
 ENCODING_VERSION = 2
 # Has no `mode`, so its sessions are exact. Stored announcements keep it, because session IDs cover it.
 LEGACY_ENCODING_VERSION = 1
-DEFAULT_MODE: "Mode" = "exact"
+DEFAULT_MODE: "Mode" = "protected"
 STATISTIC_NAMES = ("mean", "weighted_mean", "trimmed_mean", "median", "quartiles")
 RANK_STATISTIC_NAMES = frozenset({"trimmed_mean", "median", "quartiles"})
 

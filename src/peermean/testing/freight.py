@@ -66,14 +66,20 @@ class Market:
         return replace(self, base_costs=self.base_costs * np.exp(drift), period=self.period + 1)
 
     def get_spec_document(self, topic: str, period: str, **extra_fields: Any) -> dict[str, Any]:
-        """Return the body of `POST /v1/sessions`: a mean session, unless `extra_fields` override it."""
+        """Return the body of `POST /v1/sessions`: an exact mean, unless `extra_fields` override it."""
         minimums = (self.minimum_costs // CENTS_PER_DOLLAR).tolist()
         maximums = (self.maximum_costs // CENTS_PER_DOLLAR).tolist()
         lanes = [
             {"lane": name, "min": minimum, "max": maximum}
             for name, minimum, maximum in zip(self.lane_names, minimums, maximums, strict=True)
         ]
-        document = {"topic": topic, "period": period, "decimals": DECIMALS, "statistics": ["mean"]}
+        document = {
+            "topic": topic,
+            "period": period,
+            "decimals": DECIMALS,
+            "statistics": ["mean"],
+            "mode": "exact",
+        }
         return {**document, "lanes": lanes, **extra_fields}
 
     def get_csv(self, member_index: int) -> bytes:

@@ -13,8 +13,8 @@ WeightName = Literal["volume", "steepness"]
 # A band's half-width relative to its center. A thin lane needs a wider band to keep enough members inside,
 # and a busy one can afford it.
 BASE_HALF_WIDTH = 0.30
-_THIN_HALF_WIDTH, _MAX_HALF_WIDTH = 0.40, 0.60
-_THIN_COUNT, _FIRST_BASE_COUNT, _LAST_BASE_COUNT = 7, 11, 28
+_THIN_HALF_WIDTH, _MAX_HALF_WIDTH = 0.48, 0.60
+_THIN_COUNT, _FIRST_BASE_COUNT, _LAST_BASE_COUNT = 8, 11, 28
 _MIN_HALF_WIDTH_UNITS = 2
 # A penalty multiplies a liar's pull, and beside volumes a narrower band makes up for that.
 _PENALTY_NARROWING = 0.75
@@ -24,6 +24,7 @@ _INSIDE_SHARE = 0.8
 # The expected number of members that leave themselves out of a lane's count.
 _OMITTED_COUNT = 1.7
 MAX_OMISSION_RATE = 0.12
+_THIN_OMISSION_RATE = 0.09
 _MIN_OMISSION_RATE = 1 / 256
 
 # The variance of a lane's fresh noise, in units of the variance of one member's cost.
@@ -84,7 +85,7 @@ class Bands:
         return replace(self, stretches=self.stretches * np.where(is_stretched, factors, 1))
 
     def compute_half_widths(self, spec: SessionSpec) -> FloatArray:
-        thinness = np.clip((_FIRST_BASE_COUNT - self.counts) / (_FIRST_BASE_COUNT - _THIN_COUNT), 0, 1)
+        thinness = self._compute_thinness()
         fractions = BASE_HALF_WIDTH * np.sqrt(np.maximum(self.counts / _LAST_BASE_COUNT, 1))
         fractions = np.minimum(fractions, _MAX_HALF_WIDTH) + thinness * (_THIN_HALF_WIDTH - BASE_HALF_WIDTH)
         if spec.needs_volumes and spec.objective is not None and spec.objective.below_cost_penalty != 1:
@@ -93,11 +94,16 @@ class Bands:
         return np.ceil(half_widths * self.stretches)
 
     def compute_omission_rates(self) -> FloatArray:
-        return np.clip(_OMITTED_COUNT / np.maximum(self.counts, 1), _MIN_OMISSION_RATE, MAX_OMISSION_RATE)
+        max_rates = MAX_OMISSION_RATE - self._compute_thinness() * (MAX_OMISSION_RATE - _THIN_OMISSION_RATE)
+        return np.clip(_OMITTED_COUNT / np.maximum(self.counts, 1), _MIN_OMISSION_RATE, max_rates)
 
     def compute_noise_amplitudes(self) -> FloatArray:
         """Return the largest fraction by which fresh noise changes a deviation from the center."""
         return np.minimum(np.sqrt(3 * _NOISE_VARIANCE / np.maximum(self.counts, 1)), _MAX_NOISE_AMPLITUDE)
+
+    def _compute_thinness(self) -> FloatArray:
+        """Return 1 for a lane that a few omissions would withhold, 0 for a safe one, or a value between."""
+        return np.clip((_FIRST_BASE_COUNT - self.counts) / (_FIRST_BASE_COUNT - _THIN_COUNT), 0, 1)
 
 
 def compute_magnitudes(spec: SessionSpec, costs: FloatArray) -> FloatArray:

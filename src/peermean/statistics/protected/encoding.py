@@ -188,6 +188,8 @@ class BandEncoding:
             costs=self.bands.centers + values["cost"] / self.cost_scale.multipliers,
             volumes=volumes,
             slopes=slopes,
+            slope_prices=self.compute_grid(SLOPE_POINT_COUNT).T if self.has_slopes else None,
+            volume_caps=self.weight_scales["volume"].limits if "volume" in values else None,
         )
 
     def list_limits(self, submission: Submission) -> list[Limit]:

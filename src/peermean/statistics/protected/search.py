@@ -1,6 +1,6 @@
 """Finds the center and the caps of a lane that has no band, as noisy geometric means.
 
-On a logarithmic scale a liar moves the mean of 17 costs by 7% instead of 13%, which the band then corrects.
+On a logarithmic scale a liar moves the mean of 17 costs by 5% instead of 13%, which the band then corrects.
 A very wide range takes a second round in a narrower window. A range with negative costs is searched on a
 linear scale. The noise is added after clamping, so the sum says little about any member even if all the
 others are clamped, or beside the published mean of the same costs.
@@ -25,6 +25,8 @@ _MAX_COST_RADIUS = 2.2
 # A second window covers the shift by this many liars, plus this spread of the honest values.
 _LIAR_COUNT = 2
 _COST_SPREAD, _WEIGHT_SPREAD = 0.3, 1.5
+# A position u in a narrow window counts as u / sqrt(1 + _BEND * u^2).
+_BEND = 1.0
 _ROOT_COUNT = 10
 
 
@@ -44,14 +46,22 @@ class _Window:
     def compute_fractions(self, values: FloatArray, noise: FloatArray) -> FloatArray:
         """Return the noisy position of `values`, from -1 to 1."""
         offsets = np.clip(values - self.midpoints, -self.radii, self.radii) + self.noise_amplitude * noise
-        return np.clip(offsets / (self.radii + self.noise_amplitude), -1, 1)
+        fractions, bends = offsets / (self.radii + self.noise_amplitude), self._bends
+        return np.clip(fractions * np.sqrt((1 + bends) / (1 + bends * np.square(fractions))), -1, 1)
 
     def narrow(self, mean_fractions: FloatArray, counts: IntegerArray) -> "_Window":
         """Center the window on the mean of the lanes whose `counts` are not 0."""
-        offsets = np.clip(mean_fractions * (self.radii + self.noise_amplitude), -self.radii, self.radii)
+        fractions = np.clip(mean_fractions, -1, 1)
+        fractions /= np.sqrt(1 + self._bends * (1 - np.square(fractions)))
+        offsets = np.clip(fractions * (self.radii + self.noise_amplitude), -self.radii, self.radii)
         radii = _LIAR_COUNT * (self.radii + np.abs(offsets)) / np.maximum(counts, 1) + self.spread
         midpoints = np.where(counts > 0, self.midpoints + offsets, self.midpoints)
         return replace(self, midpoints=midpoints, radii=np.minimum(radii, self.radii))
+
+    @property
+    def _bends(self) -> FloatArray:
+        """Values tend to lie near the middle of a narrow window, so its ends are compressed against liars."""
+        return np.where(self.radii <= _MAX_COST_RADIUS, _BEND, 0.0)
 
 
 @dataclass(frozen=True)
