@@ -1,37 +1,81 @@
-"""One circuit that proves several *source* circuits, with one blinding."""
+"""One circuit that proves several *source* circuits, with one blinding.
 
-from collections.abc import Sequence
+A proof grows with its number of rows, and a row holds lanes of one block only. Blocks of different sources
+therefore become one block wherever they differ only in their lane counts. The lanes of an output occupy
+consecutive positions, so the merged vector is a permutation of the sources' vectors:
+
+    sources   [counts 0][costs 0]  [counts 1][costs 1]
+    merged    [counts 0][counts 1][costs 0][costs 1]
+
+A *region* is the range of positions at one output offset. Blocks that share a region must keep their lanes
+aligned, and are merged as one *component*. A source with per-lane constants, or with outputs that overlap at
+different offsets, keeps its own blocks.
+"""
+
+from collections import defaultdict
+from collections.abc import Hashable, Iterable, Sequence
 from dataclasses import replace
-from itertools import accumulate
-from typing import Any
+from itertools import accumulate, pairwise
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from peermean.crypto.circuit import BLINDING_LENGTH, Circuit, Witness
+from peermean.crypto.circuit import Circuit, Witness
+from peermean.crypto.constraint_system import PADDING_SOURCE, BlockDefinition
 from peermean.crypto.field import FieldVector
+
+
+class _Component(NamedTuple):
+    source_index: int
+    blocks: dict[int, BlockDefinition]
+    """By index in the source."""
+    regions: dict[int, int]
+    """The length of each region, by offset in the source."""
+
+    @property
+    def lane_count(self) -> int:
+        return max(block.lane_count for block in self.blocks.values())
+
+    def describe_structure(self) -> Hashable:
+        """Return everything but the lane counts and the offsets."""
+        offsets = list(self.regions)
+        return tuple(
+            (
+                block.variable_count,
+                tuple(tuple(constraint.terms.items()) for constraint in block.constraints),
+                tuple((offsets.index(offset), *output.terms.items()) for offset, output in block.outputs),
+                tuple(block.derived_variables.items()),
+            )
+            for block in self.blocks.values()
+        )
 
 
 class MergedCircuit:
     """Consumes the constraints of `sources`. The zero witness must satisfy each, with a zero output."""
 
     def __init__(self, sources: Sequence[Circuit]) -> None:
-        self._offsets = list(accumulate((source.blinding_offset for source in sources), initial=0))
-        self._sources = sources
-        self.circuit = sources[0]
+        self._source_lengths = [source.output_length for source in sources]
+        self._blocks: list[BlockDefinition] = []
+        self._length = 0
+        self._lane_starts: list[dict[int, tuple[int, int]]] = [{} for _ in sources]
+        """Per source and block: the merged block, and the first lane there."""
+        self._position_ranges: list[list[tuple[slice, slice]]] = [[] for _ in sources]
+        """Per source: ranges of its own vector, each with its range in the merged vector."""
+        groups: defaultdict[Hashable, list[_Component]] = defaultdict(list)
+        for index, source in enumerate(sources):
+            if len(sources) > 1 and _is_mergeable(source):
+                for component in _find_components(index, source):
+                    groups[component.describe_structure()].append(component)
+            else:
+                self._append_source(index, source)
+        for components in groups.values():
+            self._append_components(components)
+        self.circuit = Circuit(self._blocks, self._length) if len(sources) > 1 else sources[0]
         if len(sources) > 1:
-            blocks = [
-                replace(
-                    block,
-                    outputs=[(self._offsets[index] + start, output) for start, output in block.outputs],
-                    lane_sources=np.full(block.lane_count, index, np.int16),
-                )
-                for index, source in enumerate(sources)
-                for block in source.blocks
-            ]
-            self.circuit = Circuit(blocks, self._offsets[-1])
             for source in sources:
                 source.release_constraints()
+        del self._blocks
 
     def restrict_outputs(self, is_zero: NDArray[np.bool_]) -> Circuit:
         """Return the circuit that also requires a zero output of each source with `is_zero`."""
@@ -39,20 +83,84 @@ class MergedCircuit:
             return self.circuit.empty_circuit
         return self.circuit.require_zero_outputs(is_zero) if is_zero.any() else self.circuit
 
-    def merge_witnesses(self, witnesses: Sequence[Witness | None]) -> Witness:
-        """Return the witness of the circuit in which the sources with None are restricted."""
-        if not any(witnesses):
-            return self.circuit.empty_circuit.create_witness()
-        merged = Witness(())
-        for source, witness in zip(self._sources, witnesses, strict=True):
-            merged.blocks += (witness or source.create_witness()).blocks
-        return merged
+    def merge_witnesses(self, witnesses: Iterable[Witness | None]) -> Witness:
+        """Return the witness for the circuit in which the sources with None are restricted."""
+        merged = None
+        for lane_starts, witness in zip(self._lane_starts, witnesses, strict=True):
+            if witness is not None:
+                merged = merged or self.circuit.create_witness()
+                for index, (merged_index, start) in lane_starts.items():
+                    values = witness.blocks[index]
+                    merged.blocks[merged_index][:, start : start + values.shape[1]] = values
+        return merged or self.circuit.empty_circuit.create_witness()
 
     def insert_output(self, vector: NDArray[Any], index: int, values: NDArray[Any]) -> None:
         """Write `values`, one per output position of source `index` up to its blinding, into `vector`."""
-        vector[self._offsets[index] : self._offsets[index + 1]] = values
+        for source_range, merged_range in self._position_ranges[index]:
+            vector[merged_range] = values[source_range]
 
     def extract_output(self, vector: FieldVector, index: int) -> FieldVector:
         """Return the output vector of source `index`, with a zero blinding."""
-        values = vector[self._offsets[index] : self._offsets[index + 1]]
-        return np.concatenate((values, np.zeros(BLINDING_LENGTH, np.uint32)))
+        values = np.zeros(self._source_lengths[index], np.uint32)
+        for source_range, merged_range in self._position_ranges[index]:
+            values[source_range] = vector[merged_range]
+        return values
+
+    def _append_source(self, source_index: int, source: Circuit) -> None:
+        for index, block in enumerate(source.blocks):
+            self._lane_starts[source_index][index] = (len(self._blocks), 0)
+            outputs = [(self._length + offset, output) for offset, output in block.outputs]
+            lane_sources = np.full(block.lane_count, source_index, np.int16)
+            self._blocks.append(replace(block, outputs=outputs, lane_sources=lane_sources))
+        self._add_range(source_index, 0, self._length, source.blinding_offset)
+        self._length += source.blinding_offset
+
+    def _append_components(self, components: list[_Component]) -> None:
+        """Concatenate `components`, which have one structure. A shorter block gets padding lanes."""
+        *starts, lane_count = accumulate((component.lane_count for component in components), initial=0)
+        first = components[0]
+        offsets = {offset: self._length + index * lane_count for index, offset in enumerate(first.regions)}
+        lane_sources = np.full((len(first.blocks), lane_count), PADDING_SOURCE, np.int16)
+        for (source_index, blocks, regions), start in zip(components, starts, strict=True):
+            for rank, (index, block) in enumerate(blocks.items()):
+                self._lane_starts[source_index][index] = (len(self._blocks) + rank, start)
+                lane_sources[rank, start : start + block.lane_count] = source_index
+            for (offset, length), merged_offset in zip(regions.items(), offsets.values(), strict=True):
+                self._add_range(source_index, offset, merged_offset + start, length)
+        for block, sources in zip(first.blocks.values(), lane_sources, strict=True):
+            outputs = [(offsets[offset], output) for offset, output in block.outputs]
+            self._blocks.append(replace(block, lane_count=lane_count, outputs=outputs, lane_sources=sources))
+        self._length += len(offsets) * lane_count
+
+    def _add_range(self, source_index: int, source_start: int, merged_start: int, length: int) -> None:
+        ranges = slice(source_start, source_start + length), slice(merged_start, merged_start + length)
+        self._position_ranges[source_index].append(ranges)
+
+
+def _is_mergeable(source: Circuit) -> bool:
+    regions = sorted(_list_regions(source.blocks).items())
+    return all(start + length <= stop for (start, length), (stop, _) in pairwise(regions)) and all(
+        isinstance(coefficient, int)
+        for block in source.blocks
+        for constraint in block.constraints
+        for coefficient in constraint.terms.values()
+    )
+
+
+def _list_regions(blocks: Iterable[BlockDefinition]) -> dict[int, int]:
+    lengths: dict[int, int] = {}
+    for block in blocks:
+        for offset, _ in block.outputs:
+            lengths[offset] = max(lengths.get(offset, 0), block.lane_count)
+    return lengths
+
+
+def _find_components(source_index: int, source: Circuit) -> list[_Component]:
+    components: list[_Component] = []
+    for index, block in enumerate(source.blocks):
+        blocks, offsets = {index: block}, {offset for offset, _ in block.outputs}
+        for linked in [component for component in components if offsets & component.regions.keys()]:
+            blocks = linked.blocks | blocks
+        components = [component for component in components if not offsets & component.regions.keys()]
+        components.append(_Component(source_index, blocks, _list_regions(blocks.values())))
+    return components

@@ -46,6 +46,8 @@ from peermean.crypto.simd import PACK_SIZE, load_pack, store_pack
 # The columns of a term table: the index of the sum, the scalar, and the two row indexes.
 _Term = tuple[int, int, int, int]
 
+PADDING_SOURCE = -1
+
 
 @dataclass
 class BlockDefinition:
@@ -58,7 +60,7 @@ class BlockDefinition:
     outputs: list[tuple[int, Expression]] = field(default_factory=list)
     # Maps a variable that the prover computes to the index of its constraint `expression - variable`.
     derived_variables: dict[int, int] = field(default_factory=dict)
-    # In a merged circuit, the index of the source circuit of each lane.
+    # In a merged circuit, the index of the source circuit of each lane, or `PADDING_SOURCE`.
     lane_sources: NDArray[np.int16] | None = None
 
 
@@ -199,11 +201,13 @@ class _Compiler:
             ]
             self.derived_rows.append(chunk.rows.start + variable_index)
         is_padding = np.arange(self._row_length) >= chunk.lanes.stop - chunk.lanes.start
+        if block.lane_sources is not None:
+            is_padding[~is_padding] = block.lane_sources[chunk.lanes] == PADDING_SOURCE
         for offset, expression in block.outputs:
             terms = self._compile_expression(expression, chunk, len(self.output_offsets))
             self.output_terms += terms
             self.output_offsets.append(offset + chunk.lanes.start)
-            if is_padding[-1]:
+            if is_padding.any():
                 padding_row = self.add_public_row(is_padding)
                 self.constraint_terms += [(self.constraint_count, *term[1:3], padding_row) for term in terms]
                 self.constraint_count += 1
