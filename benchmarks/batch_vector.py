@@ -86,7 +86,9 @@ def run_batch(sessions: list[Session], durations: dict[str, list[float]]) -> Bat
         batch.get_circuit(encode_sessions(index % 3 == 1 for index in range(len(sessions))))
     total = np.zeros(batch.length, np.uint32)
     for index, session in enumerate(sessions):
-        batch.merged_circuit.insert_output(total, index, session.total[: layouts[index].circuit.blinding_offset])
+        batch.merged_circuit.insert_output(
+            total, index, session.total[: layouts[index].circuit.blinding_offset]
+        )
     with measure_step("Select"):
         opened_groups = batch.select_count_groups(np.ones(len(sessions), np.bool_))
         while (groups := batch.select_groups(total, opened_groups)).any():

@@ -1,8 +1,18 @@
 """Several sessions in one instance."""
 
+import numpy as np
 import pytest
 
+from peermean.crypto.field import encode_vector
+from peermean.protocol.core.batch_layout import decode_sessions, encode_sessions
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.instance.state_machine import Instance
+from peermean.protocol.phases.contribution.dealer import Dealer
+from peermean.protocol.phases.contribution.phase import Contribution
 from peermean.protocol.sessions.outcome import decode_outcome
+from peermean.statistics.layout import PUBLIC_GROUP
+from peermean.testing.cheaters.trials import PRICE_FIELDS
 from peermean.testing.instance_recorder import InstanceRecorder
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
@@ -40,3 +50,101 @@ def test_each_session_of_an_instance_counts_its_own_members(simulation):
         assert pass_result.session_index == index
     (instance,) = recorder.list_instances(sessions[0].id)
     assert len(instance.parts) == len(sessions)
+
+
+def test_session_with_too_few_inputs_is_refused_alone_and_its_counts_stay_masked(simulation):
+    recorder = InstanceRecorder(simulation)
+    refused = FreightSession(simulation, 0, submitters=range(4), dense=True)
+    other = FreightSession(simulation, 1, dense=True)
+    close_sessions(refused, other)
+    assert len(other.wait_for_result(MEMBERS).counted) == len(MEMBERS)
+    progress = decode_outcome(read_outcome(simulation, refused)).progress
+    assert progress.refusal.startswith("too few inputs: 4 of the required 5 (")
+    assert progress.passes == ()
+    (instance,) = recorder.list_instances(refused.id)
+    layout, batch_totals = instance.context.layout, instance._totals
+    totals = layout.extract_totals(0, batch_totals.total, batch_totals.opened_groups)
+    assert not totals.opened_groups.any()
+    assert not np.array_equal(layout.layouts[0].read_counts(totals.total), [4] * 6)
+    assert PUBLIC_GROUP not in layout.position_groups
+
+
+def test_session_that_waits_for_an_absent_input_delays_no_other(simulation):
+    delayed = FreightSession(simulation, 0, submitters=range(5), dense=True)
+    other = FreightSession(simulation, 1)
+    simulation.pause(4)
+    close_sessions(delayed, other)
+    other.wait_for_result([member for member in MEMBERS if member != 4])
+    simulation.run_until(lambda: simulation.get_status(0, delayed.id) == "delayed")
+    simulation.resume(4)
+    assert delayed.list_counted(delayed.wait_for_result(MEMBERS)) == list(range(5))
+
+
+def test_modes_and_pass_counts_mix_in_one_batch(simulation):
+    recorder = InstanceRecorder(simulation)
+    protected = [
+        FreightSession(simulation, index, lane_count, dense=True, mode="protected")
+        for index, lane_count in enumerate((7, 30))
+    ]
+    exact = FreightSession(simulation, 2, mode="exact")
+    close_sessions(*protected, exact)
+    exact.wait_for_result(MEMBERS)
+    assert len(recorder.list_instances(exact.id)[0].parts) == 3
+    for session in protected:
+        simulation.wait_until_final(session.id, MEMBERS)
+        result, expected = simulation.get_result(0, session.id), session.market.compute_expected(MEMBERS)
+        assert result.protections.pass_count > 1
+        means = [expected.get_mean(index) for index in range(len(result.lanes))]
+        assert [lane.mean for lane in result.lanes] == pytest.approx(means, rel=0.1)
+
+
+def test_oversized_session_and_linked_prices_run_alone(simulation, monkeypatch):
+    monkeypatch.setattr("peermean.protocol.sessions.batches.MAX_BATCH_WEIGHT", 50)
+    recorder = InstanceRecorder(simulation)
+    options = [{"lane_count": 60}, {}, {"dense": True, **PRICE_FIELDS}, {}]
+    sessions = [FreightSession(simulation, index, **fields) for index, fields in enumerate(options)]
+    close_sessions(*sessions)
+    for session in sessions:
+        session.wait_for_result(MEMBERS)
+    assert [len(recorder.list_instances(session.id)[0].parts) for session in sessions] == [1, 2, 1, 2]
+
+
+def test_outcome_discloses_no_other_session(simulation):
+    sessions = [
+        FreightSession(simulation, index, submitters=MEMBERS[index:], dense=True) for index in range(2)
+    ]
+    close_sessions(*sessions)
+    for session in sessions:
+        session.wait_for_result(MEMBERS)
+    own, other = (read_outcome(simulation, session) for session in sessions)
+    assert len(decode_outcome(own).certificate.digests) == 2
+    progress = decode_outcome(other).progress
+    total = np.frombuffer(progress.passes[0].total, "<u4")
+    secrets = [progress.session_id, *map(encode_vector, total[total > 2**16])]
+    assert all(secret in other and secret not in own for secret in secrets)
+
+
+class HiddenInputDealer(Dealer):
+    """Contributes to session 0, but declares no input for it, so that the result would not list it."""
+
+    def declare_empty_sessions(self, submissions):
+        return encode_sessions([True, False])
+
+
+def test_input_for_a_session_declared_empty_is_rejected():
+    contribution_class = type("HiddenInputContribution", (Contribution,), {"dealer_class": HiddenInputDealer})
+    instance_class = type("HiddenInputInstance", (Instance,), {"contribution_class": contribution_class})
+    engine_class = type("HiddenInputEngine", (Engine,), {"instance_class": instance_class})
+    simulation = Simulation(len(MEMBERS), 1, 8, {11: engine_class})
+    sessions = [FreightSession(simulation, index, dense=True) for index in range(2)]
+    close_sessions(*sessions)
+    for session in sessions:
+        (reason,) = session.wait_for_result(MEMBERS[:11]).excluded.values()
+        assert reason.startswith("invalid contribution")
+
+
+@pytest.mark.parametrize("bitmap", [b"\0", b"\1\0", b"\x08", b"\0\1"])
+def test_bitmap_must_be_canonical_and_name_only_sessions_of_the_instance(bitmap):
+    assert decode_sessions(encode_sessions([False, True, False]), 3).tolist() == [False, True, False]
+    with pytest.raises(ProtocolViolationError, match="not a bitmap of 3 sessions"):
+        decode_sessions(bitmap, 3)

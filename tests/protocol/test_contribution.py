@@ -328,7 +328,8 @@ def test_holder_signs_nothing_before_its_write_is_durable():
     assert len(network.get_entries()) == 16
 
 
-def test_concurrent_sessions_share_the_signatures_of_their_receipts():
+def test_concurrent_instances_share_the_signatures_of_their_receipts(monkeypatch):
+    monkeypatch.setattr("peermean.protocol.sessions.batches.MAX_BATCH_SESSIONS", 1)
     simulation = Simulation(12, seed=1)
     sessions = [FreightSession(simulation, number) for number in range(4)]
     recording = Recording(sessions[0])
