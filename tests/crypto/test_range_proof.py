@@ -241,11 +241,19 @@ def test_opened_values_and_response_have_full_rank():
     assert not set(points[: parameters.row_length].tolist()) & set(points[parameters.domain_start :].tolist())
 
 
-def test_proof_size_and_retained_memory_at_2000_lanes():
+def test_proof_size_at_2000_lanes():
     circuit, witness = build_statement(2000)
     assert len(Prover(circuit, witness, OTHER_SEED).prove(CHALLENGE_SEED)) < 63_000
+
+
+def test_prover_never_holds_the_whole_codeword():
+    circuit, witness = build_statement(40_000)
+    parameters, _ = circuit.parameters, circuit.constraint_system
     tracemalloc.start()
     prover = Prover(circuit, witness, RANDOM_SEED)
-    retained_bytes, _ = tracemalloc.get_traced_memory()
+    prover.prove(CHALLENGE_SEED)
+    retained_bytes, peak_bytes = tracemalloc.get_traced_memory()
     tracemalloc.stop()
-    assert prover.output.nbytes < retained_bytes < 105_000
+    polynomial_bytes = 4 * parameters.row_count * parameters.dimension
+    assert polynomial_bytes < retained_bytes < 1.25 * polynomial_bytes
+    assert peak_bytes < 3 * polynomial_bytes < 4 * parameters.row_count * parameters.column_count

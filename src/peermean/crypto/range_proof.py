@@ -54,7 +54,7 @@ from peermean.crypto.polynomials import (
     interpolate_polynomials,
 )
 from peermean.crypto.proof_encoding import Proof, decode_proof, encode_proof
-from peermean.crypto.proof_parameters import ProofParameters
+from peermean.crypto.proof_parameters import MAX_SLICE_LENGTH, ProofParameters
 from peermean.crypto.proof_transcript import Transcript, compute_commitment
 
 # The prover keeps the Merkle levels from this height on, and recomputes lower ones around each query.
@@ -65,8 +65,8 @@ class Prover:
     """Commits to `witness`, and proves it under one challenge.
 
     `random_seed` must be secret, and used for one witness only. An invalid witness raises no error; its
-    proof is rejected. Between the commitment and the proof, the prover keeps the packed witness and the
-    upper Merkle levels, and derives everything else again from the seed.
+    proof is rejected. Between the commitment and the proof, the prover keeps the rows' polynomials and the
+    upper Merkle levels. The codeword is several times larger, and is evaluated again where needed.
     """
 
     def __init__(self, circuit: Circuit, witness: Witness, random_seed: bytes) -> None:
@@ -76,8 +76,9 @@ class Prover:
         self._challenge_seed: bytes | None = None
         rows = self._build_rows(witness)
         self.output = circuit.constraint_system.compute_output(rows)
-        self._packed_rows = _PackedRows(rows)
-        *self._upper_levels, roots = self._build_upper_levels(self._build_polynomials(rows))
+        self._polynomials = self._build_polynomials(rows)
+        del rows
+        *self._upper_levels, roots = self._build_upper_levels(self._polynomials)
         self.commitment = compute_commitment(circuit, roots)
 
     def prove(self, challenge_seed: bytes) -> bytes:
@@ -87,7 +88,7 @@ class Prover:
         self._challenge_seed = challenge_seed
         fingerprint = self._circuit.create_challenge(challenge_seed).compute_fingerprint(self.output)
         transcript = Transcript(self._circuit, self.commitment, challenge_seed, fingerprint)
-        polynomials = self._build_polynomials(self._packed_rows.unpack())
+        polynomials = self._polynomials
         test_fingerprint, response = self._compute_response(transcript, polynomials)
         transcript.absorb_response(response)
         nonce = self._find_nonce(transcript)
@@ -104,7 +105,11 @@ class Prover:
         polynomials = np.zeros((row_count + EXTENSION_DEGREE, parameters.dimension), np.uint32)
         polynomials[row_count:] = self._draw_matrix("mask", EXTENSION_DEGREE, parameters.dimension)
         coefficients = polynomials[:row_count]
-        coefficients[:, :row_length] = interpolate_polynomials(rows)
+        step = MAX_SLICE_LENGTH // row_length
+        for start in range(0, row_count, step):
+            coefficients[start : start + step, :row_length] = interpolate_polynomials(
+                rows[start : start + step]
+            )
         # Add cofactors * Z, where Z = X^row_length - 1.
         cofactors = self._draw_matrix("cofactors", row_count, cofactor_length)
         coefficients[:, row_length : row_length + cofactor_length] = cofactors
@@ -112,12 +117,12 @@ class Prover:
         return polynomials
 
     def _build_upper_levels(self, polynomials: FieldMatrix) -> list[WordMatrix]:
-        """Return the levels from `_RETAINED_HEIGHT` on. Each batch of columns fits the processor's cache."""
+        """Return the levels from `_RETAINED_HEIGHT` on. Each slice of columns fits the processor's cache."""
         parameters = self._parameters
         batches = []
-        for start in range(0, parameters.column_count, parameters.batch_size):
+        for start in range(0, parameters.column_count, parameters.slice_width):
             start += parameters.domain_start
-            leaves = hash_leaves(evaluate_polynomials(polynomials, start, parameters.batch_size))
+            leaves = hash_leaves(evaluate_polynomials(polynomials, start, parameters.slice_width))
             batches.append(build_levels(leaves, 0, _RETAINED_HEIGHT)[-1])
         return build_levels(np.concatenate(batches, axis=1), _RETAINED_HEIGHT, parameters.tree_depth)
 
@@ -135,7 +140,7 @@ class Prover:
 
     def _interpolate_quotient(self, transcript: Transcript, polynomials: FieldMatrix) -> FieldMatrix:
         start, size = self._parameters.domain_start, self._parameters.interpolation_size
-        batch_size = min(self._parameters.batch_size, size)
+        batch_size = min(self._parameters.slice_width, size)
         public_polynomials = self._circuit.constraint_system.public_polynomials
         batches = [
             _evaluate_quotient(
@@ -166,21 +171,6 @@ class Prover:
     def _draw_matrix(self, purpose: str, row_count: int, column_count: int) -> FieldMatrix:
         seed = compute_digest("range-proof/randomness", self._random_seed, purpose)
         return expand_seed(seed, row_count * column_count).reshape(row_count, column_count)
-
-
-class _PackedRows:
-    """A matrix whose rows of zeros and ones take one bit per element."""
-
-    def __init__(self, rows: FieldMatrix) -> None:
-        self._is_binary = rows.max(axis=1) <= 1
-        self._binary_rows = np.packbits(rows[self._is_binary].astype(np.uint8), axis=1)
-        self._other_rows = rows[~self._is_binary]
-
-    def unpack(self) -> FieldMatrix:
-        rows = np.empty((len(self._is_binary), self._other_rows.shape[1]), np.uint32)
-        rows[self._is_binary] = np.unpackbits(self._binary_rows, axis=1)
-        rows[~self._is_binary] = self._other_rows
-        return rows
 
 
 class Verifier:
