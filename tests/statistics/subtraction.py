@@ -70,8 +70,8 @@ def attack_member(table, attendance, kind="mean", mode="protected", skipped_coun
     is_guessed = predict_held_out([*features, np.abs(differences[1])], is_served.astype(float)) > 0.5
     features += [differences[1] * row for row in (*differences[2:3], np.abs(differences[1]), count_steps)]
     deviations = (table.costs[0] / references - 1)[is_served]
-    guesses = np.clip(predict_held_out([row[is_served] for row in features], deviations), -0.5, 0.5)
-    errors = guesses - deviations
+    guesses = predict_held_out([row[is_served] for row in features], deviations)
+    errors = np.clip(guesses, deviations.min(), deviations.max()) - deviations
     return AttackScore(
         rms_error=np.sqrt(np.mean(errors**2) / np.mean(deviations**2)),
         median_error=np.median(np.abs(errors)) / np.median(np.abs(deviations)),
