@@ -1,11 +1,15 @@
 """A member's secret random values, one per lane."""
 
+from functools import lru_cache
+
 import numpy as np
 from blake3 import blake3
 
 from peermean.crypto.hashing import compute_digest
 from peermean.statistics.names import normalize_name
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
+
+_CACHED_LANE_COUNT = 4096
 
 
 class LaneRandomness:
@@ -44,13 +48,16 @@ class LaneRandomness:
 def derive_persistent_offsets(member_secret: bytes, spec: SessionSpec, present: BooleanArray) -> FloatArray:
     """Return uniform values from -1 up to 1 that depend only on the member and the lane's name."""
     key, names = compute_digest("persistent noise", member_secret), spec.lane_names
-    digests = [
-        blake3(normalize_name(names[index]).encode(), key=key).digest(4)
-        for index in np.flatnonzero(present).tolist()
-    ]
+    digests = [_hash_lane_name(key, names[index]) for index in np.flatnonzero(present).tolist()]
     offsets = np.zeros(spec.lane_count)
     offsets[present] = 2 * _decode_fractions(b"".join(digests)) - 1
     return offsets
+
+
+@lru_cache(maxsize=_CACHED_LANE_COUNT)
+def _hash_lane_name(key: bytes, name: str) -> bytes:
+    """The sessions of a batch name mostly the same lanes, and so do consecutive periods."""
+    return blake3(normalize_name(name).encode(), key=key).digest(4)
 
 
 def _decode_fractions(data: bytes) -> FloatArray:
