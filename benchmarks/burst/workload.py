@@ -111,5 +111,6 @@ def _add_contributions(
             part = layout.compute_contribution(session.market.get_submission(member), *secrets)
         totals += np.where(part.present, [part.counts, part.weights, part.costs - part.centers], 0)
     counts, weights, offsets = totals
-    means = (part.centers + offsets / np.where(weights > 0, weights, np.nan)) / CENTS_PER_DOLLAR
+    means = part.centers + offsets / np.where(weights > 0, weights, np.nan)
+    means = np.clip(means, session.market.minimum_costs, session.market.maximum_costs) / CENTS_PER_DOLLAR
     return np.floor(counts + 1e-9).astype(np.int64), means
