@@ -37,9 +37,8 @@ def extend_neighbors(neighbors: Neighbors, groups: dict[int, tuple[int, ...]]) -
     )
 
 
-def pad_rows(rows: Neighbors) -> NDArray[np.int32]:
+def pad_rows(rows: Neighbors, width: int) -> NDArray[np.int32]:
     """Return `rows` as a read-only matrix in which each row is padded with its own index."""
-    width = max(map(len, rows))
     matrix = np.array([row + (index,) * (width - len(row)) for index, row in enumerate(rows)], np.int32)
     matrix.flags.writeable = False
     return matrix

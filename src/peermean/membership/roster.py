@@ -114,7 +114,7 @@ class Roster:
 
     @cached_property
     def mask_issuer_array(self) -> NDArray[np.int32]:
-        return pad_rows(self.mask_issuers)
+        return pad_rows(self.mask_issuers, max(map(len, self.mask_issuers)))
 
     def find_index(self, name: str) -> int | None:
         return self._indexes.get(name)

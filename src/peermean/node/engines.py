@@ -172,13 +172,16 @@ class EngineGroup:
         active = [version for version in self.versions if not version.is_drained]
         members = [member for version in active for member in version.roster.members]
         neighbor_names: set[str] = set()
-        two_hop_names: set[str] = set()
+        standing_names: set[str] = set()
         for roster in (version.roster for version in active):
-            for neighbor in roster.neighbors[roster.get_index(self._identity.name)]:
+            own_index = roster.get_index(self._identity.name)
+            mask_peers = (*roster.mask_issuers[own_index], *roster.mask_users[own_index])
+            standing_names.update(roster.members[peer].name for peer in mask_peers)
+            for neighbor in roster.neighbors[own_index]:
                 neighbor_names.add(roster.members[neighbor].name)
-                two_hop_names.update(roster.members[other].name for other in roster.neighbors[neighbor])
+                standing_names.update(roster.members[other].name for other in roster.neighbors[neighbor])
         self.transport.set_members(
-            [*members, *extra_members], neighbor_names, self.latest_roster, two_hop_names
+            [*members, *extra_members], neighbor_names, self.latest_roster, standing_names
         )
 
     def _receive_batch(self, name: str, data: bytes) -> None:

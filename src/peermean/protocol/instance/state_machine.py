@@ -280,8 +280,6 @@ class Instance:
     def _is_shortfall_final(self, session_index: int) -> bool:
         """Return whether to refuse a session with too few inputs, instead of retrying it."""
         roster, manifest = self.context.roster, self._manifest
-        if manifest.entry_count < roster.quorum:
-            return False
         max_input_count = manifest.count_inputs(session_index) + roster.member_count - manifest.entry_count
         attempt_count = self.key.instance_index + 1 - len(self.parts[session_index].progress.passes)
         return max_input_count < roster.policy.minimum_inputs or attempt_count >= MAX_ATTEMPTS_WITH_FEW_INPUTS

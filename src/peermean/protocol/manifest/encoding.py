@@ -2,7 +2,7 @@
 
 `decode_manifest` enforces every rule that needs neither a signature nor an eigenvalue:
 
-- Each member has at most one entry, and its dealing is in V.
+- At least Q members have an entry, each member at most one, and its dealing is in V.
 - Each used mask belongs to a dealing in V, and each dealing in V belongs to an entry or has a used mask.
   An issuer that certified several dealings appears with all of them, so it cannot exclude its users.
 - Exactly F + 1 lane-mask issuers are named. They have entries and a common neighbor.
@@ -64,6 +64,7 @@ def _check_refusal(roster: Roster, columns: ManifestColumns, refusal: Refusal) -
 def _check_entries(manifest: Manifest) -> None:
     roster, entry_mask = manifest.roster, manifest.entry_mask
     _require_condition(not (entry_mask & ~manifest.dealer_mask).any(), "an entry has no dealing")
+    _require_condition(manifest.entry_count >= roster.quorum, "fewer than a quorum have an entry")
     members = [member for member, _ in manifest.columns.empty_sessions]
     _require_condition(members == sorted(set(members)), "empty_sessions is unsorted")
     _require_condition(
@@ -72,8 +73,10 @@ def _check_entries(manifest: Manifest) -> None:
     for bitmap in {bitmap for _, bitmap in manifest.columns.empty_sessions}:
         _require_condition(decode_sessions(bitmap).any(), "a session bitmap is empty")
     _require_condition(not (manifest.pruned_mask & entry_mask).any(), "an omitted member has an entry")
-    mask_count = manifest.entry_count * roster.neighbor_array.shape[1]
+    mask_count = manifest.entry_count * roster.mask_issuer_array.shape[1]
     _require_condition(len(manifest.columns.used_masks) == mask_count, "used_masks has the wrong length")
+    is_padding = roster.mask_issuer_array == np.arange(roster.member_count)[:, None]
+    _require_condition(not manifest.used_masks[is_padding].any(), "used_masks has nonzero padding")
 
 
 def _check_dealings(manifest: Manifest) -> None:
@@ -93,10 +96,10 @@ def _check_dealings(manifest: Manifest) -> None:
         _require_condition(len(digest) == DIGEST_SIZE, "a digest has the wrong length")
         _require_condition(digest != manifest.get_dealing_digests(issuer)[0], "a dealing is listed twice")
         dealing_counts[issuer] += 1
-    is_resolved = manifest.used_masks <= dealing_counts[roster.neighbor_array]
+    is_resolved = manifest.used_masks <= dealing_counts[roster.mask_issuer_array]
     _require_condition(is_resolved.all(), "a used mask has no dealing")
     is_needed = np.zeros((roster.member_count, int(manifest.used_masks.max()) + 2), dtype=np.bool_)
-    is_needed[roster.neighbor_array, manifest.used_masks] = True
+    is_needed[roster.mask_issuer_array, manifest.used_masks] = True
     is_needed[:, 1] |= manifest.entry_mask
     _require_condition(
         np.count_nonzero(is_needed[:, 1:]) == dealing_counts.sum(), "a dealing has neither entry nor user"

@@ -65,13 +65,15 @@ class ManifestColumns(msgspec.Struct, array_like=True, frozen=True):
     extra_dealings: tuple[tuple[int, bytes], ...] = ()
     """Further dealings, as (issuer, digest) in ascending order."""
     used_masks: bytes = b""
-    """One byte per entry and neighbor: 0 if the mask is unused, or k for the neighbor's k-th dealing."""
+    """Per entry, a row of `Roster.mask_issuer_array`: 0 for no used mask, or k for the k-th dealing."""
     lane_mask_issuers: tuple[int, ...] = ()
     schedule: Schedule | None = None
     accusations: tuple[Accusation, ...] = ()
     absences: tuple[tuple[int, AbsenceCause], ...] = ()
     """Why members have no entry, in ascending order. Only the coordinator vouches for the causes."""
     instance_id: bytes = b""
+    root: bytes = b""
+    """The bitmap of the entries from which the privacy rule starts."""
 
 
 class Manifest:
@@ -86,6 +88,7 @@ class Manifest:
         self.entry_mask = self._decode_mask(columns.entries)
         self._empty_sessions = dict(columns.empty_sessions)
         self.pruned_mask = self._decode_mask(columns.pruned_members)
+        self.root_mask = self._decode_mask(columns.root)
         self._dealer_ranks = np.cumsum(self.dealer_mask, dtype=np.int32) - 1
         self._extra_digests: dict[int, tuple[bytes, ...]] = {}
         for issuer, digest in columns.extra_dealings:
@@ -97,10 +100,10 @@ class Manifest:
 
     @cached_property
     def used_masks(self) -> NDArray[np.uint8]:
-        """The `used_masks` column in the shape of `Roster.neighbor_array`, with zero rows outside S."""
-        matrix = np.zeros(self.roster.neighbor_array.shape, dtype=np.uint8)
+        """The `used_masks` column in the shape of `Roster.mask_issuer_array`, with zero rows outside S."""
+        matrix = np.zeros(self.roster.mask_issuer_array.shape, dtype=np.uint8)
         rows = np.frombuffer(self.columns.used_masks, dtype=np.uint8)
-        matrix[self.entry_mask] = rows.reshape(-1, self.roster.policy.degree)
+        matrix[self.entry_mask] = rows.reshape(-1, matrix.shape[1])
         return matrix
 
     @property
@@ -172,7 +175,7 @@ class Manifest:
         used_dealings = tuple(
             self.get_dealing_digests(issuer)[ordinal - 1] if ordinal else b""
             for issuer, ordinal in zip(
-                self.roster.neighbors[member], self.used_masks[member].tolist(), strict=True
+                self.roster.mask_issuers[member], self.used_masks[member].tolist(), strict=False
             )
         )
         return Entry(
@@ -181,10 +184,10 @@ class Manifest:
 
     def is_mask_used(self, issuer: int, dealing_digest: bytes, user: int) -> bool:
         """Return whether the entry of `user` uses its mask from that dealing. Such a mask is never opened."""
-        neighbors = self.roster.neighbors[user]
-        if issuer not in neighbors:
+        issuers = self.roster.mask_issuers[user]
+        if issuer not in issuers:
             return False
-        ordinal = int(self.used_masks[user, neighbors.index(issuer)])
+        ordinal = int(self.used_masks[user, issuers.index(issuer)])
         return ordinal > 0 and self.get_dealing_digests(issuer)[ordinal - 1] == dealing_digest
 
     def get_exclusions(self, session_index: int = 0) -> dict[int, str]:
@@ -245,17 +248,23 @@ def build_manifest(
     lane_mask_issuers: Iterable[int],
     schedule: Schedule | None,
     coordinator: int = 0,
-    pruned_members: Collection[int] = (),
     accusations: Iterable[Accusation] = (),
 ) -> Manifest:
-    """Return the manifest of `entries` and of the dealings that they use, without checking any rule."""
+    """Return the manifest of `entries` and of the dealings that they use, without checking any rule.
+
+    Its root is all of `entries`.
+    """
     ordered_entries = sorted(entries, key=lambda entry: entry.member)
     dealings = {entry.member: [entry.dealing_digest] for entry in ordered_entries}
-    used_masks = {entry.member: bytearray(map(bool, entry.used_dealings)) for entry in ordered_entries}
+    width = roster.mask_issuer_array.shape[1]
+    used_masks = {
+        entry.member: bytearray(map(bool, entry.used_dealings)).ljust(width, b"\0")
+        for entry in ordered_entries
+    }
     for (issuer, digest), users in sorted(find_dealings_without_entry(roster, ordered_entries).items()):
         dealings.setdefault(issuer, []).append(digest)
         for user in users:
-            used_masks[user][roster.neighbors[user].index(issuer)] = len(dealings[issuer])
+            used_masks[user][roster.mask_issuers[user].index(issuer)] = len(dealings[issuer])
     dealers = sorted(dealings)
 
     def encode_members(members: Iterable[int]) -> bytes:
@@ -263,14 +272,16 @@ def build_manifest(
         mask[list(members)] = True
         return encode_bitmap(mask)
 
+    entry_bitmap = encode_members(entry.member for entry in ordered_entries)
     columns = ManifestColumns(
         coordinator=coordinator,
         dealers=encode_members(dealers),
-        entries=encode_members(entry.member for entry in ordered_entries),
+        entries=entry_bitmap,
+        root=entry_bitmap,
         empty_sessions=tuple(
             (entry.member, entry.empty_sessions) for entry in ordered_entries if entry.empty_sessions
         ),
-        pruned_members=encode_members(pruned_members),
+        pruned_members=encode_members(()),
         dealing_digests=b"".join(dealings[dealer][0] for dealer in dealers),
         extra_dealings=tuple((dealer, digest) for dealer in dealers for digest in dealings[dealer][1:]),
         used_masks=b"".join(used_masks.values()),
@@ -290,7 +301,7 @@ def find_dealings_without_entry(
         entry_digests[entry.member] = entry.dealing_digest
     users: dict[tuple[int, bytes], list[int]] = {}
     for entry in entries:
-        for issuer, digest in zip(roster.neighbors[entry.member], entry.used_dealings, strict=True):
+        for issuer, digest in zip(roster.mask_issuers[entry.member], entry.used_dealings, strict=True):
             if digest != entry_digests[issuer] and digest:
                 users.setdefault((issuer, digest), []).append(entry.member)
     return users

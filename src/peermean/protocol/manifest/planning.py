@@ -7,7 +7,8 @@ import numpy as np
 
 from peermean.membership.roster import Roster
 from peermean.protocol.core.certificates import Entry
-from peermean.protocol.core.quorum import MemberMask
+from peermean.protocol.core.quorum import MemberMask, encode_bitmap
+from peermean.protocol.manifest.closure import grow_set
 from peermean.protocol.manifest.mixing_schedule import ScheduleError, plan_schedule
 from peermean.protocol.manifest.model import (
     LANE_MASK_ISSUER_COUNT,
@@ -19,7 +20,7 @@ from peermean.protocol.manifest.model import (
     build_manifest,
     get_lane_mask_centers,
 )
-from peermean.protocol.manifest.privacy_rule import get_edge_mask, prune_entries
+from peermean.protocol.manifest.privacy_rule import select_entries
 
 
 def plan_manifest(
@@ -35,30 +36,56 @@ def plan_manifest(
     It yields between expensive steps, so that the caller can run each as a separate job.
     """
     refusal = Manifest(roster, ManifestColumns(coordinator, Refusal(len(entries))))
-    if len(entries) < roster.policy.minimum_inputs:
-        return refusal
-    draft = build_manifest(roster, entries, (), None, coordinator, (), accusations)
-    yield
-    kept = yield from prune_entries(roster.neighbor_array, draft.entry_mask, get_edge_mask(draft))
-    if kept is None or np.count_nonzero(kept) < roster.policy.minimum_inputs:
-        return refusal
-    issuers = select_lane_mask_issuers(roster, rotation_seed, kept)
-    if issuers is None:
-        return refusal
-    yield
-    pruned_members = np.flatnonzero(draft.entry_mask & ~kept).tolist()
-    if pruned_members:
-        kept_entries = [entry for entry in entries if kept[entry.member]]
-        draft = build_manifest(roster, kept_entries, (), None, coordinator, pruned_members, accusations)
+    kept_entries = list(entries)
+    while True:
+        draft = build_manifest(roster, kept_entries, (), None)
         yield
+        selection = (yield from select_entries(draft)) if draft.entry_count >= roster.quorum else None
+        if selection is None:
+            return refusal
+        root, kept = selection
+        yield
+        if np.count_nonzero(kept) < draft.entry_count:
+            kept_entries = [entry for entry in kept_entries if kept[entry.member]]
+            draft = build_manifest(roster, kept_entries, (), None)
+        is_stranded = find_stranded_entries(draft)
+        if not is_stranded.any():
+            break
+        kept_entries = [entry for entry in kept_entries if not is_stranded[entry.member]]
+    issuers = select_lane_mask_issuers(roster, rotation_seed, kept)
+    if issuers is None or draft.entry_count < roster.policy.minimum_inputs:
+        return refusal
+    yield
     try:
         schedule = plan_schedule(roster, draft.dealer_mask)
     except ScheduleError:
         return refusal
+    is_pruned = np.isin(range(roster.member_count), [entry.member for entry in entries]) & ~kept
     columns = msgspec.structs.replace(
-        draft.columns, lane_mask_issuers=issuers, schedule=schedule, absences=tuple(sorted(absences.items()))
+        draft.columns,
+        coordinator=coordinator,
+        pruned_members=encode_bitmap(is_pruned),
+        root=encode_bitmap(root),
+        lane_mask_issuers=issuers,
+        schedule=schedule,
+        accusations=tuple(sorted(accusations, key=lambda accusation: accusation.accused)),
+        absences=tuple(sorted(absences.items())),
     )
     return Manifest(roster, columns)
+
+
+def find_stranded_entries(draft: Manifest) -> MemberMask:
+    """Return the entries that own or use a dealing outside the main component of G[V], where none can mix.
+
+    Ring masks can connect a member for the privacy rule although none of its neighbors has dealt.
+    """
+    roster, dealer_mask = draft.roster, draft.dealer_mask
+    has_edge = dealer_mask[:, None] & dealer_mask[roster.neighbor_array]
+    start = np.arange(roster.member_count) == has_edge.sum(axis=1).argmax()
+    is_outside = dealer_mask & ~grow_set(start, roster.neighbor_array[:, None], has_edge[:, None], 1)
+    uses_outside = (is_outside[roster.mask_issuer_array] & (draft.used_masks > 0)).any(axis=1)
+    is_stranded: MemberMask = draft.entry_mask & (is_outside | uses_outside)
+    return is_stranded
 
 
 def select_lane_mask_issuers(

@@ -1,9 +1,13 @@
-"""The privacy rule, and the pruning of weakly connected entries that a coordinator uses to satisfy it.
+"""The privacy rule, and a coordinator's search for the largest set of entries that satisfies it.
 
-H is the simple graph on the members with an entry. Two neighbors are adjacent in H if either uses a mask
-from the dealing of the other's entry. The rule is lambda_2(H) > F. If the honest members of H formed two
-components, each vertex of them would have at most F edges to the rest, which forces lambda_2(H) <= F. So they
-are connected by secret masks, and a coalition learns only the sum of their inputs.
+If the honest members with an entry are connected by secret masks, a coalition learns only the sum of their
+inputs. A manifest proves that with a *root*, whose closure (see `closure`) must contain every entry. The
+honest members of the root are connected for one of two reasons:
+
+- It is a ring root: two sides with an honest member each, and all edges between them.
+- The graph H of its edges between neighbors has lambda_2(H) > F. If its honest members formed two components,
+  each vertex of them would have at most F edges to the rest, which forces lambda_2(H) <= F. Small rosters,
+  which have a short ring or none, rely on this.
 """
 
 from collections.abc import Generator
@@ -13,6 +17,7 @@ from numpy.typing import NDArray
 
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.quorum import MemberMask
+from peermean.protocol.manifest.closure import MaskGraph
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.manifest.spectrum import SPECTRUM_TOLERANCE, compute_spectrum, list_edges
 
@@ -23,23 +28,35 @@ MAX_PRUNING_ROUNDS = 24
 POWER_ITERATION_COUNT = 128
 
 
-def get_edge_mask(manifest: Manifest) -> NDArray[np.bool_]:
-    """Return, per member and neighbor, whether the mask from the neighbor's first dealing is used."""
-    edge_mask: NDArray[np.bool_] = manifest.used_masks == 1
-    return edge_mask
-
-
 def satisfies_privacy_rule(manifest: Manifest, secret_seed: bytes) -> bool:
     """Check the rule. The coordinator must not know `secret_seed`, which selects the start vector."""
-    neighbor_array = manifest.roster.neighbor_array
-    spectrum = compute_spectrum(neighbor_array, manifest.entry_mask, get_edge_mask(manifest), secret_seed)
+    graph, root = MaskGraph(manifest), manifest.root_mask
+    if not np.array_equal(graph.compute_closure(root), manifest.entry_mask):
+        return False
+    if graph.is_ring_root(root):
+        return True
+    spectrum = compute_spectrum(manifest.roster.neighbor_array, root, graph.neighbor_edges, secret_seed)
     return spectrum.second_smallest > REQUIRED_CONNECTIVITY
+
+
+def select_entries(draft: Manifest) -> Generator[None, None, tuple[MemberMask, MemberMask] | None]:
+    """Return a root and its closure of at least Q entries, or None. It yields between expensive steps."""
+    roster, graph = draft.roster, MaskGraph(draft)
+    for root in graph.find_ring_roots(draft.entry_mask):
+        closure = graph.compute_closure(root)
+        if np.count_nonzero(closure) >= roster.quorum:
+            return root, closure
+        yield
+    core = yield from prune_entries(roster.neighbor_array, draft.entry_mask, graph.neighbor_edges)
+    if core is None or np.count_nonzero(closure := graph.compute_closure(core)) < roster.quorum:
+        return None
+    return core, closure
 
 
 def prune_entries(
     neighbor_array: NDArray[np.int32], entry_mask: MemberMask, edge_mask: NDArray[np.bool_]
 ) -> Generator[None, None, MemberMask | None]:
-    """Return a subset of `entry_mask` that satisfies the rule, or None. It yields between expensive steps."""
+    """Return a subset of `entry_mask` with lambda_2 > F, or None. It yields between expensive steps."""
     kept = entry_mask.copy()
     for _ in range(MAX_PRUNING_ROUNDS):
         _remove_low_degree_vertices(neighbor_array, kept, edge_mask)

@@ -42,7 +42,7 @@ def omit_entries(
     draft = build_manifest(roster, entries, (), None)
     issuers = select_lane_mask_issuers(roster, context.rotation_seed, draft.entry_mask) or ()
     schedule = plan_schedule(roster, draft.dealer_mask)
-    return build_manifest(roster, entries, issuers, schedule, context.own_index, (), accusations)
+    return build_manifest(roster, entries, issuers, schedule, context.own_index, accusations)
 
 
 class EagerAuditor(Auditor):

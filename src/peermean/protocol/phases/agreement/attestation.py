@@ -15,7 +15,7 @@ from peermean.protocol.core.step import Context, ProtocolViolationError
 from peermean.protocol.phases.agreement.evidence import CertificateStore
 from peermean.protocol.phases.agreement.messages import CertificateSet, Report
 
-MAX_CERTIFICATE_BYTES_PER_NEIGHBOR = 176
+MAX_CERTIFICATE_BYTES_PER_ISSUER = 176
 
 
 def compute_attestation(certificate: EntryCertificate | None) -> bytes:
@@ -30,21 +30,28 @@ class UnverifiedEntries:
         self._store = store
         self._certificates: dict[int, EntryCertificate] = {}
         self._attestations: defaultdict[int, list[bytes]] = defaultdict(list)
-        self._attesters: set[int] = set()
+        self._reporters: set[int] = set()
+        self._attesters: defaultdict[int, list[int]] = defaultdict(list)
 
     def add_report(self, sender: int, report: Report) -> None:
         neighbors, certificate = self._context.roster.neighbors[sender], report.certificate
         if len(report.attestations) != len(neighbors) or max(map(len, report.attestations)) > DIGEST_SIZE:
             raise ProtocolViolationError(f"the report of member {sender} has malformed attestations")
         if certificate is not None:
-            size_limit = MAX_CERTIFICATE_BYTES_PER_NEIGHBOR * len(neighbors)
+            size_limit = MAX_CERTIFICATE_BYTES_PER_ISSUER * len(self._context.roster.mask_issuers[sender])
             if certificate.entry.member != sender or len(msgspec.msgpack.encode(certificate)) > size_limit:
                 raise ProtocolViolationError(f"the report of member {sender} has a malformed certificate")
             self._certificates[sender] = certificate
-        if sender not in self._attesters:
-            self._attesters.add(sender)
+        if sender not in self._reporters:
+            self._reporters.add(sender)
             for neighbor, attestation in zip(neighbors, report.attestations, strict=True):
                 self._attestations[neighbor].append(attestation)
+                if attestation:
+                    self._attesters[neighbor].append(sender)
+
+    def find_missing_certificates(self) -> dict[int, list[int]]:
+        """Return the attesters of each member whose entry is attested but not in the store."""
+        return {member: self._attesters[member] for member in self._attesters.keys() - self._store.entries}
 
     def resolve_certificates(self, min_reporter_count: int = 0) -> None:
         """Store or drop the certificate of each member with at least that many reporting neighbors."""

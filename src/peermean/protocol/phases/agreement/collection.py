@@ -8,7 +8,8 @@
    Until `DEALING_DEADLINE_TICKS`, the timeout starts again while an awaited member says that it is still
    dealing. One neighbor that reports load makes a member's clock far slower than the coordinator's.
 3. It fetches the certificate of each used dealing that no entry certificate implies, and drops the users of
-   those that nobody supplies. An honest user always has them.
+   those that nobody supplies. An honest user always has them. It also fetches each attested entry certificate
+   that it lacks, because the attesters would not vote for a manifest without that entry.
 """
 
 from collections import defaultdict
@@ -58,6 +59,7 @@ class _Attempt:
     fetch_ticks: int | None = None
     """None until the wait for reports is over."""
     uncertified_dealings: dict[tuple[int, bytes], list[int]] = field(default_factory=dict)
+    missing_entries: dict[int, list[int]] = field(default_factory=dict)
     fetcher: MessageFetcher | None = None
     asked_holders: set[tuple[int, int]] = field(default_factory=set)
 
@@ -225,10 +227,13 @@ class ReportCollector(Step):
         ]
 
     def _choose_requests(self, attempt: _Attempt, fetch_attempt: int) -> Iterator[tuple[int, Message]]:
-        """Ask one user of each uncertified dealing, and then all its users and holders."""
+        """Ask one user or attester for each missing certificate, and then all, and a dealing's holders."""
         for (issuer, digest), users in attempt.uncertified_dealings.items():
             peers = [*users, *self._list_reported_neighbors(issuer)] if fetch_attempt else users[:1]
             yield from ((peer, CertificateRequest(issuer, (digest,))) for peer in peers)
+        for member, attesters in attempt.missing_entries.items():
+            peers = attesters if fetch_attempt else attesters[:1]
+            yield from ((peer, CertificateRequest(member, ())) for peer in peers)
 
     def _evaluate_attempt(self, attempt: _Attempt) -> None:
         if attempt.fetch_ticks is None:
@@ -238,7 +243,8 @@ class ReportCollector(Step):
         self._unverified.resolve_certificates()
         entries = {member: certificates[0].entry for member, certificates in self._store.entries.items()}
         uncertified = self._find_uncertified_dealings(entries)
-        if uncertified and attempt.fetch_ticks < CERTIFICATE_FETCH_TICKS:
+        attempt.missing_entries = self._unverified.find_missing_certificates()
+        if (uncertified or attempt.missing_entries) and attempt.fetch_ticks < CERTIFICATE_FETCH_TICKS:
             attempt.uncertified_dealings = uncertified
             if attempt.fetcher is None:
                 attempt.fetcher = create_message_fetcher(

@@ -53,14 +53,12 @@ class CertificateStore(Step):
 
     def list_entry_certificates(self, member: int) -> list[EntryCertificate]:
         received = self.entries.get(member, [])
-        local = self._contribution.get_entry_certificate(member) if self._is_local(member) else None
+        local = self._contribution.get_entry_certificate(member)
         return received if local is None or local in received else [*received, local]
 
     def get_dealing_certificate(self, dealer: int, digest: bytes) -> DealingCertificate | None:
         certificate = self._dealings.get((dealer, digest))
-        if certificate is None and self._is_local(dealer):
-            return self._contribution.get_dealing_certificate(dealer, digest)
-        return certificate
+        return certificate or self._contribution.get_dealing_certificate(dealer, digest)
 
     def is_dealing_certified(self, dealer: int, digest: bytes) -> bool:
         """Return whether the dealing has a certificate, or a certified entry that implies one."""
@@ -120,9 +118,6 @@ class CertificateStore(Step):
         return entry.member in self.entries and any(
             known.entry == entry for known in self.entries[entry.member]
         )
-
-    def _is_local(self, vertex: int) -> bool:
-        return vertex == self.context.own_index or vertex in self.context.neighbors
 
     def _handle_evidence(self, sender: int, evidence: CertificateSet) -> None:
         check_certificate_count(self.context, evidence)

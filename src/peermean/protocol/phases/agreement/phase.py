@@ -24,8 +24,10 @@ from peermean.protocol.phases.agreement.evidence import CertificateStore, Contri
 from peermean.protocol.phases.agreement.messages import CertificateRequest, Report
 from peermean.protocol.phases.agreement.reporter import Reporter
 from peermean.protocol.phases.agreement.validation import (
+    FIRST_OMISSION_VIEW,
     FIRST_REFUSAL_VIEW,
     ManifestValidator,
+    is_omitted_needlessly,
 )
 
 MANIFEST_ROLE = "manifest"
@@ -93,10 +95,15 @@ class ManifestAgreement(Subject[Manifest]):
         return None if is_early_refusal else encode_manifest(Manifest(manifest.roster, columns))
 
     def validate_value(self, value: Manifest, view: int, leader: int, on_valid: Callback) -> None:
+        attested_entries = self.reporter.attested_entries
         self.reporter.set_leader(None)
         if value.refusal is None and value.columns.instance_id != self.context.instance_id:
             return
         self.validator.check_proposal(value, view, leader)
+        if view < FIRST_OMISSION_VIEW and any(
+            is_omitted_needlessly(value, entry) for entry in attested_entries
+        ):
+            return
         vertices = self.validator.list_uncertified_neighbors(value)
         if not vertices:
             on_valid()

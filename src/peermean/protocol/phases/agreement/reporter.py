@@ -5,6 +5,7 @@ A neighbor stays a suspect if it was down at any time in the view. Otherwise the
 each member that resumes and starts dealing, and in a large roster there is always another.
 """
 
+from peermean.protocol.core.certificates import Entry
 from peermean.protocol.core.step import Context, Handlers, Step
 from peermean.protocol.core.timeouts import REFRESH_INTERVAL_TICKS
 from peermean.protocol.phases.agreement.attestation import compute_attestation
@@ -26,6 +27,8 @@ class Reporter(Step):
         self._is_awaiting_neighbors = True
         self._is_refresh_scheduled = False
         self._suspects: set[int] = set()
+        self.attested_entries: list[Entry] = []
+        """Those of unsuspected neighbors in the first report of the view. The leader can obtain them."""
         self._reported_state: tuple[int, ...] = ()
         """The sizes of the parts of the last report that can grow, other than the attestations."""
 
@@ -40,6 +43,7 @@ class Reporter(Step):
         self._leader = leader
         self._suspects.clear()
         self._reported_state = ()
+        self.attested_entries = []
         self.send_report()
 
     def set_ready(self) -> None:
@@ -70,6 +74,9 @@ class Reporter(Step):
             len(contribution.complaints),
         )
         if state != self._reported_state and not self._is_awaiting_neighbors:
+            if not self._reported_state:
+                certificates = map(contribution.get_entry_certificate, certified - self._suspects)
+                self.attested_entries = [certificate.entry for certificate in certificates if certificate]
             self._reported_state = state
             context.send_to_collector(self._leader, self.build_report())
 

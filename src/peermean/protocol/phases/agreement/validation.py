@@ -5,6 +5,9 @@
 | Structure, coordinator, lane-mask issuers | every voter                |                             |
 | The certificates of a vertex              | its neighbors              | they are attached           |
 | Privacy rule, schedule, signed complaints | one of a few neighborhoods | every verifier checks it    |
+
+A member also withholds its vote from a manifest that needlessly omits a neighbor's entry that it has attested
+to the coordinator. Each omitted entry then costs up to `degree` votes, which bounds the omitted share.
 """
 
 import msgspec
@@ -13,7 +16,7 @@ import numpy as np
 from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.decoding import decode_peer_data
 from peermean.membership.roster import FAULT_BOUND, Roster
-from peermean.protocol.core.certificates import compute_complaint_statement, verify_receipts
+from peermean.protocol.core.certificates import Entry, compute_complaint_statement, verify_receipts
 from peermean.protocol.core.quorum import (
     MemberMask,
     QuorumCertificate,
@@ -31,6 +34,8 @@ from peermean.protocol.phases.agreement.messages import CertificateSet
 
 FIRST_REFUSAL_VIEW = 4
 """A refusal needs this many earlier coordinators to have failed, so that a few cheaters cannot force one."""
+FIRST_OMISSION_VIEW = 3
+"""From this view on, omissions cost no votes. Cheaters can make an honest coordinator omit them."""
 COMMITTEE_COUNT = 3
 UNAWAITED_VERTEX_SHARE = 0.003
 """The evidence of a vertex is only a few signatures, so the leader does not wait for the last votes."""
@@ -41,6 +46,18 @@ _evidence_decoder = msgspec.msgpack.Decoder(CertificateSet)
 def check_lane_mask_candidates(roster: Roster, rotation_seed: bytes, manifest: Manifest) -> None:
     if not get_lane_mask_candidates(roster, rotation_seed).issuperset(manifest.lane_mask_issuers):
         raise ProtocolViolationError("a lane-mask issuer of the manifest is not a candidate")
+
+
+def is_omitted_needlessly(manifest: Manifest, entry: Entry) -> bool:
+    """Return whether `manifest` lacks `entry` although the privacy rule would accept it."""
+    if manifest.refusal is not None or manifest.entry_mask[entry.member]:
+        return False
+    used_dealings = zip(manifest.roster.neighbors[entry.member], entry.used_dealings, strict=False)
+    edge_count = sum(
+        bool(manifest.entry_mask[issuer]) and manifest.get_dealing_digests(issuer)[0] == digest
+        for issuer, digest in used_dealings
+    )
+    return edge_count > FAULT_BOUND
 
 
 def verify_accusations(instance_id: bytes, manifest: Manifest) -> bool:
