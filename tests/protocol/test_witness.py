@@ -89,7 +89,9 @@ def test_crash_right_after_a_prepare_vote_causes_no_second_vote(monkeypatch, dis
     leader = get_first_leader(get_roster(MEMBER_COUNT), "manifest")
     cheaters = {leader: get_engine_class("equivocating-coordinator")}
     simulation = Simulation(MEMBER_COUNT, seed=1, cheaters=cheaters)
-    node, transmit = simulation.nodes[max(simulation.roster.neighbors[leader])], simulation.transmit
+    # One proposal omits member 0, whose neighbors would not vote for it in any case.
+    voter = max(set(simulation.roster.neighbors[leader]) - {0, *simulation.roster.neighbors[0]})
+    node, transmit = simulation.nodes[voter], simulation.transmit
     proposal_frames, vote_digests = set(), set()
 
     def withhold_proposals(source, destination, data):
