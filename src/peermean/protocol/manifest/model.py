@@ -103,7 +103,7 @@ class Manifest:
         """The `used_masks` column in the shape of `Roster.mask_issuer_array`, with zero rows outside S."""
         matrix = np.zeros(self.roster.mask_issuer_array.shape, dtype=np.uint8)
         rows = np.frombuffer(self.columns.used_masks, dtype=np.uint8)
-        matrix[self.entry_mask] = rows.reshape(-1, matrix.shape[1])
+        matrix[self.entry_mask] = rows.reshape(-1, self.roster.mask_issuer_array.shape[1])
         return matrix
 
     @property
