@@ -36,7 +36,7 @@ lanes fill two rows to 98%. With the random values inside the subgroup they woul
 with shared paths would be about 3 KB smaller; it was not built.
 
 **Recompute instead of retain.** Codewords and the full forest take 2.0 MB, or 80 MB for 40 sessions. The prover keeps bit-packed rows and the top
-Merkle levels (under 120 KB), and encodes again with a pruned transform, for about 0.6 ms.
+Merkle levels (under 120 KB), and encodes again with a pruned transform, for about 0.6 ms. With [batches](batch-vector.md) it keeps the polynomials instead of the packed rows.
 
 ## Row length, rate and grinding
 

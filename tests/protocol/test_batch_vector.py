@@ -1,18 +1,24 @@
 """Several sessions in one instance."""
 
+import json
+
 import numpy as np
 import pytest
 
 from peermean.crypto.field import encode_vector
-from peermean.protocol.core.batch_layout import decode_sessions, encode_sessions
+from peermean.protocol.core.batch_layout import BatchLayout, decode_sessions, encode_sessions
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.phase import Contribution
+from peermean.protocol.sessions.batches import estimate_load, select_sessions
 from peermean.protocol.sessions.outcome import decode_outcome
 from peermean.statistics.layout import PUBLIC_GROUP
+from peermean.statistics.plan import Plan
+from peermean.statistics.spec import decode_spec
 from peermean.testing.cheaters.trials import PRICE_FIELDS
+from peermean.testing.freight import generate_market
 from peermean.testing.instance_recorder import InstanceRecorder
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
@@ -100,6 +106,7 @@ def test_modes_and_pass_counts_mix_in_one_batch(simulation):
 
 def test_oversized_session_and_linked_prices_run_alone(simulation, monkeypatch):
     monkeypatch.setattr("peermean.protocol.sessions.batches.MAX_BATCH_WEIGHT", 50)
+    monkeypatch.setattr("peermean.protocol.sessions.batches.MIN_EXACT_LANE_COUNT", 1)
     recorder = InstanceRecorder(simulation)
     options = [{"lane_count": 60}, {}, {"dense": True, **PRICE_FIELDS}, {}]
     sessions = [FreightSession(simulation, index, **fields) for index, fields in enumerate(options)]
@@ -122,6 +129,16 @@ def test_outcome_discloses_no_other_session(simulation):
     total = np.frombuffer(progress.passes[0].total, "<u4")
     secrets = [progress.session_id, *map(encode_vector, total[total > 2**16])]
     assert all(secret in other and secret not in own for secret in secrets)
+
+
+@pytest.mark.parametrize(("mode", "min_session_count"), [("protected", 128), ("exact", 20)])
+def test_full_batch_of_small_sessions_has_a_small_proof(mode, min_session_count):
+    fields = {"mode": mode, "statistics": ["weighted_mean"], "max_volume": 10**5}
+    spec = decode_spec(json.dumps(generate_market(12, 20, 0).get_spec_document("freight", "1", **fields)))
+    specs = select_sessions([(spec, estimate_load(spec))] * 200)
+    layout = BatchLayout([Plan(spec, 1000, 5, b"", False).build_next_layout([]) for spec in specs])
+    assert min_session_count <= len(specs) <= 128
+    assert layout.circuit.parameters.proof_size < 2_500_000
 
 
 class HiddenInputDealer(Dealer):

@@ -13,6 +13,8 @@ from peermean.statistics.spec import SessionSpec
 MAX_BATCH_SESSIONS = MAX_SESSION_COUNT
 MAX_BATCH_WEIGHT = 128_000
 """Bounds the memory of an instance. A heavier session runs alone."""
+MIN_EXACT_LANE_COUNT = 2000
+"""An exact session shares no rows of the proof, so a small one costs about as much as this many lanes."""
 
 Item = TypeVar("Item")
 
@@ -54,7 +56,8 @@ def estimate_load(spec: SessionSpec) -> SessionLoad:
     objective = spec.objective
     grid_size = objective.grid_size if objective is not None and objective.is_tabulated else 0
     bucket_weight = spec.bucket_count // 3 if spec.needs_buckets else 0
-    weight = spec.lane_count * (1 + 2 * spec.needs_volumes + bucket_weight + grid_size)
+    lane_count = max(spec.lane_count, MIN_EXACT_LANE_COUNT) if spec.mode == "exact" else spec.lane_count
+    weight = lane_count * (1 + 2 * spec.needs_volumes + bucket_weight + grid_size)
     is_linked = objective is not None and bool(objective.constraints or objective.couplings)
     return SessionLoad(weight, None if is_linked else int(bucket_weight + grid_size > 0))
 
