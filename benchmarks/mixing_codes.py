@@ -16,7 +16,9 @@ CODE_DEVIATIONS = (2, 3, 4, 5, 6, 8, 12)
 
 def measure_run(neighbor_array, dealer_mask, length):
     """Return the scheduled rounds, the first exact round, bytes sent per dealer, and peak code per band."""
-    schedule = planning.plan_schedule(SimpleNamespace(neighbor_array=neighbor_array), dealer_mask)
+    schedule = planning.plan_schedule(
+        SimpleNamespace(neighbor_array=neighbor_array, neighbors=neighbor_array), dealer_mask
+    )
     dealers = np.flatnonzero(dealer_mask).tolist()
     neighbors = {i: [j for j in neighbor_array[i].tolist() if dealer_mask[j]] for i in dealers}
     values = np.random.default_rng(0).integers(0, MODULUS, (len(dealer_mask), length), np.uint32)

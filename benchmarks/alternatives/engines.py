@@ -33,8 +33,8 @@ class _NoMixing(Mixing):
 
 
 class _DirectSumAuditor(Auditor):
-    def start(self, manifest):
-        super().start(manifest)
+    def start(self, manifest, fetcher):
+        super().start(manifest, fetcher)
         self._advance_rotation(0)
 
 
@@ -48,6 +48,6 @@ class _DirectSumInstance(Instance):
 
 
 class DirectSumEngine(Engine):
-    """No mixing: the auditor fetches and adds every value at once, as it otherwise does after a lie."""
+    """No mixing: the auditor adds the values at once, directly or in groups, as it does after a lie."""
 
     instance_class = _DirectSumInstance

@@ -112,7 +112,7 @@ class AttackLog:
                 return {item.phase for item in certificates if item.view in views} == {Phase.PREPARE}
             case "equivocating-auditor":
                 candidates = set(self._list_sent(member, Candidate))
-                return len(candidates) > len({(item.view, item.is_direct) for item in candidates})
+                return len(candidates) > len({(item.view, item.attempt) for item in candidates})
             case "different-tables":
                 return len({table.rows for table in self._list_sent(member, Table)}) > 1
         raise ValueError(f"no evidence is defined for the strategy {strategy!r}")

@@ -17,9 +17,10 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import create_local_roster
 from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
 from peermean.protocol.instance.state_machine import MESSAGE_TYPES
+from peermean.protocol.manifest.mixing_graph import PROMPT_VIEW_COUNT, build_mixing_graph
 from peermean.protocol.manifest.mixing_schedule import MAX_CODE, plan_schedule
-from peermean.protocol.phases.audit.checks import get_auditor
-from peermean.protocol.phases.blame.phase import TRACING_VIEW_COUNT, Blame
+from peermean.protocol.phases.audit.checks import choose_traced_positions, get_auditor
+from peermean.protocol.phases.blame.phase import Blame
 from peermean.protocol.phases.mixing.codec import decode_codes, encode_codes
 from peermean.protocol.phases.mixing.messages import MixingState
 from peermean.protocol.phases.mixing.phase import Mixing
@@ -102,6 +103,7 @@ class MixingNetwork:
         self.manifest = SimpleNamespace(
             dealer_mask=dealer_mask, schedule=plan_schedule(self.roster, dealer_mask)
         )
+        self.graph = build_mixing_graph(self.roster, dealer_mask, self.rotation_seed, is_clustered=False)
         self.values = np.random.default_rng(seed).integers(0, MODULUS, (member_count, length), np.uint32)
         self.values[~dealer_mask] = 0
         self.true_sum = (self.values.sum(axis=0, dtype=np.uint64) % MODULUS).astype(np.uint32)
@@ -191,14 +193,15 @@ class MixingNetwork:
         return sorted(vertex for member in members for vertex in member.mixing.recomputed_vertices)
 
     def list_auditors(self):
-        return [self.members[get_auditor(self.members[0], view)] for view in range(TRACING_VIEW_COUNT)]
+        return [self.members[get_auditor(self.members[0], view)] for view in range(PROMPT_VIEW_COUNT)]
 
     def run_audit(self):
         """Act as the first honest auditor, and return whether it had to add the values directly."""
         auditor = next(member for member in self.list_auditors() if member in self.list_honest_dealers())
         is_wrong = not np.array_equal(auditor.mixing.result, self.true_sum)
         if is_wrong:
-            auditor.blame.start_trace(dict(enumerate(self.values)), self.true_sum)
+            positions = choose_traced_positions(auditor, auditor.mixing.result, self.true_sum)
+            auditor.blame.start_trace(positions, self.values[:, positions])
         for member in self.members:
             member.call_later(3, partial(member.blame.handle_certified_sum, self.true_sum))
         self.run_events(self.now_ticks + 100)

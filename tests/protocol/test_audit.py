@@ -16,7 +16,7 @@ from peermean.protocol.phases.audit.checks import (
     decode_rows,
     verify_certified_sum,
 )
-from peermean.protocol.phases.audit.messages import ValueRequest
+from peermean.protocol.phases.opening.value_fetcher import ValueRequest
 from peermean.testing.cheaters.trials import get_first_leader
 from peermean.testing.instance_recorder import InstanceRecorder
 from peermean.testing.scenario import FreightSession

@@ -118,7 +118,7 @@ def test_false_accusation_does_not_excuse_a_liar():
 
 def test_lying_recomputation_is_blamed_on_its_sender():
     template = MixingNetwork(MEMBER_COUNT)
-    liar = list_sources(template.members[0], template.manifest.dealer_mask, 5)[1]
+    liar = list_sources(template.members[0], template.graph, 5)[1]
     cheater_class = create_cheater(
         lambda mixing, peer, state: (
             add_bias(mixing, state, 1) if state.vertex == 5 and state.round_index else state
@@ -134,7 +134,7 @@ def test_lying_recomputation_is_blamed_on_its_sender():
 def test_false_value_for_a_recomputation_is_blamed_on_its_sender():
     template = MixingNetwork(MEMBER_COUNT)
     neighbors = template.roster.neighbors
-    _, recomputer, *others = list_sources(template.members[0], template.manifest.dealer_mask, 5)
+    _, recomputer, *others = list_sources(template.members[0], template.graph, 5)
     liar = next(index for index in others if index not in neighbors[recomputer])
     false_state = MixingState(liar, 0, encode_vector(template.values[0]))
     cheater_class = create_cheater(lambda mixing, peer, state: state if state.round_index else false_state)

@@ -9,18 +9,16 @@ from peermean.protocol.instance.state_machine import decode_message
 from peermean.protocol.manifest.mixing_schedule import LIMB_COUNT
 from peermean.protocol.phases.audit.checks import ROW_SIZE, compute_auditor_statement
 from peermean.protocol.phases.audit.messages import (
+    MAX_TRACED_POSITIONS,
     AuditCertificate,
     DirectSumRequest,
     RowReport,
-    ValueReply,
-    ValueRequest,
 )
-from peermean.protocol.phases.audit.value_fetcher import MAX_FETCHES
 from peermean.protocol.phases.blame.messages import Accusation, StateOrigin, Trace
-from peermean.protocol.phases.blame.phase import MAX_TRACED_POSITIONS
 from peermean.protocol.phases.mixing.codec import decode_codes, encode_codes, get_payload_limit
 from peermean.protocol.phases.mixing.fetching import NONCE_SIZE
 from peermean.protocol.phases.mixing.messages import StreamRequest
+from peermean.protocol.phases.opening.value_fetcher import MAX_FETCHES, ValueReply, ValueRequest
 from peermean.testing.cheaters import get_engine_class
 from tests.protocol.injection_harness import (
     IDENTITIES,

@@ -6,8 +6,9 @@ from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.liveness.failure_detector import SILENT_SESSION_COUNT, STALLED_SESSION_COUNT
 from peermean.protocol.manifest.mixing_schedule import MAX_ROUND_COUNT
 from peermean.protocol.phases.mixing.messages import MixingState, StallQuery, StreamRequest
+from peermean.protocol.phases.mixing.phase import MAX_EARLY_QUERIES
 from peermean.protocol.phases.mixing.streams import list_sources
-from peermean.protocol.phases.mixing.subscriptions import MAX_REQUESTS_PER_STREAM, is_within_two_hops
+from peermean.protocol.phases.mixing.subscriptions import MAX_REQUESTS_PER_STREAM
 from peermean.testing.placement import place_cheaters
 from tests.protocol.mixing_harness import (
     MixingNetwork,
@@ -30,7 +31,7 @@ SelectiveSender = create_cheater(lambda mixing, peer, state: state if peer % 2 e
 
 
 def get_sources(network, vertex):
-    return list_sources(network.members[0], network.manifest.dealer_mask, vertex)
+    return list_sources(network.members[0], network.graph, vertex)
 
 
 @pytest.mark.parametrize(
@@ -216,9 +217,9 @@ def test_a_peer_gets_a_stream_a_bounded_number_of_times():
 
 
 def test_requests_outside_the_limits_are_violations():
-    network = MixingNetwork(100)
+    network = MixingNetwork(100).run_events(2)
     mixing, neighbor = network.members[0].mixing, network.roster.neighbors[0][0]
-    distant = next(index for index in range(1, 100) if not is_within_two_hops(network.roster, index, 0))
+    distant = next(index for index in range(1, 100) if not network.graph.is_within_two_hops(index, 0))
 
     for sender, message in [
         (distant, StreamRequest(0, 0, bytes(8))),
@@ -227,7 +228,23 @@ def test_requests_outside_the_limits_are_violations():
         (neighbor, StreamRequest(0, 0, bytes(9))),
         (neighbor, StallQuery(0, MAX_ROUND_COUNT + 1)),
         (neighbor, MixingState(neighbor, MAX_ROUND_COUNT, b"")),
-        (neighbor, MixingState(neighbor, 1, bytes(1000))),
     ]:
         with pytest.raises(ProtocolViolationError):
             mixing.get_handlers()[type(message)](sender, message)
+
+
+def test_messages_before_the_manifest_are_bounded():
+    network = MixingNetwork(100)
+    mixing, neighbor = network.members[0].mixing, network.roster.neighbors[0][0]
+
+    for message in [
+        StreamRequest(0, 0, bytes(9)),
+        MixingState(neighbor, MAX_ROUND_COUNT, b""),
+        MixingState(neighbor, 0, bytes(1000)),
+        MixingState(neighbor, 1, bytes(1000)),
+    ]:
+        with pytest.raises(ProtocolViolationError):
+            mixing.get_handlers()[type(message)](neighbor, message)
+    for round_index in range(2 * MAX_EARLY_QUERIES):
+        mixing.handle_stall_query(neighbor, StallQuery(0, round_index))
+    assert len(network.inboxes[neighbor]) == MAX_EARLY_QUERIES

@@ -32,7 +32,7 @@ from peermean.protocol.phases.mixing.recurrence import Recurrence, replay_column
 def create_graph(vertex_count, absent_share=0.0, degree=8, seed=0):
     neighbor_array = np.array(generate_graph(vertex_count, degree, seed), np.int32)
     dealer_mask = np.random.default_rng(seed).random(vertex_count) >= absent_share
-    return SimpleNamespace(neighbor_array=neighbor_array), dealer_mask
+    return SimpleNamespace(neighbor_array=neighbor_array, neighbors=neighbor_array), dealer_mask
 
 
 def draw_values(shape, seed=0):

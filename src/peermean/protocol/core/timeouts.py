@@ -55,6 +55,7 @@ CANDIDATE_TIMEOUT_TICKS = 3
 """The same while no auditor has started. It also runs under load, since a second audit is harmless."""
 ROW_CHECK_TICKS = 2
 VALUE_RETRY_TICKS = 2
+GROUP_SUM_TIMEOUT_TICKS = 4 * VALUE_RETRY_TICKS
 ACCUSATION_TICKS = 8
 BLAME_LIFETIME_TICKS = 4 * ACCUSATION_TICKS
 

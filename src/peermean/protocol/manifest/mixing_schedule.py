@@ -14,6 +14,7 @@ The planner uses only correctly rounded operations, so that all machines derive 
 """
 
 import math
+from contextlib import suppress
 from functools import lru_cache
 
 import msgspec
@@ -23,6 +24,7 @@ from numpy.typing import NDArray
 from peermean.crypto.field import MODULUS
 from peermean.membership.roster import Roster
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.manifest.mixing_graph import MixingGraph, build_mixing_graph
 from peermean.protocol.manifest.spectrum import SPECTRUM_TOLERANCE, compute_spectrum
 
 LIMB_COUNT = 2
@@ -39,6 +41,10 @@ MAX_ROUND_COUNT = 200
 MAX_CODE = 127
 CODE_DEVIATION = 6.0
 """Resolution of the codes. A lower value saves bytes and adds rounds: see journal/mixing.md."""
+CLUSTERED_CODE_DEVIATION = 4.0
+MIN_CLUSTERED_LENGTH = 16_384
+"""Below this vector length, hops cost more than bytes, and every dealer mixes with its own neighbors."""
+MIN_CLUSTERED_DEALER_COUNT = 48
 SAFETY_DEVIATIONS = 7.0
 SLOW_VERTEX_FACTOR = 1.7
 """The allowance for the error of a vertex with few neighbors, relative to the average error."""
@@ -56,7 +62,7 @@ class ScheduleError(ValueError):
 
 
 class Schedule(msgspec.Struct, array_like=True, frozen=True):
-    """Integer parameters of the recurrence. The bounds determine the other fields."""
+    """Integer parameters of the recurrence. The bounds and the graph determine the other fields."""
 
     lower_bound: int
     """At most the second smallest Laplacian eigenvalue, in units of `EIGENVALUE_UNIT`."""
@@ -70,30 +76,40 @@ class Schedule(msgspec.Struct, array_like=True, frozen=True):
     """Per round: the change of potential that one unit of a code stands for."""
     bands: tuple[int, ...]
     """Per round: the largest magnitude of a code. Round 0 has no codes, and a band of 0."""
+    is_clustered: bool = False
+    """Selects the graph: see `mixing_graph`."""
 
     @property
     def round_count(self) -> int:
         return len(self.scales)
 
 
-def plan_schedule(roster: Roster, dealer_mask: NDArray[np.bool_]) -> Schedule:
-    """Return the schedule for the subgraph of `dealer_mask`, or raise ScheduleError."""
-    lower_bound, upper_bound = _compute_bounds(roster, dealer_mask)
-    return derive_schedule(lower_bound, upper_bound, int(np.count_nonzero(dealer_mask)))
+def plan_schedule(
+    roster: Roster, dealer_mask: NDArray[np.bool_], rotation_seed: bytes = b"", length: int = 0
+) -> Schedule:
+    """Return the schedule for the dealers' vectors of `length` elements, or raise ScheduleError."""
+    if length >= MIN_CLUSTERED_LENGTH and np.count_nonzero(dealer_mask) >= MIN_CLUSTERED_DEALER_COUNT:
+        with suppress(ScheduleError):
+            return _plan_graph(build_mixing_graph(roster, dealer_mask, rotation_seed, is_clustered=True))
+    return _plan_graph(build_mixing_graph(roster, dealer_mask, rotation_seed, is_clustered=False))
 
 
-def verify_schedule(roster: Roster, dealer_mask: NDArray[np.bool_], schedule: Schedule) -> bool:
-    """Return whether `schedule` converges on the subgraph of `dealer_mask` without needless rounds."""
-    lower_bound, upper_bound = _compute_bounds(roster, dealer_mask)
+def verify_schedule(
+    roster: Roster, dealer_mask: NDArray[np.bool_], schedule: Schedule, rotation_seed: bytes = b""
+) -> bool:
+    """Return whether `schedule` converges on the graph that it selects, without needless rounds."""
+    graph = build_mixing_graph(roster, dealer_mask, rotation_seed, schedule.is_clustered)
+    lower_bound, upper_bound = _compute_bounds(graph)
     # Another machine's eigenvalues can round to the adjacent unit, which SPECTRUM_TOLERANCE covers.
     if not (
         -_BOUND_SLACK <= schedule.lower_bound - lower_bound <= 1
         and -_BOUND_SLACK <= upper_bound - schedule.upper_bound <= 1
     ):
         return False
-    vertex_count = int(np.count_nonzero(dealer_mask))
     try:
-        return schedule == derive_schedule(schedule.lower_bound, schedule.upper_bound, vertex_count)
+        return schedule == derive_schedule(
+            schedule.lower_bound, schedule.upper_bound, graph.vertex_count, graph.is_clustered
+        )
     except ScheduleError:
         return False
 
@@ -119,7 +135,9 @@ def compute_divisor(schedule: Schedule, scale: int) -> int:
 
 
 @lru_cache(maxsize=16)
-def derive_schedule(lower_bound: int, upper_bound: int, vertex_count: int) -> Schedule:
+def derive_schedule(
+    lower_bound: int, upper_bound: int, vertex_count: int, is_clustered: bool = False
+) -> Schedule:
     """Return the schedule for `vertex_count` vertices and a spectral interval, or raise ScheduleError."""
     if not 0 < lower_bound <= upper_bound:
         raise ScheduleError(f"the subgraph of {vertex_count} dealers is disconnected or nearly so")
@@ -131,15 +149,21 @@ def derive_schedule(lower_bound: int, upper_bound: int, vertex_count: int) -> Sc
         if len(scales) == MAX_ROUND_COUNT:
             raise ScheduleError(f"spectrum [{lower}, {upper}] needs more than {MAX_ROUND_COUNT} rounds")
         typical_change, worst_change = model.get_change_deviations()
-        scale = math.ceil(typical_change / CODE_DEVIATION)
+        scale = math.ceil(typical_change / (CLUSTERED_CODE_DEVIATION if is_clustered else CODE_DEVIATION))
         scales.append(scale)
         bands.append(min(MAX_CODE, math.ceil(SAFETY_DEVIATIONS * worst_change / scale)))
         model.advance_round(scale)
-    return Schedule(lower_bound, upper_bound, damping, inverse_step, tuple(scales), tuple(bands))
+    return Schedule(
+        lower_bound, upper_bound, damping, inverse_step, tuple(scales), tuple(bands), is_clustered
+    )
 
 
-def _compute_bounds(roster: Roster, dealer_mask: NDArray[np.bool_]) -> tuple[int, int]:
-    spectrum = compute_spectrum(roster.neighbor_array, dealer_mask)
+def _plan_graph(graph: MixingGraph) -> Schedule:
+    return derive_schedule(*_compute_bounds(graph), graph.vertex_count, graph.is_clustered)
+
+
+def _compute_bounds(graph: MixingGraph) -> tuple[int, int]:
+    spectrum = compute_spectrum(graph.neighbor_array, graph.vertex_mask)
     return (
         math.floor((spectrum.second_smallest - SPECTRUM_TOLERANCE) / EIGENVALUE_UNIT),
         math.ceil((spectrum.largest + SPECTRUM_TOLERANCE) / EIGENVALUE_UNIT),

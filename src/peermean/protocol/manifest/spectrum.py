@@ -63,6 +63,7 @@ def list_edges(
 ) -> NDArray[np.uint32]:
     """Return each edge of the subgraph once, as a row of two ranks among the vertices of `vertex_mask`."""
     is_kept = vertex_mask[:, None] & vertex_mask[neighbor_array]
+    is_kept &= neighbor_array != np.arange(len(vertex_mask))[:, None]  # Loops only pad the rows.
     vertices, slots = np.nonzero(is_kept if edge_mask is None else is_kept & edge_mask)
     ranks = np.cumsum(vertex_mask) - 1
     first, second = ranks[vertices], ranks[neighbor_array[vertices, slots]]

@@ -12,7 +12,7 @@ from peermean.protocol.core.step import Message
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.audit.checks import CandidateCheck, Rows
-from peermean.protocol.phases.audit.messages import Table
+from peermean.protocol.phases.audit.messages import DIRECT_ATTEMPT, MIXING_ATTEMPT, Table
 from peermean.protocol.phases.audit.phase import Audit
 from peermean.testing.cheaters._leadership import EagerAuditor
 from peermean.testing.cheaters._vectors import add_offset
@@ -21,11 +21,13 @@ from peermean.testing.cheaters._vectors import add_offset
 class _Auditor(EagerAuditor):
     _false_candidate: CandidateCheck | None = None
 
-    def publish_candidate(self, vector: FieldVector, is_direct: bool) -> CandidateCheck:
-        self._false_candidate = super().publish_candidate(add_offset(vector), is_direct)
+    def publish_candidate(
+        self, vector: FieldVector, attempt: int, positions: tuple[int, ...] = ()
+    ) -> CandidateCheck:
+        self._false_candidate = super().publish_candidate(add_offset(vector), attempt, positions)
         return self._false_candidate
 
-    def _begin_direct_sum(self) -> None:
+    def _begin_fallback(self) -> None:
         """The honest auditor falls back here, because the true rows do not add up to the false sum."""
         candidate, context = self._false_candidate, self.context
         if candidate is None or self._view is None:
@@ -35,11 +37,13 @@ class _Auditor(EagerAuditor):
         rows = encode_vector(self._forge_rows(candidate, distant_vertex).ravel())
         first_rows = self._forge_rows(candidate, context.own_index)
         # As a second attempt on the same sum, this table cannot displace the first one at any member.
-        super().publish_candidate(candidate.vector, is_direct=True)
-        neighbor_table = Table(self._view, True, rows, self._sign_statement("table", self._view, True, rows))
+        super().publish_candidate(candidate.vector, DIRECT_ATTEMPT)
+        neighbor_table = Table(
+            self._view, DIRECT_ATTEMPT, rows, self._sign_statement("table", self._view, DIRECT_ATTEMPT, rows)
+        )
         for neighbor in context.neighbors:
             context.send(neighbor, neighbor_table)
-        self.publish_table(candidate, first_rows, is_direct=False)
+        self.publish_table(candidate, first_rows, MIXING_ATTEMPT)
 
     def publish_message(self, message: Message) -> None:
         """Send directly, because the neighbors would not forward the invalid certificate."""

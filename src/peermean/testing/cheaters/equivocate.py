@@ -11,7 +11,7 @@ from peermean.testing.cheaters._states import BiasedMixing
 
 class _Mixing(BiasedMixing):
     def choose_bias(self, peer: int, state: MixingState) -> int:
-        neighbors = self.context.neighbors
+        neighbors = self.graph.neighbors[self.context.own_index]
         if state.vertex != self.context.own_index or peer not in neighbors:
             return 0
         return neighbors.index(peer) - len(neighbors) // 2

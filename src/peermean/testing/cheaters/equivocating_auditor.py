@@ -15,15 +15,17 @@ from peermean.testing.cheaters._vectors import add_offset
 
 
 class _Auditor(EagerAuditor):
-    def publish_candidate(self, vector: FieldVector, is_direct: bool) -> CandidateCheck:
+    def publish_candidate(
+        self, vector: FieldVector, attempt: int, positions: tuple[int, ...] = ()
+    ) -> CandidateCheck:
         assert self._view is not None
         context, false_sum = self.context, encode_vector(add_offset(vector))
-        signature = self._sign_statement("candidate", self._view, is_direct, false_sum)
-        false_candidate = Candidate(self._view, is_direct, false_sum, signature)
+        signature = self._sign_statement("candidate", self._view, attempt, false_sum, positions)
+        false_candidate = Candidate(self._view, attempt, false_sum, positions, signature)
         for member in range(0, context.roster.member_count, 2):
             if member != context.own_index:
                 context.send(member, false_candidate)
-        return super().publish_candidate(vector, is_direct)
+        return super().publish_candidate(vector, attempt, positions)
 
 
 class _Audit(Audit):

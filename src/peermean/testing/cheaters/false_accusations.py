@@ -17,7 +17,8 @@ from peermean.testing.cheaters.drift import DriftInstance
 class _Blame(Blame):
     def find_wrong_states(self, positions: list[int], columns: FieldVector) -> list[StateOrigin]:
         accomplices = get_accomplices(self.context)
-        return [StateOrigin(0, peer, peer) for peer in self.context.neighbors if peer not in accomplices]
+        neighbors = self._mixing.graph.neighbors[self.context.own_index]
+        return [StateOrigin(0, peer, peer) for peer in neighbors if peer not in accomplices]
 
     def choose_suspects(self) -> list[int]:
         context = self.context

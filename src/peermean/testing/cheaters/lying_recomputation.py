@@ -23,7 +23,7 @@ class _Mixing(BiasedMixing):
 
     def get_outgoing_state(self, peer: int, state: MixingState) -> MixingState | None:
         context = self.context
-        if state.vertex != context.own_index or peer not in context.neighbors:
+        if state.vertex != context.own_index or peer not in self.graph.neighbors[context.own_index]:
             return super().get_outgoing_state(peer, state)
         codes = np.full(LIMB_COUNT * context.layout.length, np.iinfo(np.int8).min, np.int8)
         return MixingState(state.vertex, state.round_index, encode_codes(codes))

@@ -15,7 +15,8 @@ class _Mixing(BiasedMixing):
     def choose_bias(self, peer: int, state: MixingState) -> int:
         context = self.context
         choice = int.from_bytes(context.instance_id[:4]) + context.own_index
-        victim = context.neighbors[choice % len(context.neighbors)]
+        neighbors = self.graph.neighbors[context.own_index]
+        victim = neighbors[choice % len(neighbors)]
         # A lie in the last rounds is too small to change the rounded sum.
         round_index = 1 + choice % (self.manifest.schedule.round_count // 2)
         return int((state.vertex, state.round_index, peer) == (context.own_index, round_index, victim))

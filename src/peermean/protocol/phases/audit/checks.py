@@ -11,13 +11,14 @@ from peermean.membership.roster import Roster
 from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.quorum import find_uncovered_vertices, get_leader, verify_quorum
 from peermean.protocol.core.step import Context, ProtocolViolationError
+from peermean.protocol.manifest.mixing_graph import AUDIT_ROLE
 from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.phases.audit.messages import AuditCertificate, CertifiedSum
+from peermean.protocol.phases.audit.messages import MAX_TRACED_POSITIONS, AuditCertificate, CertifiedSum
 from peermean.protocol.phases.opening.assembler import verify_value_proof
 
-AUDIT_ROLE = "audit"
 ROW_LENGTH = 4
-ROW_SIZE = 4 * ROW_LENGTH
+ELEMENT_SIZE = 4
+ROW_SIZE = ELEMENT_SIZE * ROW_LENGTH
 Rows = NDArray[np.uint32]
 
 
@@ -54,6 +55,17 @@ def decode_elements(data: bytes, length: int) -> FieldVector:
 
 def decode_rows(data: bytes, row_count: int) -> Rows:
     return decode_elements(data, row_count * ROW_LENGTH).reshape(row_count, ROW_LENGTH)
+
+
+def choose_traced_positions(
+    context: Context, result: FieldVector | None, total: FieldVector
+) -> tuple[int, ...]:
+    """Return a few random positions at which the mixing `result` differs from `total`."""
+    if result is None:
+        return ()
+    generator = np.random.default_rng(int.from_bytes(context.generate_random_bytes(16)))
+    wrong_positions = generator.permutation(np.flatnonzero(result != total))
+    return tuple(sorted(wrong_positions[:MAX_TRACED_POSITIONS].tolist()))
 
 
 class CandidateCheck:

@@ -2,14 +2,20 @@
 
 from peermean.protocol.core.quorum import QuorumCertificate
 from peermean.protocol.core.step import Message
+from peermean.protocol.phases.opening.value_fetcher import ValueReply, ValueRequest
+
+MIXING_ATTEMPT = 0
+DIRECT_ATTEMPT = 4
+"""The auditor has every value and needs no reports. The attempts before it audit totals of group sums."""
+MAX_TRACED_POSITIONS = 4
 
 
 class Candidate(Message, tag=90, frozen=True):
-    """With `is_direct`, the auditor has every value and needs no reports."""
-
     view: int
-    is_direct: bool
+    attempt: int
     masked_sum: bytes
+    positions: tuple[int, ...]
+    """Positions where the auditor's mixing result differs. Reports include the values there, for blame."""
     signature: bytes
 
 
@@ -18,11 +24,12 @@ class RowReport(Message, tag=91, frozen=True):
 
     candidate_digest: bytes
     rows: bytes
+    """Each fingerprint is followed by the value's elements at the candidate's `positions`."""
 
 
 class Table(Message, tag=92, frozen=True):
     view: int
-    is_direct: bool
+    attempt: int
     rows: bytes
     signature: bytes
 
@@ -34,14 +41,15 @@ class DirectSumRequest(Message, tag=93, frozen=True):
     signature: bytes
 
 
-class ValueRequest(Message, tag=94, frozen=True):
-    vertex: int
-    fetch_number: int
+class GroupSumRequest(Message, tag=88, frozen=True):
+    """`responsive_members` is a bitmap of the sources to ask first."""
+
+    vertices: tuple[int, ...]
+    responsive_members: bytes
 
 
-class ValueReply(Message, tag=95, frozen=True):
-    vertex: int
-    evidence: bytes
+class GroupSum(Message, tag=89, frozen=True):
+    total: bytes
 
 
 class AuditCertificate(Message, tag=96, frozen=True):
@@ -69,6 +77,8 @@ MESSAGE_TYPES = (
     RowReport,
     Table,
     DirectSumRequest,
+    GroupSumRequest,
+    GroupSum,
     ValueRequest,
     ValueReply,
     AuditCertificate,

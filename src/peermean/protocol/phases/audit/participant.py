@@ -12,9 +12,9 @@ from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.quorum import send_vote
 from peermean.protocol.core.step import Callback, Context, Handlers, Message, ProtocolViolationError, Step
 from peermean.protocol.liveness.failure_detector import COVERAGE_RULE
+from peermean.protocol.manifest.mixing_graph import AUDIT_ROLE, PROMPT_VIEW_COUNT
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.audit.checks import (
-    AUDIT_ROLE,
     CandidateCheck,
     Rows,
     compute_auditor_statement,
@@ -26,33 +26,35 @@ from peermean.protocol.phases.audit.checks import (
     verify_audit_quorum,
     verify_certified_sum,
 )
+from peermean.protocol.phases.audit.group_sums import Aggregator
 from peermean.protocol.phases.audit.messages import (
+    DIRECT_ATTEMPT,
+    MAX_TRACED_POSITIONS,
     AuditCertificate,
     Candidate,
     CertifiedSum,
     CertifiedSumRequest,
     DirectSumRequest,
+    GroupSumRequest,
     RowReport,
     Table,
-    ValueReply,
-    ValueRequest,
 )
-from peermean.protocol.phases.audit.value_fetcher import MAX_FETCHES
 from peermean.protocol.phases.opening.phase import Opening
-
-PROMPT_VIEW_COUNT = 8
-"""Later auditors are answered after a delay, so that they cannot add work to a session that runs well."""
+from peermean.protocol.phases.opening.value_fetcher import MAX_FETCHES, ValueFetcher, ValueReply, ValueRequest
 
 
 @dataclass
 class _Attempt:
     candidate: CandidateCheck | None = None
+    positions: tuple[int, ...] = ()
     encoded_rows: bytes | None = None
     has_checked_table: bool = False
 
 
 class AuditParticipant(Step):
     """The session holds back this step's messages until `start`."""
+
+    aggregator_class = Aggregator
 
     def __init__(
         self, context: Context, opening: Opening, on_sum: Callable[[CertifiedSum, FieldVector], None]
@@ -61,11 +63,12 @@ class AuditParticipant(Step):
         self._opening = opening
         self._on_sum = on_sum
         self._manifest: Manifest
-        self._attempts: dict[tuple[int, bool], _Attempt] = {}
+        self._aggregator: Aggregator
+        self._attempts: dict[tuple[int, int], _Attempt] = {}
         self._own_candidate: CandidateCheck | None = None
         self._own_rows: dict[bytes, Rows] = {}
         """Per candidate digest."""
-        self._sent_reports: set[tuple[int, bytes]] = set()
+        self._sent_reports: set[tuple[int, bytes, tuple[int, ...]]] = set()
         self._supplied_auditors: set[int] = set()
         self._direct_sum_views: set[int] = set()
         self._served_requests: set[tuple[int, Message]] = set()
@@ -78,14 +81,16 @@ class AuditParticipant(Step):
             Candidate: self._handle_candidate,
             Table: self._handle_table,
             DirectSumRequest: self._handle_direct_sum_request,
+            GroupSumRequest: self._handle_group_sum_request,
             ValueRequest: self._handle_value_request,
             AuditCertificate: self._handle_certificate,
             CertifiedSumRequest: self._handle_certified_sum_request,
             CertifiedSum: self._handle_certified_sum,
         }
 
-    def start(self, manifest: Manifest) -> None:
+    def start(self, manifest: Manifest, fetcher: ValueFetcher) -> None:
         self._manifest = manifest
+        self._aggregator = self.aggregator_class(self.context, manifest, fetcher)
 
     def has_attempts(self) -> bool:
         return bool(self._attempts or self._direct_sum_views)
@@ -125,10 +130,16 @@ class AuditParticipant(Step):
             self._own_rows[candidate.digest] = np.stack(list(map(candidate.compute_row, known_values)))
         return self._own_rows[candidate.digest]
 
-    def _report_rows(self, auditor: int, candidate: CandidateCheck, rows: Rows) -> None:
-        if (auditor, candidate.digest) not in self._sent_reports:
-            self._sent_reports.add((auditor, candidate.digest))
-            self.context.send_to_collector(auditor, RowReport(candidate.digest, encode_vector(rows.ravel())))
+    def _report_rows(
+        self, auditor: int, candidate: CandidateCheck, rows: Rows, positions: tuple[int, ...] = ()
+    ) -> None:
+        if (auditor, candidate.digest, positions) in self._sent_reports:
+            return
+        self._sent_reports.add((auditor, candidate.digest, positions))
+        if positions:
+            values = map(self._opening.get_value, self.context.neighbors)
+            rows = np.hstack((rows, [value[list(positions)] for value in values if value is not None]))
+        self.context.send_to_collector(auditor, RowReport(candidate.digest, encode_vector(rows.ravel())))
 
     def _send_unsolicited_value(self, auditor: int) -> None:
         """Spare `auditor` a fetch if this member has so few live neighbors that it may stay uncovered."""
@@ -150,6 +161,8 @@ class AuditParticipant(Step):
         context = self.context
         if not 0 <= message.view < context.roster.member_count:
             raise ProtocolViolationError(f"audit view {message.view} is out of range")
+        if not isinstance(message, DirectSumRequest) and not 0 <= message.attempt <= DIRECT_ATTEMPT:
+            raise ProtocolViolationError(f"audit attempt {message.attempt} is out of range")
         signing_key = context.roster.members[get_auditor(context, message.view)].signing_key
         statement = compute_auditor_statement(context.instance_id, kind, message.view, *parts)
         if not verify_signature(signing_key, statement, message.signature):
@@ -169,21 +182,27 @@ class AuditParticipant(Step):
         if isinstance(message, DirectSumRequest):
             self._supply_own_value(auditor)
         else:
-            self._advance_attempt((message.view, message.is_direct))
+            self._advance_attempt((message.view, message.attempt))
             self._send_unsolicited_value(auditor)
 
     def _handle_candidate(self, _: int, message: Candidate) -> None:
-        key = (message.view, message.is_direct)
+        key = (message.view, message.attempt)
         if key not in self._attempts or self._attempts[key].candidate is None:
             candidate = self._get_candidate(message.masked_sum)
-            self._accept_message(message, "candidate", message.is_direct, message.masked_sum)
-            self._attempts.setdefault(key, _Attempt()).candidate = candidate
+            positions = message.positions
+            if len(positions) > MAX_TRACED_POSITIONS or not all(
+                0 <= position < self.context.layout.length for position in positions
+            ):
+                raise ProtocolViolationError("audit candidate with too many or unknown positions")
+            self._accept_message(message, "candidate", message.attempt, message.masked_sum, positions)
+            attempt = self._attempts.setdefault(key, _Attempt())
+            attempt.candidate, attempt.positions = candidate, positions
 
     def _handle_table(self, _: int, message: Table) -> None:
-        key = (message.view, message.is_direct)
+        key = (message.view, message.attempt)
         if key not in self._attempts or self._attempts[key].encoded_rows is None:
             decode_rows(message.rows, self.context.roster.member_count)
-            self._accept_message(message, "table", message.is_direct, message.rows)
+            self._accept_message(message, "table", message.attempt, message.rows)
             self._attempts.setdefault(key, _Attempt()).encoded_rows = message.rows
 
     def _handle_direct_sum_request(self, _: int, message: DirectSumRequest) -> None:
@@ -191,8 +210,8 @@ class AuditParticipant(Step):
             self._accept_message(message, "direct sum")
             self._direct_sum_views.add(message.view)
 
-    def _advance_attempt(self, key: tuple[int, bool]) -> None:
-        context, attempt, (view, is_direct) = self.context, self._attempts[key], key
+    def _advance_attempt(self, key: tuple[int, int]) -> None:
+        context, attempt, (view, attempt_number) = self.context, self._attempts[key], key
         candidate = attempt.candidate
         if candidate is None or attempt.has_checked_table:
             return
@@ -200,14 +219,18 @@ class AuditParticipant(Step):
         if own_rows is None:
             return
         if attempt.encoded_rows is None:
-            if not is_direct:
-                self._report_rows(get_auditor(context, view), candidate, own_rows)
+            if attempt_number != DIRECT_ATTEMPT:
+                self._report_rows(get_auditor(context, view), candidate, own_rows, attempt.positions)
             return
         attempt.has_checked_table = True
         rows = decode_rows(attempt.encoded_rows, context.roster.member_count)
         if candidate.is_sum_of(rows) and np.array_equal(rows[list(context.neighbors)], own_rows):
             digest = compute_vote_digest(candidate.digest, compute_table_digest(attempt.encoded_rows))
             send_vote(context, get_auditor(context, view), AUDIT_ROLE, digest)
+
+    def _handle_group_sum_request(self, sender: int, request: GroupSumRequest) -> None:
+        if self._certified is None:
+            self._aggregator.handle_request(sender, request)
 
     def _handle_value_request(self, sender: int, request: ValueRequest) -> None:
         is_held = request.vertex == self.context.own_index or request.vertex in self.context.neighbors

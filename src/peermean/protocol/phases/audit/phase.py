@@ -1,14 +1,15 @@
 """The audit as the session sees it: every member is a participant, and may become an auditor."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 
-from peermean.crypto.field import FieldVector
+from peermean.crypto.field import FieldMatrix, FieldVector
 from peermean.protocol.core.step import Context, Step
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.audit.auditor import Auditor
 from peermean.protocol.phases.audit.messages import CertifiedSum
 from peermean.protocol.phases.audit.participant import AuditParticipant
 from peermean.protocol.phases.opening.phase import Opening
+from peermean.protocol.phases.opening.value_fetcher import MAX_FETCHES, ValueFetcher
 
 
 class Audit:
@@ -22,15 +23,17 @@ class Audit:
         context: Context,
         opening: Opening,
         on_sum: Callable[[CertifiedSum, FieldVector], None],
-        on_direct_sum: Callable[[Mapping[int, FieldVector], FieldVector], None],
+        on_wrong_result: Callable[[tuple[int, ...], FieldMatrix], None],
     ) -> None:
+        self._context = context
         self.participant = self.participant_class(context, opening, on_sum)
-        self.auditor = self.auditor_class(context, on_direct_sum, self.participant.has_attempts)
+        self.auditor = self.auditor_class(context, on_wrong_result, self.participant.has_attempts)
         self.steps: tuple[Step, ...] = (self.auditor, self.auditor.collector)
 
     def start(self, manifest: Manifest) -> None:
-        self.participant.start(manifest)
-        self.auditor.start(manifest)
+        fetcher = ValueFetcher(self._context, manifest, range(1, MAX_FETCHES))
+        self.participant.start(manifest, fetcher)
+        self.auditor.start(manifest, fetcher)
 
     def stop(self) -> None:
         """Stop auditing. The participant keeps serving the certified sum."""

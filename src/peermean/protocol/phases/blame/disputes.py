@@ -12,41 +12,38 @@ A paused or overloaded member reports nothing. It is no root if an earlier root'
 from collections import defaultdict
 from collections.abc import Mapping
 
-import numpy as np
-from numpy.typing import NDArray
-
-from peermean.membership.roster import FAULT_BOUND, Roster
+from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.step import Context, ProtocolViolationError
+from peermean.protocol.manifest.mixing_graph import MixingGraph
 from peermean.protocol.phases.blame.messages import Accusation, StateOrigin
 from peermean.protocol.phases.mixing.streams import list_sources
-from peermean.protocol.phases.mixing.subscriptions import is_within_two_hops
 
 
-def get_state_order(context: Context, dealer_mask: NDArray[np.bool_], origin: StateOrigin) -> tuple[int, int]:
-    return origin.round_index, list_sources(context, dealer_mask, origin.vertex).index(origin.source)
+def get_state_order(context: Context, graph: MixingGraph, origin: StateOrigin) -> tuple[int, int]:
+    return origin.round_index, list_sources(context, graph, origin.vertex).index(origin.source)
 
 
-def check_accusation(roster: Roster, accuser: int, accusation: Accusation) -> None:
+def check_accusation(graph: MixingGraph, accuser: int, accusation: Accusation) -> None:
     """Raise ProtocolViolationError unless `accuser` can have received the states in `accusation`."""
     if not 1 <= len(accusation.wrong_states) <= FAULT_BOUND:
         raise ProtocolViolationError(f"an accusation names 1 to {FAULT_BOUND} states")
     for origin in accusation.wrong_states:
         if not (
-            0 <= origin.vertex < roster.member_count
-            and is_within_two_hops(roster, accuser, origin.vertex)
+            0 <= origin.vertex < len(graph.neighbors)
+            and graph.is_within_two_hops(accuser, origin.vertex)
             and origin.source != accuser
-            and origin.source in (origin.vertex, *roster.neighbors[origin.vertex])
+            and origin.source in (origin.vertex, *graph.neighbors[origin.vertex])
             and origin.round_index >= 0
         ):
             raise ProtocolViolationError(f"member {accuser} cannot have received {origin}")
 
 
 def find_root_disputes(
-    context: Context, dealer_mask: NDArray[np.bool_], accusations: Mapping[int, Accusation]
+    context: Context, graph: MixingGraph, accusations: Mapping[int, Accusation]
 ) -> dict[int, set[int]]:
     """Return the accusers of each member that sent a wrong state before it received one, earliest first."""
     ordered = sorted(
-        (get_state_order(context, dealer_mask, origin), accuser, origin.source, origin.vertex)
+        (get_state_order(context, graph, origin), accuser, origin.source, origin.vertex)
         for accuser, accusation in accusations.items()
         for origin in accusation.wrong_states
     )
@@ -58,7 +55,7 @@ def find_root_disputes(
             is_root = first_wrong_inputs[accused] >= order
         else:
             is_root = not any(
-                root_order < order and context.roster.get_distances(root)[vertex] <= order[0] - root_order[0]
+                root_order < order and graph.is_within_distance(root, vertex, order[0] - root_order[0])
                 for root, root_order in root_orders.items()
             )
         if is_root:
@@ -67,14 +64,14 @@ def find_root_disputes(
     return dict(disputes)
 
 
-def list_suspects(roster: Roster, disputes: Mapping[int, set[int]]) -> list[int]:
+def list_suspects(graph: MixingGraph, disputes: Mapping[int, set[int]]) -> list[int]:
     """Return the parties to `disputes` that may be Byzantine, those that certainly are first."""
     proven = [
         accused
         for accused, accusers in disputes.items()
         if any(
-            len(accusers.intersection(roster.neighbors[center])) > FAULT_BOUND
-            for center in (accused, *roster.neighbors[accused])
+            len(accusers.intersection(graph.neighbors[center])) > FAULT_BOUND
+            for center in (accused, *graph.neighbors[accused])
         )
     ]
     unproven = [

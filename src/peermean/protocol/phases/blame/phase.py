@@ -1,6 +1,6 @@
 """Finds the members that made mixing fail, so that later sessions recompute their states.
 
-1. An auditor that had to add the values directly floods a `Trace`: every dealer's value at a few positions
+1. An auditor that added the values without mixing floods a `Trace`: every dealer's value at a few positions
    where its mixing result was wrong.
 2. Every member replays the recurrence for the whole graph on those positions, which gives the exact correct
    code of every state, and sends the auditor the first wrong states that it received.
@@ -11,14 +11,13 @@ Nothing here is proof, and nobody is named in a result or an observation. A Byza
 members distrusted, but only in a session whose mixing failed, and that costs only traffic.
 """
 
-from collections.abc import Mapping
 from functools import cached_property, partial
 from typing import TypeVar
 
 import msgspec
 import numpy as np
 
-from peermean.crypto.field import FieldVector, decode_vector, encode_vector
+from peermean.crypto.field import FieldMatrix, FieldVector, decode_vector, encode_vector
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.signatures import verify_signature
 from peermean.membership.roster import FAULT_BOUND
@@ -30,7 +29,9 @@ from peermean.protocol.liveness.failure_detector import (
     age_distrusted_members,
     get_distrust_limit,
 )
+from peermean.protocol.manifest.mixing_graph import PROMPT_VIEW_COUNT
 from peermean.protocol.phases.audit.checks import get_auditor
+from peermean.protocol.phases.audit.messages import MAX_TRACED_POSITIONS
 from peermean.protocol.phases.blame.disputes import (
     check_accusation,
     find_root_disputes,
@@ -40,10 +41,6 @@ from peermean.protocol.phases.blame.disputes import (
 from peermean.protocol.phases.blame.messages import Accusation, StateOrigin, Trace, Verdict
 from peermean.protocol.phases.mixing.phase import Mixing
 from peermean.protocol.phases.mixing.recurrence import replay_columns, select_positions
-
-TRACING_VIEW_COUNT = 8
-"""Only the auditors of the first views can flood a trace and a verdict, one each."""
-MAX_TRACED_POSITIONS = 4
 
 _SignedT = TypeVar("_SignedT", Trace, Verdict)
 
@@ -60,16 +57,12 @@ class Blame(Step):
     def get_handlers(self) -> Handlers:
         return {Trace: self.handle_trace, Accusation: self.handle_accusation, Verdict: self.handle_verdict}
 
-    def start_trace(self, values: Mapping[int, FieldVector], true_sum: FieldVector) -> None:
-        """Start blame as an auditor, given every dealer's value. Without a wrong result it does nothing."""
+    def start_trace(self, positions: tuple[int, ...], columns: FieldMatrix) -> None:
+        """Start blame as an auditor, given every member's value at the wrong `positions`, if any."""
         context = self.context
-        positions = self._choose_positions(true_sum)
         if not positions or context.own_index not in self._auditors - self._traced_auditors:
             return
-        columns = np.zeros((context.roster.member_count, len(positions)), np.uint32)
-        for vertex, value in values.items():
-            columns[vertex] = value[positions]
-        trace = Trace(context.own_index, tuple(positions), encode_vector(columns.ravel()), b"")
+        trace = Trace(context.own_index, positions, encode_vector(columns.ravel()), b"")
         self.handle_trace(context.own_index, self._sign_message(trace))
         context.call_after_ticks(ACCUSATION_TICKS, self._poll_accused_members)
 
@@ -94,7 +87,9 @@ class Blame(Step):
         self.context.call_soon(partial(self._send_accusation, trace, columns))
 
     def handle_accusation(self, sender: int, accusation: Accusation) -> None:
-        check_accusation(self.context.roster, sender, accusation)
+        if not self._mixing.is_started:
+            return
+        check_accusation(self._mixing.graph, sender, accusation)
         # A distrusted member has nothing to lose by a false accusation, which could excuse another liar.
         is_trusted = sender not in self.context.memory.distrusted_members
         if is_trusted and self.context.own_index in self._traced_auditors:
@@ -115,9 +110,14 @@ class Blame(Step):
 
     def find_wrong_states(self, positions: list[int], columns: FieldVector) -> list[StateOrigin]:
         """Return the earliest round's received states that differ from the replay at `positions`."""
-        context, manifest = self.context, self._mixing.manifest
+        context, graph = self.context, self._mixing.graph
+        if not self._mixing.streams:
+            return []
         history = replay_columns(
-            manifest.schedule, context.roster.neighbor_array, manifest.dealer_mask, columns
+            self._mixing.manifest.schedule,
+            graph.neighbor_array,
+            graph.vertex_mask,
+            graph.sum_clusters(columns),
         )
         for round_index, correct_codes in enumerate(history):
             wrong_states = [
@@ -129,24 +129,18 @@ class Blame(Step):
                 )
             ]
             if wrong_states:
-                return sorted(wrong_states, key=partial(get_state_order, context, manifest.dealer_mask))
+                return sorted(wrong_states, key=partial(get_state_order, context, graph))
         return []
 
     def choose_suspects(self) -> list[int]:
         """Return the members that this auditor's verdict names."""
-        disputes = find_root_disputes(self.context, self._mixing.manifest.dealer_mask, self._accusations)
-        return list_suspects(self.context.roster, disputes)[: get_distrust_limit(self.context)]
+        disputes = find_root_disputes(self.context, self._mixing.graph, self._accusations)
+        return list_suspects(self._mixing.graph, disputes)[: get_distrust_limit(self.context)]
 
     @cached_property
     def _auditors(self) -> set[int]:
-        return {get_auditor(self.context, view) for view in range(TRACING_VIEW_COUNT)}
-
-    def _choose_positions(self, true_sum: FieldVector) -> list[int]:
-        if self._mixing.result is None:
-            return []
-        generator = np.random.default_rng(int.from_bytes(self.context.generate_random_bytes(16)))
-        wrong_positions = generator.permutation(np.flatnonzero(self._mixing.result != true_sum))
-        return sorted(wrong_positions[:MAX_TRACED_POSITIONS].tolist())
+        """Only the auditors of the first views can flood a trace and a verdict, one each."""
+        return {get_auditor(self.context, view) for view in range(PROMPT_VIEW_COUNT)}
 
     def _decode_columns(self, trace: Trace) -> FieldVector:
         member_count, position_count = self.context.roster.member_count, len(trace.positions)

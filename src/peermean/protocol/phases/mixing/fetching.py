@@ -45,6 +45,7 @@ from peermean.protocol.liveness.failure_detector import (
     add_distrusted_members,
     remove_distrusted_member,
 )
+from peermean.protocol.manifest.mixing_graph import MixingGraph
 from peermean.protocol.phases.mixing.messages import MAX_FAILED_SOURCES, StallQuery, StallReply, StreamRequest
 from peermean.protocol.phases.mixing.streams import Stream
 
@@ -79,8 +80,11 @@ class _Fetch:
 
 
 class StreamFetcher:
-    def __init__(self, context: Context, start_recomputation: Callable[[int], None]) -> None:
+    def __init__(
+        self, context: Context, graph: MixingGraph, start_recomputation: Callable[[int], None]
+    ) -> None:
         self._context = context
+        self._neighbors = graph.neighbors[context.own_index]
         self._start_recomputation = start_recomputation
         self._nonce = context.generate_random_bytes(NONCE_SIZE)
         self._fetches: dict[int, _Fetch] = {}
@@ -179,7 +183,7 @@ class StreamFetcher:
         return [
             vertex
             for vertex, fetch in self._fetches.items()
-            if fetch.wait is None and not fetch.stream.is_complete and vertex not in self._context.neighbors
+            if fetch.wait is None and not fetch.stream.is_complete and vertex not in self._neighbors
         ]
 
     def _distrust_source(self, wait: _Wait) -> None:
@@ -203,7 +207,7 @@ class StreamFetcher:
 
     def _is_reported_failed(self, source: int) -> bool:
         reports = self._context.memory.failure_reports
-        return source not in self._context.neighbors and any(
+        return source not in self._neighbors and any(
             source in reports.get(reporter, ()) for reporter in self._bypassed_sources
         )
 
@@ -274,7 +278,7 @@ class StreamFetcher:
         context = self._context
         wait.is_queried = True
         context.send(wait.source, StallQuery(fetch.stream.vertex, wait.round_index))
-        tick_count = REPLY_TIMEOUT_TICKS + (0 if wait.source in context.neighbors else CONNECT_TIMEOUT_TICKS)
+        tick_count = REPLY_TIMEOUT_TICKS + (0 if wait.source in self._neighbors else CONNECT_TIMEOUT_TICKS)
         context.call_after_ticks(tick_count, partial(self._handle_reply_timeout, fetch, wait))
         context.call_after_idle_ticks(REPLACEMENT_INTERVAL_TICKS, partial(self._allow_expiry, wait))
 

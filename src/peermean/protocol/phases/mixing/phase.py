@@ -1,6 +1,6 @@
-"""Mixing and the neighbor filter: every dealer obtains the exact sum of the dealers' values.
+"""Mixing and the neighbor filter: every vertex obtains the exact sum of the dealers' values.
 
-Each dealer runs the `recurrence` for its own vertex and sends its state to its neighbors in every round. The
+Each vertex of the `MixingGraph` runs the `recurrence` and sends its state to its neighbors in each round. The
 filter discards a state that is malformed, outside the round's public trim band, late, or from a member that
 is down or distrusted. Honest states are clipped to the band, so at most F per round are outside it.
 
@@ -8,6 +8,9 @@ Discarding never changes the sum, because the state is replaced. The recurrence 
 neighbor of a vertex can run it too, from the vertex's value and the streams of the vertex's neighbors. It
 fetches those streams in the same way, so adjacent failures need no special case. All members try the
 neighbors in one order (see `fetching`), so one neighbor recomputes and the others subscribe to it.
+
+In a clustered graph, the value of a vertex is the sum of its cluster. Its neighbors do not learn that in the
+opening, so it is sent as round 0. If it is missing, the recomputing member fetches the cluster's values.
 
 A request never starts a recomputation: the source forwards its own copy of the stream, and recomputes only
 if its own filter discards the vertex. A wrong state inside the band is not detected here. The audit rejects
@@ -19,19 +22,23 @@ from dataclasses import dataclass
 from functools import partial
 from typing import TYPE_CHECKING
 
-from peermean.crypto.field import FieldVector
-from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
-from peermean.protocol.delivery.early_messages import EarlyMessageBuffer
+from peermean.crypto.field import FieldVector, sum_vectors
+from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
+from peermean.protocol.delivery.early_messages import EarlyMessageBuffer, dispatch_message
+from peermean.protocol.manifest.mixing_graph import MixingGraph, build_mixing_graph
 from peermean.protocol.manifest.mixing_schedule import MAX_ROUND_COUNT
 from peermean.protocol.phases.mixing.codec import get_payload_limit
 from peermean.protocol.phases.mixing.fetching import StreamFetcher
 from peermean.protocol.phases.mixing.messages import MixingState, StallQuery, StallReply, StreamRequest
 from peermean.protocol.phases.mixing.recurrence import Recurrence
 from peermean.protocol.phases.mixing.streams import Stream, list_sources
-from peermean.protocol.phases.mixing.subscriptions import Subscriptions
+from peermean.protocol.phases.mixing.subscriptions import Subscriptions, check_request_size
+from peermean.protocol.phases.opening.value_fetcher import ValueFetcher, ValueReply
 
 if TYPE_CHECKING:
     from peermean.protocol.manifest.model import Manifest
+
+MAX_EARLY_QUERIES = 64
 
 
 @dataclass(slots=True)
@@ -48,6 +55,10 @@ class _Replica:
 
 class Mixing(Step):
     manifest: "Manifest"
+    graph: MixingGraph
+    _fetcher: StreamFetcher
+    _subscriptions: Subscriptions
+    _value_fetcher: ValueFetcher
 
     def __init__(
         self,
@@ -58,7 +69,7 @@ class Mixing(Step):
         super().__init__(context)
         self.is_started = False
         self.result: FieldVector | None = None
-        """The candidate sum. It stays None on a member that is not a dealer."""
+        """The candidate sum. It stays None on a member that is not a vertex."""
         self.streams: dict[int, Stream] = {}
         self.recomputed_vertices: list[int] = []
         self._is_stopped = False
@@ -66,44 +77,54 @@ class Mixing(Step):
         self._on_result = on_result
         self._replicas: dict[int, _Replica] = {}
         self._ready_replicas: list[_Replica] = []
-        self._fetcher = StreamFetcher(context, self._schedule_recomputation)
-        self._subscriptions = Subscriptions(context)
-        self._early_states: EarlyMessageBuffer[MixingState] = EarlyMessageBuffer(
+        self._early_messages: EarlyMessageBuffer[Message] = EarlyMessageBuffer(
             MAX_ROUND_COUNT, evicts_oldest=True
         )
+        self._early_queries: set[tuple[int, StallQuery]] = set()
 
     def get_handlers(self) -> Handlers:
         return {
             MixingState: self.handle_state,
             StreamRequest: self.handle_stream_request,
             StallQuery: self.handle_stall_query,
-            StallReply: self._fetcher.handle_stall_reply,
+            StallReply: self.handle_stall_reply,
+            ValueReply: self.handle_value_reply,
         }
 
     def start(self, manifest: "Manifest") -> None:
+        context, own_index = self.context, self.context.own_index
         self.manifest = manifest
+        graph = self.graph = build_mixing_graph(
+            context.roster, manifest.dealer_mask, context.rotation_seed, manifest.schedule.is_clustered
+        )
+        self._fetcher = StreamFetcher(context, graph, self._schedule_recomputation)
+        self._subscriptions = Subscriptions(context, graph)
+        self._value_fetcher = ValueFetcher(context, manifest, range(1))
         self.is_started = True
         self._fetcher.start_deadlines(manifest.schedule.round_count)
-        own_index = self.context.own_index
-        if manifest.dealer_mask[own_index]:
-            for neighbor in self._list_dealer_neighbors(own_index):
-                self._subscriptions.add_subscriber(neighbor, own_index, 1)
+        if graph.vertex_mask[own_index]:
+            for neighbor in graph.list_adjacent_vertices(own_index):
+                self._subscriptions.add_subscriber(neighbor, own_index, 0 if graph.is_clustered else 1)
             self._start_replica(own_index)
-        for vertex in list(self._subscriptions.first_rounds):
-            if manifest.dealer_mask[vertex]:
-                self._open_stream(vertex)
-        self._early_states.replay_messages(self.context, self.handle_state, "mixing state")
+            if graph.is_clustered:
+                self._connect_recomputation_sources()
+        self._early_messages.replay_messages(
+            context, partial(dispatch_message, self.get_handlers()), "mixing message"
+        )
 
     def stop(self) -> None:
         """Free every state, once `result` is certified. Slower members receive the certified sum instead."""
         self._is_stopped = True
         self._fetcher.cancel_fetches()
+        self._value_fetcher.cancel_fetches()
         self._replicas.clear()
         self.streams.clear()
         self.context.withdraw(MixingState)
 
     def handle_value(self, vertex: int) -> None:
         """Continue after `get_value` has started to return the value of `vertex`."""
+        if self.is_started and self.graph.is_clustered:
+            vertex = self.context.own_index
         if vertex in self.streams:
             self._load_value(self.streams[vertex])
             self._advance_replicas()
@@ -132,9 +153,13 @@ class Mixing(Step):
             self._advance_replicas()
 
     def handle_stream_request(self, sender: int, request: StreamRequest) -> None:
-        if not self._subscriptions.admit_request(sender, request) or not self.is_started or self._is_stopped:
+        if not self.is_started:
+            check_request_size(request)
+            self._early_messages.add_message(sender, request)
             return
-        if not self.manifest.dealer_mask[request.vertex]:
+        if not self._subscriptions.admit_request(sender, request) or self._is_stopped:
+            return
+        if not self.graph.vertex_mask[request.vertex]:
             raise ProtocolViolationError(f"stream request for member {request.vertex}, who is not a dealer")
         stream = self.streams.get(request.vertex)
         if stream is None:
@@ -145,51 +170,92 @@ class Mixing(Step):
                 self._send_round(stream, round_index, [sender])
 
     def handle_stall_query(self, sender: int, query: StallQuery) -> None:
-        if self._subscriptions.admit_query(sender, query):
+        if self.is_started:
+            is_new = self._subscriptions.admit_query(sender, query)
+        else:  # The graph is not known yet, so the only limit is on the number of replies.
+            query_count = sum(peer == sender for peer, _ in self._early_queries)
+            is_new = (sender, query) not in self._early_queries and query_count < MAX_EARLY_QUERIES
+            if is_new:
+                self._early_queries.add((sender, query))
+        if is_new:
             self.context.send(sender, StallReply(query.vertex, query.round_index))
 
+    def handle_stall_reply(self, sender: int, reply: StallReply) -> None:
+        if self.is_started:
+            self._fetcher.handle_stall_reply(sender, reply)
+
+    def handle_value_reply(self, sender: int, reply: ValueReply) -> None:
+        if self.is_started:
+            self._value_fetcher.handle_reply(sender, reply)
+
     def handle_peer_change(self) -> None:
-        self._fetcher.replace_failed_sources()
+        if self.is_started:
+            self._fetcher.replace_failed_sources()
 
     def describe_delay(self) -> str | None:
+        if not self.is_started:
+            return None
         members = self.context.roster.members
         names = [members[vertex].name for vertex in self._fetcher.list_exhausted_vertices()]
-        return f"no source serves the mixing states of {', '.join(names)}" if names else None
+        if not names:
+            return self._value_fetcher.describe_delay()
+        return f"no source serves the mixing states of {', '.join(names)}"
 
     def _keep_early_state(self, sender: int, state: MixingState) -> None:
+        context = self.context
         # Any other state answers a request from before a restart, and is sent again after the new request.
-        if sender != state.vertex or sender not in self.context.neighbors or state.round_index == 0:
+        if sender != state.vertex or context.roster.get_distances(context.own_index)[sender] > 2:
             return
-        size_limit = get_payload_limit(self.context.layout.length)
-        if not 0 < state.round_index < MAX_ROUND_COUNT or len(state.payload) > size_limit:
+        length = context.layout.length
+        size_limit = get_payload_limit(length) if state.round_index else 4 * length
+        if not 0 <= state.round_index < MAX_ROUND_COUNT or len(state.payload) > size_limit:
             raise ProtocolViolationError(f"mixing state for round {state.round_index} exceeds the limits")
-        self._early_states.add_message(sender, state)
+        self._early_messages.add_message(sender, state)
 
-    def _list_dealer_neighbors(self, vertex: int) -> list[int]:
-        return [other for other in self.context.roster.neighbors[vertex] if self.manifest.dealer_mask[other]]
+    def _connect_recomputation_sources(self) -> None:
+        """Probe the members whose states this one would need first. Most have no standing link to it."""
+        context, graph = self.context, self.graph
+        for vertex in graph.neighbors[context.own_index]:
+            if list_sources(context, graph, vertex)[1] == context.own_index:
+                for source in graph.neighbors[vertex]:
+                    context.is_down(source)
 
     def _is_opened(self, vertex: int) -> bool:
         """Return whether this member learns the value of `vertex` in the opening."""
-        return vertex == self.context.own_index or vertex in self.context.neighbors
+        context = self.context
+        return vertex == context.own_index or (not self.graph.is_clustered and vertex in context.neighbors)
 
     def _open_stream(self, vertex: int) -> Stream:
         if vertex in self.streams:
             return self.streams[vertex]
-        context, dealer_mask = self.context, self.manifest.dealer_mask
+        context, graph = self.context, self.graph
         is_opened = self._is_opened(vertex)
         stream = Stream(vertex, self.manifest.schedule, context.layout.length, 1 if is_opened else 0)
         self.streams[vertex] = stream
         if is_opened:
             self._load_value(stream)
         if vertex != context.own_index:
-            is_subscribed = is_opened and bool(dealer_mask[context.own_index])
-            self._fetcher.fetch_stream(stream, list_sources(context, dealer_mask, vertex), is_subscribed)
+            is_subscribed = vertex in graph.neighbors[context.own_index] and bool(
+                graph.vertex_mask[context.own_index]
+            )
+            self._fetcher.fetch_stream(stream, list_sources(context, graph, vertex), is_subscribed)
         return stream
 
     def _load_value(self, stream: Stream) -> None:
-        if stream.value is None and (value := self._get_value(stream.vertex)) is not None:
+        if stream.value is None:
+            members = self.graph.list_cluster(stream.vertex)
+            values = [value for member in members if (value := self._get_value(member)) is not None]
+            if len(values) == len(members):
+                self._add_value(stream, values[0] if len(values) == 1 else sum_vectors(values))
+
+    def _add_value(self, stream: Stream, value: FieldVector) -> None:
+        if stream.value is None and not self._is_stopped:
             stream.add_value(value, self.context.own_index)
             self._publish_state(stream, 0)
+
+    def _handle_cluster_sum(self, stream: Stream, total: FieldVector) -> None:
+        self._add_value(stream, total)
+        self._advance_replicas()
 
     def _schedule_recomputation(self, vertex: int) -> None:
         self.recomputed_vertices.append(vertex)
@@ -198,12 +264,16 @@ class Mixing(Step):
     def _start_replica(self, vertex: int) -> None:
         if self._is_stopped:
             return
-        inputs = [self._open_stream(neighbor) for neighbor in self._list_dealer_neighbors(vertex)]
+        inputs = [self._open_stream(neighbor) for neighbor in self.graph.list_adjacent_vertices(vertex)]
         output = self._open_stream(vertex)
         missing_vertices = {stream.vertex for stream in (output, *inputs) if stream.value is None}
         replica = self._replicas[vertex] = _Replica(output, inputs, missing_vertices)
         if not missing_vertices:
             self._ready_replicas.append(replica)
+        if output.value is None and not self._is_opened(vertex):
+            self._value_fetcher.fetch_sum(
+                self.graph.list_cluster(vertex), vertex.__ne__, partial(self._handle_cluster_sum, output)
+            )
         self._advance_replicas()
 
     def _advance_replicas(self) -> None:
@@ -233,7 +303,7 @@ class Mixing(Step):
     def _finish_replica(self, vertex: int, recurrence: Recurrence) -> None:
         del self._replicas[vertex]
         if vertex == self.context.own_index:
-            self.result = recurrence.compute_sum(int(self.manifest.dealer_mask.sum()))
+            self.result = recurrence.compute_sum(self.graph.vertex_count)
             self._fetcher.renew_distrust()
             self._on_result(self.result)
 

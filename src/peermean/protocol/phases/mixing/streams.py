@@ -1,10 +1,8 @@
 """The states of one vertex that a member holds, and the order of the members that can supply them."""
 
-import numpy as np
-from numpy.typing import NDArray
-
 from peermean.crypto.field import FieldVector, decode_vector, encode_vector
 from peermean.protocol.core.step import Context, ProtocolViolationError
+from peermean.protocol.manifest.mixing_graph import MixingGraph
 from peermean.protocol.manifest.mixing_schedule import Schedule
 from peermean.protocol.phases.mixing.codec import decode_codes, encode_codes
 from peermean.protocol.phases.mixing.recurrence import Codes, split_value
@@ -13,13 +11,13 @@ MAX_DECODED_STATES = 2
 """Per stream. In lockstep a neighbor is at most one round ahead; only catching up decodes a state twice."""
 
 
-def list_sources(context: Context, dealer_mask: NDArray[np.bool_], vertex: int) -> list[int]:
+def list_sources(context: Context, graph: MixingGraph, vertex: int) -> list[int]:
     """Return `vertex`, then its neighbors in this session's order, dealers first. All members agree on it."""
-    neighbors = context.roster.neighbors[vertex]
-    offset = (int.from_bytes(context.rotation_seed[:4]) + vertex) % len(neighbors)
+    neighbors = graph.neighbors[vertex]
+    offset = (int.from_bytes(context.rotation_seed[:4]) + vertex) % max(1, len(neighbors))
     return [
         vertex,
-        *sorted(neighbors[offset:] + neighbors[:offset], key=lambda other: not dealer_mask[other]),
+        *sorted(neighbors[offset:] + neighbors[:offset], key=lambda other: not graph.vertex_mask[other]),
     ]
 
 

@@ -6,8 +6,8 @@ they can need it, for their own state or to recompute a neighbor's.
 
 from collections import defaultdict
 
-from peermean.membership.roster import Roster
 from peermean.protocol.core.step import Context, ProtocolViolationError
+from peermean.protocol.manifest.mixing_graph import MixingGraph
 from peermean.protocol.manifest.mixing_schedule import MAX_ROUND_COUNT
 from peermean.protocol.phases.mixing.fetching import NONCE_SIZE
 from peermean.protocol.phases.mixing.messages import StallQuery, StreamRequest
@@ -16,18 +16,17 @@ MAX_REQUESTS_PER_STREAM = 4
 """How often one peer can make this member send one stream: once, and again after each of its restarts."""
 
 
-def is_within_two_hops(roster: Roster, member: int, vertex: int) -> bool:
-    neighbors = roster.neighbors[vertex]
-    return member != vertex and (
-        member in neighbors or not set(neighbors).isdisjoint(roster.neighbors[member])
-    )
+def check_request_size(request: StreamRequest) -> None:
+    if len(request.nonce) != NONCE_SIZE:
+        raise ProtocolViolationError(f"stream request with a nonce of {len(request.nonce)} bytes")
 
 
 class Subscriptions:
-    def __init__(self, context: Context) -> None:
+    def __init__(self, context: Context, graph: MixingGraph) -> None:
         self.first_rounds: defaultdict[int, dict[int, int]] = defaultdict(dict)
         """Per vertex and subscriber: the first round to send."""
         self._context = context
+        self._graph = graph
         self._nonces: defaultdict[tuple[int, int], set[bytes]] = defaultdict(set)
         self._answered_queries: set[tuple[int, StallQuery]] = set()
 
@@ -38,8 +37,7 @@ class Subscriptions:
     def admit_request(self, peer: int, request: StreamRequest) -> bool:
         """Record the subscription, and return whether the states that are already held must be sent."""
         self._check_access(peer, request.vertex, request.first_round)
-        if len(request.nonce) != NONCE_SIZE:
-            raise ProtocolViolationError(f"stream request with a nonce of {len(request.nonce)} bytes")
+        check_request_size(request)
         nonces = self._nonces[peer, request.vertex]
         if request.nonce in nonces or len(nonces) == MAX_REQUESTS_PER_STREAM:
             return False
@@ -56,9 +54,9 @@ class Subscriptions:
 
     def _check_access(self, peer: int, vertex: int, round_index: int) -> None:
         context = self._context
-        if vertex != context.own_index and vertex not in context.neighbors:
+        if vertex != context.own_index and vertex not in self._graph.neighbors[context.own_index]:
             raise ProtocolViolationError(f"member {context.own_index} is no source of vertex {vertex}")
-        if not is_within_two_hops(context.roster, peer, vertex):
+        if not self._graph.is_within_two_hops(peer, vertex):
             raise ProtocolViolationError(f"member {peer} is not within two hops of vertex {vertex}")
         if not 0 <= round_index <= MAX_ROUND_COUNT:
             raise ProtocolViolationError(f"round {round_index} is outside [0, {MAX_ROUND_COUNT}]")
