@@ -296,4 +296,4 @@ def test_results_and_history_are_bit_identical_on_every_machine():
     for _ in range(3):
         lanes = topic.run_session(spec, create_submissions(costs, costs % 97 + 1)).lanes
         hasher.update(msgspec.json.encode(lanes) + topic.history)
-    assert hasher.hexdigest()[:16] == "55879b9a6ce8cf3b"
+    assert hasher.hexdigest()[:16] == "0b96622663c00725"

@@ -58,7 +58,8 @@ def _check_ranges(spec: SessionSpec, policy: SessionPolicy, member_count: int) -
     steps = 2 * ((widths + 2 * spec.noise_amplitudes) // (compute_capacity(member_count) + 1))
     smallest_magnitudes = np.maximum(np.maximum(minimums, -maximums), 0)
     max_steps = np.maximum(policy.max_split_step * spec.scale, _NEGLIGIBLE_STEP_SHARE * smallest_magnitudes)
-    for index in np.flatnonzero(steps > max_steps)[:1]:
+    # A protected session sums positions in a band, which grows with the range only if `min` is negative.
+    for index in np.flatnonzero((steps > max_steps) & ((minimums < 0) | (spec.mode == "exact")))[:1]:
         raise InvalidInputError(
             f"{_describe_range(spec, int(index))} is too wide for the roster's policy: its sum has "
             f"steps of up to {steps[index] / spec.scale:g}, and max_split_step is {policy.max_split_step}"

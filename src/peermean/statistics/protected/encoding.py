@@ -40,6 +40,8 @@ _MULTIPLIER_BIT_COUNT = 5
 _MAX_PRODUCT_BIT_COUNT = 44
 # Grid steps are shorter by this fraction at the center of a band than on average.
 _GRID_CONCENTRATION = 0.45
+# Without noise, a member moves each inner grid price of a penalty by up to this fraction of a half-width.
+_PENALTY_JITTER = 1 / 16
 
 
 @dataclass(frozen=True)
@@ -148,7 +150,7 @@ class BandEncoding:
             is_above[0] = is_counted
             values |= {f"edge {index}": row.astype(np.int64) for index, row in enumerate(is_above)}
         if self.has_slopes:
-            slopes = is_counted * self._compute_slopes(inputs, costs, values) / self.slope_units
+            slopes = is_counted * self._compute_slopes(inputs, costs, values, randomness) / self.slope_units
             for index, row in enumerate(slopes):
                 summand = self.summands[label := f"slope {index}"]
                 values[label] = randomness.round_values(label, np.clip(row, summand.minimum, summand.maximum))
@@ -249,7 +251,11 @@ class BandEncoding:
         return 1 + self.is_noisy * self.bands.compute_noise_amplitudes() * randomness.draw_offsets(label)
 
     def _compute_slopes(
-        self, inputs: MemberInputs, costs: FloatArray, values: dict[str, IntegerArray]
+        self,
+        inputs: MemberInputs,
+        costs: FloatArray,
+        values: dict[str, IntegerArray],
+        randomness: LaneRandomness,
     ) -> FloatArray:
         """Return the slopes of the member's cost, moved to the contributed `costs` and scaled to its cap."""
         margins = self.compute_grid(SLOPE_POINT_COUNT) - costs
@@ -257,6 +263,10 @@ class BandEncoding:
         if inputs.curves is not None:
             factors = weights["steepness"] / inputs.weights["steepness"]
             return factors * inputs.curves.evaluate_slopes(inputs.costs + margins)
+        if not self.is_noisy:
+            # The summed slope bends at each cost, so an exact table reveals a cost that is alone in its cell.
+            offsets = [randomness.draw_offsets(f"jitter {row}") for row in range(1, SLOPE_POINT_COUNT - 1)]
+            margins[1:-1] += _PENALTY_JITTER * self.cost_scale.limits * offsets
         penalty = self.spec.objective.below_cost_penalty if self.spec.objective else 1
         slopes: FloatArray = weights.get("volume", 1) * margins * np.where(margins < 0, penalty, 1)
         return slopes

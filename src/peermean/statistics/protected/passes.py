@@ -1,7 +1,7 @@
 """The order of a protected session's passes.
 
-Lanes that are new to the topic are searched first, in two rounds if their range is very wide. Then a pass
-over the bands follows. If it misses, bands from history are searched again, bands that this session has
+Lanes that are new to the topic are searched first, in up to three rounds if their range is very wide. Then
+a pass over the bands follows. If it misses, bands from history are searched again, bands that this session has
 searched for are widened, and the pass over the bands is repeated.
 """
 
@@ -34,12 +34,12 @@ class PassState:
     is_pending: BooleanArray
     was_searched: BooleanArray
     index: int = 0
-    second_round: Search | None = None
+    next_round: Search | None = None
 
     def build_layout(self) -> SearchLayout | BandLayout:
         if not self.is_pending.any():
             return self.build_band_layout()
-        search = self.second_round or Search.from_ranges(self.spec)
+        search = self.next_round or Search.from_ranges(self.spec)
         return SearchLayout(
             search, self.is_pending, self.member_count, self.contributor_threshold, self.is_noisy
         )
@@ -71,16 +71,17 @@ class PassState:
     ) -> "PassState":
         search, counts = layout.read_search(total, opened_groups)
         found = search.estimate_bands(self.bands, np.floor(counts / (1 - layout.omission_rate)))
-        is_first_round = self.second_round is None
-        can_repeat = is_first_round and self.index + 2 < MAX_PASS_COUNT
-        is_pending = (counts > 0) & layout.search.needs_second_round & can_repeat
+        is_first_round = self.next_round is None
+        # A later round leaves room for the pass over the bands and for widening them once.
+        can_repeat = self.index + (2 if is_first_round else 3) < MAX_PASS_COUNT
+        is_pending = (counts > 0) & layout.search.find_unfinished_lanes(is_first_round) & can_repeat
         return replace(
             self,
             bands=self.bands.replace_lanes(self.is_pending if is_first_round else counts > 0, found),
             is_pending=is_pending,
             was_searched=self.was_searched | self.is_pending,
             index=self.index + 1,
-            second_round=search if is_pending.any() else None,
+            next_round=search if is_pending.any() else None,
         )
 
 

@@ -1,7 +1,7 @@
 """Finds the center and the caps of a lane that has no band, as noisy geometric means.
 
 On a logarithmic scale a liar moves the mean of 17 costs by 5% instead of 13%, which the band then corrects.
-A very wide range takes a second round in a narrower window. A range with negative costs is searched on a
+A very wide range takes more rounds in narrower windows. A range with negative costs is searched on a
 linear scale. The noise is added after clamping, so the sum says little about any member even if all the
 others are clamped, or beside the published mean of the same costs.
 """
@@ -85,10 +85,9 @@ class Search:
         }
         return cls(spec, _Window.from_ends(cost_ends, _COST_NOISE_AMPLITUDE, _COST_SPREAD), weight_windows)
 
-    @property
-    def needs_second_round(self) -> BooleanArray:
-        """Whether each lane needs a second round. Weighted figures cannot correct a displaced band."""
-        return (self.cost_window.radii > _MAX_COST_RADIUS) | bool(self.weight_windows)
+    def find_unfinished_lanes(self, is_first_round: bool) -> BooleanArray:
+        """Return the lanes that need another round. Weighted figures cannot correct a displaced band."""
+        return (self.cost_window.radii > _MAX_COST_RADIUS) | (is_first_round and bool(self.weight_windows))
 
     def compute_levels(
         self, inputs: MemberInputs, summands: Mapping[str, Summand], randomness: LaneRandomness
