@@ -3,12 +3,15 @@
 import pytest
 from msgspec.structs import replace
 
+from peermean.crypto.hashing import compute_digest
 from peermean.errors import ConflictError
-from peermean.protocol.core.frames import Close, Seal, decode_frame, encode
+from peermean.protocol.core.frames import Close, HistoryReply, HistoryRequest, Seal, decode_frame, encode
 from peermean.protocol.engine import instance_pool
 from peermean.protocol.sessions.announcement import sign_close, sign_seal
+from peermean.protocol.sessions.catch_up import MAX_REQUESTS_PER_ROUND
 from peermean.protocol.sessions.history import HistoryRank, HistoryRecord
 from peermean.protocol.sessions.outcome import decode_outcome
+from peermean.statistics.names import normalize_name
 from peermean.testing.instance_recorder import InstanceRecorder
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
@@ -200,3 +203,28 @@ def test_members_that_disagree_on_the_history_open_nothing_until_they_agree(simu
     assert (len(result.counted), result.history_session) == (len(MEMBERS), bytes(32).hex())
     *failed_instances, _ = recorder.list_instances(second.id)
     assert all(instance.failure_reason and not instance.certified_sum for instance in failed_instances)
+
+
+def test_protected_session_beside_an_exact_one_over_the_same_data_has_noise(simulation):
+    exact = FreightSession(simulation, 0, mode="exact")
+    session_id = simulation.announce(replace(exact.spec, mode="protected", period="1"))
+    for member in MEMBERS[1:]:
+        simulation.submit(member, session_id, exact.market.get_submission(member))
+    simulation.run_for(1.0)
+    identity = simulation.identities[0]
+    close = sign_close(identity, Close(bytes.fromhex(session_id), 1, b"", True))
+    deliver_frames(simulation, 1, close, sign_seal(simulation.roster, identity, 1, 1))
+    simulation.wait_until_final(session_id, MEMBERS)
+    assert simulation.get_result(1, session_id).protections.has_random_weights
+
+
+def test_history_requests_count_toward_the_quota_of_catch_up_frames(simulation, monkeypatch):
+    session = FreightSession(simulation)
+    session.close()
+    session.wait_for_result(MEMBERS)
+    sent_frames = []
+    monkeypatch.setattr(simulation.nodes[1].host, "send_frame", lambda _, frame: sent_frames.append(frame))
+    request = HistoryRequest(compute_digest("topic", normalize_name(session.spec.topic)), b"")
+    deliver_frames(simulation, 1, *[request] * (3 * MAX_REQUESTS_PER_ROUND))
+    reply_count = sum(isinstance(decode_frame(frame), HistoryReply) for frame in sent_frames)
+    assert 0 < reply_count <= MAX_REQUESTS_PER_ROUND

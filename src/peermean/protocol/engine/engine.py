@@ -62,7 +62,7 @@ class Engine:
             frames.Finished: lifecycle.handle_finished,
             frames.OutcomeRequest: lifecycle.catch_up.handle_outcome_request,
             frames.OutcomeReply: lifecycle.handle_outcome_reply,
-            frames.HistoryRequest: lifecycle.histories.handle_request,
+            frames.HistoryRequest: lifecycle.handle_history_request,
             frames.HistoryReply: lifecycle.histories.handle_reply,
             frames.Inventory: lifecycle.catch_up.handle_inventory,
             frames.AnnouncementRequest: lifecycle.catch_up.handle_announcement_request,

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 
-from peermean.protocol.core.frames import Close, Finished, OutcomeReply, Seal, encode
+from peermean.protocol.core.frames import Close, Finished, HistoryRequest, OutcomeReply, Seal, encode
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.engine.batch_former import BatchFormer
 from peermean.protocol.engine.batch_runner import BatchRunner
@@ -110,6 +110,11 @@ class SessionLifecycle:
         elif batch := self.runner.find_batch(frame.result_id):
             self.runner.apply_result(batch, verify_instance_result(roster, frame.result_id, frame.outcome))
             self.catch_up.publish_inventory()  # The neighbors may have further results of the batch.
+
+    def handle_history_request(self, peer: int, request: HistoryRequest) -> None:
+        """A short request gets a long reply, so it counts toward the peer's quota of catch-up frames."""
+        self.catch_up.count_request(peer)
+        self.histories.handle_request(peer, request)
 
     def handle_storage_checked(self) -> None:
         for record in self.registry.unfinished.values():

@@ -97,7 +97,7 @@ class CatchUp:
         self._host.call_when_durable(partial(self._host.send_frame, peer, self._encode_inventory()))
 
     def handle_inventory(self, peer: int, frame: Inventory) -> None:
-        self._count_request(peer)
+        self.count_request(peer)
         organizers, session_ids = self._roster.organizers, frame.open_ids + frame.closed_ids
         if (
             peer not in self._neighbors
@@ -116,7 +116,7 @@ class CatchUp:
         self._fetch_forks(peer, [*other_ids, *frame.forked_ids])
 
     def handle_announcement_request(self, peer: int, frame: AnnouncementRequest) -> None:
-        self._count_request(peer)
+        self.count_request(peer)
         announcements: list[bytes] = []
         count = self._registry.announcement_counts.get(frame.organizer, 0)
         for sequence in range(max(frame.first_sequence, 0), count):
@@ -127,14 +127,14 @@ class CatchUp:
         self._host.call_when_durable(partial(self._host.send_frame, peer, reply))
 
     def handle_fork_request(self, peer: int, frame: ForkRequest) -> None:
-        self._count_request(peer)
+        self.count_request(peer)
         record = self._registry.get_record(frame.session_id)
         if record is not None:
             reply = encode(AnnouncementReply((encode(self._registry.read_announcement(record)),)))
             self._host.call_when_durable(partial(self._host.send_frame, peer, reply))
 
     def handle_announcement_reply(self, peer: int, frame: AnnouncementReply) -> None:
-        self._count_request(peer)
+        self.count_request(peer)
         advanced_organizers = set()
         for announcement in map(decode_announcement, frame.announcements):
             if self._registry.can_add(announcement):
@@ -156,7 +156,7 @@ class CatchUp:
             self._track_outcome_fetch(result_id, OWN_FINISH_TICKS)
 
     def handle_outcome_request(self, peer: int, frame: OutcomeRequest) -> None:
-        self._count_request(peer)
+        self.count_request(peer)
         outcome = self._registry.read_result(frame.result_id)
         if outcome is not None:
             self._host.send_frame(peer, encode(OutcomeReply(frame.result_id, outcome)))
@@ -188,7 +188,7 @@ class CatchUp:
         for frame in (*(close for _, close in closes if close.session_id in open_ids), *seals):
             self._host.call_when_durable(partial(self._host.send_frame, peer, encode(frame)))
 
-    def _count_request(self, peer: int) -> None:
+    def count_request(self, peer: int) -> None:
         self._request_counts[peer] += 1
         if self._request_counts[peer] > MAX_REQUESTS_PER_ROUND:
             raise ProtocolViolationError(f"more than {MAX_REQUESTS_PER_ROUND} catch-up frames in one round")

@@ -203,13 +203,16 @@ class Registry:
     def may_be_first_session(self, record: SessionRecord) -> bool:
         """Return whether no other known session has opened a sum or claims to be first.
 
-        Two organizers can claim it at once. Members then agree that neither session is first.
+        Two organizers can claim it at once. Members then agree that neither session is first. Nor is one
+        beside an exact session, which may have taken the same data and would open a second sum without noise.
         """
         if self._roster.version > 1 or self._host.read(_FIRST_SESSION_KEY) not in (None, record.session_id):
             return False
-        closes = (other.close for other in self.unfinished.values() if other is not record)
-        return not any(close and close.is_first_session for close in closes) and all(
-            other.refusal for other in self._read_records("finished/")
+        others = [other for other in self.unfinished.values() if other is not record]
+        return (
+            not any(other.close and other.close.is_first_session for other in others)
+            and all(other.refusal for other in self._read_records("finished/"))
+            and not any(self.get_spec(other).mode == "exact" for other in others)
         )
 
     def mark_first_session(self, session_id: bytes) -> None:
