@@ -3,6 +3,7 @@
 import msgspec
 import pytest
 
+from peermean.protocol.core.batch_layout import InputRule
 from peermean.protocol.phases.agreement.validation import FIRST_REFUSAL_VIEW
 from tests.protocol.agreement_harness import Network, create_entry, get_dealing_digest
 
@@ -227,8 +228,8 @@ def test_abstaining_neighborhood_is_covered_by_evidence():
 def test_manifest_shows_that_a_session_has_too_few_inputs():
     network = Network(12, empty=range(3, 12)).start()
     manifest = network.run_to_decision()
-    assert manifest.describe_shortfall(0).startswith("too few inputs: 3 of the required 5 (")
-    assert manifest.find_viable_sessions(2).tolist() == [False, True]
+    assert manifest.describe_shortfall(0, 5).startswith("too few inputs: 3 of the required 5 (")
+    assert manifest.find_viable_sessions([InputRule()] * 2).tolist() == [False, True]
     assert (manifest.refusal, network.get_decision().view) == (None, 0)
 
 

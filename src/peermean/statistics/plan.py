@@ -6,7 +6,7 @@ have history; `protected.passes` describes the others.
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
@@ -38,6 +38,7 @@ class Plan:
 
     `history` is empty, or what `summarize_history` returned for an earlier session of the topic. A protected
     session has noise unless it `is_first_session` of the alliance, which nothing can be subtracted from.
+    Even that one has noise from `first_noisy_pass_index` on.
     """
 
     def __init__(
@@ -47,13 +48,18 @@ class Plan:
         contributor_threshold: int,
         history: bytes,
         is_first_session: bool,
+        first_noisy_pass_index: int | None = None,
     ) -> None:
         self.spec = spec
         self._member_count = member_count
         self._contributor_threshold = contributor_threshold
         self._encoded_history = history
-        self._is_noisy = spec.mode == "protected" and bool(history or not is_first_session)
+        self._first_noisy_pass_index = 0 if history or not is_first_session else first_noisy_pass_index
         self._steps: dict[tuple[bytes, ...], tuple[PassState, SearchLayout | BandLayout] | None] = {}
+
+    def has_noise(self, pass_index: int) -> bool:
+        first_index = self._first_noisy_pass_index
+        return self.spec.mode == "protected" and first_index is not None and pass_index >= first_index
 
     def build_next_layout(self, passes: Sequence[PassTotals]) -> Layout | None:
         """Return the layout of the pass after `passes`, or None if the session is finished."""
@@ -82,7 +88,7 @@ class Plan:
             self.spec.mode,
             self.spec.noise,
             has_bands=is_protected,
-            has_random_weights=self._is_noisy,
+            has_random_weights=self.has_noise(len(passes) - 1),
             has_volume_caps=is_protected and bool(list_weight_ranges(self.spec)),
             pass_count=len(passes),
             unapplied_constraints=self.get_last_layout(passes).list_unapplied_constraints(
@@ -123,7 +129,7 @@ class Plan:
 
     @cached_property
     def _first_state(self) -> PassState:
-        arguments = self._member_count, self._contributor_threshold, self._history, self._is_noisy
+        arguments = self._member_count, self._contributor_threshold, self._history, self.has_noise(0)
         return create_first_state(self.spec, *arguments)
 
     def _get_step(self, passes: Sequence[PassTotals]) -> tuple[PassState, SearchLayout | BandLayout] | None:
@@ -134,5 +140,6 @@ class Plan:
                 if (previous := self._get_step(passes[:-1])) is None:
                     raise ValueError(f"the session ends before pass {len(passes)}")
                 state = previous[0].advance(previous[1], passes[-1].total, passes[-1].opened_groups)
+                state = state and replace(state, is_noisy=self.has_noise(len(passes)))
             self._steps[key] = None if state is None else (state, state.build_layout())
         return self._steps[key]

@@ -8,6 +8,7 @@ composition, which every member derives by itself. A manifest names its instance
 the same sessions, history and earlier passes. Members that differ still decide together to open nothing.
 """
 
+import math
 import struct
 from collections.abc import Sequence
 from typing import NamedTuple, Self
@@ -18,6 +19,7 @@ from msgspec.structs import replace
 from peermean.crypto.field import decode_vector
 from peermean.crypto.hashing import compute_digest
 from peermean.membership.roster import Roster
+from peermean.protocol.core.batch_layout import InputRule
 from peermean.protocol.core.frames import CONSENSUS_ID_SIZE
 from peermean.protocol.instance.results import PassResult, SessionProgress
 from peermean.statistics.layout import Layout
@@ -25,6 +27,8 @@ from peermean.statistics.plan import PassTotals, Plan
 from peermean.statistics.spec import SessionSpec
 
 _KEY_FORMAT = struct.Struct(">IHI")
+MIN_HISTORY_INPUT_RATIO = 0.5
+"""A protected session with history needs this fraction of the inputs that any history has had."""
 
 
 class InstanceKey(NamedTuple):
@@ -58,7 +62,11 @@ class SessionPart:
             roster.policy.contributor_threshold,
             progress.history,
             progress.is_first_session,
+            progress.first_noisy_pass_index,
         )
+        history_count = roster.policy.session_policy.min_history_share * roster.member_count
+        has_history = spec.mode == "protected" and bool(progress.history)
+        self._min_input_count = math.ceil(MIN_HISTORY_INPUT_RATIO * history_count) if has_history else 0
         self.totals: list[PassTotals] = []
         self.layouts: list[Layout] = []
         """One for each of `totals`."""
@@ -78,6 +86,17 @@ class SessionPart:
         if layout is None:
             raise ValueError(f"session {self.progress.session_id.hex()} has no further pass")
         return layout
+
+    @property
+    def input_rule(self) -> InputRule:
+        """Counts reveal the lanes of the few members of an early close, and exact ones can be subtracted."""
+        passes = self.progress.passes
+        has_exact_counts = bool(passes) and not self.plan.has_noise(len(passes))
+        return InputRule(self._min_input_count, passes[-1].counted if has_exact_counts else None)
+
+    def enable_noise(self) -> None:
+        """Give the remaining passes noise. They need a new `SessionPart`, as every instance creates."""
+        self.progress = replace(self.progress, first_noisy_pass_index=len(self.progress.passes))
 
     def add_pass(self, result: PassResult, totals: PassTotals) -> None:
         self._add_totals(totals)

@@ -39,6 +39,8 @@ class SessionProgress(msgspec.Struct, array_like=True, frozen=True):
     passes: tuple[PassResult, ...] = ()
     refusal: str | None = None
     is_final: bool = False
+    first_noisy_pass_index: int | None = None
+    """Set if a first session got noise, because a later pass would have counted other members."""
 
     def compute_digest(self) -> bytes:
         return compute_digest("session progress", self)

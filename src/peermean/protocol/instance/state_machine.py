@@ -127,7 +127,7 @@ class Instance:
         self.certified_sum: CertifiedSum | None = None
         self._services = services
         self._on_result = on_result
-        layout = BatchLayout([part.layout for part in parts])
+        layout = BatchLayout([part.layout for part in parts], [part.input_rule for part in parts])
         _ = layout.circuit.constraint_system  # Compiled at once, because that frees most of the layout.
         instance_id = compute_instance_id(key.compute_consensus_id(services.roster), parts)
         context = self.context = self.context_class(
@@ -267,7 +267,7 @@ class Instance:
             self._certify_parts(Event.NOTHING_OPENED)
         elif manifest.columns.instance_id != self.context.instance_id:
             self._apply_event(Event.NOTHING_OPENED)
-        elif not manifest.find_viable_sessions(len(self.parts)).any():
+        elif not manifest.find_viable_sessions(self.context.layout.input_rules).any():
             self._advance_parts(Event.NOTHING_OPENED)
         elif self._apply_event(Event.MANIFEST_DECIDED):
             self.context.watched_peers.clear()
@@ -277,12 +277,12 @@ class Instance:
             self.mixing.start(manifest)
             self.opening.start(manifest)
 
-    def _is_shortfall_final(self, session_index: int) -> bool:
+    def _is_shortfall_final(self, session_index: int, minimum: int) -> bool:
         """Return whether to refuse a session with too few inputs, instead of retrying it."""
         roster, manifest = self.context.roster, self._manifest
         max_input_count = manifest.count_inputs(session_index) + roster.member_count - manifest.entry_count
         attempt_count = self.key.instance_index + 1 - len(self.parts[session_index].progress.passes)
-        return max_input_count < roster.policy.minimum_inputs or attempt_count >= MAX_ATTEMPTS_WITH_FEW_INPUTS
+        return max_input_count < minimum or attempt_count >= MAX_ATTEMPTS_WITH_FEW_INPUTS
 
     def _handle_value(self, vertex: int) -> None:
         self.mixing.handle_value(vertex)
@@ -317,15 +317,19 @@ class Instance:
         self._advance_parts(Event.PASS_COMPLETED)
 
     def _advance_parts(self, event: Event) -> None:
-        """Add a pass to each viable session. Refuse each other one, or leave it unchanged."""
-        is_viable = self._manifest.find_viable_sessions(len(self.parts))
+        """Add a pass to each viable session. Give each other one noise, refuse it, or leave it unchanged."""
+        manifest, rules = self._manifest, self.context.layout.input_rules
+        is_viable = manifest.find_viable_sessions(rules)
         for index, part in enumerate(self.parts):
+            minimum = manifest.get_min_input_count(rules[index])
             if is_viable[index]:
                 self._add_pass(index, part)
-            elif self._is_shortfall_final(index):
-                part.refuse_session(self._manifest.describe_shortfall(index))
+            elif manifest.count_inputs(index) >= minimum:
+                part.enable_noise()
+            elif self._is_shortfall_final(index, minimum):
+                part.refuse_session(manifest.describe_shortfall(index, minimum))
             else:
-                self.failure_reason = self._manifest.describe_shortfall(index)
+                self.failure_reason = manifest.describe_shortfall(index, minimum)
                 continue
             self._advanced_parts.append(part)
         self._certify_parts(event)

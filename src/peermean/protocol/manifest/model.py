@@ -4,7 +4,7 @@ The encoding is columnar, so that a member checks the structure of 1,000 entries
 `manifest_encoding` has the rules.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Sequence
 from enum import IntEnum
 from functools import cached_property
 
@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.membership.roster import FAULT_BOUND, Roster
-from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
+from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT, InputRule
 from peermean.protocol.core.certificates import Entry, Receipt
 from peermean.protocol.core.quorum import MemberMask, decode_bitmap, encode_bitmap, get_leader
 from peermean.protocol.manifest.mixing_schedule import Schedule
@@ -146,14 +146,21 @@ class Manifest:
     def count_inputs(self, session_index: int) -> int:
         return int(np.count_nonzero(self.get_counted_mask(session_index)))
 
-    def find_viable_sessions(self, session_count: int) -> NDArray[np.bool_]:
-        """Return whether each session has the policy's minimum of inputs. Nothing of the others is opened."""
-        input_counts = np.fromiter(map(self.count_inputs, range(session_count)), np.int64)
-        return input_counts >= self.roster.policy.minimum_inputs
+    def get_min_input_count(self, rule: InputRule) -> int:
+        return max(self.roster.policy.minimum_inputs, rule.min_count)
 
-    def describe_shortfall(self, session_index: int) -> str:
-        """Return, for users, why a session that is not viable has no result."""
-        minimum = self.roster.policy.minimum_inputs
+    def find_viable_sessions(self, rules: Sequence[InputRule]) -> NDArray[np.bool_]:
+        """Return whether each session meets its rule. Nothing of the others is opened."""
+        return np.array(
+            [
+                self.count_inputs(index) >= self.get_min_input_count(rule)
+                and (rule.counted is None or rule.counted == encode_bitmap(self.get_counted_mask(index)))
+                for index, rule in enumerate(rules)
+            ]
+        )
+
+    def describe_shortfall(self, session_index: int, minimum: int) -> str:
+        """Return, for users, why a session with fewer than `minimum` inputs has no result."""
         reason = f"too few inputs: {self.count_inputs(session_index)} of the required {minimum}"
         if self.entry_count < self.roster.member_count:
             reason += f"; {self._describe_absence(self.entry_count)}"

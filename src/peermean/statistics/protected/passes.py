@@ -1,8 +1,8 @@
 """The order of a protected session's passes.
 
 Lanes that are new to the topic are searched first, in up to three rounds if their range is very wide. Then
-a pass over the bands follows. If it misses, bands from history are searched again, bands that this session has
-searched for are widened, and the pass over the bands is repeated.
+a pass over the bands follows. If it misses, bands from history are searched again, bands that this session
+has searched for are widened, and the pass over the bands is repeated.
 """
 
 from dataclasses import dataclass, replace

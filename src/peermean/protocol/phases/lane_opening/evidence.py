@@ -24,7 +24,7 @@ class LaneProgress:
         self.opened_groups: GroupMask = np.zeros(layout.group_count, dtype=np.bool_)
         self.stages: list[tuple[GroupOpening, ...]] = []
         self._layout = layout
-        self._count_groups = layout.select_count_groups(manifest.find_viable_sessions(layout.session_count))
+        self._count_groups = layout.select_count_groups(manifest.find_viable_sessions(layout.input_rules))
         self._select_groups()
 
     @property
