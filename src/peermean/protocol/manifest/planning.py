@@ -30,6 +30,7 @@ def plan_manifest(
     entries: Collection[Entry],
     accusations: Collection[Accusation],
     absences: Mapping[int, AbsenceCause],
+    length: int = 0,
 ) -> Generator[None, None, Manifest]:
     """Return a valid manifest with as many of `entries` as possible, or a refusal.
 
@@ -57,7 +58,7 @@ def plan_manifest(
         return refusal
     yield
     try:
-        schedule = plan_schedule(roster, draft.dealer_mask)
+        schedule = plan_schedule(roster, draft.dealer_mask, rotation_seed, length)
     except ScheduleError:
         return refusal
     is_pruned = np.isin(range(roster.member_count), [entry.member for entry in entries]) & ~kept

@@ -14,10 +14,10 @@ from peermean.membership.roster import Roster
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.frames import Gossip, decode_frame
 from peermean.protocol.core.quorum import get_leader
-from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.core.step import Message, ProtocolViolationError
 from peermean.protocol.instance.composition import InstanceKey
 from peermean.protocol.instance.state_machine import Instance, decode_message
-from peermean.protocol.phases.audit.messages import DirectSumRequest
+from peermean.protocol.phases.audit.messages import MIXING_ATTEMPT, Candidate, DirectSumRequest
 from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import Constraint, Objective
@@ -53,6 +53,13 @@ class SessionReport:
     isolated_honest: list[int] = field(default_factory=list)
     """Live honest members that are not counted and have fewer."""
     has_direct_sum: bool = False
+    """Whether an auditor added the values without mixing, by itself or in groups."""
+
+
+def _is_fallback_message(message: Message) -> bool:
+    if isinstance(message, Candidate):
+        return bool(message.attempt != MIXING_ATTEMPT and message.positions)
+    return isinstance(message, DirectSumRequest)
 
 
 def check_results(
@@ -85,9 +92,9 @@ def get_roster(member_count: int, roster_seed: int = 0) -> Roster:
     return create_members(member_count, DEGREE, roster_seed)[1]
 
 
-def get_first_leader(roster: Roster, role: str) -> int:
-    """Return the leader of view 0 in the first session that member 0 announces."""
-    return get_leader(roster, InstanceKey(0, 0, 0).compute_rotation_seed(roster), role, 0)
+def get_first_leader(roster: Roster, role: str, view: int = 0) -> int:
+    """Return the leader of `view` in the first session that member 0 announces."""
+    return get_leader(roster, InstanceKey(0, 0, 0).compute_rotation_seed(roster), role, view)
 
 
 def place_coalition(
@@ -206,9 +213,9 @@ class Trial:
         return check_results(simulation.roster, session.market, self.strategies, results)
 
     def _detect_direct_sum(self, source: int, destination: int, frame: bytes) -> None:
-        # Member 0 is honest, and floods each valid request.
+        # Member 0 is honest, and floods each valid message.
         if source == 0:
             with suppress(ProtocolViolationError):
                 decoded = decode_frame(frame)
-                if isinstance(decoded, Gossip) and isinstance(decode_message(decoded.body), DirectSumRequest):
+                if isinstance(decoded, Gossip) and _is_fallback_message(decode_message(decoded.body)):
                     self._direct_sum_ids.add(decoded.instance_id)

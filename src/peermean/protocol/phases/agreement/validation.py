@@ -147,7 +147,9 @@ class ManifestValidator:
             is_valid = (
                 verify_accusations(self._context.instance_id, manifest)
                 and satisfies_privacy_rule(manifest, self._context.generate_random_bytes(DIGEST_SIZE))
-                and verify_schedule(manifest.roster, manifest.dealer_mask, manifest.schedule)
+                and verify_schedule(
+                    manifest.roster, manifest.dealer_mask, manifest.schedule, self._context.rotation_seed
+                )
             )
             self._global_verdict = (manifest.digest, is_valid)
         return self._global_verdict[1]
