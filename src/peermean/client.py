@@ -43,6 +43,7 @@ from peermean.files.comparisons import Comparison
 from peermean.files.options import DEFAULT_OPTIONS, ReadOptions
 from peermean.files.previews import SubmissionPreview, SubmittedLane
 from peermean.files.results import export_dataframe
+from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.results import SessionResult
 
 if TYPE_CHECKING:
@@ -204,6 +205,10 @@ class Client:
     def get_result(self, session_id: str) -> SessionResult:
         """Return the result. Raise ConflictError unless the session is done."""
         return self._get_document(f"/v1/sessions/{session_id}/result", SessionResult)
+
+    def get_contribution(self, session_id: str) -> ContributionReport:
+        """Return what this member contributed. Raise ConflictError unless a result counts it."""
+        return self._get_document(f"/v1/sessions/{session_id}/contribution", ContributionReport)
 
     def export_result(self, session_id: str, file_format: Literal["json", "csv", "xlsx"] = "json") -> bytes:
         return self._request_bytes("GET", f"/v1/sessions/{session_id}/result", query={"format": file_format})

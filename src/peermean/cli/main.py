@@ -9,7 +9,7 @@ from typing import Annotated
 import typer
 
 from peermean import errors
-from peermean.cli import announcements, comparisons, results, sessions
+from peermean.cli import announcements, comparisons, contributions, results, sessions
 from peermean.cli.common import ExitCode, escape_text
 from peermean.client import SessionRefusedError, WaitTimeoutError
 
@@ -26,6 +26,7 @@ EXIT_CODES: dict[type[errors.PeermeanError], ExitCode] = {
 
 sessions.app.command("create")(announcements.create_session)
 sessions.app.command("result")(results.show_result)
+sessions.app.command("contribution")(contributions.show_contribution)
 sessions.app.command("compare")(comparisons.compare_session)
 sessions.app.command("history")(comparisons.show_history)
 sessions.app.command("propose-ranges")(results.propose_next_ranges)

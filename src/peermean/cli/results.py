@@ -1,5 +1,7 @@
 """Commands that read results: show or export one, verify one offline, and propose the next ranges."""
 
+import contextlib
+import sys
 from collections import defaultdict
 from collections.abc import Mapping
 from enum import StrEnum
@@ -19,13 +21,20 @@ from peermean.cli.common import (
     write_output,
 )
 from peermean.cli.progress import watch_session
-from peermean.cli.sessions import OutputOption, SessionArgument, TimeoutOption, resolve_session_id
+from peermean.cli.sessions import (
+    SHORT_ID_LENGTH,
+    OutputOption,
+    SessionArgument,
+    TimeoutOption,
+    resolve_session_id,
+)
 from peermean.client import Client, SessionRefusedError, check_not_refused, read_file
-from peermean.errors import InvalidInputError, PeermeanError
+from peermean.errors import ConflictError, InvalidInputError, PeermeanError, UnavailableError
 from peermean.files.results import describe_protections, export_result, is_export_of, tabulate_lanes
 
 if TYPE_CHECKING:
     from peermean.membership.roster import Roster
+    from peermean.protocol.sessions.outcome import VerifiedOutcome
 
 _BOUND_SUFFIXES = ("_influence", "_lower", "_upper", "_tolerance")
 
@@ -67,10 +76,12 @@ def show_result(
             return
         check_not_refused(client.get_session(session_id))
         document = msgspec.json.decode(client.export_result(session_id))
-    if file_format is ResultFormat.TABLE:
-        _print_result(document)
-    else:
-        write_output(export_result(document, file_format), output_file)
+        if file_format is ResultFormat.TABLE:
+            _print_result(document)
+        else:
+            write_output(export_result(document, file_format), output_file)
+        if document.get("protections", {}).get("has_bands"):
+            _warn_about_limits(client, session_id)
 
 
 def verify_result(
@@ -79,15 +90,20 @@ def verify_result(
     result_file: Annotated[
         Path | None, typer.Option("--result", help="A JSON, CSV or xlsx export that must match.")
     ] = None,
+    previous_file: Annotated[
+        Path | None, typer.Option("--previous", help="The outcome from which the bands must derive.")
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Check an outcome's certificates offline. It needs no node and no key."""
     from peermean.protocol.sessions.outcome import render_result
 
     outcome = read_file(outcome_file)
-    roster, refusal = _verify_outcome(outcome, roster_path)
-    if refusal is not None:
-        raise SessionRefusedError(f"the outcome is valid, and certifies a refusal: {refusal}")
+    roster, verified = _verify_outcome(outcome, roster_path)
+    if verified.refusal is not None:
+        raise SessionRefusedError(f"the outcome is valid, and certifies a refusal: {verified.refusal}")
+    if previous_file is not None:
+        _verify_history(verified, previous_file, roster_path)
     document = msgspec.json.decode(render_result(roster, outcome))
     if result_file is not None and not is_export_of(read_file(result_file), document):
         raise VerificationError(f"{result_file} differs from the certified result")
@@ -99,6 +115,10 @@ def verify_result(
         if name != "protections":
             print(escape_text(f"{name}: {len(value) if isinstance(value, list | dict) else value}"))
     _print_protections(document)
+    if previous_file is not None:
+        print(escape_text(f"Valid: the session's history is the summary of {previous_file}"))
+    elif document.get("history_session") and document["protections"]["has_bands"]:
+        print("To check the bands too, pass the outcome of history_session as --previous.")
 
 
 def propose_next_ranges(
@@ -152,10 +172,42 @@ def _print_result(document: Mapping[str, Any]) -> None:
 def _print_protections(document: Mapping[str, Any]) -> None:
     for sentence in describe_protections(document):
         print(f"Note: {sentence}")
+    if document.get("protections", {}).get("mode") == "exact":
+        print("Note: This is an exact session, without bands or random weights.")
 
 
-def _verify_outcome(outcome: bytes, roster_path: Path) -> tuple["Roster", str | None]:
-    """Return the roster version that certifies `outcome`, and the reason if the session was refused."""
+def _warn_about_limits(client: Client, session_id: str) -> None:
+    """Write to stderr, because the result may be shared and the owner's limits are confidential."""
+    with contextlib.suppress(ConflictError, UnavailableError):
+        if limit_count := len(client.get_contribution(session_id).limits):
+            command = f"peermean session contribution {session_id[:SHORT_ID_LENGTH]}"
+            print(f"The result limited {limit_count} of your values; see `{command}`", file=sys.stderr)
+
+
+def _verify_history(verified: "VerifiedOutcome", previous_file: Path, roster_path: Path) -> None:
+    """Raise VerificationError unless the history of `verified` summarizes the outcome in `previous_file`."""
+    from peermean.protocol.sessions.history import summarize_session
+
+    if verified.outcome is None or not verified.outcome.progress.history_id:
+        raise VerificationError("the session has no history, so no earlier outcome determines its bands")
+    progress = verified.outcome.progress
+    roster, previous = _verify_outcome(read_file(previous_file), roster_path, f"the outcome {previous_file}")
+    if previous.outcome is None or previous.session_id != progress.history_id:
+        raise VerificationError(
+            f"the history is that of session {progress.history_id.hex()}, "
+            f"but {previous_file} is the outcome of session {previous.session_id.hex()}"
+        )
+    record = summarize_session(
+        roster, previous.outcome.announcement.sequence, previous.outcome.create_part(roster)
+    )
+    if record is None or record.summary != progress.history:
+        raise VerificationError(f"the session's history is not the summary of {previous_file}")
+
+
+def _verify_outcome(
+    outcome: bytes, roster_path: Path, description: str = "the outcome"
+) -> tuple["Roster", "VerifiedOutcome"]:
+    """Return the roster version that certifies `outcome`, and its content."""
     from peermean.membership.roster import load_roster
     from peermean.membership.roster_directory import load_roster_directory
     from peermean.protocol.core.step import ProtocolViolationError
@@ -167,7 +219,7 @@ def _verify_outcome(outcome: bytes, roster_path: Path) -> tuple["Roster", str | 
     failures = []
     for roster in reversed(rosters):
         try:
-            return roster, verify_outcome(roster, outcome).refusal
+            return roster, verify_outcome(roster, outcome)
         except ProtocolViolationError as error:
             failures.append(f"under roster version {roster.version}: {error}")
-    raise VerificationError(f"the outcome is invalid {'; '.join(failures)}")
+    raise VerificationError(f"{description} is invalid {'; '.join(failures)}")

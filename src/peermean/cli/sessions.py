@@ -25,6 +25,7 @@ from peermean.client import Client, check_not_refused
 from peermean.errors import InvalidInputError, NotFoundError
 from peermean.files.options import ReadOptions, get_option_descriptions, parse_option_pairs
 from peermean.files.previews import ReadReport, SubmissionPreview
+from peermean.statistics.contribution import Limit
 
 SESSION_ID_LENGTH = 64
 SHORT_ID_LENGTH = 12
@@ -229,11 +230,24 @@ def _print_report(report: ReadReport) -> None:
     lines += _format_list(
         f"Check {_format_count(report.outlier_count, 'outlier')}", outliers, report.outlier_count
     )
-    limits = [
+    _print_lines(lines)
+    print_limits(report.limits)
+    if report.lane_count_without_band:
+        print(
+            f"{_format_count(report.lane_count_without_band, 'lane')} without history may be limited to a "
+            "band that the session finds. `peermean session contribution` shows that after the result."
+        )
+
+
+def print_limits(limits: list[Limit]) -> None:
+    items = [
         f"lane {item.lane!r}: {item.field} {item.submitted:,.15g} counts as {item.limited:,.15g}"
-        for item in report.limits
+        for item in limits
     ]
-    lines += _format_list(f"Limited {_format_count(len(limits), 'value')}", limits, len(limits))
+    _print_lines(_format_list(f"Limited {_format_count(len(items), 'value')}", items, len(items)))
+
+
+def _print_lines(lines: list[str]) -> None:
     for line in lines:
         print(escape_text(line.replace("\n", " ")))
 

@@ -67,7 +67,10 @@ def label_protections(document: ResultDocument) -> str:
 
 
 def export_dataframe(document: ResultDocument) -> "pandas.DataFrame":
-    """Return one row per lane. The statistics of a withheld lane are NaN."""
+    """Return one row per lane. The statistics of a withheld lane are NaN.
+
+    `attrs["protections"]` has the sentences of `describe_protections`.
+    """
     try:
         import pandas
     except ImportError as error:
@@ -75,6 +78,7 @@ def export_dataframe(document: ResultDocument) -> "pandas.DataFrame":
 
     header, *rows = tabulate_lanes(document)
     frame = pandas.DataFrame(rows, columns=list(header))
+    frame.attrs["protections"] = describe_protections(document)
     # A column that is withheld on every lane would otherwise have dtype object.
     return frame.astype({name: float for name in frame.columns if frame[name].isna().all()})
 

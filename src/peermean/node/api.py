@@ -172,6 +172,9 @@ class _Handlers:
             body = await self._exporter.export_document(export_result, msgspec.json.decode(body), file_format)
         return web.Response(body=body, content_type=MEDIA_TYPES[file_format])
 
+    async def get_contribution(self, request: web.Request) -> web.Response:
+        return _encode_response(await self._sessions.compute_contribution(request.match_info["id"]))
+
     async def get_comparison(self, request: web.Request) -> web.Response:
         query = _parse_query(request, ComparisonQuery, "filter")
         comparison = await self._comparisons.compare_session(request.match_info["id"], query)

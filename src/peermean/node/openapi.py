@@ -11,6 +11,7 @@ from peermean.files.comparisons import Comparison
 from peermean.files.export import MEDIA_TYPES
 from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
+from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import SessionSpec
 
@@ -120,6 +121,13 @@ ENDPOINTS = (
         "The result, once the session is done.",
         (SessionResult, *_SPREADSHEETS),
         queries=(documents.ResultQuery,),
+    ),
+    Endpoint(
+        "GET",
+        f"{_SESSION}/contribution",
+        "get_contribution",
+        "What this member contributed to the result, and the limits that applied. Confidential.",
+        (ContributionReport,),
     ),
     Endpoint(
         "GET",

@@ -20,6 +20,7 @@ from peermean.node.uploads import UploadParser
 from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.sessions.outcome import render_result
 from peermean.protocol.status import SessionStatus
+from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission, remove_limits, validate_submission
 from peermean.storage.store import Store
@@ -146,6 +147,10 @@ class SessionService:
         roster = self._find_version(session_id).roster
         return await asyncio.to_thread(render_result, roster, self.get_outcome(session_id))
 
+    async def compute_contribution(self, session_id: str) -> ContributionReport:
+        owner = self._find_version(session_id).engine.owner
+        return await asyncio.to_thread(owner.prepare_contribution_report(session_id))
+
     async def _submit_parsed(
         self, session_id: str, parsed: ParsedFile, allow_repeat: bool, request_number: int
     ) -> SubmissionReceipt:
@@ -173,8 +178,13 @@ class SessionService:
         return owner
 
     def _report_limits(self, session_id: str, parsed: ParsedFile) -> ParsedFile:
-        limits = self._find_version(session_id).engine.owner.preview_limits(session_id, parsed.submission)
-        return dataclasses.replace(parsed, report=msgspec.structs.replace(parsed.report, limits=limits))
+        owner = self._find_version(session_id).engine.owner
+        report = msgspec.structs.replace(
+            parsed.report,
+            limits=owner.preview_limits(session_id, parsed.submission),
+            lane_count_without_band=owner.count_lanes_without_band(session_id, parsed.submission),
+        )
+        return dataclasses.replace(parsed, report=report)
 
     def _find_version(self, session_id: str) -> RosterEngine:
         for version in reversed(self._engines.versions):

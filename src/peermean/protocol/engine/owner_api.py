@@ -15,11 +15,14 @@ from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.engine.progress import describe_session
 from peermean.protocol.instance.context import Services
 from peermean.protocol.sessions.announcement import sign_announcement
+from peermean.protocol.sessions.contributions import build_contribution_report
 from peermean.protocol.sessions.registry import MAX_UNFINISHED_SESSIONS, SessionRecord
 from peermean.protocol.status import SessionStatus
 from peermean.statistics.contribution import Limit
+from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.plan import Plan
 from peermean.statistics.policy import check_policy
+from peermean.statistics.protected.history import History
 from peermean.statistics.spec import SessionSpec, encode_spec
 from peermean.statistics.submission import Submission, list_limits, validate_structure
 from peermean.statistics.validation import validate_spec
@@ -91,13 +94,30 @@ class OwnerApi:
 
     def preview_limits(self, session_id: str, submission: Submission) -> list[Limit]:
         """Return the values that the session limits, given the topic's latest history on this node."""
-        spec, histories = self.get_spec(session_id), self._lifecycle.histories
+        spec = self.get_spec(session_id)
         if spec.mode == "exact":
             return list_limits(spec, submission)  # It needs no layout.
-        history = histories.read_newest(spec.topic, [histories.get_latest_id(spec.topic)]).summary
+        history = self._read_latest_history(spec.topic)
         threshold = self._roster.policy.contributor_threshold
         plan = Plan(spec, self._roster.member_count, threshold, history, is_first_session=False)
         return plan.preview_limits(submission)
+
+    def count_lanes_without_band(self, session_id: str, submission: Submission) -> int:
+        """Return the number of submitted lanes whose limits `preview_limits` cannot know yet."""
+        spec = self.get_spec(session_id)
+        if spec.mode == "exact":
+            return 0
+        bands = History(spec, self._read_latest_history(spec.topic)).read_bands()
+        return int((submission.present & ~bands.has_band).sum())
+
+    def prepare_contribution_report(self, session_id: str) -> Callable[[], ContributionReport]:
+        """Return a function that computes this member's contribution. It may run on another thread."""
+        record, outcome = self._find_record(session_id), self.get_outcome(session_id)
+        may_be_stale = self._services.witness.may_have_forgotten(record.organizer, record.sequence)
+        if not self.is_ready:
+            raise UnavailableError(_NOT_READY_MESSAGE)
+        submission = None if may_be_stale else self._submissions.read_submission(record)
+        return partial(build_contribution_report, self._roster, self._services.identity, outcome, submission)
 
     def withdraw_input(self, session_id: str) -> None:
         """Remove the input, so that the session does not count this member, and release its locks."""
@@ -155,6 +175,10 @@ class OwnerApi:
             elif neighbor in memory.late_members:
                 health[neighbor] = "late"
         return health
+
+    def _read_latest_history(self, topic: str) -> bytes:
+        histories = self._lifecycle.histories
+        return histories.read_newest(topic, [histories.get_latest_id(topic)]).summary
 
     def _find_record(self, session_id: str) -> SessionRecord:
         try:

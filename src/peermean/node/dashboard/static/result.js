@@ -17,6 +17,7 @@ import { createEvidenceCard } from "./evidence.js";
 import { createParticipationGuidance } from "./guidance.js";
 import { createLaneHistory } from "./history.js";
 import { createLanesCard } from "./lanes.js";
+import { createAppliedLimitsCard } from "./limits.js";
 
 function computeMedian(values) {
   const sorted = Float64Array.from(values).sort();
@@ -129,5 +130,8 @@ export async function createResultCards(session, spec, memberName) {
     output,
     summary,
     createElement("div", { class: "columns" }, lanesCard.element, sidebar),
+    result.protections?.has_bands &&
+      result.counted.includes(memberName) &&
+      createAppliedLimitsCard(session, spec),
   ];
 }

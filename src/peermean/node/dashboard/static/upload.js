@@ -14,6 +14,7 @@ import {
   formatInteger,
   replaceChildren,
 } from "./dom.js";
+import { createLimitTable } from "./limits.js";
 import { createReadOptions } from "./options.js";
 import { createLaneTable } from "./submission.js";
 import { PagedTable } from "./table.js";
@@ -58,12 +59,12 @@ function createReadReport(spec, report) {
   const { skipped_row_count: skippedCount, outlier_count: outlierCount } = report;
   const limitMessage = `${formatCount(report.limits.length, "value")} outside this session's limits will count as shown.`;
   return [
-    createRowList(limitMessage, report.limits, report.limits.length, [
-      { title: "Lane", key: "lane", isText: true },
-      { title: "Value", key: "field", isText: true, format: formatIdentifier },
-      { title: "Submitted", key: "submitted", format: formatCost },
-      { title: "Counts as", key: "limited", format: formatCost },
-    ]),
+    report.limits.length > 0 && [createMessage("warning", limitMessage), createLimitTable(spec, report.limits)],
+    report.lane_count_without_band > 0 &&
+      createNote(
+        `${formatCount(report.lane_count_without_band, "lane")} without history may be limited to a band `,
+        "that the session finds. This page shows that after the result.",
+      ),
     savedOptions.length > 0 &&
       createNote(`Read with this topic's saved options. ${savedOptions.join("; ")}.`),
     createRowList(`Skipped ${formatCount(skippedCount, "row")}.`, report.skipped_rows, skippedCount, [
