@@ -54,12 +54,14 @@ def main() -> None:
                 print(f"{len(reports)} runs", file=sys.stderr, flush=True)
     failed_seeds = sorted(report.seed for report in reports if report.violations)
     quantiles = np.quantile([report.recovery_seconds for report in reports], (0.5, 0.99, 1.0))
+    counters = sum((report.counters for report in reports), Counter())
     summary = {
         "runs": len(reports),
         "failed_seeds": failed_seeds,
         "recovery_virtual_seconds": dict(zip(("median", "p99", "max"), quantiles.round(1), strict=True)),
         "slowest_seed": max(reports, key=lambda report: report.recovery_seconds).seed,
-        "events": dict(sorted(sum((report.counters for report in reports), Counter()).items())),
+        "events": dict(sorted(counters.items())),
+        "healthy_excluded_share": counters["healthy inputs excluded"] / max(counters["healthy inputs"], 1),
         "elapsed_seconds": round(time.monotonic() - started_at),
     }
     print(json.dumps(summary))

@@ -23,7 +23,8 @@ class RecordChecker:
         self.events = [event for events in records.values() for event in events]
         self.settings = self.events[0].settings
         self.plan = self.settings.create_plan()
-        self.history = History(self.plan.roster, self.plan.strategies)
+        identities = [self.plan.get_identity(member) for member in range(self.plan.node_count)]
+        self.history = History(self.plan.roster, self.plan.strategies, identities)
         self.sessions: dict[str, PlannedSession] = {}
         self.finished_hosts = {host for host, events in records.items() if isinstance(events[-1], record.End)}
         self._planned_sessions = plan_sessions(self.settings)
@@ -82,6 +83,10 @@ class RecordChecker:
                 self._last_answers[member, session_id] = digest
                 if digest in self._bodies:
                     history.record_result(member, session_id, self._bodies[digest])
+            case record.Outcome(session_id, outcome):
+                history.record_outcome(session_id, outcome)
+            case record.Contribution(member, session_id, digest):
+                history.record_contribution(member, session_id, digest)
             case record.Closed(session_id):
                 history.record_close(session_id)
             case record.DiskLoss(member):

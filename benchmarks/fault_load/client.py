@@ -15,8 +15,10 @@ from benchmarks.fault_load.workload import LATE_VERSION, ORGANIZER, PlannedSessi
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.sessions.outcome import render_result, verify_outcome
 from peermean.protocol.status import FINAL_STATUSES
+from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.spec import decode_spec, encode_spec
 from peermean.testing.cluster_plan import ClusterPlan
+from peermean.testing.history import compute_report_digest
 
 POLL_SECONDS = 2.0
 ORGANIZER_POLL_SECONDS = 0.5
@@ -59,6 +61,7 @@ class HostContext:
         self.sessions: dict[str, PlannedSession] = {}
         self._host_index = host_index
         self._sessions_by_spec = {encode_spec(session.spec): session for session in self.planned_sessions}
+        self.outcome_ids: set[str] = set()
         self._result_digests: dict[str, set[str]] = {}
 
     def add_session(self, session_id: str, document: bytes) -> None:
@@ -66,15 +69,18 @@ class HostContext:
             session = self.sessions[session_id] = self._sessions_by_spec[encode_spec(decode_spec(document))]
             self.recorder.write_event(record.Announced(session_id, session.number))
 
+    def is_assigned(self, session_id: str) -> bool:
+        """Return whether this host keeps the session's result and outcome."""
+        first_holder = RESULT_BODY_COPIES * self.sessions[session_id].number
+        return (self._host_index - first_holder) % len(self.plan.hosts) < RESULT_BODY_COPIES
+
     def record_result(self, member: int, session_id: str, body: bytes) -> None:
         """Keep `body` if the session is assigned to this host, or if it differs from an earlier one."""
         digest, digests = (
             record.compute_result_digest(body),
             self._result_digests.setdefault(session_id, set()),
         )
-        first_holder = RESULT_BODY_COPIES * self.sessions[session_id].number
-        distance = (self._host_index - first_holder) % len(self.plan.hosts)
-        if digest not in digests and (digests or distance < RESULT_BODY_COPIES):
+        if digest not in digests and (digests or self.is_assigned(session_id)):
             self.recorder.write_event(record.ResultBody(body.decode()))
         digests.add(digest)
         self.recorder.write_event(record.Result(member, session_id, digest))
@@ -189,6 +195,10 @@ class Owner:
 
     async def _read_answer(self, state: ListedSession) -> None:
         context, session = self._context, self._context.sessions[state.id]
+        if context.is_assigned(state.id) and state.id not in context.outcome_ids:
+            outcome = await self._fetch_body("GET", f"/{state.id}/outcome")
+            self._write_event(record.Outcome(state.id, outcome))
+            context.outcome_ids.add(state.id)
         if state.status == "done":
             context.record_result(
                 self._member, state.id, await self._fetch_body("GET", f"/{state.id}/result")
@@ -198,9 +208,18 @@ class Owner:
         ) == 0:
             outcome = await self._fetch_body("GET", f"/{state.id}/outcome")
             self._write_event(record.Certificate(self._member, state.id, self._verify_outcome(outcome)))
+        if state.status == "done" and self._member in session.correcting_members:
+            await self._read_contribution(state.id)
         if self._member == session.correcting_members[0]:
             await _attempt_request(self._submit_file(state.id, LATE_VERSION))
         self._answered_ids.add(state.id)
+
+    async def _read_contribution(self, session_id: str) -> None:
+        path = f"/{session_id}/contribution"
+        status, body = await self._send_request("GET", path, None, HTTPStatus.CONFLICT)
+        if status == HTTPStatus.OK:
+            digest = compute_report_digest(msgspec.json.decode(body, type=ContributionReport))
+            self._write_event(record.Contribution(self._member, session_id, digest))
 
     def _verify_outcome(self, outcome: bytes) -> str:
         roster = self._context.plan.roster

@@ -80,6 +80,17 @@ class ResultBody(Event):
     body: str
 
 
+class Outcome(Event):
+    session_id: str
+    outcome: bytes
+
+
+class Contribution(Event):
+    member: int
+    session_id: str
+    digest: str
+
+
 class Certificate(Event):
     """`answer` is the result digest or refusal reason that the member's outcome certifies, or an error."""
 
@@ -115,6 +126,8 @@ _DECODER = msgspec.json.Decoder(
     | SubmissionReply
     | Result
     | ResultBody
+    | Outcome
+    | Contribution
     | Certificate
     | FaultStart
     | DiskLoss

@@ -65,15 +65,23 @@ def _list_faults(checker: RecordChecker) -> Iterator[tuple[str, float]]:
 
 def _summarize_wave(checker: RecordChecker, wave: int, intervals: dict[str, Interval]) -> dict[str, Any]:
     session_ids = [session_id for session_id in intervals if checker.sessions[session_id].wave == wave]
+    fault_starts = [event for event in checker.events if isinstance(event, record.FaultStart)]
     done_kinds: Counter[str] = Counter()
     counted_counts = []
+    exclusions: Counter[str] = Counter()
     for session_id in session_ids:
+        start_seconds, end_seconds = wave * checker.settings.wave_seconds, intervals[session_id][1]
+        faulty_members = {
+            event.member for event in fault_starts if start_seconds <= event.seconds <= end_seconds
+        }
+        exclusions += checker.history.count_exclusions(session_id, faulty_members)
         for result in checker.history.sessions[session_id].list_results():
             done_kinds[checker.sessions[session_id].kind] += 1
             counted_counts.append(len(result["counted"]))
     return {
         "done": done_kinds,
         "counted": _summarize_values(counted_counts),
+        "exclusions": exclusions,
         "close_seconds": _summarize_values([intervals[session_id][0] for session_id in session_ids]),
         "first_answer_seconds": _summarize_values([intervals[session_id][1] for session_id in session_ids]),
     }
@@ -97,6 +105,8 @@ def _count_replies(checker: RecordChecker) -> Counter[str]:
             case record.Result(member, session_id):
                 counters["result after a restart" if (member, session_id) in read_results else "result"] += 1
                 read_results.add((member, session_id))
+            case record.Contribution():
+                counters["contribution"] += 1
             case record.Certificate():
                 counters["certificate"] += 1
             case record.Status(status="delayed"):

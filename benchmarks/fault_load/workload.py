@@ -26,6 +26,8 @@ SESSION_KINDS = {
     24: "prices",
 }
 """By index in a wave. The other sessions publish only the mean."""
+EXACT_SESSION_INTERVAL = 4
+"""The first and every fourth session of a wave is exact. Each other one continues a protected topic."""
 LATE_VERSION = 2
 """The version of a file that is submitted after the close."""
 CORRECTING_SHARE = 0.03
@@ -68,6 +70,8 @@ class PlannedSession:
     number: int
     wave: int
     kind: str
+    topic: str
+    mode: str
     period: str
     market: Market
     submitters: frozenset[int]
@@ -77,7 +81,9 @@ class PlannedSession:
     @cached_property
     def document(self) -> bytes:
         fields = _get_session_fields(self.kind, self.market)
-        return json.dumps(self.market.get_spec_document("faults", self.period, **fields)).encode()
+        return json.dumps(
+            self.market.get_spec_document(self.topic, self.period, mode=self.mode, **fields)
+        ).encode()
 
     @cached_property
     def spec(self) -> SessionSpec:
@@ -112,21 +118,32 @@ def plan_sessions(settings: Settings) -> list[PlannedSession]:
         period: str | None = None,
         market: Market | None = None,
         submitters: frozenset[int] = all_members,
+        topic: str = "faults",
     ) -> None:
         number = len(sessions)
         market = market or generate_market(settings.nodes, settings.lanes, generator.getrandbits(32))
-        if kind == "thin lanes":  # A large alliance otherwise has almost no withheld lane.
+        if (
+            kind == "thin lanes" and not market.period
+        ):  # A large alliance otherwise has almost no withheld lane.
             market = replace(
                 market, lane_popularity=market.lane_popularity * np.geomspace(1, 0.01, settings.lanes)
             )
         correcting = generator.sample(members, max(round(CORRECTING_SHARE * settings.nodes), 3))
+        mode = "exact" if topic == "faults" else "protected"
         sessions.append(
-            PlannedSession(number, wave, kind, period or str(number), market, submitters, correcting)
+            PlannedSession(
+                number, wave, kind, topic, mode, period or str(number), market, submitters, correcting
+            )
         )
 
     for wave in range(settings.waves):
         for index in range(settings.sessions):
-            add_session(wave, SESSION_KINDS.get(index, "mean"))
+            # The kinds rotate through the modes from seed to seed.
+            is_exact = index == 0 or (index + settings.seed - 1) % EXACT_SESSION_INTERVAL == 0
+            topic = "faults" if is_exact else f"faults-{index}"
+            markets = [item.market for item in sessions if item.topic == topic and not is_exact]
+            market = markets[-1].advance_period() if markets else None
+            add_session(wave, SESSION_KINDS.get(index, "mean"), market=market, topic=topic)
         original = next(session for session in sessions if session.wave >= wave - 1)
         add_session(wave, "repeated period", period=original.period)
         add_session(wave, "repeated data", market=original.market)
@@ -149,5 +166,5 @@ def _get_session_fields(kind: str, market: Market) -> dict[str, Any]:
         "prices": get_price_fields() | {"statistics": ["mean", "weighted_mean"]},
         "linked prices": get_price_fields(constraints=constraints),
         "tabulated prices": get_price_fields(below_cost_penalty=3),
-        "ranks": {"statistics": ["mean", "trimmed_mean", "median"]},
+        "ranks": {"statistics": ["mean", "trimmed_mean", "quartiles"]},
     }.get(kind, {})

@@ -106,7 +106,7 @@ def test_refusal_of_a_done_session_is_reported():
     history = create_history()
     check_result(history, create_result())
     history.record_status(2, SESSION_ID, "refused", "too few inputs")
-    assert list_failed_checks(history) == ["agreement"]
+    assert list_failed_checks(history) == ["agreement", "refusal"]
 
 
 def test_final_status_may_be_withdrawn_only_with_the_disk():
@@ -243,3 +243,20 @@ def test_lock_must_end_with_a_final_exclusion(member, is_final, expected):
     history.record_status(member, SESSION_ID, "done" if is_final else "running", None)
     history.record_lock_conflict(member, SESSION_ID)
     assert check_result(history, create_result(counted=range(8))) == expected
+
+
+@pytest.mark.parametrize(("lost_disk_count", "expected_checks"), [(4, ["refusal"]), (5, [])])
+def test_refusal_is_reported_if_enough_inputs_survive(lost_disk_count, expected_checks):
+    history = create_history()
+    for member in range(lost_disk_count):
+        history.record_disk_loss(member)
+    for member in MEMBERS:
+        history.record_status(member, SESSION_ID, "refused", "too few inputs")
+    assert list_failed_checks(history) == expected_checks
+
+
+def test_exclusions_count_only_members_without_faults():
+    history = create_history()
+    check_result(history, create_result(counted=range(6)))
+    expected = {"healthy inputs": 7, "healthy inputs excluded": 2}
+    assert history.count_exclusions(SESSION_ID, faulty_members={0, 8}) == expected

@@ -2,15 +2,18 @@
 
 Transient faults hit any number of members. Cheaters and members that lose their disk are together at most F
 per neighborhood, the condition under which every session must finish once the faults stop.
+
+The seed selects one of `PERIOD_MODES`. An earlier period runs without faults, and leaves the topic's history.
 """
 
 import contextlib
 import random
 from collections import Counter
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any
 
+import numpy as np
 from blake3 import blake3
 
 from peermean.testing.cheaters import STRATEGIES, get_engine_class
@@ -24,17 +27,27 @@ from peermean.testing.fault_schedule import (
 from peermean.testing.frame_recorder import FrameRecorder
 from peermean.testing.freight import Market, generate_market
 from peermean.testing.history import History, Violation
+from peermean.testing.lane_checks import find_published_lanes
 from peermean.testing.placement import place_cheaters
 from peermean.testing.simulated_client import SimulatedClient, create_spec
 from peermean.testing.simulator import Simulation, SimulationTimeoutError, create_members
 
 MEMBER_COUNTS = (9, 10, 10, 10, 11, 12, 12, 12, 14, 16)
+PERIOD_MODES: tuple[tuple[str | None, str], ...] = (
+    (None, "exact"),
+    (None, "protected"),
+    ("exact", "protected"),
+    ("protected", "protected"),
+    ("exact", "protected"),
+)
+"""The mode of an earlier period, if any, and that of the sessions under faults."""
 DEGREE = 8
 LANE_COUNT = 3
 MESSAGE_DELAYS_SECONDS = (0.001, 0.005, 0.005, 0.04)
 SESSION_MESSAGE_DELAYS = 60
 """About the length of a session without faults, in maximum message delays."""
 POLL_SECONDS = 0.1
+UNREACHED_UNIX_SECONDS = 4_000_000_000
 PROGRESS_TIMEOUT_SECONDS = 300.0
 
 
@@ -81,7 +94,7 @@ class FaultRun:
         classes = {member: get_engine_class(name) for member, name in self.strategies.items()}
         delay_seconds = generator.choice(MESSAGE_DELAYS_SECONDS)
         self.simulation = Simulation(member_count, seed, DEGREE, classes, max_delay_seconds=delay_seconds)
-        self.history = History(roster, self.strategies)
+        self.history = History(roster, self.strategies, self.simulation.identities)
         self._client = SimulatedClient(self.simulation, self.history)
         self._recorder = FrameRecorder(self.history)
         self._trace = blake3()
@@ -89,20 +102,32 @@ class FaultRun:
         self._close_times = [generator.uniform(1.0, 1.5) for _ in range(generator.choice((1, 1, 2, 2, 3)))]
         self._markets: dict[str, Market] = {}
         """Per acknowledged announcement."""
+        self._earlier_mode, self._mode = PERIOD_MODES[seed % len(PERIOD_MODES)]
+        self._earlier_ids: list[str] = []
+        market = generate_market(3 * member_count, LANE_COUNT, seed)
+        self._topic_market = replace(market, lane_popularity=np.array([np.inf, np.inf, 0.5]))
+        """The catalog of the protected sessions. Its last lane is near the contributor threshold."""
         self.faults: list[Fault] = plan_faults(generator, member_count, damaged_members, self._draw_start)
 
     def run(self) -> RunReport:
         simulation = self.simulation
+        self._poll_periodically()
+        if self._earlier_mode is not None:
+            self._run_earlier_period(self._earlier_mode)
+        origin_seconds = simulation.now_seconds
         injector = FaultInjector(simulation, self.history)
         for fault in self.faults:
-            injector.schedule_fault(fault)
+            start_seconds = origin_seconds + fault.start_seconds
+            snapshot_seconds = origin_seconds + fault.snapshot_seconds
+            injector.schedule_fault(
+                replace(fault, start_seconds=start_seconds, snapshot_seconds=snapshot_seconds)
+            )
             if fault.kind in DISK_FAULT_KINDS and self._generator.random() < 0.5:
                 simulation.call_later(fault.end_seconds, partial(self._resubmit_inputs, fault.members[0]))
         for number, close_seconds in enumerate(self._close_times):
             start_seconds = self._generator.uniform(0.0, close_seconds - 0.5)
             start_session = partial(self._start_session, number, close_seconds - start_seconds)
             simulation.call_later(start_seconds, start_session)
-        self._poll_periodically()
         end_seconds = max(fault.end_seconds for fault in self.faults)
         simulation.run_for(end_seconds + POLL_SECONDS)
         with contextlib.suppress(SimulationTimeoutError):
@@ -114,8 +139,26 @@ class FaultRun:
         if self._options.excess_disk_count:
             counters["runs without progress"] = int(not self._is_finished())
             violations = [violation for violation in violations if violation.check != "progress"]
-        recovery_seconds = simulation.now_seconds - end_seconds
+        recovery_seconds = simulation.now_seconds - origin_seconds - end_seconds
         return RunReport(self.seed, violations, counters, recovery_seconds, self._trace.hexdigest())
+
+    def _run_earlier_period(self, mode: str) -> None:
+        history, market = self.history, self._topic_market
+
+        def submit_inputs(session_id: str) -> None:
+            self._earlier_ids.append(session_id)
+            for member in range(len(self.simulation.nodes)):
+                self._client.submit_inputs(member, session_id, [market.get_submission(member)])
+            self.simulation.call_later(5 * POLL_SECONDS, partial(self._client.close_session, session_id))
+
+        def is_finished() -> bool:
+            return any(
+                not history.list_pending_members(item, history.honest_members) for item in self._earlier_ids
+            )
+
+        spec = create_spec(market, "earlier", **{"mode": mode} | self._options.session_fields)
+        self._client.announce_session(spec, submit_inputs)
+        self.simulation.run_until(is_finished, PROGRESS_TIMEOUT_SECONDS, POLL_SECONDS)
 
     def _draw_start(self) -> float:
         """Most faults start while a session would be running, and the others before or after it."""
@@ -132,8 +175,12 @@ class FaultRun:
         """Some sessions repeat the first one's period, and some members correct or omit their input."""
         generator, member_count = self._generator, len(self.simulation.nodes)
         market = generate_market(3 * member_count, LANE_COUNT, generator.getrandbits(32), number == 0)
+        if self._mode == "protected":
+            market = replace(self._topic_market, seed=market.seed)
         period = str(number if generator.random() < 0.85 else 0)
-        spec = create_spec(market, period, **self._options.session_fields)
+        # A distinct closes_at keeps a repeated period with the same catalog from being the same session.
+        fields = {"mode": self._mode, "closes_at": UNREACHED_UNIX_SECONDS + number}
+        spec = create_spec(market, period, **fields | self._options.session_fields)
         close_seconds = self.simulation.now_seconds + open_seconds
 
         def submit_inputs(session_id: str) -> None:
@@ -169,7 +216,16 @@ class FaultRun:
     def _count_events(self) -> Counter[str]:
         counters = Counter(f"fault: {fault.kind}" for fault in self.faults)
         counters.update(f"cheater: {strategy}" for strategy in self.strategies.values())
-        for session in self.history.sessions.values():
+        faulty_members = {member for fault in self.faults for member in fault.members}
+        for session_id, session in self.history.sessions.items():
+            if session_id in self._earlier_ids:
+                continue
             counters.update(f"session: {status}" for status, _ in session.answers)
+            counters += self.history.count_exclusions(session_id, faulty_members)
+            counters["contributions read"] += len(session.report_digests)
+            for result in session.list_results():
+                history = "with" if result["history_session"] else "without"
+                counters[f"result: {session.spec.mode} {history} history"] += 1
+                counters["published lanes"] += int(find_published_lanes(result["lanes"]).sum())
         counters["recorded votes"] = self._recorder.vote_count
         return counters

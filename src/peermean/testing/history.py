@@ -2,7 +2,7 @@
 
 The record is independent of the transport: the simulator and the HTTP load test fill it through the same
 methods. Only the order of each member's own events matters. Expected values come from the recorded
-submissions alone.
+submissions. With bands or noise, they also need the members' keys and the outcome (`contribution_checks`).
 
 | Check | Violation |
 |---|---|
@@ -12,11 +12,13 @@ submissions alone.
 | `membership` | `counted` and `excluded` do not partition the roster, or a counted member submitted nothing |
 | `accusation` | A result names an honest member as a cheater |
 | `exactness` | A count or statistic differs from that of one whole submission per counted member |
+| `contribution` | What a member contributed, or reads as its contribution, is not from its submission |
 | `bound` | An interval does not contain the honest members' statistic, or differs from its formula |
 | `threshold` | A result has too few inputs, or a figure on a lane with too few contributors |
 | `durability` | An acknowledged submission or close is missing although the member kept its disk |
 | `differencing` | Without an override, a member is counted twice for one period or with the same data |
 | `release` | A lock remains after its session was refused or excluded the member |
+| `refusal` | A session is refused although enough honest members kept an acknowledged input |
 | `delay` | A `delayed` or `refused` status has no reason |
 | `equivocation` | An honest member sends two values where one is allowed, such as two votes in a view |
 | `progress` | After the faults stop, an honest member has no final answer for a session |
@@ -25,18 +27,27 @@ submissions alone.
 import itertools
 import json
 import math
-from collections import defaultdict
-from collections.abc import Collection, Hashable, Iterator, Mapping
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Hashable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from functools import cache
 from typing import Any, Literal, NamedTuple
 
+import msgspec
 import numpy as np
+from blake3 import blake3
 
+from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
+from peermean.protocol.sessions.contributions import LastPass
+from peermean.protocol.sessions.outcome import decode_outcome, describe_outcome
 from peermean.protocol.status import FINAL_STATUSES
+from peermean.statistics.contribution import Contribution
+from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission, create_extreme_submission
-from peermean.testing.lane_checks import Failure, PublishedLanes
+from peermean.testing.contribution_checks import check_figures, check_submission
+from peermean.testing.lane_checks import Failure, PublishedLanes, is_exact_session
 from peermean.testing.reference import NO_ROWS, Rows, extract_rows
 
 Response = Literal["accepted", "rejected", "unknown"]
@@ -56,10 +67,14 @@ class Violation(NamedTuple):
 class SubmissionAttempt:
     """The client sets `response` when it arrives."""
 
-    rows: Rows
+    encoded_submission: bytes
     allow_repeat: bool
     disk_generation: int
     response: Response = "unknown"
+
+
+def compute_report_digest(report: ContributionReport) -> str:
+    return blake3(msgspec.json.encode(report)).hexdigest(16)
 
 
 @dataclass
@@ -78,6 +93,9 @@ class SessionHistory:
     """The organizer's disk generation when it last acknowledged the close."""
     locked_members: set[int] = field(default_factory=set)
     """The members that enforced this session's lock after they had reported a final status."""
+    outcome: bytes | None = None
+    report_digests: defaultdict[int, set[str]] = field(default_factory=lambda: defaultdict(set))
+    """Per member, the contributions that its owner has read."""
 
     def list_results(self) -> list[dict[str, Any]]:
         return [json.loads(body) for status, body in self.answers if status == "done"]
@@ -86,7 +104,10 @@ class SessionHistory:
 class History:
     """Members are roster indexes. `strategies` names the cheaters, whose answers are ignored."""
 
-    def __init__(self, roster: Roster, strategies: Mapping[int, str]) -> None:
+    def __init__(
+        self, roster: Roster, strategies: Mapping[int, str], identities: Sequence[Identity] = ()
+    ) -> None:
+        self._identities = identities
         self.sessions: dict[str, SessionHistory] = {}
         self.honest_members = [member for member in range(roster.member_count) if member not in strategies]
         self._roster = roster
@@ -106,7 +127,7 @@ class History:
         self, member: int, session_id: str, submission: Submission, allow_repeat: bool = False
     ) -> SubmissionAttempt:
         """Call this before sending the request."""
-        attempt = SubmissionAttempt(extract_rows(submission), allow_repeat, self._disk_generations[member])
+        attempt = SubmissionAttempt(submission.to_bytes(), allow_repeat, self._disk_generations[member])
         self.sessions[session_id].attempts[member].append(attempt)
         return attempt
 
@@ -161,6 +182,13 @@ class History:
             self.record_status(member, session_id, "done", None)
             self.sessions[session_id].answers["done", body].add(member)
 
+    def record_outcome(self, session_id: str, outcome: bytes) -> None:
+        """`outcome` has been verified."""
+        self.sessions[session_id].outcome = outcome
+
+    def record_contribution(self, member: int, session_id: str, report_digest: str) -> None:
+        self.sessions[session_id].report_digests[member].add(report_digest)
+
     def record_statement(self, member: int, session_id: str, slot: str, value: Hashable) -> None:
         """Note that `member` sent `value` in `slot`, in which an honest member sends at most one value."""
         first_value = self._statements.setdefault((member, session_id, slot), value)
@@ -194,11 +222,38 @@ class History:
             for result in session.list_results():
                 failures += self._check_result(session_id, result)
                 counted.update(self._indexes[name] for name in self._indexes.keys() & result["counted"])
+            if session.outcome is not None and (outcome := decode_outcome(session.outcome)):
+                counted |= describe_outcome(self._roster, outcome).contributors  # Of every pass.
             failures += self._check_locks(session_id, counted, lock_holders)
+            failures += self._check_refusal(session)
             if pending_members := self.list_pending_members(session_id, live_members):
                 failures.append(("progress", f"members {pending_members} have no final answer"))
             violations += [Violation(check, session_id, description) for check, description in failures]
         return violations
+
+    def count_exclusions(self, session_id: str, faulty_members: Collection[int]) -> Counter[str]:
+        """Count the acknowledged inputs of honest members without faults, and the excluded ones."""
+        session, counters = self.sessions[session_id], Counter[str]()
+        members = set(self._list_submitters(session)).difference(faulty_members)
+        for result in session.list_results()[:1]:
+            counters["healthy inputs"] = len(members)
+            counters["healthy inputs excluded"] = len(
+                members & set(map(self._indexes.get, result["excluded"]))
+            )
+        return counters
+
+    def _list_submitters(self, session: SessionHistory) -> list[int]:
+        return [
+            member
+            for member in self.honest_members
+            if any(self._is_durable(session, member, item) for item in session.attempts[member])
+        ]
+
+    def _check_refusal(self, session: SessionHistory) -> Iterator[Failure]:
+        input_count = len(self._list_submitters(session))
+        for status, reason in session.answers:
+            if status == "refused" and input_count >= self._roster.policy.minimum_inputs:
+                yield "refusal", f"refused with {input_count} acknowledged inputs: {reason.decode()}"
 
     def _report_violation(self, check: str, session_id: str, description: str) -> None:
         self._violations[Violation(check, session_id, description)] = None
@@ -227,7 +282,17 @@ class History:
             return
         lanes = PublishedLanes(self._roster, session.spec, result["lanes"])
         yield from lanes.check_threshold()
-        yield from self._check_figures(lanes, candidates)
+        if is_exact_session(session.spec):
+            failures = list(self._check_figures(lanes, candidates))
+            yield from failures
+            if failures or not (session.spec.needs_curves or session.report_digests):
+                return
+        if session.outcome is None or not self._identities:
+            yield "exactness", "the record lacks the outcome or the keys, so the figures cannot be checked"
+            return
+        last_pass = LastPass(self._roster, session.outcome)
+        yield from self._check_reports(session, last_pass, candidates)
+        yield from self._check_contributions(last_pass, result["lanes"], candidates)
 
     def _check_exclusions(self, session: SessionHistory, reasons: dict[str, str]) -> Iterator[Failure]:
         for name, reason in reasons.items():
@@ -242,15 +307,67 @@ class History:
             ):
                 yield "durability", f"{name} is excluded with {reason!r} after an acknowledged submission"
 
-    def _check_figures(self, lanes: PublishedLanes, candidates: dict[int, list[Rows]]) -> Iterator[Failure]:
-        """Search for one candidate input per member that explains `lanes`, the latest ones first."""
+    def _check_figures(self, lanes: PublishedLanes, candidates: dict[int, list[bytes]]) -> Iterator[Failure]:
+        read_rows = cache(_read_rows)
+
+        def check_inputs(inputs: dict[int, bytes]) -> Iterator[Failure]:
+            return lanes.check_exactness(np.vstack([NO_ROWS, *map(read_rows, inputs.values())]))
+
+        yield from self._search_inputs(lanes, candidates, check_inputs)
+
+    def _check_reports(
+        self, session: SessionHistory, last_pass: LastPass, candidates: dict[int, list[bytes]]
+    ) -> Iterator[Failure]:
+        """Keep only the candidates of which the members' owners have read the contributions."""
+        for member, digests in session.report_digests.items():
+            identity = self._identities[member]
+            matches = [
+                item
+                for item in candidates.get(member, ())
+                for report in [last_pass.describe_contribution(identity, Submission.from_bytes(item))]
+                if digests == {compute_report_digest(report)}
+            ]
+            if matches:
+                candidates[member] = matches
+            else:
+                yield "contribution", f"member {member} reports a contribution that none of its inputs gives"
+
+    def _check_contributions(
+        self, last_pass: LastPass, lanes: list[dict[str, Any]], candidates: dict[int, list[bytes]]
+    ) -> Iterator[Failure]:
+        contributions: dict[tuple[int, bytes], Contribution] = {}
+        for member, inputs in candidates.items():
+            for encoded in inputs:
+                if self._strategies.get(member) == "max-input":
+                    contributions[member, encoded] = last_pass.layout.create_extreme_contribution()
+                    continue
+                submission = Submission.from_bytes(encoded)
+                contribution = last_pass.compute_contribution(self._identities[member], submission)
+                contributions[member, encoded] = contribution
+                yield from check_submission(last_pass, submission, contribution)
+
+        def check_inputs(inputs: dict[int, bytes]) -> Iterator[Failure]:
+            selected = [contributions[item] for item in inputs.items()]
+            return check_figures(self._roster, last_pass, lanes, selected)
+
+        yield from self._search_inputs(
+            PublishedLanes(self._roster, last_pass.spec, lanes), candidates, check_inputs
+        )
+
+    def _search_inputs(
+        self,
+        lanes: PublishedLanes,
+        candidates: dict[int, list[bytes]],
+        check_inputs: Callable[[dict[int, bytes]], Iterator[Failure]],
+    ) -> Iterator[Failure]:
+        """Search for one candidate input per member that passes `check_inputs`, the latest ones first."""
         first_failure = None
-        for inputs in itertools.islice(itertools.product(*candidates.values()), MAX_INPUT_COMBINATIONS):
-            failure = next(lanes.check_exactness(np.vstack([NO_ROWS, *inputs])), None)
+        for selection in itertools.islice(itertools.product(*candidates.values()), MAX_INPUT_COMBINATIONS):
+            inputs = dict(zip(candidates, selection, strict=True))
+            failure = next(check_inputs(inputs), None)
             if failure is None:
-                pairs = zip(candidates, inputs, strict=True)
-                honest_inputs = [rows for member, rows in pairs if member not in self._strategies]
-                yield from lanes.check_bounds(np.vstack([NO_ROWS, *honest_inputs]))
+                rows = [_read_rows(item) for member, item in inputs.items() if member not in self._strategies]
+                yield from lanes.check_bounds(np.vstack([NO_ROWS, *rows]))
                 return
             first_failure = first_failure or failure
         assert first_failure is not None
@@ -262,20 +379,20 @@ class History:
         generation = session.first_final_generations.get(member, self._disk_generations[member])
         return attempt.response == "accepted" and attempt.disk_generation >= generation
 
-    def _list_possible_inputs(self, session: SessionHistory, member: int) -> list[Rows]:
+    def _list_possible_inputs(self, session: SessionHistory, member: int) -> list[bytes]:
         """Return the last durable submission and each one that may have replaced it, the latest first."""
         strategy = self._strategies.get(member)
         if strategy == "max-input":
-            return [extract_rows(create_extreme_submission(session.spec))]
+            return [create_extreme_submission(session.spec).to_bytes()]
         if strategy in ("silent", "out-of-range"):
             return []
-        inputs: dict[bytes, Rows] = {}
+        inputs: dict[bytes, None] = {}
         for attempt in reversed(session.attempts[member]):
             if attempt.response != "rejected":
-                inputs[attempt.rows.tobytes()] = attempt.rows
+                inputs[attempt.encoded_submission] = None
             if self._is_durable(session, member, attempt):
                 break
-        return list(inputs.values())
+        return list(inputs)
 
     def _check_locks(
         self, session_id: str, counted: set[int], lock_holders: dict[Hashable, str]
@@ -292,16 +409,20 @@ class History:
                     yield "differencing", f"member {member} has the same period or data counted in {other_id}"
 
 
+def _read_rows(encoded_submission: bytes) -> Rows:
+    return extract_rows(Submission.from_bytes(encoded_submission))
+
+
 def _get_accepting_generations(session: SessionHistory, member: int) -> set[int]:
     return {item.disk_generation for item in session.attempts[member] if item.response == "accepted"}
 
 
 def _list_locks(session: SessionHistory, member: int) -> Iterator[Hashable]:
-    """A counted member locks the topic and period permanently, and its data for the life of its disk."""
+    """A counted member locks the topic and period permanently, and exact data for the life of its disk."""
     spec = session.spec
     yield spec.topic, spec.period
     for attempt in [item for item in session.attempts[member] if item.response != "rejected"][-1:]:
-        if attempt.response == "accepted" and len(attempt.rows):
-            lanes, costs, _ = attempt.rows.T
+        if attempt.response == "accepted" and spec.mode == "exact":
+            lanes, costs, _ = _read_rows(attempt.encoded_submission).T
             names = tuple(map(spec.lane_names.__getitem__, lanes.tolist()))
             yield attempt.disk_generation, names, (costs / spec.scale).tobytes()

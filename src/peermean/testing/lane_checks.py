@@ -7,7 +7,7 @@ import numpy as np
 
 from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.statistics.spec import BooleanArray, FloatArray, SessionSpec
-from peermean.testing.reference import Rows, compute_statistics, count_contributors
+from peermean.testing.reference import SOLVER_TOLERANCE, Rows, compute_statistics, count_contributors
 
 Failure = tuple[str, str]
 """The name of a check, and a description."""
@@ -15,8 +15,15 @@ ROUNDING_TOLERANCE = 1e-11
 """Relative to the magnitude of a lane's range."""
 MEAN_BOUND_TOLERANCE = 1e-12
 """Relative to the honest members' mean."""
-SOLVER_TOLERANCE = 1e-6
-"""Relative to the price."""
+
+
+def is_exact_session(spec: SessionSpec) -> bool:
+    """Return whether the figures of `spec` follow from the submissions alone."""
+    return spec.mode == "exact" and not spec.noise
+
+
+def find_published_lanes(lanes: list[dict[str, Any]]) -> BooleanArray:
+    return np.array([sum(value is not None for value in lane.values()) > 2 for lane in lanes])
 
 
 class PublishedLanes:
@@ -26,6 +33,8 @@ class PublishedLanes:
         self._max_liar_count = FAULT_BOUND * roster.member_count // roster.policy.degree
         self._counts = self._get_column("count")
         self._is_published = self._counts >= roster.policy.contributor_threshold
+        if spec.mode == "protected":
+            self._is_published &= find_published_lanes(lanes)
         self._minimums, self._maximums = spec.minimums / spec.scale, spec.maximums / spec.scale
         self._margins = ROUNDING_TOLERANCE * np.maximum(np.abs(self._minimums), np.abs(self._maximums))
         constraints = spec.objective.constraints if spec.objective else ()
@@ -33,8 +42,7 @@ class PublishedLanes:
         self._is_linked = np.array([name in linked_names for name in spec.lane_names])
 
     def check_threshold(self) -> Iterator[Failure]:
-        has_figure = [sum(value is not None for value in lane.values()) > 2 for lane in self._lanes]
-        is_exposed = np.array(has_figure) & ~self._is_published
+        is_exposed = find_published_lanes(self._lanes) & ~self._is_published
         yield from self._report_lanes("threshold", "a figure has too few contributors", is_exposed)
 
     def check_exactness(self, rows: Rows) -> Iterator[Failure]:
@@ -54,7 +62,7 @@ class PublishedLanes:
             is_inside = (lower - margins <= expected) & (expected <= upper + margins)
             description = f"the honest {name} is outside the stated interval"
             yield from self._report_lanes("bound", description, is_required & ~is_inside)
-        if "mean" in self._spec.statistics:
+        if "mean" in self._spec.statistics and is_exact_session(self._spec):
             yield from self._check_mean_formulas()
 
     def _check_mean_formulas(self) -> Iterator[Failure]:

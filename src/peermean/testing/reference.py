@@ -1,7 +1,7 @@
 """Statistics computed directly from submitted rows, without the code that encodes or decodes sums.
 
-Sessions with noise are not supported. Prices are computed for quadratic objectives without couplings, if
-no two constraints share a lane.
+They are those of the true inputs, without bands or noise. Prices are computed for quadratic objectives
+without couplings, if no two constraints share a lane.
 """
 
 from collections.abc import Callable
@@ -15,6 +15,8 @@ Rows = IntegerArray
 """One row for each served lane of each member: lane index, cost in fixed-point units, and volume."""
 NO_ROWS: Rows = np.zeros((0, 3), dtype=np.int64)
 BISECTION_STEPS = 128
+SOLVER_TOLERANCE = 1e-6
+"""Relative to the price."""
 
 
 def extract_rows(submission: Submission) -> Rows:
@@ -40,9 +42,27 @@ def compute_statistics(spec: SessionSpec, rows: Rows) -> dict[str, FloatArray]:
         for name, trim_count in (("trimmed_mean", spec.trim_count), ("median", len(rows))):
             if name in spec.statistics:
                 statistics[name] = _compute_trimmed_means(spec, rows, trim_count) / spec.scale
+        if "quartiles" in spec.statistics:
+            for name, fraction in (("first_quartile", 0.25), ("median", 0.5), ("third_quartile", 0.75)):
+                statistics[name] = _compute_quantiles(spec, rows, fraction) / spec.scale
         if spec.objective is not None and _is_supported(spec.objective):
             statistics["price"] = _compute_prices(spec, spec.objective, lanes, costs, weights) / spec.scale
     return statistics
+
+
+def compute_linked_prices(spec: SessionSpec, weights: FloatArray, minimizers: FloatArray) -> FloatArray:
+    """Return the constrained prices of quadratic costs; NaN without weight or for another objective."""
+    if spec.objective is None or spec.objective.is_tabulated or not _is_supported(spec.objective):
+        return np.full(spec.lane_count, np.nan)
+    prices = np.clip(minimizers, spec.minimums, spec.maximums)
+    return _apply_constraints(spec, spec.objective, weights, prices)
+
+
+def _compute_quantiles(spec: SessionSpec, rows: Rows, fraction: float) -> FloatArray:
+    costs = rows[np.lexsort((rows[:, 1], rows[:, 0])), 1]
+    counts = count_contributors(spec, rows)
+    ranks = np.cumsum(counts) - counts + fraction * (counts - 1)
+    return np.where(counts > 0, np.interp(ranks, np.arange(len(costs) + 1), np.append(costs, 0)), np.nan)
 
 
 def _add_by_lane(spec: SessionSpec, lanes: IntegerArray, values: IntegerArray | FloatArray) -> FloatArray:
@@ -74,7 +94,12 @@ def _compute_prices(
         return _add_by_lane(spec, lanes, weights * penalties * distances)
 
     prices = _find_roots(compute_slopes, spec.minimums.astype(np.float64), spec.maximums.astype(np.float64))
-    lane_weights = _add_by_lane(spec, lanes, weights)
+    return _apply_constraints(spec, objective, _add_by_lane(spec, lanes, weights), prices)
+
+
+def _apply_constraints(
+    spec: SessionSpec, objective: Objective, lane_weights: FloatArray, prices: FloatArray
+) -> FloatArray:
     for constraint in objective.constraints:
         # A constraint on a withheld lane, which has no rows here, does not apply.
         if all(lane_weights[spec.lane_indexes[name]] > 0 for name in constraint.terms):

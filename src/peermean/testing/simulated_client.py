@@ -1,5 +1,6 @@
 """The owners of all members in a simulation. They retry like real clients, and record what they see."""
 
+import contextlib
 import json
 from collections.abc import Callable
 from functools import partial
@@ -10,7 +11,8 @@ from peermean.protocol.sessions.outcome import render_result, verify_outcome
 from peermean.statistics.spec import SessionSpec, decode_spec
 from peermean.statistics.submission import Submission
 from peermean.testing.freight import Market
-from peermean.testing.history import History
+from peermean.testing.history import History, compute_report_digest
+from peermean.testing.lane_checks import is_exact_session
 from peermean.testing.simulator import SimulatedHost, Simulation
 
 ORGANIZER = 0
@@ -135,3 +137,13 @@ class SimulatedClient:
                     verify_outcome(roster, outcome)
                     self._results[outcome] = render_result(roster, outcome)
                 self._history.record_result(member, session_id, self._results[outcome])
+                self._history.record_outcome(session_id, outcome)
+                self._read_contribution(member, session_id)
+            elif status.status == "refused" and self._history.sessions[session_id].outcome is None:
+                self._history.record_outcome(session_id, node.engine.owner.get_outcome(session_id))
+
+    def _read_contribution(self, member: int, session_id: str) -> None:
+        if not is_exact_session(self._history.sessions[session_id].spec):
+            with contextlib.suppress(ConflictError, UnavailableError):
+                report = self._simulation.nodes[member].engine.owner.prepare_contribution_report(session_id)()
+                self._history.record_contribution(member, session_id, compute_report_digest(report))

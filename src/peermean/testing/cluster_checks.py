@@ -1,0 +1,36 @@
+"""Checks one result of a test cluster, whose plan has every member's key."""
+
+from collections.abc import Callable, Iterator, Mapping
+
+import msgspec
+
+from peermean.membership.identity import Identity
+from peermean.membership.roster import Roster
+from peermean.protocol.sessions.contributions import LastPass
+from peermean.statistics.results import SessionResult
+from peermean.statistics.submission import Submission
+from peermean.testing.cluster_plan import ClusterPlan
+from peermean.testing.contribution_checks import check_figures, check_submission
+from peermean.testing.lane_checks import Failure
+
+
+def find_session_failures(
+    plan: ClusterPlan,
+    outcome: bytes,
+    result: SessionResult,
+    get_submission: Callable[[int], Submission],
+    roster: Roster | None = None,
+    added_identities: Mapping[int, Identity] | None = None,
+) -> Iterator[Failure]:
+    """`roster` is a later version than the plan's, with `added_identities` after the plan's members."""
+    roster = roster or plan.roster
+    last_pass, contributions = LastPass(roster, outcome), []
+    for member in last_pass.counted:
+        if plan.strategies.get(member) == "max-input":
+            contributions.append(last_pass.layout.create_extreme_contribution())
+            continue
+        identity = (added_identities or {}).get(member) or plan.get_identity(member)
+        submission = get_submission(member)
+        contributions.append(last_pass.compute_contribution(identity, submission))
+        yield from check_submission(last_pass, submission, contributions[-1])
+    yield from check_figures(roster, last_pass, msgspec.to_builtins(result.lanes), contributions)
