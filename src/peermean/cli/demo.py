@@ -1,30 +1,33 @@
-"""`peermean demo`: two sessions on a local cluster with cheaters and faults, checked against direct sums."""
+"""`peermean demo`: three months on a local cluster with cheaters and faults, checked against the inputs."""
 
-import math
 import signal
 import sys
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated
 
+import msgspec
+import numpy as np
 import typer
 
 from peermean.cli.common import print_table
 from peermean.cli.progress import show_activity
 from peermean.errors import PeermeanError
-from peermean.membership.roster import Policy
-from peermean.statistics.results import LaneResult, SessionResult
+from peermean.files.results import describe_protections
+from peermean.statistics.results import SessionResult
 from peermean.testing.cluster import Cluster, create_cluster
-from peermean.testing.cluster_plan import create_plan
-from peermean.testing.freight import CENTS_PER_DOLLAR, MAX_VOLUME, ExpectedTotals, Market, generate_market
+from peermean.testing.cluster_plan import ClusterPlan, create_plan
+from peermean.testing.freight import CENTS_PER_DOLLAR, MAX_VOLUME, Market, generate_market
 
 CHEATERS = {"out-of-range": 1, "max-input": 1, "drift": 1, "equivocate": 1}
+PERIODS = ("2027-01", "2027-02", "2027-03")
+FAULTY_PERIOD = "2027-02"
 TIMEOUT_SECONDS = 300.0
-SHOWN_LANE_COUNT = 8
-PRICE_TOLERANCE = 1e-6
+SHOWN_LANE_COUNT = 5
+THIN_LANE_MEMBER_COUNT = 10
 
 
 def run_demo(
@@ -32,16 +35,19 @@ def run_demo(
     lane_count: Annotated[int, typer.Option("--lanes", min=10, help="Number of lanes.")] = 2000,
     seed: Annotated[int, typer.Option(min=0, help="Determines the graph and the freight data.")] = 1,
 ) -> None:
-    """Run two sessions on a temporary cluster with cheaters, a paused node and a killed node."""
+    """Run three months on a temporary cluster with cheaters, a paused node and a killed node."""
     signal.signal(signal.SIGTERM, lambda signal_number, _: sys.exit(128 + signal_number))
     with tempfile.TemporaryDirectory(prefix="peermean-demo-") as directory, ExitStack() as resources:
         with _report_step(f"Starting {node_count} node processes, {sum(CHEATERS.values())} of them cheaters"):
-            cluster = create_cluster(Path(directory), create_plan(node_count, cheaters=CHEATERS, seed=seed))
+            plan = create_plan(node_count, cheaters=CHEATERS, seed=seed)
+            cluster = create_cluster(Path(directory), plan)
             resources.callback(cluster.stop)
             cluster.start()
-        demo = _Demo(cluster, resources)
-        demo.run_mean_session(generate_market(node_count, lane_count, seed))
-        demo.run_price_session(generate_market(node_count, lane_count, seed + 1))
+        print("The max-input cheater is the liar: it claims the largest cost and volume on every lane.")
+        demo, market = _Demo(plan, cluster, resources), generate_market(node_count, lane_count, seed)
+        for period in PERIODS:
+            demo.run_period(period, market)
+            market = market.advance_period()
     print("\nAll node processes have stopped.")
 
 
@@ -54,16 +60,45 @@ def _report_step(description: str) -> Iterator[None]:
 
 
 class _Demo:
-    def __init__(self, cluster: Cluster, resources: ExitStack) -> None:
+    def __init__(self, plan: ClusterPlan, cluster: Cluster, resources: ExitStack) -> None:
+        self._plan = plan
         self._cluster = cluster
         self._clients = [resources.enter_context(node.create_client()) for node in cluster.nodes]
         self._honest_indexes = [index for index, node in enumerate(cluster.nodes) if node.cheater is None]
+        self._liar_indexes = [index for index, name in plan.strategies.items() if name == "max-input"]
 
-    def run_mean_session(self, market: Market) -> None:
-        print(f"\n== Session 1: the mean cost of {len(market.lane_names):,} lanes ==")
-        session_id = self._submit_inputs(market, market.get_spec_document("dry-van", "2027-01"))
-        paused, killed = (self._cluster.nodes[index] for index in self._honest_indexes[-2:])
+    def run_period(self, period: str, market: Market) -> None:
+        print(f"\n== {period}: mean costs and joint prices of {len(market.lane_names):,} lanes ==")
+        session_id = self._submit_inputs(period, market)
         self._clients[0].close_session(session_id)
+        if period == FAULTY_PERIOD:
+            result = self._finish_with_faults(session_id)
+        else:
+            result = self._wait_for_result(session_id)
+        self._check_agreement(session_id, result)
+        self._check_figures(market, result)
+        self._compare_statistics(market, result, has_tables=period == PERIODS[-1])
+        if period == PERIODS[-1]:
+            print("", *describe_protections(msgspec.to_builtins(result)), sep="\n")
+            report = self._clients[0].get_contribution(session_id)
+            print(
+                f"{self._cluster.nodes[0].name} alone can see that {len(report.limits):,} values on its "
+                f"{len(report.lanes):,} lanes were limited."
+            )
+
+    def _submit_inputs(self, period: str, market: Market) -> str:
+        spec = market.get_spec_document(
+            "dry-van", period, mode="protected", objective={"type": "quadratic"}, max_volume=MAX_VOLUME
+        )
+        with _report_step("Each member submits a CSV file to its own node"):
+            session_id = self._clients[0].create_session(spec)
+            for index, client in enumerate(self._clients):
+                client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
+                client.submit_file(session_id, market.get_csv(index))
+        return session_id
+
+    def _finish_with_faults(self, session_id: str) -> SessionResult:
+        paused, killed = (self._cluster.nodes[index] for index in self._honest_indexes[-2:])
         self._wait_until_started(session_id, self._honest_indexes[-1])
         paused.send_signal(signal.SIGSTOP)
         killed.send_signal(signal.SIGKILL)
@@ -72,41 +107,9 @@ class _Demo:
         with _report_step(f"Resuming {paused.name} and restarting {killed.name}"):
             paused.send_signal(signal.SIGCONT)
             self._cluster.start([killed.name])
-        self._check_agreement(session_id, result)
         roles = {node.name: f"cheater: {node.cheater}" for node in self._cluster.nodes if node.cheater}
         _print_members(result, roles | {paused.name: "paused", killed.name: "killed"})
-        expected = self._compute_expected(market, result)
-        _compare_lanes(result.lanes, expected, "mean", expected.get_mean, relative_tolerance=0)
-
-    def run_price_session(self, market: Market) -> None:
-        print("\n== Session 2: the prices that minimize the members' private quadratic costs ==")
-        fields: dict[str, Any] = {
-            "statistics": [],
-            "objective": {"type": "quadratic"},
-            "max_volume": MAX_VOLUME,
-        }
-        session_id = self._submit_inputs(market, market.get_spec_document("reefer", "2027-01", **fields))
-        self._clients[0].close_session(session_id)
-        result = self._wait_for_result(session_id)
-        self._check_agreement(session_id, result)
-        expected = self._compute_expected(market, result)
-
-        def compute_price(index: int) -> float:
-            return float(expected.weighted_sums[index] / expected.volume_sums[index] / CENTS_PER_DOLLAR)
-
-        _compare_lanes(result.lanes, expected, "price", compute_price, PRICE_TOLERANCE)
-        print(
-            "The max-input cheater also claims the largest volume, so it moves these prices far more than a"
-        )
-        print("mean, though within the stated influence. A lower max_volume limits that.")
-
-    def _submit_inputs(self, market: Market, spec: dict[str, Any]) -> str:
-        with _report_step("Each member submits a CSV file to its own node"):
-            session_id = self._clients[0].create_session(spec)
-            for index, client in enumerate(self._clients):
-                client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
-                client.submit_file(session_id, market.get_csv(index))
-        return session_id
+        return result
 
     def _wait_until_started(self, session_id: str, index: int) -> None:
         deadline = time.monotonic() + TIMEOUT_SECONDS
@@ -126,17 +129,57 @@ class _Demo:
                 raise PeermeanError(f"{self._cluster.nodes[index].name} reports a different result")
         print(f"All {len(self._honest_indexes)} honest nodes report the identical result")
 
-    def _compute_expected(self, market: Market, result: SessionResult) -> ExpectedTotals:
-        nodes = self._cluster.nodes
-        return market.compute_expected(
-            counted_indexes=[index for index, node in enumerate(nodes) if node.name in result.counted],
-            max_input_indexes=[index for index, node in enumerate(nodes) if node.cheater == "max-input"],
+    def _check_figures(self, market: Market, result: SessionResult) -> None:
+        from peermean.testing.cluster_checks import find_session_failures  # Loads the protocol.
+
+        outcome = self._clients[0].get_outcome(result.id)
+        for _, description in find_session_failures(self._plan, outcome, result, market.get_submission):
+            raise PeermeanError(description)
+        published_count = sum(lane.mean is not None for lane in result.lanes)
+        print(
+            f"All {published_count:,} published means and prices follow from the members' files. "
+            f"{len(result.lanes) - published_count:,} lanes with too few members are withheld."
         )
+
+    def _compare_statistics(self, market: Market, result: SessionResult, has_tables: bool) -> None:
+        """Print the figures without the liar, with it but without protection, and as published."""
+        counted = {self._plan.roster.get_index(name) for name in result.counted}
+        honest = market.compute_expected(counted.difference(self._liar_indexes))
+        plain = market.compute_expected(counted, self._liar_indexes)
+        is_published = np.array([lane.mean is not None for lane in result.lanes])
+        indexes = np.flatnonzero(is_published & (honest.counts > 0))
+        for name, dividends, divisors in (
+            ("mean", "sums", "counts"),
+            ("price", "weighted_sums", "volume_sums"),
+        ):
+            honest_values, plain_values = (
+                getattr(totals, dividends)[indexes] / getattr(totals, divisors)[indexes] / CENTS_PER_DOLLAR
+                for totals in (honest, plain)
+            )
+            published = np.array([getattr(result.lanes[index], name) for index in indexes])
+            if has_tables:
+                columns = honest.counts[indexes], honest_values, plain_values, published
+                lane_names = [market.lane_names[index] for index in indexes]
+                rows = list(zip(lane_names, *(column.round(2).tolist() for column in columns), strict=True))
+                print()
+                print_table(
+                    ("lane", "honest members", f"honest {name}", f"plain {name} with the liar", "published"),
+                    rows[:: max(len(rows) // SHOWN_LANE_COUNT, 1)][:SHOWN_LANE_COUNT],
+                )
+            errors = np.abs(np.stack([plain_values, published]) / honest_values - 1)
+            is_thin = honest.counts[indexes] < THIN_LANE_MEMBER_COUNT
+            for label, is_selected in ((f"{THIN_LANE_MEMBER_COUNT}+", ~is_thin), ("fewer", is_thin)):
+                if is_selected.any():
+                    plain_error, error = np.median(errors[:, is_selected], axis=1)
+                    print(
+                        f"Median lane with {label} honest members: the liar would move a plain {name} by "
+                        f"{plain_error:.1%}. The published {name} is {error:.1%} off."
+                    )
 
 
 def _print_members(result: SessionResult, roles: dict[str, str]) -> None:
     notes = {
-        "cheater: max-input": "counted: its costs are in range, so `influence` bounds their effect",
+        "cheater: max-input": "counted, but only at the edge of each lane's band",
         "cheater: drift": "counted with its submitted costs; its bias did not reach the result",
     }
     print(f"\n{len(result.counted)} members were counted and {len(result.excluded)} excluded:")
@@ -148,34 +191,3 @@ def _print_members(result: SessionResult, roles: dict[str, str]) -> None:
             (name, role, f"excluded: {result.excluded[name]}" if is_excluded else notes.get(role, "counted"))
         )
     print_table(("member", "role", "outcome"), rows)
-
-
-def _compare_lanes(
-    lanes: list[LaneResult],
-    expected: ExpectedTotals,
-    statistic: str,
-    compute_value: Callable[[int], float | None],
-    relative_tolerance: float,
-) -> None:
-    """Print a sample of `statistic` beside its directly computed value, and check every lane."""
-    influence_field = "influence" if statistic == "mean" else f"{statistic}_influence"
-    rows = []
-    for index, lane in enumerate(lanes):
-        value = getattr(lane, statistic)
-        direct_value = compute_value(index) if lane.count >= Policy().contributor_threshold else None
-        is_equal = value == direct_value or math.isclose(
-            value or 0, direct_value or 0, rel_tol=relative_tolerance
-        )
-        if not is_equal or lane.count != expected.counts[index]:
-            raise PeermeanError(
-                f"{lane} differs from {statistic} {direct_value}, count {expected.counts[index]}"
-            )
-        rows.append((lane.lane, lane.count, value, direct_value, getattr(lane, influence_field)))
-    print()
-    sample = rows[:: len(rows) // SHOWN_LANE_COUNT][:SHOWN_LANE_COUNT]
-    print_table(("lane", "members", statistic, "computed directly", "influence of one member"), sample)
-    withheld_count = sum(value is None for _, _, value, _, _ in rows)
-    print(
-        f"All {len(rows) - withheld_count:,} published {statistic}s equal the direct computation. "
-        f"{withheld_count:,} lanes with too few members are withheld."
-    )
