@@ -132,7 +132,8 @@ def test_wrong_mean_on_every_member_is_reported(records):
     events, digests = records[0] + records[1], {}
     for event in select_events(events, record.ResultBody):
         result, digest = json.loads(event.body), record.compute_result_digest(event.body.encode())
-        result["lanes"][0]["mean"] += 0.001
+        for lane in [lane for lane in result["lanes"] if lane["mean"] is not None][:1]:
+            lane["mean"] += 0.001
         event.body = json.dumps(result)
         digests[digest] = record.compute_result_digest(event.body.encode())
     for event in select_events(events, record.Result):

@@ -63,13 +63,18 @@ def attack_member(table, attendance, kind="mean", mode="protected", skipped_coun
     sessions = [topic.run_session(spec, [victim if attends else None, *others]) for attends in attendance]
     observations = np.stack([read_observations(item, references) for item in sessions[skipped_count:]])
     attends = np.array(attendance[skipped_count:], bool)
+    return score_attack(observations, attends, is_served, table.costs[0] / references - 1)
+
+
+def score_attack(observations, attends, is_served, deviations):
+    """`deviations` are the member's true relative distances from the references of `observations`."""
     differences = observations[attends].mean(axis=0) - observations[~attends].mean(axis=0)
     # A count is never too large, so its maximum is the best estimate.
     count_steps = observations[attends, 0].max(axis=0) - observations[~attends, 0].max(axis=0)
     features = [*differences, *(count_steps >= step for step in (0, 1, 2))]
     is_guessed = predict_held_out([*features, np.abs(differences[1])], is_served.astype(float)) > 0.5
     features += [differences[1] * row for row in (*differences[2:3], np.abs(differences[1]), count_steps)]
-    deviations = (table.costs[0] / references - 1)[is_served]
+    deviations = deviations[is_served]
     guesses = predict_held_out([row[is_served] for row in features], deviations)
     errors = np.clip(guesses, deviations.min(), deviations.max()) - deviations
     return AttackScore(

@@ -1,0 +1,1 @@
+"""Twelve months of default sessions on node processes, with liars, absences and a new member."""

@@ -1,0 +1,170 @@
+"""The figures of the runs. Unless stated, each is a median over the lanes with 10 to 30 honest carriers."""
+
+import warnings
+from collections.abc import Iterator
+from types import SimpleNamespace
+
+import numpy as np
+
+from benchmarks.protected_year.run import (
+    JOINING_MONTH,
+    JUMP_MONTH,
+    MONTH_COUNT,
+    SKIPPED_MONTH,
+    SessionRecord,
+    Year,
+)
+from peermean.testing.freight import CENTS_PER_DOLLAR
+from tests.statistics.subtraction import read_observations, score_attack
+
+Row = tuple[str, str, str]
+"""A description, the measured value and the target."""
+BUSY_CARRIER_SHARE = 0.6
+
+
+def get_column(record: SessionRecord, name: str) -> np.ndarray:
+    return np.array([getattr(lane, name) for lane in record.result.lanes], np.float64)
+
+
+def count_carriers(record: SessionRecord) -> np.ndarray:
+    return np.count_nonzero(~np.isnan(record.costs), axis=0)
+
+
+def select_lanes(record: SessionRecord) -> np.ndarray:
+    return (count_carriers(record) >= 10) & (count_carriers(record) <= 30)
+
+
+def compute_true_means(record: SessionRecord, is_weighted: bool = False) -> np.ndarray:
+    weights = record.volumes if is_weighted else np.sign(record.volumes)
+    with np.errstate(invalid="ignore"):
+        return np.nansum(record.costs * weights, axis=0) / np.nansum(weights, axis=0) / CENTS_PER_DOLLAR
+
+
+def compute_distances(record: SessionRecord, name: str, references: np.ndarray) -> np.ndarray:
+    return np.abs(get_column(record, name) / references - 1)[select_lanes(record)]
+
+
+def describe_jump_recovery(year: Year, label: str) -> Row:
+    records = year.records["drifting"][JUMP_MONTH - 1 : JUMP_MONTH + 3]
+    errors = (np.nanmedian(compute_distances(item, "mean", compute_true_means(item))) for item in records)
+    description = f"Distance from the plain mean before the 25% jump, in it, and twice after it, {label}"
+    return description, ", ".join(f"{error:.2%}" for error in errors), "1% after one period, without a liar"
+
+
+def list_liar_rows(honest: Year, year: Year, liar_count: int) -> Iterator[Row]:
+    """A mean is compared with the plain honest one, and a capped price with that of the run without liars.
+
+    Both distances include noise.
+    """
+    label = f"with {liar_count} liar{'s' * (liar_count > 1)}"
+    yield describe_jump_recovery(year, label)
+    for topic, name, target in (
+        ("drifting", "mean", 2.5 * liar_count),
+        ("prices", "price", 4 * (liar_count == 1)),
+    ):
+        for month in (0, MONTH_COUNT - 1):
+            record = year.records[topic][month]
+            if record.liar_count != liar_count:
+                raise AssertionError(
+                    f"{topic} counts {record.liar_count} of {liar_count} liars in month {month + 1}"
+                )
+            references = (
+                compute_true_means(record)
+                if name == "mean"
+                else get_column(honest.records[topic][month], name)
+            )
+            median, p95 = np.nanquantile(compute_distances(record, name, references), (0.5, 0.95))
+            yield (
+                f"Shift of the {name} {label}, month {month + 1}",
+                f"{median:.2%}; p95 {p95:.2%}",
+                f"{target:g}%" if target else "",
+            )
+
+
+def list_accuracy_rows(honest: Year) -> Iterator[Row]:
+    records = honest.records["drifting"]
+    errors = [np.nanmedian(compute_distances(item, "mean", compute_true_means(item))) for item in records]
+    summary = f"{np.median(errors):.2%}; {min(errors):.2%} to {max(errors):.2%} by month"
+    yield "Distance from the plain mean without a liar", summary, "0.8%"
+    yield describe_jump_recovery(honest, "without a liar")
+    record = honest.records["prices"][-1]
+    error = np.nanmedian(compute_distances(record, "price", compute_true_means(record, is_weighted=True)))
+    yield "Distance from the uncapped volume-weighted price without a liar", f"{error:.2%}", ""
+    min_count = round(BUSY_CARRIER_SHARE * honest.settings.nodes)
+    is_busy = count_carriers(records[0]) >= min_count
+    changes = [
+        np.delete(np.diff(np.log(values), axis=0), JUMP_MONTH - 1, axis=0)[:, is_busy].ravel()
+        for values in ([get_column(item, "mean") for item in records], list(map(compute_true_means, records)))
+    ]
+    correlation = np.ma.corrcoef(np.ma.masked_invalid(changes))[0, 1]
+    yield (
+        f"Correlation of monthly changes at {min_count} carriers or more, without the jump",
+        f"{correlation:.3f}",
+        "0.9",
+    )
+
+
+def list_attack_rows(year: Year) -> Iterator[Row]:
+    records = year.records["unchanged"]
+    for label, member, months in (
+        ("an absent", year.skipping_member, (SKIPPED_MONTH - 1, SKIPPED_MONTH)),
+        ("a new", year.new_member, (JOINING_MONTH, JOINING_MONTH - 1)),
+    ):
+        pair = [records[month] for month in months]
+        references, costs = CENTS_PER_DOLLAR * compute_true_means(pair[1]), pair[0].costs[member]
+        parts = [item.last_pass.part for item in pair]
+        with warnings.catch_warnings(action="ignore"):
+            observations = np.stack(
+                [
+                    read_observations(SimpleNamespace(plan=item.plan, passes=item.totals), references)
+                    for item in parts
+                ]
+            )
+        lanes = select_lanes(pair[1]) & ~np.isnan(get_column(pair[0], "mean") + get_column(pair[1], "mean"))
+        deviations = (costs / references - 1)[lanes]
+        score = score_attack(
+            observations[..., lanes], np.array([True, False]), ~np.isnan(deviations), deviations
+        )
+        errors = f"{score.rms_error:.2f} RMS; {score.median_error:.2f} median"
+        yield f"Attacker's relative error on {label} member's cost", errors, "0.7 or more"
+        yield "That member's lanes identified", f"{score.lane_accuracy:.0%} of {lanes.sum()}", "70% or less"
+
+
+def list_coverage_rows(years: list[Year]) -> Iterator[Row]:
+    records = [record for year in years for record in year.records["drifting"] + year.records["unchanged"]]
+    counts = np.array(list(map(count_carriers, records)))
+    is_published = ~np.isnan([get_column(item, "mean") for item in records])
+    yield "Lanes with 8 or more carriers that are published", f"{is_published[counts >= 8].mean():.1%}", "97%"
+    all_counts = counts + [[item.liar_count] for item in records]
+    yield "Published lanes with fewer than 5 counted members", str(is_published[all_counts < 5].sum()), "0"
+    means = np.array(list(map(compute_true_means, records)))
+    lower, upper = (np.array([get_column(item, name) for item in records]) for name in ("lower", "upper"))
+    yield (
+        "True means outside lower and upper",
+        str(((means < lower - 1e-6) | (means > upper + 1e-6)).sum()),
+        "0",
+    )
+    length = years[0].records["drifting"][-1].last_pass.layout.length
+    yield (
+        f"Field elements for {years[0].settings.lanes:,} lanes with history",
+        f"{length:,}",
+        "4,200 for 2,000",
+    )
+    excluded_count, input_count = (
+        sum(getattr(year, name) for year in years) for name in ("excluded_count", "input_count")
+    )
+    yield (
+        "Standing submissions that were counted",
+        f"{input_count - excluded_count:,} of {input_count:,}",
+        "all",
+    )
+
+
+def list_rows(years: dict[int, Year]) -> Iterator[Row]:
+    """`years` is keyed by the number of liars, and has a run without any."""
+    for liar_count, year in years.items():
+        if liar_count:
+            yield from list_liar_rows(years[0], year, liar_count)
+    yield from list_accuracy_rows(years[0])
+    yield from list_attack_rows(years[0])
+    yield from list_coverage_rows(list(years.values()))
