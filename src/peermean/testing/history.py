@@ -44,8 +44,10 @@ from peermean.protocol.sessions.outcome import decode_outcome, describe_outcome
 from peermean.protocol.status import FINAL_STATUSES
 from peermean.statistics.contribution import Contribution
 from peermean.statistics.contribution_report import ContributionReport
+from peermean.statistics.protected.band_layout import BandLayout
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission, create_extreme_submission
+from peermean.testing.cheaters.value_without_presence import create_unclaimed_levels
 from peermean.testing.contribution_checks import check_figures, check_submission
 from peermean.testing.lane_checks import Failure, PublishedLanes, is_exact_session
 from peermean.testing.reference import NO_ROWS, Rows, extract_rows
@@ -338,8 +340,8 @@ class History:
         contributions: dict[tuple[int, bytes], Contribution] = {}
         for member, inputs in candidates.items():
             for encoded in inputs:
-                if self._strategies.get(member) == "max-input":
-                    contributions[member, encoded] = last_pass.layout.create_extreme_contribution()
+                if lie := _create_liar_contribution(last_pass, self._strategies.get(member)):
+                    contributions[member, encoded] = lie
                     continue
                 submission = Submission.from_bytes(encoded)
                 contribution = last_pass.compute_contribution(self._identities[member], submission)
@@ -382,7 +384,7 @@ class History:
     def _list_possible_inputs(self, session: SessionHistory, member: int) -> list[bytes]:
         """Return the last durable submission and each one that may have replaced it, the latest first."""
         strategy = self._strategies.get(member)
-        if strategy == "max-input":
+        if strategy == "max-input" or (strategy == "value-without-presence" and session.spec.mode != "exact"):
             return [create_extreme_submission(session.spec).to_bytes()]
         if strategy in ("silent", "out-of-range"):
             return []
@@ -407,6 +409,16 @@ class History:
                 holders = {lock_holders.setdefault((member, lock), session_id) for lock in locks}
                 for other_id in sorted(holders - {session_id}):
                     yield "differencing", f"member {member} has the same period or data counted in {other_id}"
+
+
+def _create_liar_contribution(last_pass: LastPass, strategy: str | None) -> Contribution | None:
+    """Return None unless `strategy` proves another input than its submission."""
+    layout = last_pass.layout
+    if strategy == "value-without-presence" and isinstance(layout, BandLayout):
+        return layout.encoding.describe_levels(
+            create_unclaimed_levels(layout), layout.encoding.bands.has_band
+        )
+    return layout.create_extreme_contribution() if strategy == "max-input" else None
 
 
 def _read_rows(encoded_submission: bytes) -> Rows:
