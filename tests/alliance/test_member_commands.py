@@ -95,3 +95,20 @@ def test_a_file_of_the_wrong_kind_is_named():
     assert "draft.json is not a valid roster" in error
     error = run_as("m0", "roster", "amend", "--add", "m0/member.key", expected_code=ExitCode.INVALID_INPUT)
     assert "member.key is not a valid join request" in error
+
+
+def test_policy_option_changes_only_the_named_limits():
+    def read_policy(*arguments):
+        return json.loads(run_as("m0", "roster", "show", "--json", *arguments))["policy"]
+
+    initial_policy = read_policy()
+    assert (initial_policy["allow_exact"], initial_policy["min_period_hours"]) == (False, 144)
+    run_as("m0", "roster", "amend", "--policy", "allow_exact=true", "--policy", "min-period-hours=20")
+    adopt_draft(NAMES)
+    assert read_policy("roster-000002.json") == initial_policy | {"allow_exact": True, "min_period_hours": 20}
+
+
+@pytest.mark.parametrize("assignment", ["unknown=1", "allow_exact", "min_history_share=2", "max_volume=-1"])
+def test_invalid_policy_option_is_named(assignment):
+    error = run_as("m0", "roster", "amend", "--policy", assignment, expected_code=ExitCode.INVALID_INPUT)
+    assert assignment.partition("=")[0] in error

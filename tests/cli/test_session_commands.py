@@ -138,3 +138,14 @@ def test_node_status_lists_the_neighbors(cluster):
     assert (
         list(json.loads(run_command("node", "status", "--json"))["neighbors"]) == cluster.nodes[0].neighbors
     )
+
+
+def test_withdraw_removes_an_input_only_before_the_close(cluster, tmp_path):
+    session_id = run_command("session", "create", "session.json", "--period", "withdrawal").strip()
+    (tmp_path / "costs.csv").write_text("lane,cost\nCHI-ATL,1234\n")
+    run_command("session", "submit", session_id, "costs.csv")
+    assert not json.loads(run_command("session", "withdraw", session_id[:8], "--json"))["has_input"]
+    assert not cluster.nodes[0].create_client().get_session(session_id).has_input
+    run_command("session", "submit", session_id, "costs.csv")
+    run_command("session", "close", session_id)
+    assert "is closed" in run_command("session", "withdraw", session_id, expected_code=ExitCode.CONFLICT)
