@@ -28,6 +28,9 @@ class HarnessContext:
     def call_after_idle_ticks(self, tick_count, callback):
         self.call_after_ticks(tick_count, callback)
 
+    def end_grace_period(self):
+        pass
+
     def call_soon(self, callback):
         self.call_after_ticks(0, callback)
 

@@ -23,6 +23,7 @@ ENCODING_VERSION = 2
 # Has no `mode`, so its sessions are exact. Stored announcements keep it, because session IDs cover it.
 LEGACY_ENCODING_VERSION = 1
 DEFAULT_MODE: "Mode" = "protected"
+DEFAULT_GRACE_SECONDS = 1.5
 STATISTIC_NAMES = ("mean", "weighted_mean", "trimmed_mean", "median", "quartiles")
 RANK_STATISTIC_NAMES = frozenset({"trimmed_mean", "median", "quartiles"})
 
@@ -81,6 +82,8 @@ class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     trim_count: int = 3
     bucket_count: int = 13
     mode: Mode = DEFAULT_MODE
+    grace_seconds: float = DEFAULT_GRACE_SECONDS
+    """A member that is absent at the close for at most this long is counted."""
 
     def __post_init__(self) -> None:
         if isinstance(self.lanes, list):

@@ -31,6 +31,7 @@ MAX_GROUP_COUNT = 120_000
 MAX_PENALTY = 100
 MAX_TERM_COUNT = 100_000
 MAX_COEFFICIENT = 1e6
+MAX_GRACE_SECONDS = 600
 
 
 def validate_spec(spec: SessionSpec, member_count: int) -> None:
@@ -41,6 +42,7 @@ def validate_spec(spec: SessionSpec, member_count: int) -> None:
     _check_name("period", spec.period)
     _check_interval("decimals", spec.decimals, 0, MAX_DECIMALS)
     _check_interval("noise", spec.noise, 0, 1)
+    _check_interval("grace_seconds", spec.grace_seconds, 0, MAX_GRACE_SECONDS)
     if spec.closes_at is not None:
         _check_interval("closes_at (Unix seconds)", spec.closes_at, 0, 10**11)
     _check_lane_names(spec)

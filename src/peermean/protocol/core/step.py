@@ -70,7 +70,8 @@ class Context(Protocol):
     def is_down(self, peer: int) -> bool:
         """Return whether `peer` has stopped answering probes. Asking starts probing a non-neighbor.
 
-        A change for any probed peer calls `Step.handle_peer_change`.
+        A change for any probed peer calls `Step.handle_peer_change`. During the grace period, a neighbor that
+        went down recently counts as up.
         """
 
     def is_suspected(self, peer: int) -> bool:
@@ -83,7 +84,11 @@ class Context(Protocol):
         """Like `call_after_ticks`, but time under load hardly counts.
 
         For timeouts that exclude, distrust or replace a member, which must not hit one that is only slow.
+        They start when the grace period has ended.
         """
+
+    def end_grace_period(self) -> None:
+        """End the grace period now, if it is still running."""
 
     def call_soon(self, callback: Callback) -> None:
         """Call `callback` as a separate job, after the messages already queued for this session."""

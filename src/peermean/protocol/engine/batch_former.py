@@ -13,7 +13,7 @@ from peermean.protocol.core.frames import Close, Seal
 from peermean.protocol.core.timeouts import BATCH_IDLE_SECONDS, BATCH_WINDOW_SECONDS
 from peermean.protocol.instance.context import Services
 from peermean.protocol.sessions.announcement import sign_close, sign_seal
-from peermean.protocol.sessions.batches import SessionLoad, can_share_instance, estimate_load
+from peermean.protocol.sessions.batches import SessionKind, SessionLoad, can_share_instance, estimate_load
 from peermean.protocol.sessions.history import HistoryStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 
@@ -41,7 +41,7 @@ class BatchFormer:
         self._is_busy = is_busy
         self._on_close = on_close
         self._on_seal = on_seal
-        self._open_batches: dict[int | None, _OpenBatch] = {}
+        self._open_batches: dict[SessionKind | None, _OpenBatch] = {}
 
     def close_session(self, record: SessionRecord) -> None:
         services, load = self._services, estimate_load(self._registry.get_spec(record))

@@ -71,6 +71,9 @@ class InstancePool:
         )
         self.instances[instance.context.consensus_id] = instance
         self._services.clock.set_active(True)
+        if grace_seconds := max(part.plan.spec.grace_seconds for part in parts):
+            on_end = partial(instance.handle_peer_change, self._services.own_index)
+            instance.context.start_grace_period(grace_seconds, on_end)
         instance.context.call_soon(instance.start)
         self._request_resends()
         return instance
@@ -123,7 +126,15 @@ class InstancePool:
             for peer in context.outbox.list_waiting_peers():
                 clock.watch_peer(peer)
                 context.outbox.flush(peer)
+        self._watch_mask_peers()
         self._request_resends()
+
+    def _watch_mask_peers(self) -> None:
+        """Know at the start of an instance which are down. In short rounds, spare the others the probes."""
+        clock, roster, own_index = self._services.clock, self._services.roster, self._services.own_index
+        for peer in (*roster.mask_issuers[own_index], *roster.mask_users[own_index]):
+            if not self.instances or (peer in clock.peers and clock.peers[peer].is_down):
+                clock.watch_peer(peer)
 
     def _record_dropped_frame(self, peer: int, consensus_id: bytes) -> None:
         """Arrange to ask for a resend once the instance runs. If it is past, offer its result."""

@@ -16,6 +16,7 @@ from peermean.protocol.delivery.gossip import Broadcaster
 from peermean.protocol.delivery.outbox import Outbox
 from peermean.protocol.delivery.relay import MAX_RELAYED_BYTES, Relay
 from peermean.protocol.instance.composition import InstanceKey
+from peermean.protocol.instance.grace_period import GracePeriod
 from peermean.protocol.liveness.clock import LogicalClock, PeerState
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.status import Observation
@@ -76,6 +77,7 @@ class InstanceContext:
         self.priority = priority
         self.outbox = Outbox(services.host, services.clock)
         self.broadcaster = Broadcaster(self, self.outbox)
+        self.grace_period = GracePeriod()
         self.alive_until_ticks = 0.0
         self.watched_peers: set[int] = set()
         """The non-neighbors whose state a step of the current phase has asked for."""
@@ -148,7 +150,9 @@ class InstanceContext:
         self.broadcaster.broadcast(message, origin)
 
     def is_down(self, peer: int) -> bool:
-        return peer != self.own_index and self._watch_peer(peer).is_down
+        if peer == self.own_index or not (state := self._watch_peer(peer)).is_down:
+            return False
+        return not (peer in self.neighbors and self.grace_period.is_awaited(state))
 
     def is_suspected(self, peer: int) -> bool:
         return peer != self.own_index and self._watch_peer(peer).is_suspected
@@ -157,7 +161,16 @@ class InstanceContext:
         self._services.clock.call_after_ticks(tick_count, self._defer_callback(callback))
 
     def call_after_idle_ticks(self, tick_count: float, callback: Callback) -> None:
-        self._services.clock.call_after_idle_ticks(tick_count, self._defer_callback(callback))
+        start_timer = self._services.clock.call_after_idle_ticks
+        self.grace_period.call_after_end(partial(start_timer, tick_count, self._defer_callback(callback)))
+
+    def start_grace_period(self, duration_seconds: float, on_end: Callback) -> None:
+        host = self._services.host
+        self.grace_period.start(host.get_monotonic_seconds(), duration_seconds, self._defer_callback(on_end))
+        host.call_later(duration_seconds, self.grace_period.end)
+
+    def end_grace_period(self) -> None:
+        self.grace_period.end()
 
     def call_soon(self, callback: Callback) -> None:
         self._services.job_queue.add_job(self.priority, partial(self._run_job, callback))

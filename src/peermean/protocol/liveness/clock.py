@@ -12,6 +12,7 @@ therefore expire quickly when the network is idle, which is when waiting costs m
 
 import heapq
 import itertools
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -56,6 +57,8 @@ class PeerState:
     was_heard: bool = False
     is_suspected: bool = False
     is_down: bool = False
+    down_at_seconds: float = -math.inf
+    """When it was last marked down after it had answered probes of this process."""
     is_connected: bool = False
     """False from a link loss until the next frame from the peer."""
     load_level: int = 0
@@ -329,6 +332,8 @@ class LogicalClock:
         queue_rounds = int(2 * self.deadlines.get_mean_round_trip_seconds(peer) / self._interval_seconds)
         state.is_down = state.silent_rounds >= DOWN_AFTER_ROUNDS + queue_rounds
         state.is_suspected |= state.is_down
+        if state.is_down and state.incarnation:
+            state.down_at_seconds = self._host.get_monotonic_seconds()
 
     def _begin_round(self, is_loaded: bool) -> None:
         self._round_started_at_seconds = self._host.get_monotonic_seconds()

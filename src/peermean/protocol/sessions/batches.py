@@ -17,13 +17,15 @@ MIN_EXACT_LANE_COUNT = 2000
 """An exact session shares no rows of the proof, so a small one costs about as much as this many lanes."""
 
 Item = TypeVar("Item")
+SessionKind = tuple[bool, float]
+"""Whether the session opens in several stages, and its grace period."""
 
 
 class SessionLoad(NamedTuple):
     """`weight` is 1 per lane for a mean. An instance has sessions of one `kind`, or one with None."""
 
     weight: int
-    kind: int | None
+    kind: SessionKind | None
 
 
 class Participant(msgspec.Struct, array_like=True, frozen=True):
@@ -52,14 +54,14 @@ class BatchRecord(msgspec.Struct):
 
 
 def estimate_load(spec: SessionSpec) -> SessionLoad:
-    """Separate the sessions that open in several stages or need a solver, so that they delay no others."""
+    """Separate the sessions that open in stages, need a solver or wait longer, so they delay no others."""
     objective = spec.objective
     grid_size = objective.grid_size if objective is not None and objective.is_tabulated else 0
     bucket_weight = spec.bucket_count // 3 if spec.needs_buckets else 0
     lane_count = max(spec.lane_count, MIN_EXACT_LANE_COUNT) if spec.mode == "exact" else spec.lane_count
     weight = lane_count * (1 + 2 * spec.needs_volumes + bucket_weight + grid_size)
     is_linked = objective is not None and bool(objective.constraints or objective.couplings)
-    return SessionLoad(weight, None if is_linked else int(bucket_weight + grid_size > 0))
+    return SessionLoad(weight, None if is_linked else (bucket_weight + grid_size > 0, spec.grace_seconds))
 
 
 def can_share_instance(loads: list[SessionLoad]) -> bool:

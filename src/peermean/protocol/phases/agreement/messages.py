@@ -42,6 +42,10 @@ class ProgressReply(Message, tag=51, frozen=True):
     """Says that the sender is still waiting for its neighbors, and will report."""
 
 
+class GraceNotice(Message, tag=52, frozen=True):
+    """Says that the sender's grace period has ended."""
+
+
 MESSAGE_TYPES: tuple[type[Message], ...] = (
     *consensus_messages.MESSAGE_TYPES,
     CertificateSet,
@@ -49,4 +53,5 @@ MESSAGE_TYPES: tuple[type[Message], ...] = (
     Report,
     ProgressQuery,
     ProgressReply,
+    GraceNotice,
 )

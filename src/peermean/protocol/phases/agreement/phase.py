@@ -21,6 +21,7 @@ from peermean.protocol.manifest.model import Accusation, Manifest
 from peermean.protocol.manifest.planning import plan_manifest
 from peermean.protocol.phases.agreement.collection import ReportCollector
 from peermean.protocol.phases.agreement.evidence import CertificateStore, ContributionView
+from peermean.protocol.phases.agreement.grace_notices import GraceNotices
 from peermean.protocol.phases.agreement.messages import CertificateRequest, Report
 from peermean.protocol.phases.agreement.reporter import Reporter
 from peermean.protocol.phases.agreement.validation import (
@@ -50,7 +51,9 @@ class ManifestAgreement(Subject[Manifest]):
         self.collector = ReportCollector(context, self.store)
         self.validator = ManifestValidator(context, self.store)
         self.consensus = self.create_consensus()
-        self.steps: tuple[Step, ...] = (self.store, self.reporter, self.collector, *self.consensus.steps)
+        self._grace_notices = GraceNotices(context)
+        own_steps = (self.store, self.reporter, self.collector, self._grace_notices)
+        self.steps: tuple[Step, ...] = (*own_steps, *self.consensus.steps)
         self._on_decision = on_decision
         self._plan: Plan | None = None
         self._pending_vote: tuple[Manifest, Callback] | None = None
@@ -59,6 +62,7 @@ class ManifestAgreement(Subject[Manifest]):
         return Consensus(self.context, self, self.handle_decision)
 
     def start(self) -> None:
+        self._grace_notices.start()
         self.collector.start_deadline()
         self.consensus.start()
 
@@ -123,6 +127,7 @@ class ManifestAgreement(Subject[Manifest]):
 
     def handle_decision(self, decision: Decision, manifest: Manifest) -> None:
         self.manifest = manifest
+        self._grace_notices.stop()
         self._cancel_work()
         self.reporter.set_leader(None)
         self.context.withdraw(Report)

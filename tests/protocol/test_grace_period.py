@@ -1,0 +1,84 @@
+"""A member that is absent at the close for at most the grace period is counted, and nobody waits in vain."""
+
+import pytest
+
+from peermean.errors import InvalidInputError
+from peermean.statistics.spec import DEFAULT_GRACE_SECONDS, decode_encoded_spec, encode_spec
+from peermean.testing.scenario import FreightSession
+from peermean.testing.simulator import Simulation
+
+MEMBER_COUNT = 24
+MEMBER = 5
+EVERYONE = list(range(MEMBER_COUNT))
+LONG_GRACE_SECONDS = 30
+
+
+def run_session(session, members):
+    """Close `session`, and return the counted members and the virtual seconds until `members` have them."""
+    started_at_seconds = session.simulation.now_seconds
+    session.close()
+    counted = session.list_counted(session.wait_for_result(members))
+    return counted, session.simulation.now_seconds - started_at_seconds
+
+
+@pytest.mark.parametrize(("fields", "is_counted"), [({}, True), ({"grace_seconds": 0}, False)])
+def test_pause_of_one_second_at_the_close(fields, is_counted):
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    session = FreightSession(simulation, **fields)
+    simulation.pause(MEMBER)
+    simulation.call_later(1, lambda: simulation.resume(MEMBER))
+    counted, _ = run_session(session, EVERYONE)
+    assert counted == [member for member in EVERYONE if is_counted or member != MEMBER]
+
+
+def test_member_that_is_off_at_the_close_and_restarts_in_time_is_counted():
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    session = FreightSession(simulation, grace_seconds=LONG_GRACE_SECONDS)
+    simulation.crash(MEMBER)
+    simulation.run_for(10)
+    simulation.call_later(18, lambda: simulation.restart(MEMBER))
+    counted, seconds = run_session(session, EVERYONE)
+    assert counted == EVERYONE
+    assert seconds < LONG_GRACE_SECONDS
+
+
+def test_returning_member_is_counted_although_its_neighbor_stays_away():
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    session = FreightSession(simulation, grace_seconds=10)
+    absentee = max(simulation.roster.neighbors[MEMBER])
+    simulation.pause(MEMBER)
+    simulation.pause(absentee)
+    simulation.call_later(9, lambda: simulation.resume(MEMBER))
+    live_members = [member for member in EVERYONE if member != absentee]
+    assert run_session(session, live_members)[0] == live_members
+
+
+@pytest.mark.parametrize("absent", [[], [MEMBER]])
+def test_nobody_waits_unless_a_member_left_recently(absent):
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    session = FreightSession(simulation, grace_seconds=LONG_GRACE_SECONDS)
+    for member in absent:
+        simulation.pause(member)
+    simulation.run_for(2 * LONG_GRACE_SECONDS)
+    counted, seconds = run_session(session, simulation.list_live_members())
+    assert counted == simulation.list_live_members()
+    assert seconds < LONG_GRACE_SECONDS / 10
+
+
+def test_long_grace_period_delays_no_other_session():
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    waiting_session = FreightSession(simulation, 0, grace_seconds=LONG_GRACE_SECONDS)
+    session = FreightSession(simulation, 1)
+    simulation.pause(MEMBER)
+    waiting_session.close()
+    run_session(session, simulation.list_live_members())
+    assert simulation.get_status(0, waiting_session.id) == "running"
+
+
+def test_default_is_not_encoded_and_other_values_are_bounded():
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    encoded = encode_spec(FreightSession(simulation, submitters=()).spec)
+    assert b"grace" not in encoded
+    assert decode_encoded_spec(encoded).grace_seconds == DEFAULT_GRACE_SECONDS
+    with pytest.raises(InvalidInputError, match="grace_seconds must be between 0 and 600"):
+        FreightSession(simulation, 1, grace_seconds=601)
