@@ -7,11 +7,11 @@ Usage: python benchmarks/absence_design.py [--trials 5]
 
 import argparse
 import itertools
-import math
 import timeit
 
 import numpy as np
 
+from peermean.alliance.risks import compute_capture_probability
 from peermean.crypto.field import expand_seed
 from peermean.crypto.fingerprint import Challenge
 from peermean.membership.graph import FAULT_BOUND, generate_graph
@@ -26,11 +26,7 @@ DESIGNS = ((8, 5, 3, 8), (12, 5, 3, 12), (16, 7, 4, 6), (24, 13, 9, 6), (26, 13,
 
 def compute_tail(cheater_count, committee_size, threshold):
     """Return the probability that a committee has at least `threshold` of `cheater_count` other cheaters."""
-    other_count = RISK_MEMBER_COUNT - 1
-    return sum(
-        math.comb(cheater_count, count) * math.comb(other_count - cheater_count, committee_size - count)
-        for count in range(threshold, committee_size + 1)
-    ) / math.comb(other_count, committee_size)
+    return compute_capture_probability(RISK_MEMBER_COUNT - 1, cheater_count, committee_size, threshold)
 
 
 def compute_shift_risk(share, committee_size, threshold):

@@ -173,7 +173,8 @@ def test_doctor_tells_failures_apart(tmp_path):
     with run_cluster(tmp_path, node_count=12) as cluster:
         observer, stopped, paused, rekeyed, stale = cluster.nodes[:5]
         assert run_doctor(observer) == {}
-        assert "ready at" in run_command("doctor", "--config", observer.config_file)
+        output = run_command("doctor", "--config", observer.config_file)
+        assert all(word in output for word in ("ready at", "absence", "integrity"))
 
         with run_with_own_rosters(stale):
             others = [node for node in cluster.nodes if node is not stale]

@@ -155,6 +155,34 @@ def test_member_with_an_intact_disk_waits_for_unreachable_witnesses_instead_of_a
     assert member in session.list_counted(session.wait_for_result(MEMBERS))
 
 
+def test_member_that_restarts_with_three_neighbors_off_accepts_a_submission():
+    simulation = Simulation(len(MEMBERS), seed=10)
+    simulation.run_for(1)
+    member = 5
+    stopped = simulation.roster.neighbors[member][1:4]
+    for neighbor in stopped:
+        simulation.crash(neighbor)
+    simulation.restart(member)
+    session = FreightSession(simulation, dense=True)
+    assert not simulation.nodes[member].engine.owner.is_ready
+    simulation.restart(stopped[0])
+    session.close()
+    assert member in session.list_counted(session.wait_for_result(simulation.list_live_members()))
+
+
+@pytest.mark.parametrize(("stopped_count", "has_old_disk"), [(3, True), (4, False)])
+def test_member_with_a_doubtful_disk_accepts_no_submission(stopped_count, has_old_disk):
+    simulation = Simulation(len(MEMBERS), seed=10)
+    member = 5
+    old_disk = dict(simulation.nodes[member].disk)
+    simulation.run_for(1)
+    for neighbor in simulation.roster.neighbors[member][1 : 1 + stopped_count]:
+        simulation.crash(neighbor)
+    replace_disk(simulation, member, old_disk if has_old_disk else simulation.nodes[member].disk)
+    simulation.run_for(20)
+    assert not simulation.nodes[member].engine.owner.accepts_submissions
+
+
 @pytest.mark.parametrize(("wiped_count", "crashed_count"), [(3, 0), (1, 2)])
 def test_member_that_cannot_check_its_disk_is_counted_in_later_sessions(wiped_count, crashed_count):
     simulation = Simulation(len(MEMBERS), seed=10)

@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import math
 import os
 import shutil
 import tempfile
@@ -12,6 +13,7 @@ from typing import Literal
 import msgspec
 
 from peermean.alliance.member_directory import MemberDirectory, is_listed
+from peermean.alliance.risks import compute_shift_risk, estimate_tolerated_absence
 from peermean.api.config import NodeConfig
 from peermean.client import Client
 from peermean.errors import PeermeanError
@@ -24,6 +26,7 @@ from peermean.network.tls import VERSION_MISMATCH_MESSAGE
 MIN_FREE_BYTES = 256 * 2**20
 LOW_FREE_BYTES = 2 * 2**30
 MAX_CONCURRENT_PROBES = 64
+ASSUMED_CHEATER_SHARE = 0.05
 REQUIRED_NEIGHBOR_COUNT = 2 * FAULT_BOUND + 1
 
 Severity = Literal["ok", "warning", "error"]
@@ -67,6 +70,7 @@ def diagnose_member(
         return [*findings, Finding("error", "invalid-roster", "roster", str(error))]
     findings.append(check_membership(roster, member.identity))
     if roster is not None and is_listed(roster, member.identity):
+        findings += describe_risks(roster)
         findings += asyncio.run(check_peers(roster, member.identity, timeout_seconds, probes_all_members))
     return findings
 
@@ -121,6 +125,21 @@ def check_membership(roster: Roster | None, identity: Identity) -> Finding:
         return Finding("error", "wrong-certificate", "roster", message)
     state = "suspends" if any(member.name == identity.name for member in roster.draft.suspended) else "omits"
     return Finding("error", "not-a-member", "roster", f"{label} {state} {identity.name}")
+
+
+def describe_risks(roster: Roster) -> list[Finding]:
+    member_count, degree = roster.member_count, roster.policy.degree
+    absent_count = estimate_tolerated_absence(roster)
+    cheater_count = math.ceil(ASSUMED_CHEATER_SHARE * member_count)
+    absence = (
+        f"at degree {degree}, 95% of the sessions finish with {absent_count} of {member_count} members "
+        f"({absent_count / member_count:.0%}) absent at random; the others are delayed"
+    )
+    integrity = (
+        f"if {cheater_count} of {member_count} members collude at random positions, the chance that they "
+        f"can shift a sum undetected is {compute_shift_risk(member_count, degree, cheater_count):.2g}"
+    )
+    return [Finding("ok", "ok", "absence", absence), Finding("ok", "ok", "integrity", integrity)]
 
 
 async def check_peers(

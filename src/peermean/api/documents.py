@@ -120,6 +120,7 @@ class AnnouncementQuery(msgspec.Struct, frozen=True, omit_defaults=True):
     decimals: Annotated[int | None, Meta(description="Decimal places of a cost.")] = None
     max_volume: Annotated[int | None, Meta(description="The cap on a volume.")] = None
     mode: Annotated[Literal["protected", "exact"] | None, Meta(description="The session's mode.")] = None
+    grace_seconds: Annotated[float | None, Meta(description="The absence at the close to wait for.")] = None
     attributes: Annotated[str | None, Meta(description="Comma-separated columns to publish.")] = None
     sheet: Annotated[str | None, Meta(description="Worksheet of an xlsx file.")] = None
     decimal_separator: Annotated[Literal[".", ","] | None, Meta(description="By default inferred.")] = None

@@ -27,6 +27,9 @@ def create_session(
     decimals: Annotated[int | None, typer.Option(help="Decimal places of a cost; default: 2.")] = None,
     max_volume: Annotated[int | None, typer.Option(help="The cap on a volume.")] = None,
     mode: Annotated[str | None, typer.Option(help="protected or exact.")] = None,
+    grace_seconds: Annotated[
+        float | None, typer.Option(help="Count members that are absent this long at the close; default: 1.5.")
+    ] = None,
     attributes: Annotated[
         str | None,
         typer.Option(
@@ -50,6 +53,7 @@ def create_session(
         decimals,
         max_volume,
         mode,
+        grace_seconds,
         attributes,
         sheet,
         decimal_separator,

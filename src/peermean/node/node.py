@@ -75,7 +75,7 @@ class Node:
             return Health("storage-failure")
         if current is None:
             return Health("not-a-member" if self.engines.latest_roster else "starting")
-        return Health("ready" if current.engine.owner.is_ready else "starting")
+        return Health("ready" if current.engine.owner.accepts_submissions else "starting")
 
     def get_neighbor_health(self) -> dict[str, str]:
         current = self.engines.current

@@ -256,7 +256,7 @@ class Simulation:
     ) -> None:
         """Wait until `member` is ready and knows the session, then submit. It is durable a commit later."""
         node = self.nodes[member]
-        self.run_until(lambda: node.engine.owner.is_ready and self.get_status(member, session_id))
+        self.run_until(lambda: node.engine.owner.accepts_submissions and self.get_status(member, session_id))
         node.execute(node.host, lambda: node.engine.owner.submit_input(session_id, submission, allow_repeat))
 
     def close(self, session_id: str, organizer: int = 0) -> None:

@@ -48,6 +48,11 @@ class OwnerApi:
         return self._services.witness.is_ready and self._is_caught_up
 
     @property
+    def accepts_submissions(self) -> bool:
+        """It also holds while the check of the disk waits for one neighbor to return."""
+        return self.is_ready or (self._is_caught_up and self._services.witness.is_probably_current)
+
+    @property
     def is_storage_intact(self) -> bool:
         return self._services.witness.is_storage_intact
 
@@ -197,7 +202,7 @@ class OwnerApi:
 
     def _check_submission_allowed(self, record: SessionRecord) -> None:
         """On an old disk, a session can look open although it has counted an earlier input."""
-        if not self.is_ready:
+        if not self.accepts_submissions:
             raise UnavailableError(_NOT_READY_MESSAGE)
         if record.is_outdated:
             raise ConflictError(

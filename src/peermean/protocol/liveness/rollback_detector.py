@@ -42,6 +42,7 @@ RESTART_COUNTER_STEP = 1_000_000
 RECORD_PRIORITY = -1
 MAX_RECORD_BYTES = 65_536
 UNREACHABLE_WITNESS_TIMEOUT_SECONDS = 120.0
+LAST_ANSWER_SECONDS = 3.0
 
 
 class Progress(msgspec.Struct, array_like=True):
@@ -110,6 +111,18 @@ class RollbackDetector:
     def is_storage_intact(self) -> bool:
         return self.is_ready and self._host.read(_COMPLETE_KEY) is not None
 
+    @property
+    def is_probably_current(self) -> bool:
+        """Whether the check has long lacked only one answer, and the others show no later record.
+
+        They include F of the witnesses of any record, so only F cheaters could hide a rollback. That suffices
+        for taking a submission, which no other member sees before the check is complete.
+        """
+        elapsed_seconds = self._host.get_monotonic_seconds() - self._started_at_seconds
+        reported = self._list_reported_progress()
+        is_nearly_complete = len(reported) >= self._get_required_answer_count() - 1
+        return elapsed_seconds > LAST_ANSWER_SECONDS and is_nearly_complete and not self._is_behind(reported)
+
     def may_have_forgotten(self, organizer: int, sequence: int) -> bool:
         is_rolled_back = sequence <= self._progress.forgotten_sequences.get(organizer, -1)
         return is_rolled_back or self._damage.covers(organizer, sequence)
@@ -165,7 +178,7 @@ class RollbackDetector:
         if self.is_ready or peer not in self._neighbors or frame.nonce != self._nonce:
             return
         self._answers[peer] = None if frame.record is None else self._decode_own_record(frame.record)
-        if sum(answer is not None for answer in self._answers.values()) >= self._get_required_answer_count():
+        if len(self._list_reported_progress()) >= self._get_required_answer_count():
             self._finish_check(unverified_sequences=None)
 
     def abandon_check(self, announced_sequences: dict[int, int]) -> None:
@@ -179,6 +192,15 @@ class RollbackDetector:
 
     def _get_required_answer_count(self) -> int:
         return len(self._neighbors) - FAULT_BOUND
+
+    def _list_reported_progress(self) -> list[Progress]:
+        return [answer for answer in self._answers.values() if answer is not None]
+
+    def _is_behind(self, reported: list[Progress]) -> bool:
+        return not self._has_own_record or any(
+            answer.counter > self._progress.counter or answer.action_counter > self._progress.action_counter
+            for answer in reported
+        )
 
     def _read_peer_record(self, peer: int) -> WitnessStore | None:
         if peer in self._peer_records:
@@ -200,14 +222,10 @@ class RollbackDetector:
 
     def _finish_check(self, unverified_sequences: dict[int, int] | None) -> None:
         progress = self._progress
-        reported = [answer for answer in self._answers.values() if answer is not None]
+        reported = self._list_reported_progress()
         highest_counter = max((answer.counter for answer in reported), default=0)
         highest_action_counter = max((answer.action_counter for answer in reported), default=0)
-        is_behind = (
-            not self._has_own_record
-            or highest_counter > progress.counter
-            or highest_action_counter > progress.action_counter
-        )
+        is_behind = self._is_behind(reported)
         if is_behind or unverified_sequences is not None:
             for sequences in [unverified_sequences or {}, *(answer.joined_sequences for answer in reported)]:
                 _merge_sequences(progress.forgotten_sequences, sequences)

@@ -1,0 +1,34 @@
+"""The figures of `peermean doctor` agree with direct sampling on the roster's graph."""
+
+import numpy as np
+import pytest
+
+from peermean.alliance.risks import compute_shift_risk, estimate_tolerated_absence
+from peermean.protocol.core.quorum import compute_coverage
+from peermean.testing.cheaters.trials import get_roster
+
+MEMBER_COUNT = 100
+
+
+def sample_subsets(size):
+    generator = np.random.default_rng(1)
+    return [generator.permutation(MEMBER_COUNT) < size for _ in range(2000)]
+
+
+def test_tolerated_absence_is_where_the_quorum_starts_to_fail():
+    roster = get_roster(MEMBER_COUNT)
+
+    def compute_quorum_share(absent_count):
+        voter_masks = (~mask & compute_coverage(roster, ~mask) for mask in sample_subsets(absent_count))
+        return np.mean([voters.sum() >= roster.quorum for voters in voter_masks])
+
+    absent_count = estimate_tolerated_absence(roster)
+    assert compute_quorum_share(absent_count) > 0.93
+    assert compute_quorum_share(absent_count + 2) < 0.93
+
+
+def test_shift_risk_is_the_share_of_coalitions_that_surround_one_of_their_members():
+    neighbor_array = get_roster(MEMBER_COUNT).neighbor_array
+    share = np.mean([(mask & (mask[neighbor_array].sum(axis=1) > 2)).any() for mask in sample_subsets(8)])
+    assert compute_shift_risk(MEMBER_COUNT, 8, 8) == pytest.approx(share, rel=0.25)
+    assert compute_shift_risk(MEMBER_COUNT, 8, 3) == compute_shift_risk(MEMBER_COUNT, 8, 0) == 0
