@@ -89,7 +89,13 @@ class ManifestAgreement(Subject[Manifest]):
     def create_plan(self, entries: list[Entry], accusations: list[Accusation]) -> Plan:
         context, absences = self.context, self.collector.explain_absences(entries)
         return plan_manifest(
-            context.roster, context.rotation_seed, context.own_index, entries, accusations, absences
+            context.roster,
+            context.rotation_seed,
+            context.own_index,
+            entries,
+            accusations,
+            absences,
+            context.layout.length,
         )
 
     def encode_proposal(self, manifest: Manifest, view: int) -> bytes | None:
