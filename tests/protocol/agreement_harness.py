@@ -5,6 +5,7 @@ import itertools
 import random
 from collections import Counter, defaultdict
 from functools import cache, partial
+from types import SimpleNamespace
 from typing import Union
 
 import msgspec
@@ -79,6 +80,7 @@ class MemoryContext(HarnessContext):
         self.instance_id = self.consensus_id = SESSION_ID
         self.rotation_seed = network.rotation_seed
         self.memory = PeerMemory()
+        self.layout = SimpleNamespace(length=0)
         self.is_alive = True
         self.steps = ()
         self.sent = []
