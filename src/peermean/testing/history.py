@@ -253,8 +253,12 @@ class History:
 
     def _check_refusal(self, session: SessionHistory) -> Iterator[Failure]:
         input_count = len(self._list_submitters(session))
+        policy = self._roster.policy
+        # A protected session with history needs more inputs in a large alliance.
+        history_input_count = policy.session_policy.min_history_share / 2 * self._roster.member_count
+        required_count = max(policy.minimum_inputs, (session.spec.mode == "protected") * history_input_count)
         for status, reason in session.answers:
-            if status == "refused" and input_count >= self._roster.policy.minimum_inputs:
+            if status == "refused" and input_count >= required_count:
                 yield "refusal", f"refused with {input_count} acknowledged inputs: {reason.decode()}"
 
     def _report_violation(self, check: str, session_id: str, description: str) -> None:
