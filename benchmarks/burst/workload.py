@@ -82,6 +82,7 @@ def check_result(
         )
     else:
         expected_counts, expected_means = _add_contributions(plan, session, outcome, counted, liars)
+        expected_counts = np.minimum(expected_counts, plan.roster.member_count)
         is_withheld = np.isnan(means)
         expected_counts[is_withheld], expected_means[is_withheld] = counts[is_withheld], np.nan
         assert is_withheld[~may_be_published].all(), "a thin lane is published"
