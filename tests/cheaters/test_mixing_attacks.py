@@ -53,6 +53,18 @@ def test_constant_liar_causes_one_fallback(strategy, max_version_count):
     assert not any(run_exact_session(trial).has_direct_sum for _ in range(2))
 
 
+def test_distrust_of_a_liar_survives_a_restart_of_every_member():
+    trial = trials.Trial(MEMBER_COUNT, {LIAR: "drift"}, seed=0)
+    assert run_exact_session(trial).has_direct_sum
+    for member in range(MEMBER_COUNT):
+        trial.simulation.crash(member)
+    for member in range(MEMBER_COUNT):
+        trial.simulation.restart(member)
+
+    assert list_distrusted(trial) == [LIAR]
+    assert not run_exact_session(trial).has_direct_sum
+
+
 def test_staggered_liars_cause_at_most_one_fallback_each():
     trial = create_trial("staggered-lies")
     assert run_until_mixing_succeeds(trial, len(trial.strategies)) > 1

@@ -17,6 +17,7 @@ from peermean.protocol.engine.repair import reset_unrepairable_store
 from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.liveness.clock import LogicalClock
+from peermean.protocol.liveness.liar_store import LiarStore
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
 
 STORAGE_CHECK_ROUNDS = 4
@@ -34,6 +35,7 @@ class Engine:
         self._unsynchronized_neighbors = set(self._neighbors)
         reset_unrepairable_store(host)
         memory = PeerMemory()
+        self._liar_store = LiarStore(host, memory)
         job_queue = self._job_queue = JobQueue(host)
         clock = self._clock = LogicalClock(
             host,
@@ -143,6 +145,7 @@ class Engine:
         self.lifecycle.handle_storage_checked()
 
     def _handle_round(self) -> None:
+        self._liar_store.save_changes()
         lifecycle, has_settled = self.lifecycle, self._clock.round_count > STORAGE_CHECK_ROUNDS
         if not self._witness.is_ready and has_settled and lifecycle.has_all_announcements():
             counts = lifecycle.registry.announcement_counts

@@ -6,6 +6,7 @@
 | `outcome/`    | It is fetched from the neighbors and verified                                       |
 | `submission/` | The session has no input, and says why. Its locks stay                              |
 | `lock/`       | `SubmissionStore` treats every submission as a possible repeat                      |
+| `liars`       | Blame finds them again                                                              |
 | any other     | The roster version starts as on an empty disk, but with the locks                   |
 """
 
@@ -16,6 +17,7 @@ from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import OutcomeReply, OutcomeRequest, encode
 from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.liveness.liar_store import LIARS_KEY
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.sessions.catch_up import MAX_OUTCOME_FETCHES
 from peermean.protocol.sessions.outcome import verify_outcome
@@ -26,7 +28,7 @@ _SCRATCH_PREFIX = "scratch/"
 _OUTCOME_PREFIX = "outcome/"
 _SUBMISSION_PREFIX = "submission/"
 _RETAINED_PREFIXES = ("node/", LOCK_PREFIX)
-_REPAIRABLE_PREFIXES = (_SCRATCH_PREFIX, _OUTCOME_PREFIX, _SUBMISSION_PREFIX, LOCK_PREFIX)
+_REPAIRABLE_PREFIXES = (_SCRATCH_PREFIX, _OUTCOME_PREFIX, _SUBMISSION_PREFIX, LOCK_PREFIX, LIARS_KEY)
 _LOST_SUBMISSION_REASON = "this node's submission was damaged on its disk; submit it again before the close"
 _ABSTENTION_REASON = "this node lost data after it may have joined the session, so it abstains"
 

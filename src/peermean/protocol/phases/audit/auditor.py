@@ -45,6 +45,7 @@ from peermean.protocol.phases.audit.messages import (
     MIXING_ATTEMPT,
     AuditCertificate,
     Candidate,
+    CandidateDigest,
     DirectSumRequest,
     GroupSum,
     RowReport,
@@ -189,9 +190,13 @@ class Auditor(Step):
         assert self._view is not None
         context, masked_sum = self.context, encode_vector(vector)
         signature = self._sign_statement("candidate", self._view, attempt, masked_sum, positions)
+        candidate = CandidateCheck(context.instance_id, context.layout, self._manifest, masked_sum)
+        if self._manifest.schedule.is_clustered and attempt != DIRECT_ATTEMPT:
+            fields = (self._view, attempt, candidate.digest, positions)
+            self.publish_message(CandidateDigest(*fields, self._sign_statement("candidate digest", *fields)))
         self.publish_message(Candidate(self._view, attempt, masked_sum, positions, signature))
         self._rows = np.zeros((context.roster.member_count, ROW_LENGTH), dtype=np.uint32)
-        return CandidateCheck(context.instance_id, context.layout, self._manifest, masked_sum)
+        return candidate
 
     def _handle_row_report(self, sender: int, report: RowReport) -> None:
         row_length, remainder = divmod(len(report.rows), ELEMENT_SIZE * len(self.context.neighbors))

@@ -19,6 +19,16 @@ class Candidate(Message, tag=90, frozen=True):
     signature: bytes
 
 
+class CandidateDigest(Message, tag=87, frozen=True):
+    """Precedes a long `Candidate`, so that members report their rows while it spreads."""
+
+    view: int
+    attempt: int
+    digest: bytes
+    positions: tuple[int, ...]
+    signature: bytes
+
+
 class RowReport(Message, tag=91, frozen=True):
     """The fingerprints of the values of the sender's neighbors, in roster order."""
 
@@ -74,6 +84,7 @@ class CertifiedSum(Message, tag=98, frozen=True):
 
 MESSAGE_TYPES = (
     Candidate,
+    CandidateDigest,
     RowReport,
     Table,
     DirectSumRequest,

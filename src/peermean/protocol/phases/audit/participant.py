@@ -7,12 +7,14 @@ from functools import partial
 import numpy as np
 
 from peermean.crypto.field import FieldVector, encode_vector
+from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.crypto.signatures import verify_signature
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.quorum import send_vote
 from peermean.protocol.core.step import Callback, Context, Handlers, Message, ProtocolViolationError, Step
 from peermean.protocol.liveness.failure_detector import COVERAGE_RULE
 from peermean.protocol.manifest.mixing_graph import AUDIT_ROLE, PROMPT_VIEW_COUNT
+from peermean.protocol.manifest.mixing_schedule import MIN_CLUSTERED_LENGTH
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.audit.checks import (
     CandidateCheck,
@@ -32,6 +34,7 @@ from peermean.protocol.phases.audit.messages import (
     MAX_TRACED_POSITIONS,
     AuditCertificate,
     Candidate,
+    CandidateDigest,
     CertifiedSum,
     CertifiedSumRequest,
     DirectSumRequest,
@@ -42,11 +45,15 @@ from peermean.protocol.phases.audit.messages import (
 from peermean.protocol.phases.opening.phase import Opening
 from peermean.protocol.phases.opening.value_fetcher import MAX_FETCHES, ValueFetcher, ValueReply, ValueRequest
 
+_AuditorMessage = Candidate | CandidateDigest | Table | DirectSumRequest
+
 
 @dataclass
 class _Attempt:
     candidate: CandidateCheck | None = None
-    positions: tuple[int, ...] = ()
+    challenge: tuple[bytes, tuple[int, ...]] | None = None
+    """The digest and the positions to report on."""
+    has_digest_message: bool = False
     encoded_rows: bytes | None = None
     has_checked_table: bool = False
 
@@ -79,6 +86,7 @@ class AuditParticipant(Step):
     def get_handlers(self) -> Handlers:
         return {
             Candidate: self._handle_candidate,
+            CandidateDigest: self._handle_candidate_digest,
             Table: self._handle_table,
             DirectSumRequest: self._handle_direct_sum_request,
             GroupSumRequest: self._handle_group_sum_request,
@@ -106,10 +114,10 @@ class AuditParticipant(Step):
         if self._attempts or self._certified is not None:
             return
         candidate = self._own_candidate = self._get_candidate(encode_vector(result))
-        own_rows = self._get_own_rows(candidate)
+        own_rows = self._get_own_rows(candidate.digest)
         if own_rows is not None:
             _, auditor = next(iterate_auditors(self.context, self._manifest))
-            self._report_rows(auditor, candidate, own_rows)
+            self._report_rows(auditor, own_rows, candidate.digest)
 
     def handle_peer_change(self) -> None:
         for view, _ in self._attempts:
@@ -120,32 +128,32 @@ class AuditParticipant(Step):
             return self._own_candidate
         return CandidateCheck(self.context.instance_id, self.context.layout, self._manifest, masked_sum)
 
-    def _get_own_rows(self, candidate: CandidateCheck) -> Rows | None:
-        """Return the rows of this member's neighbors, or None until all their values are opened."""
-        if candidate.digest not in self._own_rows:
+    def _get_own_rows(self, digest: bytes) -> Rows | None:
+        """Return the neighbors' rows under a candidate's `digest`, or None until their values are opened."""
+        if digest not in self._own_rows:
             values = [self._opening.get_value(neighbor) for neighbor in self.context.neighbors]
             known_values = [value for value in values if value is not None]
             if len(known_values) < len(values):
                 return None
-            self._own_rows[candidate.digest] = np.stack(list(map(candidate.compute_row, known_values)))
-        return self._own_rows[candidate.digest]
+            challenge = self.context.layout.circuit.create_challenge(digest)
+            self._own_rows[digest] = np.stack(list(map(challenge.compute_fingerprint, known_values)))
+        return self._own_rows[digest]
 
-    def _report_rows(
-        self, auditor: int, candidate: CandidateCheck, rows: Rows, positions: tuple[int, ...] = ()
-    ) -> None:
-        if (auditor, candidate.digest, positions) in self._sent_reports:
+    def _report_rows(self, auditor: int, rows: Rows, digest: bytes, positions: tuple[int, ...] = ()) -> None:
+        if (auditor, digest, positions) in self._sent_reports:
             return
-        self._sent_reports.add((auditor, candidate.digest, positions))
+        self._sent_reports.add((auditor, digest, positions))
         if positions:
             values = map(self._opening.get_value, self.context.neighbors)
             rows = np.hstack((rows, [value[list(positions)] for value in values if value is not None]))
-        self.context.send_to_collector(auditor, RowReport(candidate.digest, encode_vector(rows.ravel())))
+        self.context.send_to_collector(auditor, RowReport(digest, encode_vector(rows.ravel())))
 
     def _send_unsolicited_value(self, auditor: int) -> None:
-        """Spare `auditor` a fetch if this member has so few live neighbors that it may stay uncovered."""
+        """Spare `auditor` a fetch if this member may stay uncovered, or will if the value is long."""
         context = self.context
         live_count = sum(not COVERAGE_RULE.is_failed(context, neighbor) for neighbor in context.neighbors)
-        if live_count <= RECEIPT_THRESHOLD:
+        spare_count = int(context.layout.length < MIN_CLUSTERED_LENGTH)
+        if live_count < RECEIPT_THRESHOLD + spare_count:
             self._supply_own_value(auditor)
 
     def _supply_own_value(self, auditor: int) -> None:
@@ -154,9 +162,7 @@ class AuditParticipant(Step):
             self._supplied_auditors.add(auditor)
             self._serve_value(own_index, partial(self.context.send_to_collector, auditor))
 
-    def _accept_message(
-        self, message: Candidate | Table | DirectSumRequest, kind: str, *parts: object
-    ) -> None:
+    def _accept_message(self, message: _AuditorMessage, kind: str, *parts: object) -> None:
         """Verify the auditor's signature, then forward `message` and act on it when its view is due."""
         context = self.context
         if not 0 <= message.view < context.roster.member_count:
@@ -174,7 +180,7 @@ class AuditParticipant(Step):
                 min(message.view, 4 * PROMPT_VIEW_COUNT), partial(self._process_message, message)
             )
 
-    def _process_message(self, message: Candidate | Table | DirectSumRequest) -> None:
+    def _process_message(self, message: _AuditorMessage) -> None:
         if self._certified is not None:
             return
         auditor = get_auditor(self.context, message.view)
@@ -189,14 +195,26 @@ class AuditParticipant(Step):
         key = (message.view, message.attempt)
         if key not in self._attempts or self._attempts[key].candidate is None:
             candidate = self._get_candidate(message.masked_sum)
-            positions = message.positions
-            if len(positions) > MAX_TRACED_POSITIONS or not all(
-                0 <= position < self.context.layout.length for position in positions
-            ):
-                raise ProtocolViolationError("audit candidate with too many or unknown positions")
+            positions = self._check_positions(message.positions)
             self._accept_message(message, "candidate", message.attempt, message.masked_sum, positions)
             attempt = self._attempts.setdefault(key, _Attempt())
-            attempt.candidate, attempt.positions = candidate, positions
+            attempt.candidate, attempt.challenge = candidate, (candidate.digest, positions)
+
+    def _handle_candidate_digest(self, _: int, message: CandidateDigest) -> None:
+        key = (message.view, message.attempt)
+        if key not in self._attempts or not self._attempts[key].has_digest_message:
+            if len(message.digest) != DIGEST_SIZE:
+                raise ProtocolViolationError(f"audit candidate digest of {len(message.digest)} bytes")
+            challenge = (message.digest, self._check_positions(message.positions))
+            self._accept_message(message, "candidate digest", message.attempt, *challenge)
+            attempt = self._attempts.setdefault(key, _Attempt())
+            attempt.has_digest_message, attempt.challenge = True, attempt.challenge or challenge
+
+    def _check_positions(self, positions: tuple[int, ...]) -> tuple[int, ...]:
+        length = self.context.layout.length
+        if len(positions) > MAX_TRACED_POSITIONS or not all(0 <= position < length for position in positions):
+            raise ProtocolViolationError("audit candidate with too many or unknown positions")
+        return positions
 
     def _handle_table(self, _: int, message: Table) -> None:
         key = (message.view, message.attempt)
@@ -213,14 +231,15 @@ class AuditParticipant(Step):
     def _advance_attempt(self, key: tuple[int, int]) -> None:
         context, attempt, (view, attempt_number) = self.context, self._attempts[key], key
         candidate = attempt.candidate
-        if candidate is None or attempt.has_checked_table:
+        if attempt.challenge is None or attempt.has_checked_table:
             return
-        own_rows = self._get_own_rows(candidate)
+        # Once the candidate is held, the challenge is its own, whatever digest was announced.
+        own_rows = self._get_own_rows(attempt.challenge[0])
         if own_rows is None:
             return
-        if attempt.encoded_rows is None:
-            if attempt_number != DIRECT_ATTEMPT:
-                self._report_rows(get_auditor(context, view), candidate, own_rows, attempt.positions)
+        if attempt.encoded_rows is None and attempt_number != DIRECT_ATTEMPT:
+            self._report_rows(get_auditor(context, view), own_rows, *attempt.challenge)
+        if attempt.encoded_rows is None or candidate is None:
             return
         attempt.has_checked_table = True
         rows = decode_rows(attempt.encoded_rows, context.roster.member_count)

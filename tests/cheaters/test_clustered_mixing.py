@@ -1,0 +1,108 @@
+"""Mixing among cluster heads and group sums, which are for long vectors, forced on short ones."""
+
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.manifest import mixing_schedule
+from peermean.protocol.phases.audit import auditor
+from peermean.protocol.phases.audit.group_sums import Aggregator, get_group_size
+from peermean.protocol.phases.audit.messages import Candidate, DirectSumRequest, GroupSum, GroupSumRequest
+from peermean.protocol.phases.mixing.messages import MixingState
+from peermean.protocol.phases.opening.value_fetcher import ValueReply
+from peermean.testing.cheaters import trials
+from peermean.testing.cheaters._vectors import add_offset
+from tests.cheaters.support import record_messages, run_exact_session
+
+MEMBER_COUNT = 48
+ROSTER = trials.get_roster(MEMBER_COUNT)
+AUDITOR, HEAD = (trials.get_first_leader(ROSTER, "audit", view) for view in (0, 5))
+
+
+@pytest.fixture(autouse=True)
+def lower_thresholds(monkeypatch):
+    monkeypatch.setattr(mixing_schedule, "MIN_CLUSTERED_LENGTH", 1)
+    monkeypatch.setattr(mixing_schedule, "MIN_CLUSTERED_DEALER_COUNT", 1)
+    monkeypatch.setattr(auditor, "MAX_DIRECT_ELEMENT_COUNT", 0)
+
+
+def list_engines(trial):
+    return [trial.simulation.nodes[member].engine for member in trial.list_honest_members()]
+
+
+def test_only_heads_send_states():
+    trial = trials.Trial(MEMBER_COUNT, {}, seed=0)
+    states = record_messages(trial, MixingState)
+
+    assert not run_exact_session(trial).has_direct_sum
+    heads = np.flatnonzero(trial.get_instance().mixing.graph.vertex_mask).tolist()
+    assert sorted({source for source, _, _ in states}) == heads
+    assert len(heads) < MEMBER_COUNT / 3
+
+
+def test_cluster_of_a_silent_head_is_fetched_and_recomputed():
+    trial = trials.Trial(MEMBER_COUNT, {HEAD: "withhold"}, seed=0)
+    replies = record_messages(trial, ValueReply)
+
+    assert not run_exact_session(trial).has_direct_sum
+    cluster = trial.get_instance().mixing.graph.list_cluster(HEAD)
+    assert len(cluster) > 1
+    assert set(cluster) <= {reply.vertex for _, _, reply in replies}
+
+
+@pytest.mark.parametrize("strategy", ["drift", "equivocate"])
+def test_lying_head_causes_group_sums_and_is_distrusted(strategy):
+    trial = trials.Trial(MEMBER_COUNT, {HEAD: strategy}, seed=0)
+    messages = record_messages(trial, ValueReply | DirectSumRequest)
+
+    assert run_exact_session(trial).has_direct_sum
+    assert all(isinstance(message, ValueReply) for _, _, message in messages)
+    values = {(destination, reply.vertex) for _, destination, reply in messages}
+    assert max(Counter(destination for destination, _ in values).values()) <= get_group_size(ROSTER)
+    assert all(list(engine.services.memory.distrusted_members) == [HEAD] for engine in list_engines(trial))
+
+
+@pytest.mark.parametrize(("lie_count", "attempt_count"), [(1, 3), (3, 3), (1000, 4)])
+def test_only_wrong_group_sums_are_requested_again(monkeypatch, lie_count, attempt_count):
+    send_sum, senders = Aggregator.send_sum, []
+
+    def send_wrong_sum(aggregator, member, total):
+        senders.append(aggregator)
+        send_sum(aggregator, member, add_offset(total) if len(senders) <= lie_count else total)
+
+    monkeypatch.setattr(Aggregator, "send_sum", send_wrong_sum)
+    trial = trials.Trial(MEMBER_COUNT, {HEAD: "drift"}, seed=0)
+    messages = record_messages(trial, Candidate | GroupSum)
+    run_exact_session(trial)
+
+    candidates = [message for _, _, message in messages if isinstance(message, Candidate)]
+    assert {message.attempt for message in candidates if message.view == 0} == set(range(attempt_count))
+    group_count = -(-MEMBER_COUNT // get_group_size(ROSTER))
+    assert len(senders) == group_count + (min(lie_count, group_count) if lie_count > 1 else 0)
+
+
+def test_silent_aggregators_are_replaced(monkeypatch):
+    monkeypatch.setattr(Aggregator, "send_sum", lambda *_: None)
+    trial = trials.Trial(MEMBER_COUNT, {HEAD: "drift"}, seed=0)
+    requests = record_messages(trial, DirectSumRequest)
+
+    assert run_exact_session(trial).has_direct_sum
+    assert requests == []
+
+
+def test_invalid_group_sum_requests_are_violations():
+    trial = trials.Trial(MEMBER_COUNT, {}, seed=0)
+    run_exact_session(trial)
+    instance, bitmap = trial.get_instance(), bytes(MEMBER_COUNT // 8)
+    aggregator = Aggregator(instance.context, instance.agreement.manifest, None)
+
+    for sender, request in [
+        (trials.get_first_leader(ROSTER, "audit", 20), GroupSumRequest((1,), bitmap)),
+        (AUDITOR, GroupSumRequest(tuple(range(MEMBER_COUNT)), bitmap)),
+        (AUDITOR, GroupSumRequest((MEMBER_COUNT,), bitmap)),
+        (AUDITOR, GroupSumRequest((1,), b"")),
+    ]:
+        with pytest.raises(ProtocolViolationError):
+            aggregator.handle_request(sender, request)
