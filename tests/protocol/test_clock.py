@@ -80,15 +80,21 @@ def test_two_neighbors_cannot_advance_the_clock(host):
     assert not any(state.is_down for state in host.clock.peers.values())
 
 
-def test_false_load_report_delays_an_idle_timeout_only_until_the_credit_is_spent(host):
-    host.load_levels[1] = MAX_LOAD_LEVEL
+@pytest.mark.parametrize(
+    ("levels", "min_seconds", "max_seconds"),
+    [([MAX_LOAD_LEVEL] * 2, 2.5, 6), ([MAX_LOAD_LEVEL - 2] * 8, 6, 8), ([MAX_LOAD_LEVEL] * 3, 10, 16)],
+)
+def test_load_report_delays_an_idle_timeout_only_until_the_credit_is_spent(
+    host, levels, min_seconds, max_seconds
+):
+    host.load_levels.update(zip(NEIGHBORS, levels, strict=False))
     host.run_for(0.5)
     expired = []
-    host.clock.call_after_ticks(10, partial(expired.append, "ticks"))
-    host.clock.call_after_idle_ticks(10, partial(expired.append, "idle ticks"))
-    host.run_for(6)
+    host.clock.call_after_ticks(5, partial(expired.append, "ticks"))
+    host.clock.call_after_idle_ticks(7, partial(expired.append, "idle ticks"))
+    host.run_for(min_seconds)
     assert expired == ["ticks"]
-    host.run_for(10)
+    host.run_for(max_seconds - min_seconds)
     assert expired == ["ticks", "idle ticks"]
 
 

@@ -41,6 +41,12 @@ LOAD_CREDIT_FACTOR = 20
 INITIAL_LOAD_CREDIT_SECONDS = 10.0
 """Restored only while no session runs, so that a neighbor gains nothing by toggling its reports."""
 MAX_LOAD_CREDIT_SECONDS = 300.0
+UNCONFIRMED_CREDIT_FACTOR = 2
+INITIAL_UNCONFIRMED_CREDIT_SECONDS = 2.5
+MAX_UNCONFIRMED_CREDIT_SECONDS = 10.0
+"""The same three for load that at most F neighbors claim as their own, and that may therefore be invented."""
+RELAYED_LOAD_DISCOUNT = 0.2
+"""Per hop from the loaded member. Whoever waits for a member that waits must believe the load for longer."""
 DOWN_AFTER_ROUNDS = 3.0
 """The round in which the probe is sent counts as the first."""
 LOADED_SILENCE_WEIGHT = 0.4
@@ -93,6 +99,23 @@ class _Timeline:
             heapq.heappop(self._timers)[2]()
 
 
+class _Credit:
+    """How much longer this member believes the load reports of others."""
+
+    def __init__(self, factor: float, initial_seconds: float, max_seconds: float) -> None:
+        self.seconds = self._initial_seconds = initial_seconds
+        self._factor = factor
+        self._max_seconds = max_seconds
+
+    def record_round(self, is_backlogged: bool, is_active: bool, spent_seconds: float) -> None:
+        if is_backlogged:
+            self.seconds = min(self.seconds + self._factor * LOADED_INTERVAL_SECONDS, self._max_seconds)
+        elif is_active:
+            self.seconds = max(self.seconds - spent_seconds, 0.0)
+        else:
+            self.seconds = max(self.seconds, self._initial_seconds)
+
+
 class LogicalClock:
     def __init__(
         self,
@@ -114,7 +137,10 @@ class LogicalClock:
         self._incarnation = host.generate_random_bytes(8)
         self._ticks = _Timeline()
         self._idle_ticks = _Timeline()
-        self._load_credit_seconds = INITIAL_LOAD_CREDIT_SECONDS
+        self._load_credit = _Credit(LOAD_CREDIT_FACTOR, INITIAL_LOAD_CREDIT_SECONDS, MAX_LOAD_CREDIT_SECONDS)
+        self._unconfirmed_credit = _Credit(
+            UNCONFIRMED_CREDIT_FACTOR, INITIAL_UNCONFIRMED_CREDIT_SECONDS, MAX_UNCONFIRMED_CREDIT_SECONDS
+        )
         self._is_active = False
         self._interval_seconds = IDLE_INTERVAL_SECONDS
         self._load_level = 0
@@ -289,7 +315,7 @@ class LogicalClock:
         self.round_count += 1
         changed_peers = self._detect_failures(is_backlogged or levels.count(MAX_LOAD_LEVEL) > FAULT_BOUND)
         is_loaded = is_backlogged or any(levels)
-        self._advance_timelines(is_backlogged, is_loaded)
+        self._advance_timelines(is_backlogged, levels)
         self._begin_round(is_loaded)
         for peer in changed_peers:
             self._on_peer_change(peer)
@@ -297,21 +323,20 @@ class LogicalClock:
         self._idle_ticks.run_due_timers()
         self._on_round()
 
-    def _advance_timelines(self, is_backlogged: bool, is_loaded: bool) -> None:
-        """The credit bounds the delay that a neighbor causes by reporting load that does not exist."""
-        credit_seconds = self._load_credit_seconds
-        if is_backlogged:
-            credit_seconds += LOAD_CREDIT_FACTOR * LOADED_INTERVAL_SECONDS
-        elif is_loaded and self._is_active:
-            credit_seconds -= LOADED_INTERVAL_SECONDS
-        elif not self._is_active:
-            credit_seconds = max(credit_seconds, INITIAL_LOAD_CREDIT_SECONDS)
-        self._load_credit_seconds = min(max(credit_seconds, 0.0), MAX_LOAD_CREDIT_SECONDS)
+    def _advance_timelines(self, is_backlogged: bool, levels: list[int]) -> None:
+        """The credits bound the delay that a neighbor causes by reporting load that does not exist."""
+        is_loaded = is_backlogged or any(levels)
+        is_confirmed = is_backlogged or levels.count(MAX_LOAD_LEVEL) > FAULT_BOUND
+        spent_seconds = LOADED_INTERVAL_SECONDS * is_loaded
+        weight = (
+            0.0 if is_confirmed else 1 - RELAYED_LOAD_DISCOUNT * (MAX_LOAD_LEVEL - max(levels, default=0))
+        )
+        self._load_credit.record_round(is_backlogged, self._is_active, spent_seconds)
+        self._unconfirmed_credit.record_round(is_backlogged, self._is_active, weight * spent_seconds)
+        is_believed = self._load_credit.seconds > 0 and (is_confirmed or self._unconfirmed_credit.seconds > 0)
         round_ticks = TICKS_PER_LOADED_ROUND if is_loaded else TICKS_PER_ROUND
         self._ticks.end_round(round_ticks)
-        self._idle_ticks.end_round(
-            IDLE_TICKS_PER_LOADED_ROUND if is_loaded and credit_seconds > 0 else round_ticks
-        )
+        self._idle_ticks.end_round(IDLE_TICKS_PER_LOADED_ROUND if is_loaded and is_believed else round_ticks)
 
     def _detect_failures(self, is_neighborhood_loaded: bool) -> list[int]:
         changed_peers: list[int] = []

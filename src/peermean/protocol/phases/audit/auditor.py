@@ -54,6 +54,8 @@ from peermean.protocol.phases.audit.messages import (
 from peermean.protocol.phases.opening.value_fetcher import ValueFetch, ValueFetcher, ValueReply
 
 WATCHING_RANK_COUNT = 4
+MIXING_SLACK_TICKS = 16
+"""Beyond one tick per round. Then the auditor adds the values without mixing, which bounds any stalling."""
 MAX_ROW_CHECKS = 8
 MAX_FETCHED_ROW_SHARE = 0.02
 MAX_DIRECT_ELEMENT_COUNT = 2**20
@@ -104,7 +106,8 @@ class Auditor(Step):
 
     def start(self, manifest: Manifest, fetcher: ValueFetcher) -> None:
         self._manifest, self._fetcher = manifest, fetcher
-        self.context.call_after_idle_ticks(MIXING_TIMEOUT_TICKS, partial(self._advance_rotation, 0))
+        timeout_ticks = min(MIXING_TIMEOUT_TICKS, MIXING_SLACK_TICKS + manifest.schedule.round_count)
+        self.context.call_after_idle_ticks(timeout_ticks, partial(self._advance_rotation, 0))
         self._find_own_view(WATCHING_RANK_COUNT)
         self.handle_peer_change()
 

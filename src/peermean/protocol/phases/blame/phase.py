@@ -71,7 +71,9 @@ class Blame(Step):
             return
         self._certified_sum = total
         age_distrusted_members(self.context)
-        if self._mixing.result is not None and not np.array_equal(self._mixing.result, total):
+        result = self._mixing.result
+        # Unfinished mixing goes on until its deadlines have exposed the member that stalls it.
+        if self._mixing.streams and (result is None or not np.array_equal(result, total)):
             self.context.extend_lifetime(BLAME_LIFETIME_TICKS)
         for verdict in self._verdicts.values():
             self._apply_verdict(verdict)
