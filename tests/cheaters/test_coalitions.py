@@ -8,7 +8,7 @@ import pytest
 from peermean.errors import InvalidInputError
 from peermean.protocol.engine.engine import Engine
 from peermean.testing import cheaters
-from peermean.testing.cheaters import STRATEGIES, get_engine_class, trials
+from peermean.testing.cheaters import CLUSTER_STRATEGIES, STRATEGIES, get_engine_class, trials
 from tests.cheaters.attack_log import AttackLog
 from tests.cheaters.support import (
     AUDITOR,
@@ -58,8 +58,8 @@ def expect_attacks(trial, members=None):
 
 def test_every_strategy_has_one_module():
     modules = {module.name for module in pkgutil.iter_modules(cheaters.__path__)}
-    assert {name.replace("_", "-") for name in modules if name[0] != "_"} == {*STRATEGIES, "trials"}
-    assert all(issubclass(get_engine_class(strategy), Engine) for strategy in STRATEGIES)
+    assert {name.replace("_", "-") for name in modules if name[0] != "_"} == {*CLUSTER_STRATEGIES, "trials"}
+    assert all(issubclass(get_engine_class(strategy), Engine) for strategy in CLUSTER_STRATEGIES)
 
 
 def test_unknown_strategy_is_rejected_with_the_choices():

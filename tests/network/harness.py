@@ -23,7 +23,10 @@ class Endpoint:
         self.name = identity.name
         self.frames = defaultdict(list)
         self.losses = []
-        self.transport = Transport(identity, listen_address, self.record_frame, self.losses.append, limits)
+        self.progress = []
+        self.transport = Transport(
+            identity, listen_address, self.record_frame, self.losses.append, limits, self.progress.append
+        )
         self.member = None
 
     def record_frame(self, name, frame):

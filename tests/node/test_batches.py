@@ -11,14 +11,20 @@ from peermean.testing.simulator import create_members
 _, ROSTER = create_members(9, 8, 0)
 
 
+def join_parts(payload):
+    return b"".join(payload) if isinstance(payload, tuple) else payload
+
+
 async def collect_batches(frames):
     encoded_batches = []
-    batcher = batches.Batcher(ROSTER, lambda _, encoded: encoded_batches.extend(encoded))
+    batcher = batches.Batcher(ROSTER, lambda _, payloads: encoded_batches.extend(map(join_parts, payloads)))
     for frame in frames:
         batcher.send_frame(1, frame)
     await asyncio.sleep(0)
     assert max(map(len, encoded_batches)) <= MAX_FRAME_SIZE
-    return [batches.decode_batch(data).frames for data in encoded_batches]
+    decoded = [batches.decode_batch(data) for data in encoded_batches]
+    assert list(map(encode, decoded)) == encoded_batches
+    return [batch.frames for batch in decoded]
 
 
 @pytest.mark.parametrize(

@@ -10,13 +10,18 @@ from peermean.network.limits import MAX_FRAME_SIZE
 
 DATA_FRAME = 0
 PING_FRAME = 1
-"""Empty. Confirms an accepted link, or makes a restarted peer reset a half-open one."""
+"""Empty. Confirms a link or the arrival of data, or makes a restarted peer reset a half-open link."""
 CLOSE_FRAME = 2
 """The last frame of its sender. The payload is the number of data frames that the sender received."""
 
 HEADER = struct.Struct(">I")
 _LENGTH_BITS = 28
 _MAX_PAYLOAD_SIZES = {DATA_FRAME: MAX_FRAME_SIZE, PING_FRAME: 0, CLOSE_FRAME: 8}
+_MIN_CHUNK_SIZE = 1024
+"""Smaller chunks are concatenated, which bounds the memory overhead per buffered byte."""
+
+Payload = bytes | tuple[bytes, ...]
+"""A tuple stands for the concatenation of its parts, which is never built."""
 
 
 class FramingError(Exception):
@@ -27,40 +32,60 @@ def encode_frame(frame_type: int, payload: bytes = b"") -> bytes:
     return HEADER.pack(frame_type << _LENGTH_BITS | len(payload)) + payload
 
 
-class FrameDecoder:
-    """Splits a byte stream into frames. It buffers at most one incomplete frame, and only what arrived."""
+def get_payload_size(payload: Payload) -> int:
+    return sum(map(len, payload)) if isinstance(payload, tuple) else len(payload)
 
-    __slots__ = ("_buffer", "_required_size")
+
+class FrameDecoder:
+    """Splits a byte stream into frames. It buffers at most one incomplete frame, and only what arrived.
+
+    A payload that spans several calls is copied once, when it is complete.
+    """
+
+    __slots__ = ("_chunks", "_frame_type", "_missing_size", "_partial_header", "buffered_size")
 
     def __init__(self) -> None:
-        self._buffer = bytearray()
-        self._required_size = 0
-
-    @property
-    def buffered_size(self) -> int:
-        return len(self._buffer)
+        self.buffered_size = 0
+        self._partial_header = b""
+        self._chunks: list[bytes] = []
+        """The received part of the incomplete payload."""
+        self._frame_type = DATA_FRAME
+        self._missing_size = 0
 
     def decode_frames(self, *chunks: bytes) -> list[tuple[int, bytes]]:
         """Return the type and payload of each frame that `chunks` complete."""
-        if self._buffer and len(self._buffer) + sum(map(len, chunks)) < self._required_size:
-            for chunk in chunks:
-                self._buffer += chunk
-            return []
-        data = b"".join((self._buffer, *chunks) if self._buffer else chunks)
-        self._buffer.clear()
-        frames = []
-        offset, size = 0, len(data)
-        self._required_size = 0
-        while size - offset >= HEADER.size:
-            frame_type, length = divmod(HEADER.unpack_from(data, offset)[0], 1 << _LENGTH_BITS)
+        frames: list[tuple[int, bytes]] = []
+        for chunk in chunks:
+            if len(chunk) < self._missing_size:
+                self._buffer_chunk(chunk)
+                continue
+            offset = self._missing_size
+            if offset:
+                frames.append((self._frame_type, b"".join((*self._chunks, chunk[:offset]))))
+                self._chunks.clear()
+            self._split_chunk(self._partial_header + chunk, offset, frames)
+        return frames
+
+    def _split_chunk(self, chunk: bytes, offset: int, frames: list[tuple[int, bytes]]) -> None:
+        """Append to `frames` those of `chunk`, which has a header at `offset`, and buffer the remainder."""
+        while len(chunk) - offset >= HEADER.size:
+            frame_type, length = divmod(HEADER.unpack_from(chunk, offset)[0], 1 << _LENGTH_BITS)
             if length > _MAX_PAYLOAD_SIZES.get(frame_type, -1):
                 raise FramingError(f"invalid frame with type {frame_type} and length {length}")
-            end = offset + HEADER.size + length
-            if end > size:
-                self._required_size = end - offset
-                break
-            frames.append((frame_type, data[end - length : end]))
-            offset = end
-        if offset < size:
-            self._buffer += memoryview(data)[offset:]
-        return frames
+            start, offset = offset + HEADER.size, offset + HEADER.size + length
+            if offset > len(chunk):
+                self._frame_type, self._missing_size = frame_type, length
+                self._partial_header, self.buffered_size = b"", HEADER.size
+                self._buffer_chunk(chunk[start:])
+                return
+            frames.append((frame_type, chunk[start:offset]))
+        self._partial_header = chunk[offset:]
+        self._missing_size, self.buffered_size = 0, len(self._partial_header)
+
+    def _buffer_chunk(self, chunk: bytes) -> None:
+        self._missing_size -= len(chunk)
+        self.buffered_size += len(chunk)
+        if self._chunks and len(self._chunks[-1]) < _MIN_CHUNK_SIZE:
+            self._chunks[-1] += chunk
+        else:
+            self._chunks.append(chunk)

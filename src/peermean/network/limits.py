@@ -18,6 +18,13 @@ class TransportLimits:
     max_inbound_handshakes: int = 1024
     max_dials: int = 256
     """Concurrent dials to unpinned peers."""
+    peer_bytes_per_second: float = 16 * 2**20
+    peer_frames_per_second: float = 5000
+    """A pinned peer that exceeds these rates together is not read until it is within them. None is lost."""
+    peer_burst_seconds: float = 8.0
+    """The unused allowance accumulates for this long."""
+    unpinned_rate_share: float = 0.25
+    """The rates and the burst of any other peer, relative to those of a pinned one."""
     handshake_timeout_seconds: float = 30.0
     """For connecting plus the TLS handshake, and for the close handshake."""
     handshake_grace_seconds: float = 3.0

@@ -5,12 +5,16 @@ no large buffer per connection and gives exact wire byte counts (journal/transpo
 
 Either end may start the close handshake. Each close frame acknowledges the data frames received so far, so
 closing an idle link is known to lose nothing.
+
+A probe can wait behind megabytes on a slow link. So the receiver of bulk data answers it with pings, and both
+ends count these and the parts of an incomplete frame as activity of the peer.
 """
 
 import asyncio
 import socket
 import ssl
 import time
+from collections import deque
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Protocol, cast
@@ -22,13 +26,20 @@ from peermean.network.framing import (
     PING_FRAME,
     FrameDecoder,
     FramingError,
+    Payload,
     encode_frame,
+    get_payload_size,
 )
 
 MAX_RECORD_SIZE = 16_384
 """Data passes through the memory buffers record by record, because they never shrink."""
 MAX_ENCRYPTED_RECORD_SIZE = MAX_RECORD_SIZE + 22
 """With its header, content type and authentication tag, and without padding."""
+WRITE_SIZE = 2**17
+"""The plaintext per system call. Larger frames are encrypted as the socket accepts them."""
+BULK_SIZE = 2 * MAX_RECORD_SIZE
+BULK_PING_INTERVAL_SECONDS = 0.1
+"""A link sends a ping if it has received BULK_SIZE bytes since its last write, which is this old."""
 
 
 @dataclass
@@ -42,6 +53,8 @@ class TransportCounters:
     handshakes: int = 0
     failed_handshakes: int = 0
     link_losses: int = 0
+    throttled_seconds: float = 0.0
+    """For how long peers were not read because they exceeded their rate."""
 
 
 class LinkOwner(Protocol):
@@ -49,6 +62,9 @@ class LinkOwner(Protocol):
         """Authenticate the peer, and abort `link` if that fails. No frame is delivered earlier."""
 
     def handle_frame(self, frame: bytes) -> None: ...
+
+    def handle_read(self, frame_count: int, byte_count: int, is_progress_only: bool) -> None:
+        """Account for one read. `is_progress_only` means that it shows activity without a data frame."""
 
     def handle_writable(self) -> None: ...
 
@@ -71,7 +87,6 @@ class Link(asyncio.Protocol):
         self.is_confirmed = False
         """Whether the peer sent a frame. A TLS 1.3 dialer cannot know earlier that it was admitted."""
         self.is_closing = False
-        self.is_writable = False
         self.last_activity_seconds = time.monotonic()
         """When the link was created, last carried data frames, or began to close."""
         self.error: str | None = None
@@ -83,9 +98,18 @@ class Link(asyncio.Protocol):
         self.tls = context.wrap_bio(self._incoming, self._outgoing, server_name is None, server_name)
         self._socket: asyncio.Transport | None = None
         self._is_aborted = False
+        self._is_socket_full = False
+        self._unsent_parts: deque[bytes | memoryview] = deque()
+        self._written_at_seconds = self.last_activity_seconds
+        self._unanswered_size = 0
+        """The bytes received since the last write."""
         self._sent_count = 0
         self._received_count = 0
         self._acknowledged_count: int | None = None
+
+    @property
+    def is_writable(self) -> bool:
+        return self.is_established and not (self.is_closing or self._is_socket_full)
 
     @property
     def is_lossless(self) -> bool:
@@ -104,53 +128,64 @@ class Link(asyncio.Protocol):
         self._counters.bytes_received += len(data)
         try:
             records: list[bytes] = []
+            view = memoryview(data)
             for offset in range(0, len(data) or 1, MAX_ENCRYPTED_RECORD_SIZE):
                 end = offset + MAX_ENCRYPTED_RECORD_SIZE
-                self._incoming.write(data[offset:end])
+                self._incoming.write(view[offset:end])
                 if not self.is_established:
                     self._continue_handshake()
                 if self.is_established and not self._is_aborted:
                     # An incomplete record costs an exception, so it is read only at the end of `data`.
                     self._decrypt_records(records, MAX_ENCRYPTED_RECORD_SIZE if end < len(data) else 1)
-            self._deliver_frames(records)
+            if self.is_established:
+                self._deliver_frames(records, len(data))
         except (ssl.SSLError, FramingError) as error:
             self._write_ciphertext(self._outgoing.read())  # The TLS alert tells the peer why.
             self.abort(str(error))
 
     def pause_writing(self) -> None:
-        self.is_writable = False
+        self._is_socket_full = True
 
     def resume_writing(self) -> None:
-        self.is_writable = self.is_established and not self.is_closing
+        self._is_socket_full = False
+        self._write_unsent_parts()
         self.owner.handle_writable()
 
     def connection_lost(self, error: Exception | None) -> None:
-        self.is_writable, self.is_closing = False, True
+        self.is_closing = True
+        self._unsent_parts.clear()
         self.error = self.error or str(error or "connection closed")
         self.owner.handle_close(self)
 
-    def send_frames(self, frames: Sequence[bytes]) -> None:
-        parts: list[bytes] = []
+    def send_frames(self, frames: Sequence[Payload]) -> None:
         for frame in frames:
-            parts += (HEADER.pack(len(frame)), frame)
+            self._unsent_parts.append(HEADER.pack(get_payload_size(frame)))
+            self._unsent_parts.extend(frame if isinstance(frame, tuple) else (frame,))
         self._sent_count += len(frames)
         self._counters.frames_sent += len(frames)
         self.last_activity_seconds = time.monotonic()
-        self._write_plaintext(b"".join(parts))
+        self._write_unsent_parts()
 
     def send_ping(self) -> None:
         if self.is_writable:
-            self._write_plaintext(encode_frame(PING_FRAME))
+            self._unsent_parts.append(encode_frame(PING_FRAME))
+            self._write_unsent_parts()
+
+    def set_reading(self, is_reading: bool) -> None:
+        if self._socket is not None and not self._socket.is_closing():
+            (self._socket.resume_reading if is_reading else self._socket.pause_reading)()
 
     def start_close(self) -> None:
         """Stop sending, and keep receiving until the peer's close frame."""
         if not self.is_closing:
-            self.is_writable, self.is_closing = False, True
+            self.is_closing = True
             self.last_activity_seconds = time.monotonic()
-            self._write_plaintext(encode_frame(CLOSE_FRAME, self._received_count.to_bytes(8)))
+            self._unsent_parts.append(encode_frame(CLOSE_FRAME, self._received_count.to_bytes(8)))
+            self._write_unsent_parts()
 
     def abort(self, reason: str) -> None:
-        self.is_writable, self.is_closing, self._is_aborted = False, True, True
+        self.is_closing = self._is_aborted = True
+        self._unsent_parts.clear()
         self.error = self.error or reason
         if self._socket is not None:
             self._socket.abort()
@@ -161,7 +196,7 @@ class Link(asyncio.Protocol):
         except ssl.SSLWantReadError:
             pass
         else:
-            self.is_established = self.is_writable = not self._is_aborted
+            self.is_established = not self._is_aborted
             if self.is_established:
                 self.owner.handle_handshake(self)
         self._write_ciphertext(self._outgoing.read())
@@ -175,9 +210,10 @@ class Link(asyncio.Protocol):
         if self._incoming.pending >= min_pending_size:
             raise FramingError("data after the TLS close_notify alert")
 
-    def _deliver_frames(self, records: list[bytes]) -> None:
-        now_seconds = time.monotonic()
-        for frame_type, payload in self.decoder.decode_frames(*records):
+    def _deliver_frames(self, records: list[bytes], byte_count: int) -> None:
+        now_seconds, was_confirmed, previous_count = time.monotonic(), self.is_confirmed, self._received_count
+        frames = self.decoder.decode_frames(*records)
+        for frame_type, payload in frames:
             if self._is_aborted or self._acknowledged_count is not None:
                 return
             self.is_confirmed = True
@@ -190,9 +226,34 @@ class Link(asyncio.Protocol):
             elif frame_type == CLOSE_FRAME and self._socket is not None:
                 self._acknowledged_count = int.from_bytes(payload)
                 self.start_close()
+                self._write_unsent_parts(ignores_backpressure=True)
                 self._socket.close()
+        has_progress = bool(records) and not self.is_closing and (was_confirmed or not frames)
+        is_progress_only = has_progress and self._received_count == previous_count
+        self.owner.handle_read(max(len(frames), len(records), 1), byte_count, is_progress_only)
+        self._unanswered_size += byte_count
+        if (
+            self._unanswered_size >= BULK_SIZE
+            and now_seconds - self._written_at_seconds >= BULK_PING_INTERVAL_SECONDS
+        ):
+            self.send_ping()
 
-    def _write_plaintext(self, plaintext: bytes) -> None:
+    def _write_unsent_parts(self, ignores_backpressure: bool = False) -> None:
+        unsent = self._unsent_parts
+        while unsent and (ignores_backpressure or not self._is_socket_full):
+            parts, free_size = [], WRITE_SIZE
+            while unsent and free_size:
+                part = unsent.popleft()
+                if len(part) > free_size:
+                    view = memoryview(part)
+                    unsent.appendleft(view[free_size:])
+                    part = view[:free_size]
+                parts.append(part)
+                free_size -= len(part)
+            self._write_plaintext(memoryview(parts[0] if len(parts) == 1 else b"".join(parts)))
+
+    def _write_plaintext(self, plaintext: memoryview) -> None:
+        self._written_at_seconds, self._unanswered_size = time.monotonic(), 0
         records = []
         try:
             for offset in range(0, len(plaintext), MAX_RECORD_SIZE):

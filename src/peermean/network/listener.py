@@ -65,6 +65,9 @@ class Listener:
     def handle_frame(self, frame: bytes) -> None:
         """Ignore `frame`: a probe carries no requests."""
 
+    def handle_read(self, frame_count: int, byte_count: int, is_progress_only: bool) -> None:
+        """Do nothing: a probe ends within `handshake_timeout_seconds`."""
+
     def handle_writable(self) -> None:
         """Do nothing: the listener queues no frames."""
 

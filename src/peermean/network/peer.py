@@ -8,19 +8,23 @@ import asyncio
 import logging
 import random
 import ssl
+import time
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from peermean.addresses import parse_address
 from peermean.membership.member import Member
-from peermean.network.framing import HEADER
+from peermean.network.framing import HEADER, Payload, get_payload_size
 from peermean.network.limits import MAX_FRAME_SIZE, TransportLimits
-from peermean.network.link import Link, TransportCounters
+from peermean.network.link import WRITE_SIZE, Link, TransportCounters
+from peermean.network.rate_limiter import RateLimiter
 from peermean.network.tls import LINK_PROTOCOL, VERSION_MISMATCH_MESSAGE, get_certificate
 
-WRITE_SIZE = 2**18
-"""Frames share a system call up to about this many bytes."""
+HANDSHAKE_FRAME_COUNT = 100
+"""A handshake is charged to the peer's rate like this many frames."""
+MIN_THROTTLE_SECONDS = 0.05
+"""A shorter pause would let a flooding peer wake this node for every few frames."""
 
 logger = logging.getLogger(__name__)
 _jitter_source = random.SystemRandom()
@@ -35,7 +39,9 @@ class PeerEnvironment:
     subject_name: str
     on_frame: Callable[[str, bytes], None]
     on_link_loss: Callable[[str], None]
+    on_progress: Callable[[str], None]
     dial_slots: asyncio.Semaphore
+    rate_limiter: RateLimiter
     counters: TransportCounters = field(default_factory=TransportCounters)
     links: set[Link] = field(default_factory=set)
     """Every link with a socket or about to get one, established or not."""
@@ -64,7 +70,7 @@ class Peer:
         self._name = member.name
         self._environment = environment
         self._limits = environment.limits
-        self._queue: deque[bytes] = deque()
+        self._queue: deque[Payload] = deque()
         self._queued_bytes = 0
         self._is_overflowing = False
         self._waiting_since_seconds: float | None = None
@@ -73,6 +79,7 @@ class Peer:
         self._dial_result: asyncio.Future[None] | None = None
         self._backoff_seconds = 0.0
         self._is_closed = False
+        self._throttle_timer: asyncio.TimerHandle | None = None
 
     @property
     def is_unused(self) -> bool:
@@ -82,10 +89,11 @@ class Peer:
     def is_evictable(self) -> bool:
         return not (self.is_persistent or self._queue)
 
-    def enqueue_frame(self, frame: bytes) -> None:
-        if len(frame) > MAX_FRAME_SIZE:
-            raise ValueError(f"the frame has {len(frame)} bytes, more than MAX_FRAME_SIZE ({MAX_FRAME_SIZE})")
-        size = HEADER.size + len(frame)
+    def enqueue_frame(self, frame: Payload) -> None:
+        size = get_payload_size(frame)
+        if size > MAX_FRAME_SIZE:
+            raise ValueError(f"the frame has {size} bytes, more than MAX_FRAME_SIZE ({MAX_FRAME_SIZE})")
+        size += HEADER.size
         if self._is_overflowing or (
             self._queue and self._queued_bytes + size > self._limits.max_queued_bytes
         ):
@@ -106,12 +114,25 @@ class Peer:
             frames, size = [], 0
             while queue and size < WRITE_SIZE:
                 frames.append(queue.popleft())
-                size += HEADER.size + len(frames[-1])
+                size += HEADER.size + get_payload_size(frames[-1])
             self._queued_bytes -= size
             self._waiting_since_seconds = None
             link.send_frames(frames)
         if self._is_overflowing and not queue:
             self._report_loss()
+
+    def charge_work(self, frame_count: int, byte_count: int) -> None:
+        """Stop reading from this peer while it is above its rate. TCP then makes it wait."""
+        delay_seconds = self._environment.rate_limiter.charge_peer(
+            self._name, self.is_pinned, frame_count, byte_count, time.monotonic()
+        )
+        if delay_seconds and self._throttle_timer is None:
+            delay_seconds = max(delay_seconds, MIN_THROTTLE_SECONDS)
+            self._environment.counters.throttled_seconds += delay_seconds
+            self._throttle_timer = asyncio.get_running_loop().call_later(delay_seconds, self._end_throttle)
+        if self._throttle_timer is not None:
+            for link in self.links:
+                link.set_reading(False)
 
     def expire_queue(self, now_seconds: float) -> None:
         """Drop the queued frames if the peer has had no link for `queue_timeout_seconds`."""
@@ -163,6 +184,11 @@ class Peer:
     def handle_frame(self, frame: bytes) -> None:
         self._environment.on_frame(self._name, frame)
 
+    def handle_read(self, frame_count: int, byte_count: int, is_progress_only: bool) -> None:
+        self.charge_work(frame_count, byte_count)
+        if is_progress_only:
+            self._environment.on_progress(self._name)
+
     def handle_writable(self) -> None:
         self.flush()
 
@@ -188,7 +214,14 @@ class Peer:
         self._environment.counters.handshakes += 1
         self._environment.incompatible_names.discard(self._name)
         self.links.append(link)
+        self.charge_work(HANDSHAKE_FRAME_COUNT, 0)
         self.flush()
+
+    def _end_throttle(self) -> None:
+        self._throttle_timer = None
+        self.charge_work(0, 0)
+        for link in self.links:
+            link.set_reading(self._throttle_timer is None)
 
     def _report_loss(self) -> None:
         self._is_overflowing &= bool(self._queue)

@@ -1,7 +1,8 @@
 """Authenticated, ordered frames between members, addressed by name.
 
 Frames to one peer arrive in order and at most once. Whenever one may have been lost, `on_link_loss` follows;
-order is not guaranteed across such a loss. Neither callback is called from within a method of `Transport`.
+order is not guaranteed across such a loss. `on_progress` reports a peer that is active while a long transfer
+delays its frames. No callback is called from within a method of `Transport`.
 
 Links to pinned peers (the neighbors) and to standby peers (their neighbors, which a failover needs at once)
 are permanent. Other links are dialed on demand and closed when idle.
@@ -18,11 +19,13 @@ from peermean.crypto.tls_certificates import compute_subject_name
 from peermean.membership.identity import Identity
 from peermean.membership.member import Member
 from peermean.membership.roster import Roster
+from peermean.network.framing import Payload
 from peermean.network.limits import TransportLimits, reserve_descriptors
 from peermean.network.link import Link
 from peermean.network.listener import Listener
 from peermean.network.peer import Peer, PeerEnvironment
 from peermean.network.probe import RosterSummary
+from peermean.network.rate_limiter import RateLimiter
 from peermean.network.tls import Authenticator, create_client_context
 
 SHUTDOWN_TIMEOUT_SECONDS = 0.5
@@ -36,6 +39,7 @@ class Transport:
         on_frame: Callable[[str, bytes], None],
         on_link_loss: Callable[[str], None],
         limits: TransportLimits | None = None,
+        on_progress: Callable[[str], None] = lambda _: None,
     ) -> None:
         self.listen_port: int | None = None
         self._name = identity.name
@@ -47,7 +51,9 @@ class Transport:
             compute_subject_name(identity.signing_key),
             on_frame,
             on_link_loss,
+            on_progress,
             asyncio.Semaphore(self._limits.max_dials),
+            RateLimiter(self._limits),
         )
         self.counters = self._environment.counters
         self._authenticator = Authenticator(identity)
@@ -126,7 +132,7 @@ class Transport:
         while self._environment.links and time.monotonic() < deadline_seconds:
             await asyncio.sleep(0.001)
 
-    def send_frames(self, name: str, frames: Iterable[bytes]) -> None:
+    def send_frames(self, name: str, frames: Iterable[Payload]) -> None:
         """Write `frames` together as soon as a link accepts them. Drop them if `name` is not admitted."""
         peer = self._peers.get(name) or self._create_peer(name)
         if peer is None:
@@ -136,6 +142,11 @@ class Transport:
             peer.enqueue_frame(frame)
         if self._is_running:
             peer.flush()
+
+    def charge_work(self, name: str, frame_count: int, byte_count: int) -> None:
+        """Add to the rate of `name` the work that its frames caused beyond their receipt."""
+        if peer := self._peers.get(name):
+            peer.charge_work(frame_count, byte_count)
 
     def _create_peer(self, name: str) -> Peer | None:
         if name not in self._members or name == self._name:

@@ -1,24 +1,27 @@
 """Engine frames travel in batches, so that only the engine itself does any work per frame.
 
-One batch is one frame of the transport. It names its roster version by a tag.
+One batch is one frame of the transport. It names its roster version by a tag. A large frame travels alone,
+and is copied neither into its batch nor out of it.
 """
 
 import asyncio
-from collections import defaultdict
+import struct
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
-from typing import Annotated
+from typing import Annotated, cast
 
 import msgspec
 
 from peermean.decoding import decode_peer_data
 from peermean.membership.roster import Roster
+from peermean.network.framing import Payload
 from peermean.network.limits import MAX_FRAME_SIZE
 from peermean.protocol.core.frames import encode
 
 ROSTER_TAG_SIZE = 4
 MAX_BATCH_FRAME_COUNT = 1024
 MAX_BATCH_BYTES = 65_536
-"""A larger frame travels alone. The receiver hears nothing from the sender until a batch is complete."""
+"""A larger frame travels alone."""
 MAX_ENGINE_FRAME_SIZE = MAX_FRAME_SIZE - 16
 """Leaves room for the encoding of its batch."""
 
@@ -29,9 +32,18 @@ class Batch(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 
 _batch_decoder = msgspec.msgpack.Decoder(Batch)
+_LONE_FRAME_PREFIX = struct.Struct(f">3s{ROSTER_TAG_SIZE}s2sI")
+_LONE_FRAME_MARKERS = (bytes((0x92, 0xC4, ROSTER_TAG_SIZE)), bytes((0x91, 0xC6)))
+"""MessagePack for a pair that starts with the tag, and for an array of one string with a 32-bit length."""
 
 
 def decode_batch(data: bytes) -> Batch:
+    """A large frame is returned as a view of `data`, which the frame decoder reads like bytes."""
+    if len(data) > MAX_BATCH_BYTES:
+        first_marker, roster_tag, second_marker, size = _LONE_FRAME_PREFIX.unpack_from(data)
+        frame = memoryview(data)[_LONE_FRAME_PREFIX.size :]
+        if (first_marker, second_marker) == _LONE_FRAME_MARKERS and size == len(frame):
+            return Batch(roster_tag, [cast(bytes, frame)])
     return decode_peer_data(data, _batch_decoder, "batch")
 
 
@@ -42,7 +54,9 @@ def get_roster_tag(roster: Roster) -> bytes:
 class Batcher:
     """Collects the frames of one roster version until the end of the loop iteration or `flush`."""
 
-    def __init__(self, roster: Roster, send_batches: Callable[[str, Iterable[bytes]], None]) -> None:
+    def __init__(self, roster: Roster, send_batches: Callable[[str, Iterable[Payload]], None]) -> None:
+        self.sent_byte_counts: Counter[int] = Counter()
+        """Per peer, the size of all frames so far."""
         self._members = roster.members
         self._roster_tag = get_roster_tag(roster)
         self._send_batches = send_batches
@@ -55,6 +69,7 @@ class Batcher:
         if not self._frames_by_peer:
             self._loop.call_soon(self.flush)
         self._frames_by_peer[peer].append(frame)
+        self.sent_byte_counts[peer] += len(frame)
 
     def flush(self) -> None:
         if self._frames_by_peer:
@@ -62,11 +77,18 @@ class Batcher:
             for peer, frames in frames_by_peer.items():
                 self._send_batches(self._members[peer].name, self._encode_batches(frames))
 
-    def _encode_batches(self, frames: list[bytes]) -> Iterator[bytes]:
+    def _encode_batches(self, frames: list[bytes]) -> Iterator[Payload]:
         start = size = 0
         for index, frame in enumerate(frames):
             size += len(frame)
             if (size > MAX_BATCH_BYTES and index > start) or index - start == MAX_BATCH_FRAME_COUNT:
-                yield encode(Batch(self._roster_tag, frames[start:index]))
+                yield self._encode_batch(frames[start:index])
                 start, size = index, len(frame)
-        yield encode(Batch(self._roster_tag, frames[start:]))
+        yield self._encode_batch(frames[start:])
+
+    def _encode_batch(self, frames: list[bytes]) -> Payload:
+        if len(frames[0]) <= MAX_BATCH_BYTES:
+            return encode(Batch(self._roster_tag, frames))
+        first_marker, second_marker = _LONE_FRAME_MARKERS
+        prefix = _LONE_FRAME_PREFIX.pack(first_marker, self._roster_tag, second_marker, len(frames[0]))
+        return prefix, frames[0]

@@ -29,6 +29,8 @@ STARTED_KEY = "node/started"
 """Present in the namespace of each version that has run on this disk."""
 DRAINED_KEY = "node/drained"
 
+VIOLATION_FRAME_COUNT = 20
+"""An invalid frame can cost a signature check, so it is charged to its sender like this many frames."""
 STORAGE_CHECK_TIMEOUT_SECONDS = 20.0
 _POLL_INTERVAL_SECONDS = 0.1
 
@@ -57,7 +59,13 @@ class EngineGroup:
     ) -> None:
         self.versions: list[RosterEngine] = []
         self.status_listeners: list[Callable[[str], None]] = []
-        self.transport = Transport(identity, listen_address, self._receive_batch, self._handle_link_loss)
+        self.transport = Transport(
+            identity,
+            listen_address,
+            self._receive_batch,
+            self._handle_link_loss,
+            on_progress=self._handle_progress,
+        )
         self.scheduler = Scheduler(self._flush_batches)
         self._identity = identity
         self._store = store
@@ -189,18 +197,33 @@ class EngineGroup:
             batch = decode_batch(data)
         except ProtocolViolationError:
             logger.debug("dropped a malformed batch from %s", name)
+            self.transport.charge_work(name, VIOLATION_FRAME_COUNT, 0)
             return
         version = self._versions_by_tag.get(batch.roster_tag)
         if version is None:
             self._dropped_frame_senders.add(name)
-            return
-        peer = version.roster.find_index(name)
-        if peer is None:
-            return
+        elif (peer := version.roster.find_index(name)) is not None:
+            self._deliver_batch(version, peer, batch)
+        self.transport.charge_work(name, len(batch.frames), 0)
+
+    def _deliver_batch(self, version: RosterEngine, peer: int, batch: Batch) -> None:
+        """Charge `peer` for the violations in `batch` and for the immediate replies to it."""
+        engine, sent_byte_counts = version.engine, self._batchers[version.roster.roster_id].sent_byte_counts
+        violation_count, sent_byte_count = engine.counters["protocol_violations"], sent_byte_counts[peer]
         if batch.frames:
-            self.scheduler.run_callback(version.engine.receive_frames, peer, batch.frames)
+            self.scheduler.run_callback(engine.receive_frames, peer, batch.frames)
         else:
-            self.scheduler.run_callback(version.engine.handle_link_loss, peer)
+            self.scheduler.run_callback(engine.handle_link_loss, peer)
+        violation_count = engine.counters["protocol_violations"] - violation_count
+        sent_byte_count = sent_byte_counts[peer] - sent_byte_count
+        if violation_count or sent_byte_count:
+            name = version.roster.members[peer].name
+            self.transport.charge_work(name, VIOLATION_FRAME_COUNT * violation_count, sent_byte_count)
+
+    def _handle_progress(self, name: str) -> None:
+        for version in self.versions:
+            if (peer := version.roster.find_index(name)) is not None:
+                self.scheduler.run_callback(version.engine.receive_frames, peer, ())
 
     def _handle_link_loss(self, name: str) -> None:
         for version in self.versions:

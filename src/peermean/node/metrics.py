@@ -28,6 +28,11 @@ class _NodeCollector(Collector):
         for name, description, count in (
             ("peer_bytes_sent", "Bytes sent to peers, including TLS.", transport.bytes_sent),
             ("peer_bytes_received", "Bytes received from peers, including TLS.", transport.bytes_received),
+            (
+                "peer_throttled_seconds",
+                "Time for which peers above their rate limit were not read.",
+                transport.counters.throttled_seconds,
+            ),
             ("store_commits", "Transactions synchronized to disk.", store.commit_count),
             ("store_bytes_written", "Bytes of committed values.", store.bytes_written),
             ("job_failures", "Engine jobs that raised an exception.", node.engines.scheduler.failure_count),

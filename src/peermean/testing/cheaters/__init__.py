@@ -41,10 +41,13 @@ STRATEGIES = (
     "different-tables",
     "false-prices",
 )
+CLUSTER_STRATEGIES = (*STRATEGIES, "flood")
+"""With those that attack the transport, which the simulator replaces."""
 
 
 def get_engine_class(strategy: str) -> type["Engine"]:
-    if strategy not in STRATEGIES:
-        raise InvalidInputError(f"unknown cheater strategy {strategy!r}; choose from {', '.join(STRATEGIES)}")
+    if strategy not in CLUSTER_STRATEGIES:
+        choices = ", ".join(CLUSTER_STRATEGIES)
+        raise InvalidInputError(f"unknown cheater strategy {strategy!r}; choose from {choices}")
     engine_class: type[Engine] = import_module(f"{__name__}.{strategy.replace('-', '_')}").CheatingEngine
     return engine_class
