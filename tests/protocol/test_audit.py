@@ -10,17 +10,21 @@ from peermean.protocol.core.frames import Direct, decode_frame
 from peermean.protocol.core.quorum import QuorumCertificate, find_uncovered_vertices
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.instance.state_machine import decode_message
+from peermean.protocol.phases.audit import evidence_parts
 from peermean.protocol.phases.audit.checks import (
     compute_table_digest,
     compute_vote_digest,
     decode_rows,
     verify_certified_sum,
 )
+from peermean.protocol.phases.audit.evidence_parts import EvidenceCollector
+from peermean.protocol.phases.audit.messages import EvidencePart
 from peermean.protocol.phases.opening.value_fetcher import ValueRequest
 from peermean.testing.cheaters.trials import get_first_leader
 from peermean.testing.instance_recorder import InstanceRecorder
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
+from tests.cheaters.support import record_messages
 
 MEMBER_COUNT = 24
 
@@ -104,7 +108,31 @@ def test_uncovered_vertex_needs_valid_evidence(session, instance):
         verify_sum(instance, forged)
 
 
-def test_vertex_with_too_few_live_neighbors_sends_its_value_unsolicited():
+def test_invalid_evidence_parts_are_violations(session, instance, monkeypatch):
+    roster, manifest = session.simulation.roster, instance.agreement.manifest
+    signers = set(range(MEMBER_COUNT)) - set(roster.neighbors[0][:6])
+    certificate = sign_table(session, instance.certified_sum, signers).certificate
+
+    def add_part(certificate):
+        return EvidenceCollector(instance.context, manifest).add_part(EvidencePart(certificate, 0, b""))
+
+    for invalid_certificate, violation in [
+        (certificate, "invalid evidence"),
+        (replace(certificate, table_digest=bytes(32)), "no valid quorum"),
+        (replace(certificate, evidence=(b"",)), "evidence of its own"),
+    ]:
+        with pytest.raises(ProtocolViolationError, match=violation):
+            add_part(invalid_certificate)
+    assert not add_part(sign_table(session, instance.certified_sum, range(MEMBER_COUNT)).certificate)
+    monkeypatch.setattr(evidence_parts, "MAX_EVIDENCE_ELEMENT_COUNT", 1)
+    with pytest.raises(ProtocolViolationError, match="vertices uncovered"):
+        add_part(certificate)
+
+
+@pytest.mark.parametrize("is_inline", [True, False])
+def test_vertex_with_too_few_live_neighbors_sends_its_value_unsolicited(monkeypatch, is_inline):
+    if not is_inline:
+        monkeypatch.setattr(evidence_parts, "MAX_INLINE_EVIDENCE_BYTES", 0)
     simulation = Simulation(MEMBER_COUNT, seed=1)
     roster, session = simulation.roster, FreightSession(simulation, dense=True)
     auditor = get_first_leader(roster, "audit")
@@ -118,6 +146,7 @@ def test_vertex_with_too_few_live_neighbors_sends_its_value_unsolicited():
             requested_vertices.add(message.vertex)
 
     simulation.frame_listeners.append(record_request)
+    parts = record_messages(session, EvidencePart)
     for member in paused_members[1:]:
         simulation.pause(member)
     session.close()
@@ -127,3 +156,4 @@ def test_vertex_with_too_few_live_neighbors_sends_its_value_unsolicited():
     session.wait_for_result([vertex])
     assert recorder.list_instances(session.id)[0].certified_sum.certificate.evidence
     assert vertex not in requested_vertices
+    assert bool(parts) != is_inline

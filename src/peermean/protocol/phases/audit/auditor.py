@@ -38,6 +38,7 @@ from peermean.protocol.phases.audit.checks import (
     decode_elements,
     iterate_auditors,
 )
+from peermean.protocol.phases.audit.evidence_parts import MAX_EVIDENCE_ELEMENT_COUNT, split_certificate
 from peermean.protocol.phases.audit.group_sums import GroupSumCollector
 from peermean.protocol.phases.audit.messages import (
     DIRECT_ATTEMPT,
@@ -355,13 +356,15 @@ class Auditor(Step):
         assert self._fetcher is not None
         view = self._view
         vertices = find_uncovered_vertices(self.context.roster, quorum, self._manifest.dealer_mask)
+        if len(vertices) * self.context.layout.length > MAX_EVIDENCE_ELEMENT_COUNT:
+            return  # The next auditor collects votes again.
         evidence: dict[int, bytes] = {}
 
         def publish_certificate() -> None:
             ordered_evidence = tuple(evidence[vertex] for vertex in vertices)
-            self.publish_message(
-                AuditCertificate(view, candidate_digest, table_digest, quorum, ordered_evidence)
-            )
+            certificate = AuditCertificate(view, candidate_digest, table_digest, quorum, ordered_evidence)
+            for message in split_certificate(self.context.roster, self._manifest, certificate):
+                self.publish_message(message)
 
         self._fetcher.fetch_values(
             vertices,

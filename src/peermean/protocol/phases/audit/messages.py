@@ -72,6 +72,14 @@ class AuditCertificate(Message, tag=96, frozen=True):
     evidence: tuple[bytes, ...]
 
 
+class EvidencePart(Message, tag=86, frozen=True):
+    """The evidence for one uncovered vertex of `certificate`, which has none itself."""
+
+    certificate: AuditCertificate
+    vertex: int
+    evidence: bytes
+
+
 class CertifiedSumRequest(Message, tag=97, frozen=True):
     """Sent by a member that has a certificate but not the candidate and table that it names."""
 
@@ -93,6 +101,7 @@ MESSAGE_TYPES = (
     ValueRequest,
     ValueReply,
     AuditCertificate,
+    EvidencePart,
     CertifiedSumRequest,
     CertifiedSum,
 )

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
 from peermean.crypto.field import FieldVector, encode_vector
 from peermean.crypto.hashing import DIGEST_SIZE
@@ -28,6 +29,7 @@ from peermean.protocol.phases.audit.checks import (
     verify_audit_quorum,
     verify_certified_sum,
 )
+from peermean.protocol.phases.audit.evidence_parts import EvidenceCollector, split_certificate, strip_evidence
 from peermean.protocol.phases.audit.group_sums import Aggregator
 from peermean.protocol.phases.audit.messages import (
     DIRECT_ATTEMPT,
@@ -38,6 +40,7 @@ from peermean.protocol.phases.audit.messages import (
     CertifiedSum,
     CertifiedSumRequest,
     DirectSumRequest,
+    EvidencePart,
     GroupSumRequest,
     RowReport,
     Table,
@@ -61,8 +64,6 @@ class _Attempt:
 class AuditParticipant(Step):
     """The session holds back this step's messages until `start`."""
 
-    aggregator_class = Aggregator
-
     def __init__(
         self, context: Context, opening: Opening, on_sum: Callable[[CertifiedSum, FieldVector], None]
     ) -> None:
@@ -71,6 +72,7 @@ class AuditParticipant(Step):
         self._on_sum = on_sum
         self._manifest: Manifest
         self._aggregator: Aggregator
+        self._evidence_parts: EvidenceCollector
         self._attempts: dict[tuple[int, int], _Attempt] = {}
         self._own_candidate: CandidateCheck | None = None
         self._own_rows: dict[bytes, Rows] = {}
@@ -92,13 +94,15 @@ class AuditParticipant(Step):
             GroupSumRequest: self._handle_group_sum_request,
             ValueRequest: self._handle_value_request,
             AuditCertificate: self._handle_certificate,
+            EvidencePart: self._handle_evidence_part,
             CertifiedSumRequest: self._handle_certified_sum_request,
             CertifiedSum: self._handle_certified_sum,
         }
 
     def start(self, manifest: Manifest, fetcher: ValueFetcher) -> None:
         self._manifest = manifest
-        self._aggregator = self.aggregator_class(self.context, manifest, fetcher)
+        self._aggregator = Aggregator(self.context, manifest, fetcher)
+        self._evidence_parts = EvidenceCollector(self.context, manifest)
 
     def has_attempts(self) -> bool:
         return bool(self._attempts or self._direct_sum_views)
@@ -270,6 +274,12 @@ class AuditParticipant(Step):
         self._served_requests.add((sender, request))
         return is_new
 
+    def _handle_evidence_part(self, sender: int, part: EvidencePart) -> None:
+        if self._certified is None and self._evidence_parts.add_part(part):
+            self.context.broadcast(part, get_auditor(self.context, part.certificate.view))
+            if (certificate := self._evidence_parts.restore_evidence(part.certificate)).evidence:
+                self._handle_certificate(sender, certificate)
+
     def _handle_certificate(self, sender: int, certificate: AuditCertificate) -> None:
         if self._certified is not None:
             return
@@ -301,13 +311,17 @@ class AuditParticipant(Step):
         if self._certified is not None:
             return
         context = self.context
+        certificate = self._evidence_parts.restore_evidence(certified.certificate)
+        certified = replace(certified, certificate=certificate)
         total = verify_certified_sum(
             context.roster, context.instance_id, context.layout, self._manifest, certified
         )
-        self._certified = certified
+        # A neighbor asks for the sum only once it has every part of the evidence.
+        self._certified = replace(certified, certificate=strip_evidence(certificate))
         self._attempts, self._own_candidate = {}, None
-        context.broadcast(certified.certificate, get_auditor(context, certified.certificate.view))
+        for message in split_certificate(context.roster, self._manifest, certificate):
+            context.broadcast(message, get_auditor(context, certificate.view))
         for neighbor in context.neighbors:
             if (neighbor, CertifiedSumRequest()) in self._served_requests:
-                context.send(neighbor, certified)
+                context.send(neighbor, self._certified)
         self._on_sum(certified, total)
