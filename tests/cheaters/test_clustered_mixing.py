@@ -7,10 +7,11 @@ import pytest
 
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.manifest import mixing_schedule
+from peermean.protocol.manifest.mixing_graph import PROMPT_VIEW_COUNT, build_mixing_graph
 from peermean.protocol.phases.audit import auditor
 from peermean.protocol.phases.audit.group_sums import Aggregator, get_group_size
 from peermean.protocol.phases.audit.messages import Candidate, DirectSumRequest, GroupSum, GroupSumRequest
-from peermean.protocol.phases.mixing.messages import MixingState
+from peermean.protocol.phases.mixing.messages import FailureHint, MixingState, StallQuery
 from peermean.protocol.phases.opening.value_fetcher import ValueReply
 from peermean.testing.cheaters import trials
 from peermean.testing.cheaters._vectors import add_offset
@@ -18,7 +19,9 @@ from tests.cheaters.support import record_messages, run_exact_session
 
 MEMBER_COUNT = 48
 ROSTER = trials.get_roster(MEMBER_COUNT)
-AUDITOR, HEAD = (trials.get_first_leader(ROSTER, "audit", view) for view in (0, 5))
+AUDITOR = trials.get_first_leader(ROSTER, "audit")
+_GRAPH = build_mixing_graph(ROSTER, np.ones(MEMBER_COUNT, np.bool_), bytes(32), is_clustered=True)
+HEAD = max(set(range(1, MEMBER_COUNT)) - {AUDITOR}, key=lambda member: len(_GRAPH.list_cluster(member)))
 
 
 @pytest.fixture(autouse=True)
@@ -32,6 +35,22 @@ def list_engines(trial):
     return [trial.simulation.nodes[member].engine for member in trial.list_honest_members()]
 
 
+@pytest.mark.parametrize("absent_share", [0, 0.25])
+def test_overlay_counts_each_dealer_once_and_keeps_its_heads(absent_share):
+    roster = trials.get_roster(300)
+    dealer_mask = np.random.default_rng(0).random(300) >= absent_share
+    graph, next_graph = (build_mixing_graph(roster, dealer_mask, bytes([seed]) * 32, True) for seed in (1, 2))
+    heads = np.flatnonzero(graph.vertex_mask).tolist()
+
+    members = [member for head in heads for member in graph.list_cluster(head)]
+    assert sorted(members) == np.flatnonzero(dealer_mask).tolist()
+    for head in heads:
+        assert set(graph.list_cluster(head)) <= {head, *roster.neighbors[head]}
+        assert all(head in graph.neighbors[other] for other in graph.neighbors[head])
+        assert set(roster.get_distances(head)[list(graph.neighbors[head])]) <= {1, 2}
+    assert np.count_nonzero(graph.vertex_mask & ~next_graph.vertex_mask) <= 2 * PROMPT_VIEW_COUNT
+
+
 def test_only_heads_send_states():
     trial = trials.Trial(MEMBER_COUNT, {}, seed=0)
     states = record_messages(trial, MixingState)
@@ -39,7 +58,7 @@ def test_only_heads_send_states():
     assert not run_exact_session(trial).has_direct_sum
     heads = np.flatnonzero(trial.get_instance().mixing.graph.vertex_mask).tolist()
     assert sorted({source for source, _, _ in states}) == heads
-    assert len(heads) < MEMBER_COUNT / 3
+    assert len(heads) < MEMBER_COUNT / 2
 
 
 def test_cluster_of_a_silent_head_is_fetched_and_recomputed():
@@ -52,6 +71,17 @@ def test_cluster_of_a_silent_head_is_fetched_and_recomputed():
     assert set(cluster) <= {reply.vertex for _, _, reply in replies}
 
 
+def test_hints_spare_the_adjacent_heads_a_timeout():
+    trial = trials.Trial(MEMBER_COUNT, {HEAD: "withhold"}, seed=0)
+    run_exact_session(trial)
+    for member in set(range(MEMBER_COUNT)) - set(ROSTER.neighbors[HEAD]):
+        trial.simulation.nodes[member].engine.services.memory.distrusted_members.clear()
+    messages = record_messages(trial, StallQuery | FailureHint)
+    run_exact_session(trial)
+
+    assert {type(message) for _, _, message in messages if message.vertex == HEAD} == {FailureHint}
+
+
 @pytest.mark.parametrize("strategy", ["drift", "equivocate"])
 def test_lying_head_causes_group_sums_and_is_distrusted(strategy):
     trial = trials.Trial(MEMBER_COUNT, {HEAD: strategy}, seed=0)
@@ -62,6 +92,7 @@ def test_lying_head_causes_group_sums_and_is_distrusted(strategy):
     values = {(destination, reply.vertex) for _, destination, reply in messages}
     assert max(Counter(destination for destination, _ in values).values()) <= get_group_size(ROSTER)
     assert all(list(engine.services.memory.distrusted_members) == [HEAD] for engine in list_engines(trial))
+    assert not run_exact_session(trial).has_direct_sum
 
 
 @pytest.mark.parametrize(("lie_count", "attempt_count"), [(1, 3), (3, 3), (1000, 4)])

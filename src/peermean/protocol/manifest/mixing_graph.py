@@ -2,8 +2,9 @@
 
 The opening gives every member the values of its neighbors, so a dealer can add them without a message. For a
 long vector only a dominating set mixes, about a quarter of the dealers. Each of these heads starts from the
-sum of its cluster. Heads are joined over the standing links to members within two hops, and they change with
-the rotation seed. Every member derives the same graph (journal/mixing.md).
+sum of its cluster. Heads are joined over the standing links to members within two hops. Apart from the
+auditors and replacements for absent members, they depend only on the roster, so that a cheating head is
+exposed once. Every member derives the same graph (journal/mixing.md).
 
 The fault bound says nothing about neighborhoods of the overlay. That affects only speed: the audit checks the
 sum against the roster's graph, and adds the values in another way if mixing fails or stalls.
@@ -86,7 +87,9 @@ def build_mixing_graph(
 ) -> MixingGraph:
     if not is_clustered:
         return MixingGraph(dealer_mask, roster.neighbors, roster.neighbor_array)
-    keys = expand_seed(compute_digest("mixing graph", rotation_seed), roster.member_count).astype(np.uint64)
+    keys = expand_seed(compute_digest("mixing graph", roster.roster_id), roster.member_count).astype(
+        np.uint64
+    )
     auditors = [get_leader(roster, rotation_seed, AUDIT_ROLE, view) for view in range(PROMPT_VIEW_COUNT)]
     heads = _assign_heads(roster, dealer_mask, auditors, np.argsort(keys, kind="stable").tolist())
     vertex_mask = heads == np.arange(roster.member_count)
@@ -100,13 +103,17 @@ def build_mixing_graph(
 def _assign_heads(
     roster: Roster, dealer_mask: MemberMask, auditors: list[int], order: list[int]
 ) -> NDArray[np.intp]:
-    """Make a head of each auditor, and then of each dealer in `order` that no cluster has taken."""
+    """Make a head of each auditor, of a maximal independent set, and of each dealer that no cluster takes."""
     is_dealer = dealer_mask.tolist()
+    independent_members: set[int] = set()
+    for member in order:
+        if independent_members.isdisjoint(roster.neighbors[member]):
+            independent_members.add(member)
     heads = [-1] * roster.member_count
-    for member in auditors:
+    for member in (*independent_members, *auditors):
         if is_dealer[member]:
             heads[member] = member
-    for member in (*auditors, *order):
+    for member in sorted(order, key=lambda member: member not in independent_members):
         if is_dealer[member] and heads[member] in (-1, member):
             for other in (member, *roster.neighbors[member]):
                 if is_dealer[other] and heads[other] == -1:

@@ -154,6 +154,12 @@ class StreamFetcher:
         if fetch.wait is not None and fetch.wait.source == source:
             self._replace_source(fetch)
 
+    def bypass_vertex(self, vertex: int) -> None:
+        """Also subscribe to the next source of `vertex`, if this member waits for the vertex itself."""
+        fetch = self._fetches.get(vertex)
+        if fetch is not None and fetch.wait is not None and fetch.wait.source == vertex:
+            self._replace_source(fetch)
+
     def handle_stall_reply(self, sender: int, reply: StallReply) -> None:
         fetch = self._fetches.get(reply.vertex)
         if fetch is None:

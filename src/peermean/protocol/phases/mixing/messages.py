@@ -41,4 +41,10 @@ class StallReply(Message, tag=73, frozen=True):
     round_index: int
 
 
-MESSAGE_TYPES: tuple[type[Message], ...] = (MixingState, StreamRequest, StallQuery, StallReply)
+class FailureHint(Message, tag=74, frozen=True):
+    """Says that the sender has found `vertex`, its neighbor in the roster, to be down or late."""
+
+    vertex: int
+
+
+MESSAGE_TYPES: tuple[type[Message], ...] = (MixingState, StreamRequest, StallQuery, StallReply, FailureHint)

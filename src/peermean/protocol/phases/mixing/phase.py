@@ -11,6 +11,7 @@ neighbors in one order (see `fetching`), so one neighbor recomputes and the othe
 
 In a clustered graph, the value of a vertex is the sum of its cluster. Its neighbors do not learn that in the
 opening, so it is sent as round 0. If it is missing, the recomputing member fetches the cluster's values.
+Adjacent heads seldom know each other from the earlier phases, so the member between them hints at a failure.
 
 A request never starts a recomputation: the source forwards its own copy of the stream, and recomputes only
 if its own filter discards the vertex. A wrong state inside the band is not detected here. The audit rejects
@@ -25,11 +26,18 @@ from typing import TYPE_CHECKING
 from peermean.crypto.field import FieldVector, sum_vectors
 from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
 from peermean.protocol.delivery.early_messages import EarlyMessageBuffer, dispatch_message
+from peermean.protocol.liveness.failure_detector import SOURCE_RULE
 from peermean.protocol.manifest.mixing_graph import MixingGraph, build_mixing_graph
 from peermean.protocol.manifest.mixing_schedule import MAX_ROUND_COUNT
 from peermean.protocol.phases.mixing.codec import get_payload_limit
 from peermean.protocol.phases.mixing.fetching import StreamFetcher
-from peermean.protocol.phases.mixing.messages import MixingState, StallQuery, StallReply, StreamRequest
+from peermean.protocol.phases.mixing.messages import (
+    FailureHint,
+    MixingState,
+    StallQuery,
+    StallReply,
+    StreamRequest,
+)
 from peermean.protocol.phases.mixing.recurrence import Recurrence
 from peermean.protocol.phases.mixing.streams import Stream, list_sources
 from peermean.protocol.phases.mixing.subscriptions import Subscriptions, check_request_size
@@ -88,6 +96,7 @@ class Mixing(Step):
             StreamRequest: self.handle_stream_request,
             StallQuery: self.handle_stall_query,
             StallReply: self.handle_stall_reply,
+            FailureHint: self.handle_failure_hint,
             ValueReply: self.handle_value_reply,
         }
 
@@ -108,6 +117,8 @@ class Mixing(Step):
             self._start_replica(own_index)
             if graph.is_clustered:
                 self._connect_recomputation_sources()
+        if graph.is_clustered:
+            self._send_failure_hints()
         self._early_messages.replay_messages(
             context, partial(dispatch_message, self.get_handlers()), "mixing message"
         )
@@ -184,6 +195,15 @@ class Mixing(Step):
         if self.is_started:
             self._fetcher.handle_stall_reply(sender, reply)
 
+    def handle_failure_hint(self, sender: int, hint: FailureHint) -> None:
+        context = self.context
+        if sender not in context.neighbors or hint.vertex not in context.roster.neighbors[sender]:
+            raise ProtocolViolationError(f"member {sender} is not between this member and {hint.vertex}")
+        if not self.is_started:
+            self._early_messages.add_message(sender, hint)
+        elif self.graph.is_clustered:
+            self._fetcher.bypass_vertex(hint.vertex)
+
     def handle_value_reply(self, sender: int, reply: ValueReply) -> None:
         if self.is_started:
             self._value_fetcher.handle_reply(sender, reply)
@@ -211,6 +231,13 @@ class Mixing(Step):
         if not 0 <= state.round_index < MAX_ROUND_COUNT or len(state.payload) > size_limit:
             raise ProtocolViolationError(f"mixing state for round {state.round_index} exceeds the limits")
         self._early_messages.add_message(sender, state)
+
+    def _send_failure_hints(self) -> None:
+        context = self.context
+        for vertex in context.neighbors:
+            heads = [head for head in self.graph.neighbors[vertex] if head in context.neighbors]
+            if heads and SOURCE_RULE.is_failed(context, vertex):
+                context.multicast(heads, FailureHint(vertex))
 
     def _connect_recomputation_sources(self) -> None:
         """Probe the members whose states this one would need first. Most have no standing link to it."""
