@@ -23,11 +23,15 @@ class FreightSession:
         lane_count: int = 6,
         submitters: Iterable[int] | None = None,
         dense: bool = False,
+        market_seed: int | None = None,
         **extra_fields: Any,
     ) -> None:
         self.simulation = simulation
         member_count = simulation.roster.member_count
-        self.market = generate_market(member_count, lane_count, simulation.random.getrandbits(32), dense)
+        random_seed = simulation.random.getrandbits(32)
+        self.market = generate_market(
+            member_count, lane_count, random_seed if market_seed is None else market_seed, dense
+        )
         self.spec = decode_spec(
             json.dumps(self.market.get_spec_document("freight", str(number), **extra_fields))
         )

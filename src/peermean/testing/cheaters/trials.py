@@ -37,7 +37,12 @@ BLAME_SECONDS = 3.0
 MAX_PLACEMENT_ATTEMPTS = 10_000
 LINKED_OBJECTIVE = Objective("quadratic", constraints=(Constraint({"CHI-ATL": 1, "ATL-CHI": -1}, 0, 0),))
 """Requires one price for two lanes, so the members must agree on a solver's result."""
-PRICE_FIELDS = {"objective": msgspec.to_builtins(LINKED_OBJECTIVE), "max_volume": MAX_VOLUME}
+PRICE_FIELDS = {
+    "objective": msgspec.to_builtins(LINKED_OBJECTIVE),
+    "max_volume": MAX_VOLUME,
+    "market_seed": 1,
+}
+"""Arguments of `FreightSession`. In that market, the ranges of the two lanes overlap."""
 
 
 @dataclass

@@ -43,7 +43,7 @@ from peermean.protocol.phases.agreement.messages import (
     Report,
 )
 
-EARLY_POLL_SHARE = 0.005
+EARLY_POLL_SHARE = 0.03
 """In a large roster, resuming members keep reports arriving, so idleness alone would start the polls late."""
 
 CollectionCallback = Callable[[list[Entry], list[Accusation]], None]
