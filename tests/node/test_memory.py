@@ -1,8 +1,10 @@
 import gc
 import weakref
+from unittest.mock import Mock
 
 import pytest
 
+from peermean.node import memory
 from peermean.node.memory import InstanceReclaimer
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
@@ -23,13 +25,26 @@ def disable_automatic_collections():
 @pytest.mark.parametrize("running_count", [0, 40])
 def test_cycles_are_freed_only_after_an_instance_has_ended(running_count):
     reclaimer, first = InstanceReclaimer(), weakref.ref(Cycle())
-    reclaimer.reclaim_instances(0, running_count)
+    reclaimer.reclaim_instances(0, running_count, now_seconds=0)
     assert first() is not None
-    reclaimer.reclaim_instances(1, running_count)
+    reclaimer.reclaim_instances(1, running_count, now_seconds=1)
     assert first() is None
     second = weakref.ref(Cycle())
-    reclaimer.reclaim_instances(1, running_count)
+    reclaimer.reclaim_instances(1, running_count, now_seconds=2)
     assert second() is not None
+
+
+def test_heap_is_trimmed_only_after_a_long_idle_time(monkeypatch):
+    glibc = Mock()
+    monkeypatch.setattr(memory, "_glibc", glibc)
+    reclaimer, idle_seconds = InstanceReclaimer(), memory.TRIM_AFTER_IDLE_SECONDS
+    reclaimer.reclaim_instances(0, 1, now_seconds=2 * idle_seconds)
+    reclaimer.reclaim_instances(1, 0, now_seconds=4 * idle_seconds)
+    reclaimer.reclaim_instances(1, 0, now_seconds=5 * idle_seconds - 1)
+    assert glibc.malloc_trim.call_count == 0
+    reclaimer.reclaim_instances(1, 0, now_seconds=5 * idle_seconds)
+    reclaimer.reclaim_instances(1, 0, now_seconds=5 * idle_seconds + 1)
+    assert glibc.malloc_trim.call_count == 1
 
 
 def test_ended_instance_is_garbage():

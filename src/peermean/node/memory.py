@@ -1,7 +1,10 @@
-"""The settings of the allocator and the garbage collector (journal/speed-memory.md, speed-runtime.md).
+"""The settings of the allocator and the garbage collector (journal/speed-memory.md, speed-large-frames.md).
 
 An ended instance is cyclic garbage, and hardly anything else is. Collections traverse the running instances
 in vain, so they run only after one has ended.
+
+A batch allocates and frees hundreds of megabytes in large buffers. Each page that returns to the kernel costs
+a fault and its zeroing at the next use, so the heap keeps its pages until the node has been idle for a while.
 """
 
 import ctypes
@@ -9,9 +12,10 @@ import gc
 import platform
 
 YOUNG_GENERATION_THRESHOLD = 200_000
+TRIM_AFTER_IDLE_SECONDS = 300.0
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
-_MALLOC_OPTIONS = {_M_TRIM_THRESHOLD: 8 << 20, _M_MMAP_THRESHOLD: 4 << 20, _M_ARENA_MAX: 1}
+_MALLOC_OPTIONS = {_M_TRIM_THRESHOLD: 1 << 30, _M_MMAP_THRESHOLD: 32 << 20, _M_ARENA_MAX: 1}
 _glibc = ctypes.CDLL(None) if platform.libc_ver()[0] == "glibc" else None
 
 
@@ -33,11 +37,18 @@ class InstanceReclaimer:
 
     def __init__(self) -> None:
         self._reclaimed_count = 0
+        self._used_at_seconds = 0.0
+        """When an instance last ran, or the heap was last trimmed."""
 
-    def reclaim_instances(self, ended_count: int, running_count: int) -> None:
+    def reclaim_instances(self, ended_count: int, running_count: int, now_seconds: float) -> None:
         """Run a full collection if one is due. `ended_count` counts from the start of the node."""
-        if ended_count > self._reclaimed_count:
+        has_ended = ended_count > self._reclaimed_count
+        if has_ended:
             self._reclaimed_count = ended_count
             gc.collect()
-            if _glibc is not None and not running_count:
+        if has_ended or running_count:
+            self._used_at_seconds = now_seconds
+        elif now_seconds - self._used_at_seconds >= TRIM_AFTER_IDLE_SECONDS:
+            self._used_at_seconds = now_seconds
+            if _glibc is not None:
                 _glibc.malloc_trim(0)

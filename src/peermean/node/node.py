@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections import Counter
 from collections.abc import Callable
 from importlib.metadata import version
@@ -115,4 +116,5 @@ class Node:
         self._reclaimer.reclaim_instances(
             sum(engine.counters["ended_instances"] for engine in engines),
             sum(engine.running_instance_count for engine in engines),
+            time.monotonic(),
         )
