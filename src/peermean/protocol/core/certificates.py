@@ -1,5 +1,7 @@
 """Receipts of a dealer's neighbors, and the certificates that 2F + 1 of them form."""
 
+from collections.abc import Sequence
+
 import msgspec
 
 from peermean.crypto.hashing import compute_digest
@@ -7,6 +9,7 @@ from peermean.crypto.signature_batches import verify_batched_signature
 from peermean.membership.roster import FAULT_BOUND, Roster
 
 RECEIPT_THRESHOLD = 2 * FAULT_BOUND + 1
+ROLE_COUNT = RECEIPT_THRESHOLD
 
 
 class Receipt(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -17,7 +20,7 @@ class Receipt(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 
 class DealingCertificate(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """Proof that F + 1 honest neighbors of `dealer` hold verified shares of the dealing."""
+    """Proof that an honest holder verified and stored each block. The index of a receipt is its role."""
 
     dealer: int
     dealing_digest: bytes
@@ -32,18 +35,23 @@ class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False):
     empty_sessions: bytes
     """The bitmap of the sessions for which the member has no input; see `encode_sessions`."""
     used_dealings: tuple[bytes, ...]
-    """Per neighbor, in roster order: the digest of the dealing whose mask is used, or `b""`."""
+    """Per mask issuer: the digest of the dealing whose mask is used, or `b""`."""
 
 
 class EntryCertificate(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """Proof that the entry is valid. Its signers also hold verified shares of the member's dealing."""
+    """Proof that the entry is valid. Its signers have also verified the certificate of its dealing."""
 
     entry: Entry
     receipts: tuple[Receipt, ...]
 
 
-def compute_dealing_statement(instance_id: bytes, dealer: int, dealing_digest: bytes) -> bytes:
-    return compute_digest("dealing receipt", instance_id, dealer, dealing_digest)
+def get_holders(roster: Roster, dealer: int) -> tuple[int, ...]:
+    """Return the members whose receipts count for `dealer`."""
+    return roster.neighbors[dealer]
+
+
+def compute_dealing_statement(instance_id: bytes, dealer: int, dealing_digest: bytes, role: int) -> bytes:
+    return compute_digest("dealing receipt", instance_id, dealer, dealing_digest, role)
 
 
 def compute_entry_statement(instance_id: bytes, entry: Entry) -> bytes:
@@ -63,22 +71,30 @@ def verify_receipts(
     threshold: int = RECEIPT_THRESHOLD,
 ) -> bool:
     """Return whether exactly `threshold` distinct neighbors of `vertex` signed `statement`."""
-    if not 0 <= vertex < roster.member_count or len(receipts) != threshold:
+    return verify_role_receipts(roster, vertex, [statement] * threshold, receipts)
+
+
+def verify_role_receipts(
+    roster: Roster, vertex: int, statements: Sequence[bytes], receipts: tuple[Receipt, ...]
+) -> bool:
+    """Return whether distinct neighbors of `vertex` signed `statements`, one each and in that order."""
+    if not 0 <= vertex < roster.member_count or len(receipts) != len(statements):
         return False
     signers = {receipt.signer for receipt in receipts}
     return (
-        len(signers) == threshold
-        and signers.issubset(roster.neighbors[vertex])
+        len(signers) == len(statements)
+        and signers.issubset(get_holders(roster, vertex))
         and all(
             verify_batched_signature(roster.members[receipt.signer].signing_key, statement, receipt.signature)
-            for receipt in receipts
+            for statement, receipt in zip(statements, receipts, strict=True)
         )
     )
 
 
 def verify_dealing_certificate(roster: Roster, instance_id: bytes, certificate: DealingCertificate) -> bool:
-    statement = compute_dealing_statement(instance_id, certificate.dealer, certificate.dealing_digest)
-    return verify_receipts(roster, certificate.dealer, statement, certificate.receipts)
+    dealer, digest = certificate.dealer, certificate.dealing_digest
+    statements = [compute_dealing_statement(instance_id, dealer, digest, role) for role in range(ROLE_COUNT)]
+    return verify_role_receipts(roster, dealer, statements, certificate.receipts)
 
 
 def verify_entry_certificate(roster: Roster, instance_id: bytes, certificate: EntryCertificate) -> bool:

@@ -1,1 +1,1 @@
-"""Verifiable secret sharing of masks and inputs, without message flow."""
+"""Verifiable replicated sharing of masks and pads by their seeds, without message flow."""

@@ -1,53 +1,82 @@
 """Verification of an entry.
 
-Under the member's challenge, the fingerprint of its input must be that of its masked input, plus those of its
-own masks, minus those of the masks that it received. The fingerprint of a used mask comes from the issuer's
-binding, which the issuer's holders verified. That of an unused mask comes from its disclosed seed. The range
+Under the member's challenge, the fingerprint of its input must be that of its difference, plus those of its
+blocks, minus those of the masks that it received. The fingerprint of a used mask comes from the issuer's
+binding, which the issuer's holders verified. That of an unused mask comes from its disclosed seeds. The range
 proof is then checked against the result. The manifest, not the entry, ensures that each used dealing is
 certified.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 
-from peermean.crypto.field import ELEMENT_SIZE, FieldVector, encode_vector, reduce_integers
+from peermean.crypto.expansions import sum_expansions
+from peermean.crypto.field import ELEMENT_SIZE, FieldVector, reduce_integers
 from peermean.crypto.fingerprint import FINGERPRINT_LENGTH
 from peermean.crypto.range_proof import verify_proof
 from peermean.protocol.core.certificates import Entry
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.dealing.headers import compute_dealing_digest
-from peermean.protocol.dealing.items import SEED_SIZE, decode_peer_vector, get_secret_rows
+from peermean.protocol.dealing.headers import (
+    FINGERPRINT_SIZE,
+    compute_dealing_digest,
+    decode_block_fingerprints,
+)
+from peermean.protocol.dealing.items import SEED_SIZE, decode_peer_vector
 from peermean.protocol.dealing.scheme import PublicDealing
-from peermean.protocol.dealing.structures import EntryRequest, Excerpt
-
-_FINGERPRINT_SIZE = FINGERPRINT_LENGTH * ELEMENT_SIZE
+from peermean.protocol.dealing.structures import EntryRequest, Excerpt, MaskJustification
 
 
 def verify_entry(dealing: PublicDealing, request: EntryRequest) -> Entry:
-    """Return the entry that `request` proves for `dealing`, or raise ProtocolViolationError."""
-    scheme, commitment = dealing.scheme, dealing.header.commitment
-    if request.dealing_digest != dealing.digest:
+    """Return the entry that `request` proves, or raise ProtocolViolationError.
+
+    The caller verifies the signatures of `request.dealing_certificate`.
+    """
+    commitment, justifications = dealing.header.commitment, request.mask_justification
+    if request.dealing_certificate.dealing_digest != dealing.digest:
         raise ProtocolViolationError("the entry is for another dealing")
-    if len(request.mask_justification) != scheme.degree:
-        raise ProtocolViolationError(f"expected evidence for {scheme.degree} masks")
-    used_dealings = [b""] * scheme.degree
-    mask_fingerprints = b""
-    for offset, evidence in enumerate(request.mask_justification):
-        if isinstance(evidence, Excerpt):
-            used_dealings[offset] = compute_used_digest(dealing, offset, evidence)
-            if (mask_fingerprint := find_binding(dealing, offset, evidence)) is None:
-                raise ProtocolViolationError(f"the excerpt of used mask {offset} lacks the user's binding")
-            mask_fingerprints += mask_fingerprint
-        elif evidence is not None:
-            mask_fingerprints += compute_seed_fingerprint(dealing, offset, evidence)
-        elif commitment.received_masks[offset] is not None:
-            raise ProtocolViolationError(f"received mask {offset} is neither used nor disclosed")
-    fingerprint = _compute_input_fingerprint(dealing, mask_fingerprints)
-    circuit = scheme.layout.get_circuit(commitment.empty_sessions)
+    if len(justifications) != len(commitment.received_masks):
+        raise ProtocolViolationError(f"expected evidence for {len(commitment.received_masks)} masks")
+    entry = create_entry(dealing, justifications)
+    fingerprint = compute_input_fingerprint(dealing, justifications)
+    circuit = dealing.scheme.layout.get_circuit(commitment.empty_sessions)
     if not verify_proof(
         circuit, commitment.proof_commitment, dealing.challenge_seed, fingerprint, request.proof
     ):
         raise ProtocolViolationError("the range proof is invalid")
-    return Entry(dealing.dealer, dealing.digest, commitment.empty_sessions, tuple(used_dealings))
+    return entry
+
+
+def create_entry(dealing: PublicDealing, justifications: Sequence[MaskJustification]) -> Entry:
+    used_dealings = tuple(
+        compute_used_digest(dealing, offset, justification) if isinstance(justification, Excerpt) else b""
+        for offset, justification in enumerate(justifications)
+    )
+    return Entry(dealing.dealer, dealing.digest, dealing.header.commitment.empty_sessions, used_dealings)
+
+
+def compute_input_fingerprint(
+    dealing: PublicDealing, justifications: Sequence[MaskJustification]
+) -> FieldVector:
+    """Return the fingerprint that the dealer's input has if `justifications` are right."""
+    header = dealing.header
+    mask_fingerprints, disclosed_seeds = b"", b""
+    for offset, justification in enumerate(justifications):
+        if isinstance(justification, Excerpt):
+            if (mask_fingerprint := find_binding(dealing, offset, justification)) is None:
+                raise ProtocolViolationError(f"the excerpt of used mask {offset} lacks the user's binding")
+            mask_fingerprints += mask_fingerprint
+        elif justification is not None:
+            dealing.verify_disclosed_seeds(offset, justification)
+            disclosed_seeds += justification
+        elif header.commitment.received_masks[offset] is not None:
+            raise ProtocolViolationError(f"received mask {offset} is neither used nor disclosed")
+    if disclosed_seeds:
+        mask_fingerprints += compute_seeds_fingerprint(dealing, disclosed_seeds)
+    block_sum = decode_block_fingerprints(header)[:, 0].sum(axis=0, dtype=np.int64)
+    return reduce_integers(
+        _sum_fingerprints(header.difference_fingerprint) + block_sum - _sum_fingerprints(mask_fingerprints)
+    )
 
 
 def compute_used_digest(dealing: PublicDealing, offset: int, excerpt: Excerpt) -> bytes:
@@ -55,7 +84,7 @@ def compute_used_digest(dealing: PublicDealing, offset: int, excerpt: Excerpt) -
     received_mask = dealing.header.commitment.received_masks[offset]
     if received_mask is None:
         raise ProtocolViolationError(f"used mask {offset} did not enter the challenge")
-    issuer = dealing.scheme.roster.neighbors[dealing.dealer][offset]
+    issuer = dealing.scheme.get_mask_issuers(dealing.dealer)[offset]
     return compute_dealing_digest(
         dealing.scheme.instance_id, issuer, received_mask.issuer_commitment, excerpt
     )
@@ -63,22 +92,23 @@ def compute_used_digest(dealing: PublicDealing, offset: int, excerpt: Excerpt) -
 
 def find_binding(dealing: PublicDealing, offset: int, excerpt: Excerpt) -> bytes | None:
     """Return the fingerprint of the mask at `offset`, if `excerpt` binds it to the challenge of `dealing`."""
-    neighbors = dealing.scheme.roster.neighbors
-    index = neighbors[neighbors[dealing.dealer][offset]].index(dealing.dealer)
+    scheme = dealing.scheme
+    index = scheme.get_mask_users(scheme.get_mask_issuers(dealing.dealer)[offset]).index(dealing.dealer)
     seed = excerpt.binding_seeds[index * SEED_SIZE : (index + 1) * SEED_SIZE]
-    fingerprint = excerpt.mask_fingerprints[index * _FINGERPRINT_SIZE : (index + 1) * _FINGERPRINT_SIZE]
-    return fingerprint if seed == dealing.challenge_seed and len(fingerprint) == _FINGERPRINT_SIZE else None
+    fingerprint = excerpt.mask_fingerprints[index * FINGERPRINT_SIZE : (index + 1) * FINGERPRINT_SIZE]
+    return fingerprint if seed == dealing.challenge_seed and len(fingerprint) == FINGERPRINT_SIZE else None
 
 
-def compute_seed_fingerprint(dealing: PublicDealing, offset: int, seed: bytes) -> bytes:
-    return encode_vector(dealing.challenge.compute_fingerprint(dealing.verify_disclosed_seed(offset, seed)))
+def compute_seeds_fingerprint(dealing: PublicDealing, seeds: bytes) -> bytes:
+    """Return the fingerprint of the sum of the expansions of the concatenated `seeds`."""
+    return dealing.compute_fingerprint(sum_expansions(seeds, dealing.scheme.layout.length))
 
 
-def get_disclosed_seeds(request: EntryRequest) -> tuple[bytes, ...]:
-    return tuple(evidence for evidence in request.mask_justification if isinstance(evidence, bytes))
+def get_disclosed_seeds(justifications: Sequence[MaskJustification]) -> tuple[bytes, ...]:
+    return tuple(justification for justification in justifications if isinstance(justification, bytes))
 
 
-def _compute_input_fingerprint(dealing: PublicDealing, mask_fingerprints: bytes) -> FieldVector:
-    received = decode_peer_vector(mask_fingerprints, len(mask_fingerprints) // ELEMENT_SIZE)
-    received_sum = received.reshape(-1, FINGERPRINT_LENGTH).sum(axis=0, dtype=np.int64)
-    return reduce_integers(get_secret_rows(dealing.table).sum(axis=0, dtype=np.int64) - received_sum)
+def _sum_fingerprints(data: bytes) -> np.ndarray:
+    rows = decode_peer_vector(data, len(data) // ELEMENT_SIZE).reshape(-1, FINGERPRINT_LENGTH)
+    total: np.ndarray = rows.sum(axis=0, dtype=np.int64)
+    return total

@@ -1,19 +1,24 @@
 """The digests that name a dealing and derive its challenge, and the structural rules of its header.
 
-    issuer commitment = H(hashes of the masks' and the lane mask's shares)
+    issuer commitment = H(hashes of the masks' and the lane mask's seeds, lane roots)
     challenge seed    = H(the whole commitment, including the issuer commitments of the received masks)
-    dealing digest    = H(issuer commitment, excerpt)
+    dealing digest    = H(issuer commitment, excerpt), where the excerpt covers the rest of the header
 
 An excerpt therefore shows that a dealing has a given issuer commitment and given bindings, without the rest
-of the header. Every digest covers the session and the dealer.
+of the header. Every digest covers the instance and the dealer.
 """
 
-from peermean.crypto.field import encode_vector
+import numpy as np
+
+from peermean.crypto.field import ELEMENT_SIZE, FieldMatrix, encode_vector, reduce_integers
+from peermean.crypto.fingerprint import FINGERPRINT_LENGTH
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.protocol.core.batch_layout import decode_sessions
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.dealing.items import SEED_SIZE, decode_table, get_secret_rows
+from peermean.protocol.dealing.items import BLOCK_COUNT, FIRST_MASK_ITEM, SEED_SIZE, decode_peer_vector
 from peermean.protocol.dealing.structures import Commitment, DealingHeader, Excerpt, Record
+
+FINGERPRINT_SIZE = FINGERPRINT_LENGTH * ELEMENT_SIZE
 
 
 class HeaderDigests(Record, frozen=True):
@@ -22,29 +27,29 @@ class HeaderDigests(Record, frozen=True):
 
 
 def compute_issuer_commitment(
-    instance_id: bytes, dealer: int, mask_hashes: tuple[bytes, ...], lane_roots: tuple[bytes, ...]
+    instance_id: bytes, dealer: int, seed_hashes: tuple[bytes, ...], lane_roots: tuple[bytes, ...]
 ) -> bytes:
-    return compute_digest("issuer commitment", instance_id, dealer, mask_hashes, lane_roots)
+    return compute_digest("issuer commitment", instance_id, dealer, seed_hashes[FIRST_MASK_ITEM:], lane_roots)
 
 
 def compute_challenge_seed(instance_id: bytes, dealer: int, commitment: Commitment) -> bytes:
     return compute_digest("dealing challenge", instance_id, dealer, commitment)
 
 
-def compute_lane_table_digest(lane_table: bytes) -> bytes:
-    return compute_digest("lane table", lane_table)
+def decode_block_fingerprints(header: DealingHeader) -> FieldMatrix:
+    """Return an array with the axes block, row and coordinate. The binding of mask item `i` is row `i`."""
+    row_count = FIRST_MASK_ITEM + len(header.binding_seeds) // SEED_SIZE
+    elements = decode_peer_vector(header.block_fingerprints, BLOCK_COUNT * row_count * FINGERPRINT_LENGTH)
+    return elements.reshape(BLOCK_COUNT, row_count, FINGERPRINT_LENGTH)
 
 
 def create_excerpt(header: DealingHeader, challenge_seed: bytes) -> Excerpt:
     body_digest = compute_digest(
-        "dealing body",
-        challenge_seed,
-        header.fingerprints,
-        header.lane_table_digest,
-        header.binding_fingerprints,
+        "dealing body", challenge_seed, header.difference_fingerprint, header.block_fingerprints
     )
-    table = decode_table(header.binding_fingerprints, len(header.binding_seeds) // SEED_SIZE)
-    return Excerpt(body_digest, header.binding_seeds, encode_vector(get_secret_rows(table)))
+    bindings = decode_block_fingerprints(header)[:, FIRST_MASK_ITEM:]
+    mask_fingerprints = reduce_integers(bindings.sum(axis=0, dtype=np.int64))
+    return Excerpt(body_digest, header.binding_seeds, encode_vector(mask_fingerprints))
 
 
 def compute_dealing_digest(
@@ -53,14 +58,10 @@ def compute_dealing_digest(
     return compute_digest("dealing", instance_id, dealer, issuer_commitment, excerpt)
 
 
-def compute_header_digests(
-    instance_id: bytes, dealer: int, header: DealingHeader, degree: int
-) -> HeaderDigests:
-    """Raise ProtocolViolationError unless every field of `header` has the size that `degree` determines."""
-    _validate_header(header, degree)
+def compute_header_digests(instance_id: bytes, dealer: int, header: DealingHeader) -> HeaderDigests:
     commitment = header.commitment
     issuer_commitment = compute_issuer_commitment(
-        instance_id, dealer, commitment.share_hashes[1:], commitment.lane_roots
+        instance_id, dealer, commitment.seed_hashes, commitment.lane_roots
     )
     challenge_seed = compute_challenge_seed(instance_id, dealer, commitment)
     excerpt = create_excerpt(header, challenge_seed)
@@ -69,21 +70,22 @@ def compute_header_digests(
     )
 
 
-def _validate_header(header: DealingHeader, degree: int) -> None:
+def validate_header(header: DealingHeader, user_count: int, issuer_count: int) -> None:
+    """Raise ProtocolViolationError unless every field has the size that the two counts determine."""
     commitment = header.commitment
     decode_sessions(commitment.empty_sessions)
-    point_count = degree + 1
-    item_count = point_count + bool(commitment.lane_roots)
-    digests = [header.lane_table_digest, commitment.proof_commitment, *commitment.lane_roots]
+    digests = [commitment.difference_hash, commitment.proof_commitment, *commitment.lane_roots]
     for mask in filter(None, commitment.received_masks):
-        digests += (mask.issuer_commitment, mask.seed_hash)
+        digests += (mask.issuer_commitment, mask.seeds_hash)
     if not (
-        len(commitment.share_hashes) == item_count
-        and len(commitment.lane_roots) in (0, point_count)
-        and len(commitment.received_masks) == degree
-        and len(header.binding_seeds) == degree * SEED_SIZE
-        and set(map(len, commitment.share_hashes)) == {point_count * DIGEST_SIZE}
+        len(commitment.seed_hashes) == FIRST_MASK_ITEM + user_count + bool(commitment.lane_roots)
+        and len(commitment.lane_roots) in (0, BLOCK_COUNT)
+        and len(commitment.received_masks) == issuer_count
+        and len(header.binding_seeds) == user_count * SEED_SIZE
+        and len(header.difference_fingerprint) == FINGERPRINT_SIZE
+        and set(map(len, commitment.seed_hashes)) == {BLOCK_COUNT * DIGEST_SIZE}
         and set(map(len, digests)) == {DIGEST_SIZE}
     ):
-        raise ProtocolViolationError(f"the dealing header does not fit degree {degree}")
-    decode_table(header.fingerprints, item_count)
+        raise ProtocolViolationError(
+            f"the dealing header does not fit {user_count} mask users and {issuer_count} mask issuers"
+        )

@@ -1,29 +1,49 @@
-"""What the contribution step stores, and what the openings read back.
+"""What the contribution step stores, and what a restart and the openings read back.
 
-The records that every opening needs also stay in memory until `DealingStore.release_records`.
+Differences and the own proof are stored as they are, and are not kept in memory.
 """
 
-from typing import TypeVar
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Literal, TypeVar
 
 import msgspec
 
 from peermean.protocol.core.certificates import DealingCertificate, EntryCertificate
 from peermean.protocol.core.step import Context
+from peermean.protocol.dealing.builder import OfferedMask
 from peermean.protocol.dealing.headers import HeaderDigests
-from peermean.protocol.dealing.scheme import Scheme
-from peermean.protocol.dealing.structures import DealingHeader, Record
+from peermean.protocol.dealing.items import ROLE_BLOCKS, derive_block_keys, derive_seeds, split_seeds
+from peermean.protocol.dealing.scheme import PublicDealing, Scheme
+from peermean.protocol.dealing.structures import DealingHeader, MaskJustification, Record
 
 
 class OwnStart(Record, frozen=True):
-    """Marks that this member has begun its only dealing of the session."""
+    """The secret of this member's only dealing of the instance."""
 
-
-class OwnDealing(Record, frozen=True):
-    header: DealingHeader
-    digests: HeaderDigests
-    lane_table: bytes
     master_seed: bytes
-    masked_input: bytes
+
+
+class OwnChallenge(Record, frozen=True):
+    challenge_seed: bytes
+    input_fingerprint: bytes
+    offers: tuple[OfferedMask | None, ...]
+    """Per issuer: the mask that was added."""
+
+
+class OwnRoles(Record, frozen=True):
+    roles: dict[int, int]
+    """By holder. An assignment is never changed or removed."""
+    certificate: DealingCertificate | None
+
+
+class OwnRequest(Record, frozen=True):
+    """This member's entry request, without the proof."""
+
+    mask_justification: tuple[MaskJustification, ...]
+    used_certificates: tuple[DealingCertificate, ...]
+    has_late_issuer: bool
+    """Whether a mask is disclosed because its issuer had sent no certificate."""
 
 
 class OwnEntry(Record, frozen=True):
@@ -33,18 +53,23 @@ class OwnEntry(Record, frozen=True):
 
 
 class HeldDealing(Record, frozen=True):
-    """The part of a neighbor's dealing that every opening needs."""
+    """The only dealing of a member, this one included, that this member made or accepted."""
 
     header: DealingHeader
     digests: HeaderDigests
-    input_payload: bytes
 
 
-class HeldMasks(Record, frozen=True):
-    """The part that only a recovery or a lane opening needs. `payloads` starts at item 1."""
+class HeldRole(Record, frozen=True):
+    """This member's only role in a `HeldDealing`."""
 
-    payloads: tuple[bytes, ...]
-    lane_table: bytes
+    role: int
+    keys: bytes
+    """The concatenated keys of the role's blocks."""
+    is_verified: bool
+    """Whether the expansions were checked too, and not only the seeds' hashes."""
+
+    def get_block_keys(self) -> dict[int, bytes]:
+        return dict(zip(ROLE_BLOCKS[self.role], split_seeds(self.keys), strict=True))
 
 
 class SignedEntry(Record, frozen=True):
@@ -54,35 +79,88 @@ class SignedEntry(Record, frozen=True):
     disclosed_seeds: tuple[bytes, ...]
 
 
+@dataclass(frozen=True)
+class Holding:
+    """What this member has of `dealing`. The dealer has every block and no role."""
+
+    dealing: PublicDealing
+    role: int | None
+    block_keys: Mapping[int, bytes]
+
+    def get_seeds(self, item: int) -> dict[int, bytes]:
+        """Return the seeds of `item` by block. They match the header's hashes."""
+        return {block: derive_seeds(key, item + 1)[item] for block, key in self.block_keys.items()}
+
+
 RecordType = TypeVar("RecordType", bound=Record)
-_CACHED_TYPES = (OwnDealing, HeldDealing, SignedEntry)
+BlobKind = Literal["difference", "proof"]
 
 
 class DealingStore:
-    """The scheme and the records of one session, which contribution and both openings share."""
+    """The scheme and the records of one instance, which contribution and both openings share."""
 
     def __init__(self, context: Context) -> None:
         self.scheme = Scheme(context.roster, context.instance_id, context.layout)
+        self.holding_listeners: list[Callable[[int], None]] = []
+        """Each is called with the dealer when this member gains a role in a dealing, also by a restore."""
         self._context = context
         self._cache: dict[str, Record] = {}
+        self._restored_holdings: dict[tuple[int, bytes], Holding] = {}
 
     def store_record(self, member: int, record: Record) -> None:
-        key = _get_key(type(record), member)
+        key = _get_key(type(record).__name__, member)
         self._context.store(key, msgspec.msgpack.encode(record))
-        if isinstance(record, _CACHED_TYPES):
-            self._cache[key] = record
+        self._cache[key] = record
 
     def load_record(self, member: int, record_type: type[RecordType]) -> RecordType | None:
-        key = _get_key(record_type, member)
+        key = _get_key(record_type.__name__, member)
         if isinstance(cached_record := self._cache.get(key), record_type):
             return cached_record
         data = self._context.load(key)
         return None if data is None else msgspec.msgpack.decode(data, type=record_type)
 
+    def store_blob(self, member: int, kind: BlobKind, data: bytes) -> None:
+        self._context.store(_get_key(kind, member), data)
+
+    def load_blob(self, member: int, kind: BlobKind) -> bytes | None:
+        return self._context.load(_get_key(kind, member))
+
+    def store_dealing(self, dealing: PublicDealing, difference: bytes) -> None:
+        self.store_record(dealing.dealer, HeldDealing(dealing.header, dealing.digests))
+        self.store_blob(dealing.dealer, "difference", difference)
+
+    def load_dealing(self, dealer: int) -> PublicDealing | None:
+        held = self.load_record(dealer, HeldDealing)
+        return None if held is None else PublicDealing(self.scheme, dealer, held.header, held.digests)
+
+    def store_role(self, dealer: int, role: HeldRole) -> None:
+        self.store_record(dealer, role)
+        self._notify_listeners(dealer)
+
+    def add_restored_holding(self, holding: Holding) -> None:
+        self._restored_holdings[holding.dealing.dealer, holding.dealing.digest] = holding
+        self._notify_listeners(holding.dealing.dealer)
+
+    def load_holding(self, dealer: int, digest: bytes) -> Holding | None:
+        """Return None if this member lacks even the header. With the header alone, it has no block."""
+        if (dealer, digest) in self._restored_holdings:
+            return self._restored_holdings[dealer, digest]
+        dealing = self.load_dealing(dealer)
+        if dealing is None or dealing.digest != digest:
+            return None
+        if (start := self.load_record(dealer, OwnStart)) is not None:
+            return Holding(dealing, None, derive_block_keys(start.master_seed))
+        held = self.load_record(dealer, HeldRole)
+        return Holding(dealing, held.role, held.get_block_keys()) if held else Holding(dealing, None, {})
+
     def release_records(self) -> None:
         """Free the records in memory. Later loads read them from the store."""
         self._cache.clear()
 
+    def _notify_listeners(self, dealer: int) -> None:
+        for listener in self.holding_listeners:
+            listener(dealer)
 
-def _get_key(record_type: type[Record], member: int) -> str:
-    return f"contribution/{record_type.__name__}/{member}"
+
+def _get_key(kind: str, member: int) -> str:
+    return f"contribution/{kind}/{member}"

@@ -1,7 +1,11 @@
-"""The public parts of a dealing and an entry. Tuples that are "per neighbor" follow the roster order."""
+"""The public parts of a dealing and an entry.
+
+"Per user" follows `Scheme.get_mask_users`, and "per issuer" follows `Scheme.get_mask_issuers`.
+"""
 
 import msgspec
 
+from peermean.protocol.core.certificates import DealingCertificate
 from peermean.protocol.core.step import Message
 
 
@@ -13,34 +17,34 @@ class ReceivedMask(Record, frozen=True):
     """A mask that the dealer added to its input."""
 
     issuer_commitment: bytes
-    seed_hash: bytes
+    seeds_hash: bytes
 
 
 class Commitment(Record, frozen=True):
     """Everything that the dealer fixes before its challenge."""
 
-    share_hashes: tuple[bytes, ...]
-    """Per item: the concatenated hashes of the payloads at the points 0 to degree."""
+    seed_hashes: tuple[bytes, ...]
+    """Per item: the concatenated hashes of its seeds, by block."""
     lane_roots: tuple[bytes, ...]
-    """Per point: the root of the lane mask's group hashes. Empty without a lane mask."""
+    """Per block: the root of the group hashes of the lane mask's expansion. Empty without a lane mask."""
+    difference_hash: bytes
     proof_commitment: bytes
     empty_sessions: bytes
     """The bitmap of the sessions for which the member has no input; see `encode_sessions`."""
     received_masks: tuple[ReceivedMask | None, ...]
-    """Per neighbor."""
+    """Per issuer."""
 
 
 class DealingHeader(Record, frozen=True):
-    """The public part of a dealing."""
+    """The public part of a dealing, except for its difference."""
 
     commitment: Commitment
-    fingerprints: bytes
-    """The fingerprint table of all items under the dealer's challenge."""
-    lane_table_digest: bytes
     binding_seeds: bytes
-    """Per neighbor: its challenge seed, or the dealer's own if that did not arrive in time."""
-    binding_fingerprints: bytes
-    """The fingerprint table of the masks, each under its binding seed."""
+    """Per user: its challenge seed, or the dealer's own if that did not arrive in time."""
+    difference_fingerprint: bytes
+    block_fingerprints: bytes
+    """Per block: the fingerprint of the sum of all its expansions under the dealer's challenge, and then per
+    user the binding, which is the fingerprint of its mask's expansion under its binding seed."""
 
 
 class Excerpt(Record, frozen=True):
@@ -49,13 +53,17 @@ class Excerpt(Record, frozen=True):
     body_digest: bytes
     binding_seeds: bytes
     mask_fingerprints: bytes
-    """Per neighbor: the fingerprint of its mask under its binding seed."""
+    """Per user: the sum of its bindings, which is the fingerprint of its mask under its binding seed."""
+
+
+MaskJustification = Excerpt | bytes | None
+"""The excerpt of a used mask, the concatenated seeds of a disclosed one, or None if none was added."""
 
 
 class EntryRequest(Message, frozen=True, tag=15):
-    """Round 4, from a member to a holder of its dealing."""
+    """Round 4, from a member to a neighbor."""
 
-    dealing_digest: bytes
-    mask_justification: tuple[Excerpt | bytes | None, ...]
-    """Per neighbor: the excerpt of a used mask, the seed of a disclosed one, or None if none was added."""
+    dealing_certificate: DealingCertificate
+    mask_justification: tuple[MaskJustification, ...]
+    """Per issuer."""
     proof: bytes
