@@ -127,6 +127,8 @@ class PeerMemory:
         """Members that answer probes but ran into a timeout. No step waits for them until they deliver."""
         self.distrusted_members: dict[int, int] = {}
         """Members whose mixing states are recomputed, with the number of sessions for which that holds."""
+        self.late_holders: set[int] = set()
+        """Neighbors whose receipt for a role timed out. They are the last to get a role."""
         self.late_openers: set[int] = set()
         """Neighbors whose opening timed out. Opening and mixing bypass them until they send one."""
         self.receipt_batches: dict[int, SignatureBatch] = {}

@@ -6,6 +6,8 @@ CHALLENGE_TIMEOUT_TICKS = 2 * OFFER_TIMEOUT_TICKS
 CERTIFICATE_TIMEOUT_TICKS = 3 * OFFER_TIMEOUT_TICKS
 """The timeouts grow, so that a neighbor that waited out one round is in time for the next."""
 ESCALATION_TICKS = 4
+LAST_WAVE_TICKS = 2 * ESCALATION_TICKS
+"""Before more than F holders are replaced at once, which can use up every spare holder."""
 ISOLATION_CHECK_TICKS = 2
 """Until an isolated member abstains, its neighbors wait for it, and the coordinator for them."""
 ENTRY_TIMEOUT_TICKS = CERTIFICATE_TIMEOUT_TICKS + CHALLENGE_TIMEOUT_TICKS + 5 * OFFER_TIMEOUT_TICKS

@@ -29,6 +29,7 @@ class DealingBuilder:
     def __init__(self, scheme: Scheme, dealer: int, master_seed: bytes, has_lane_mask: bool) -> None:
         self.scheme = scheme
         self.dealer = dealer
+        self.master_seed = master_seed
         self.has_lane_mask = has_lane_mask
         item_count = scheme.get_lane_item(dealer) + has_lane_mask
         self.block_seeds = [derive_seeds(key, item_count) for key in derive_block_keys(master_seed).values()]

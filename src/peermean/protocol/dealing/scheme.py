@@ -54,11 +54,11 @@ class Scheme:
 
     def get_mask_users(self, issuer: int) -> tuple[int, ...]:
         """Return the members to which `issuer` offers a mask, in the order of its items."""
-        return self.roster.neighbors[issuer]
+        return self.roster.mask_users[issuer]
 
     def get_mask_issuers(self, user: int) -> tuple[int, ...]:
         """Return the members that offer `user` a mask, in the order of `Entry.used_dealings`."""
-        return self.roster.neighbors[user]
+        return self.roster.mask_issuers[user]
 
     def get_lane_item(self, dealer: int) -> int:
         return FIRST_MASK_ITEM + len(self.get_mask_users(dealer))

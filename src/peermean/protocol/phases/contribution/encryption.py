@@ -1,7 +1,8 @@
-"""End-to-end encryption of seeds and shares, so that a holder of all TLS plaintext learns none of them.
+"""End-to-end encryption of seeds and block keys, so that a holder of all TLS plaintext learns none of them.
 
-AES-256-GCM under a key that derives from the pairwise key, the role, the session and the direction. Nonces
-are random, because a counter could repeat after a disk rollback.
+AES-256-GCM under a key that derives from the pairwise key, the purpose, the instance and the direction. The
+key of a backup derives from the member's own secret and the dealing. Nonces are random, because a counter
+could repeat after a disk rollback.
 """
 
 from cryptography.exceptions import InvalidTag
@@ -11,25 +12,45 @@ from peermean.crypto.hashing import compute_digest
 from peermean.protocol.core.step import Context, ProtocolViolationError
 
 NONCE_SIZE = 12
-SEED_ROLE = "mask seed"
-SHARES_ROLE = "shares"
+SEEDS_PURPOSE = "mask seeds"
+KEYS_PURPOSE = "block keys"
 
 
-def encrypt_payload(context: Context, role: str, receiver: int, plaintext: bytes) -> bytes:
+def encrypt_payload(context: Context, purpose: str, receiver: int, plaintext: bytes) -> bytes:
+    return _encrypt(context, _derive_link_key(context, purpose, context.own_index, receiver), plaintext)
+
+
+def decrypt_payload(context: Context, purpose: str, sender: int, ciphertext: bytes) -> bytes:
+    key = _derive_link_key(context, purpose, sender, context.own_index)
+    return _decrypt(key, ciphertext, f"the {purpose} from member {sender}")
+
+
+def encrypt_backup(context: Context, dealing_digest: bytes, plaintext: bytes) -> bytes:
+    return _encrypt(context, _derive_backup_key(context, dealing_digest), plaintext)
+
+
+def decrypt_backup(context: Context, dealing_digest: bytes, ciphertext: bytes) -> bytes:
+    return _decrypt(_derive_backup_key(context, dealing_digest), ciphertext, "the backup of a role")
+
+
+def _encrypt(context: Context, key: bytes, plaintext: bytes) -> bytes:
     nonce = context.generate_random_bytes(NONCE_SIZE)
-    return nonce + _create_cipher(context, role, context.own_index, receiver).encrypt(nonce, plaintext, None)
+    return nonce + AESGCM(key).encrypt(nonce, plaintext, None)
 
 
-def decrypt_payload(context: Context, role: str, sender: int, ciphertext: bytes) -> bytes:
-    cipher = _create_cipher(context, role, sender, context.own_index)
-    view = memoryview(ciphertext)
+def _decrypt(key: bytes, ciphertext: bytes, description: str) -> bytes:
     try:
-        return cipher.decrypt(view[:NONCE_SIZE], view[NONCE_SIZE:], None)
+        return AESGCM(key).decrypt(ciphertext[:NONCE_SIZE], ciphertext[NONCE_SIZE:], None)
     except (InvalidTag, ValueError) as error:
-        raise ProtocolViolationError(f"cannot decrypt the {role} from member {sender}") from error
+        raise ProtocolViolationError(f"cannot decrypt {description}") from error
 
 
-def _create_cipher(context: Context, role: str, sender: int, receiver: int) -> AESGCM:
+def _derive_link_key(context: Context, purpose: str, sender: int, receiver: int) -> bytes:
     peer = receiver if sender == context.own_index else sender
     shared_key = context.identity.get_shared_key(context.roster.members[peer].exchange_key)
-    return AESGCM(compute_digest("payload key", shared_key, role, context.instance_id, sender, receiver))
+    return compute_digest("payload key", shared_key, purpose, context.instance_id, sender, receiver)
+
+
+def _derive_backup_key(context: Context, dealing_digest: bytes) -> bytes:
+    """The digest covers the instance and the dealer."""
+    return compute_digest("backup key", context.identity.signing_seed, dealing_digest)

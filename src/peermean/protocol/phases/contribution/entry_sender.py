@@ -1,6 +1,6 @@
 """Gets a member's entry certified with as few copies of the proof as possible.
 
-The request goes to the 2F + 1 neighbors whose dealing receipts came first. It goes to one more for each of
+The request goes to the first 2F + 1 candidates, which signed the dealing. It goes to one more for each of
 them that is suspected, and to all others after a timeout.
 """
 
@@ -26,7 +26,7 @@ class EntrySender:
         context: Context,
         entry: Entry,
         request: EntryRequest,
-        dealing_signers: Iterable[int],
+        candidates: Iterable[int],
         on_certificate: Callable[[EntryCertificate], None],
     ) -> None:
         self._context = context
@@ -36,7 +36,7 @@ class EntrySender:
             self._choose_verifiers,
             lambda verifiers: context.multicast(verifiers, request),
         )
-        self._candidates = list(dict.fromkeys([*dealing_signers, *context.neighbors]))
+        self._candidates = list(dict.fromkeys(candidates))
         self._collector = ReceiptCollector(
             context.roster,
             compute_entry_statement(context.instance_id, entry),

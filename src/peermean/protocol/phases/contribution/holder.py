@@ -1,20 +1,20 @@
-"""A member's duties for its neighbors: it holds their shares and verifies their entries.
+"""A member's duties for its neighbors: it holds their dealings and verifies their entries.
 
-It signs one dealing and one entry per neighbor, and only once what the receipt vouches for is durable: the
-shares of the dealing, or the disclosed seeds of the entry. It signs only an entry whose dealing it holds, so
-an entry's certificate also certifies that dealing. An invalid dealing or entry yields a signed complaint, and
-the neighbor's further requests are ignored.
+It accepts one dealing, one role in it and one entry per neighbor, and signs only once what the receipt vouches
+for is durable: the header, the difference and the block keys, or the disclosed seeds of the entry. It signs
+only an entry whose dealing it holds and whose certificate it has verified, so an entry's certificate also
+certifies that dealing. An invalid request yields a signed complaint, and the neighbor's further requests are
+ignored.
 """
 
 from collections.abc import Iterator
 from contextlib import contextmanager
 
-import msgspec
-
+from peermean.crypto.field import decode_vector
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.signature_batches import SignatureBatch
-from peermean.decoding import decode_peer_data
 from peermean.protocol.core.certificates import (
+    ROLE_COUNT,
     Receipt,
     compute_complaint_statement,
     compute_dealing_statement,
@@ -22,101 +22,120 @@ from peermean.protocol.core.certificates import (
 )
 from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.dealing.entries import get_disclosed_seeds, verify_entry
-from peermean.protocol.dealing.records import (
-    DealingStore,
-    HeldDealing,
-    HeldMasks,
-    SignedEntry,
-)
+from peermean.protocol.dealing.items import ROLE_BLOCKS, SEED_SIZE
+from peermean.protocol.dealing.records import DealingStore, HeldRole, SignedEntry
 from peermean.protocol.dealing.scheme import PublicDealing
 from peermean.protocol.dealing.structures import EntryRequest
-from peermean.protocol.delivery.early_messages import EarlyMessageBuffer
 from peermean.protocol.manifest.model import get_lane_mask_candidates
+from peermean.protocol.phases.contribution.backups import RoleBackups
 from peermean.protocol.phases.contribution.directory import CertificateDirectory
-from peermean.protocol.phases.contribution.encryption import SHARES_ROLE, decrypt_payload
+from peermean.protocol.phases.contribution.encryption import KEYS_PURPOSE, decrypt_payload
 from peermean.protocol.phases.contribution.messages import (
     Dealing,
     DealingReceipt,
     EntryCertified,
     EntryReceipt,
+    RoleGrant,
 )
-from peermean.protocol.phases.contribution.rounds import require_neighbor
-
-_payloads_decoder = msgspec.msgpack.Decoder(tuple[bytes, ...])
+from peermean.protocol.phases.contribution.rounds import require_member
 
 
 class Holder(Step):
-    def __init__(self, context: Context, records: DealingStore, directory: CertificateDirectory) -> None:
+    def __init__(
+        self, context: Context, records: DealingStore, directory: CertificateDirectory, backups: RoleBackups
+    ) -> None:
         super().__init__(context)
         self.records = records
         self.scheme = records.scheme
         self.complaints: dict[int, Receipt] = {}
         self._directory = directory
+        self._backups = backups
         self._answered_dealers: set[int] = set()
         self._answered_entrants: set[int] = set()
-        self._early_requests: EarlyMessageBuffer[EntryRequest] = EarlyMessageBuffer(1, evicts_oldest=True)
-        """The requests that arrived before their dealing."""
+        self._early_grants: dict[int, RoleGrant] = {}
+        self._early_requests: dict[int, EntryRequest] = {}
+        """Those that arrived before their dealing."""
         self._lane_mask_candidates = get_lane_mask_candidates(context.roster, context.rotation_seed)
         self._is_stopped = False
 
     def get_handlers(self) -> Handlers:
         return {
             Dealing: self._handle_dealing,
+            RoleGrant: self._handle_grant,
             EntryRequest: self._handle_entry_request,
             EntryCertified: self._handle_entry_certificate,
         }
 
     def stop(self) -> None:
-        """Ignore further entries. Late dealings are still stored, because the opening can use them."""
+        """Ignore further entries. Late dealings and roles are still stored, because the openings use them."""
         self._is_stopped = True
-        self._early_requests.pop_messages()
+        self._early_requests.clear()
 
-    def verify_dealing(self, dealing: PublicDealing, payloads: tuple[bytes, ...], lane_table: bytes) -> None:
-        if dealing.has_lane_mask != (dealing.dealer in self._lane_mask_candidates):
-            raise ProtocolViolationError("exactly the lane-mask candidates must deal a lane mask")
-        point = self.scheme.get_point(dealing.dealer, self.context.own_index)
-        dealing.verify_holder_shares(point, payloads, lane_table)
+    def verify_role(self, dealing: PublicDealing, role: HeldRole) -> None:
+        if role.is_verified:
+            difference = self.records.load_blob(dealing.dealer, "difference")
+            assert difference is not None
+            dealing.verify_role(role.get_block_keys(), decode_vector(difference, self.scheme.layout.length))
+        else:
+            dealing.verify_block_keys(role.get_block_keys())
 
     def verify_request(self, dealing: PublicDealing, request: EntryRequest) -> SignedEntry:
+        self._directory.add_dealing_certificate(dealing.dealer, request.dealing_certificate)
         statement = compute_entry_statement(self.context.instance_id, verify_entry(dealing, request))
-        return SignedEntry(statement, get_disclosed_seeds(request))
+        return SignedEntry(statement, get_disclosed_seeds(request.mask_justification))
 
     def _handle_dealing(self, sender: int, message: Dealing) -> None:
+        require_member(sender, self.context.neighbors)
+        if sender in self.complaints or self.records.load_dealing(sender) is not None:
+            return
+        with self._complain_on_violation(sender, "dealing"):
+            dealing = PublicDealing(self.scheme, sender, message.header)
+            if dealing.has_lane_mask != (sender in self._lane_mask_candidates):
+                raise ProtocolViolationError("exactly the lane-mask candidates must deal a lane mask")
+            dealing.verify_difference(message.difference)
+        self.records.store_dealing(dealing, message.difference)
+        if sender in self._early_grants:
+            self._handle_grant(sender, self._early_grants.pop(sender))
+        if sender in self._early_requests:
+            self._handle_entry_request(sender, self._early_requests.pop(sender))
+
+    def _handle_grant(self, sender: int, message: RoleGrant) -> None:
         context = self.context
-        require_neighbor(context, sender)
+        require_member(sender, context.neighbors)
         if sender in self._answered_dealers or sender in self.complaints:
             return
-        held = self.records.load_record(sender, HeldDealing)
-        if held is None:
+        dealing = self.records.load_dealing(sender)
+        if dealing is None:
+            self._early_grants[sender] = message
+            return
+        role = self.records.load_record(sender, HeldRole)
+        if role is None:
             with self._complain_on_violation(sender, "dealing"):
-                held = self._store_dealing(sender, message)
+                role = self._decrypt_role(sender, message)
+                self.verify_role(dealing, role)
+            self.records.store_role(sender, role)
         self._answered_dealers.add(sender)
-        statement = compute_dealing_statement(context.instance_id, sender, held.digests.dealing_digest)
-        self._sign_when_durable(sender, DealingReceipt, statement)
-        for _, request in self._early_requests.pop_messages(sender):
-            self._handle_entry_request(sender, request)
+        if role.is_verified:
+            self._backups.send_backup(dealing, role)
+            statement = compute_dealing_statement(context.instance_id, sender, dealing.digest, role.role)
+            self._sign_when_durable(sender, DealingReceipt, statement)
 
-    def _store_dealing(self, dealer: int, message: Dealing) -> HeldDealing:
-        dealing = PublicDealing(self.scheme, dealer, message.header)
-        plaintext = decrypt_payload(self.context, SHARES_ROLE, dealer, message.encrypted_shares)
-        payloads = decode_peer_data(plaintext, _payloads_decoder, "shares")
-        self.verify_dealing(dealing, payloads, message.lane_table)
-        held = HeldDealing(message.header, dealing.digests, payloads[0])
-        self.records.store_record(dealer, held)
-        self.records.store_record(dealer, HeldMasks(payloads[1:], message.lane_table))
-        return held
+    def _decrypt_role(self, dealer: int, message: RoleGrant) -> HeldRole:
+        keys = decrypt_payload(self.context, KEYS_PURPOSE, dealer, message.encrypted_keys)
+        if not 0 <= message.role < ROLE_COUNT or len(keys) != len(ROLE_BLOCKS[message.role]) * SEED_SIZE:
+            raise ProtocolViolationError(f"{len(keys)} bytes are not the keys of role {message.role}")
+        return HeldRole(message.role, keys, message.needs_receipt)
 
     def _handle_entry_request(self, sender: int, message: EntryRequest) -> None:
-        require_neighbor(self.context, sender)
+        require_member(sender, self.context.neighbors)
         if self._is_stopped or sender in self._answered_entrants or sender in self.complaints:
             return
         signed_entry = self.records.load_record(sender, SignedEntry)
         if signed_entry is None:
-            held = self.records.load_record(sender, HeldDealing)
-            if held is None:
-                self._early_requests.add_message(sender, message)
+            dealing = self.records.load_dealing(sender)
+            if dealing is None:
+                self._early_requests[sender] = message
                 return
-            dealing = PublicDealing(self.scheme, sender, held.header, held.digests)
             with self._complain_on_violation(sender, "entry"):
                 signed_entry = self.verify_request(dealing, message)
             self.records.store_record(sender, signed_entry)
@@ -124,7 +143,7 @@ class Holder(Step):
         self._sign_when_durable(sender, EntryReceipt, signed_entry.statement)
 
     def _handle_entry_certificate(self, sender: int, message: EntryCertified) -> None:
-        require_neighbor(self.context, sender)
+        require_member(sender, self.context.neighbors)
         self._directory.add_entry_certificate(sender, message.certificate)
 
     def _sign_when_durable(

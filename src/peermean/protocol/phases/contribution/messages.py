@@ -1,4 +1,4 @@
-"""Wire format of the contribution step. Tuples that are "per neighbor" follow the dealer's roster order."""
+"""Wire format of the contribution step."""
 
 from peermean.protocol.core.certificates import DealingCertificate, EntryCertificate
 from peermean.protocol.core.step import Message
@@ -9,7 +9,7 @@ class MaskOffer(Message, frozen=True, tag=10):
     """Round 1, from an issuer to a user."""
 
     issuer_commitment: bytes
-    encrypted_seed: bytes
+    encrypted_seeds: bytes
 
 
 class MaskChallenge(Message, frozen=True, tag=11):
@@ -19,11 +19,18 @@ class MaskChallenge(Message, frozen=True, tag=11):
 
 
 class Dealing(Message, frozen=True, tag=12):
-    """Round 3, from a dealer to a holder."""
+    """Round 3, from a dealer to all its holders."""
 
     header: DealingHeader
-    lane_table: bytes
-    encrypted_shares: bytes
+    difference: bytes
+
+
+class RoleGrant(Message, frozen=True, tag=19):
+    """Round 3, from a dealer to one holder. It needs no receipt once the dealing is certified."""
+
+    role: int
+    encrypted_keys: bytes
+    needs_receipt: bool
 
 
 class DealingReceipt(Message, frozen=True, tag=13):
@@ -46,17 +53,41 @@ class EntryCertified(Message, frozen=True, tag=17):
 
 
 class Abstention(Message, frozen=True, tag=18):
-    """The sender asks its neighbors not to wait for its remaining rounds. It still holds their shares."""
+    """The sender asks its neighbors not to wait for its remaining rounds. It is still their holder."""
+
+
+class RoleBackup(Message, frozen=True, tag=27):
+    """From a holder of `dealer` to another. Only the sender can decrypt it."""
+
+    dealer: int
+    dealing_digest: bytes
+    encrypted_role: bytes
+
+
+class BackupRequest(Message, frozen=True, tag=28):
+    dealer: int
+
+
+class BackupReply(Message, frozen=True, tag=29):
+    """The header of `dealer` that the sender has stored, and the requester's own backups."""
+
+    dealer: int
+    header: DealingHeader | None
+    backups: tuple[RoleBackup, ...]
 
 
 MESSAGE_TYPES: tuple[type[Message], ...] = (
     MaskOffer,
     MaskChallenge,
     Dealing,
+    RoleGrant,
     DealingReceipt,
     DealingCertified,
     EntryRequest,
     EntryReceipt,
     EntryCertified,
     Abstention,
+    RoleBackup,
+    BackupRequest,
+    BackupReply,
 )

@@ -4,7 +4,8 @@ from collections.abc import Sequence
 
 from peermean.protocol.core.certificates import DealingCertificate, EntryCertificate, Receipt
 from peermean.protocol.core.step import Callback, Context, Step
-from peermean.protocol.dealing.records import DealingStore
+from peermean.protocol.dealing.records import DealingStore, OwnEntry
+from peermean.protocol.phases.contribution.backups import RoleBackups
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.directory import CertificateDirectory
 from peermean.protocol.phases.contribution.holder import Holder
@@ -22,21 +23,26 @@ class Contribution:
         self._own_index = context.own_index
         self._directory = CertificateDirectory(context)
         self.dealer = self.dealer_class(context, self.records, self._directory, on_report)
-        self.holder = self.holder_class(context, self.records, self._directory)
-        self.steps: tuple[Step, ...] = (self.dealer, self.holder)
+        self.backups = RoleBackups(context, self.records)
+        self.holder = self.holder_class(context, self.records, self._directory, self.backups)
+        self.steps: tuple[Step, ...] = (self.dealer, self.holder, self.backups)
 
     def start(self, submissions: Sequence[Submission | None]) -> None:
-        """Deal each session's submission, or a proven empty input for None."""
+        """Deal each session's submission, or a proven empty input for None. A restart continues the rounds."""
         self.dealer.start(submissions)
 
     def resume(self) -> None:
-        """Continue after a restart, without a new dealing."""
+        """Announce the stored entry, or abstain. Unlike `start`, it needs no rollback check."""
         self.dealer.resume()
 
     def stop(self) -> None:
         """Free what is useless once the manifest is final."""
         self.dealer.stop()
         self.holder.stop()
+
+    @property
+    def has_stored_entry(self) -> bool:
+        return self.records.load_record(self._own_index, OwnEntry) is not None
 
     @property
     def own_entry_certificate(self) -> EntryCertificate | None:

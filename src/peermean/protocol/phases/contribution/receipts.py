@@ -8,6 +8,12 @@ from peermean.protocol.core.certificates import RECEIPT_THRESHOLD, Receipt
 from peermean.protocol.core.step import ProtocolViolationError
 
 
+def verify_receipt(roster: Roster, statement: bytes, signer: int, signature: bytes) -> Receipt:
+    if not verify_batched_signature(roster.members[signer].signing_key, statement, signature):
+        raise ProtocolViolationError(f"the receipt of member {signer} is invalid")
+    return Receipt(signer, signature)
+
+
 class ReceiptCollector:
     """Calls `on_complete` once. The caller ensures that each signer is a neighbor of the certified vertex."""
 
@@ -26,8 +32,6 @@ class ReceiptCollector:
     def add_signature(self, signer: int, signature: bytes) -> None:
         if self.is_complete or signer in self.receipts:
             return
-        if not verify_batched_signature(self._roster.members[signer].signing_key, self._statement, signature):
-            raise ProtocolViolationError(f"the receipt of member {signer} is invalid")
-        self.receipts[signer] = Receipt(signer, signature)
+        self.receipts[signer] = verify_receipt(self._roster, self._statement, signer, signature)
         if self.is_complete:
             self._on_complete(tuple(self.receipts.values()))

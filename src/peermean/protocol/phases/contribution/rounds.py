@@ -6,14 +6,16 @@ timeout. The timeout starts once most neighbors are accounted for. It grows from
 neighbor that had to wait out one round's timeout is still in time for the next.
 """
 
+from collections.abc import Collection
+
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.step import Callback, Context, ProtocolViolationError
 from peermean.protocol.liveness.failure_detector import is_responsive
 
 
-def require_neighbor(context: Context, sender: int) -> None:
-    if sender not in context.neighbors:
-        raise ProtocolViolationError(f"member {sender} is not a neighbor")
+def require_member(member: int, allowed_members: Collection[int]) -> None:
+    if member not in allowed_members:
+        raise ProtocolViolationError(f"member {member} is not a neighbor that takes part in this exchange")
 
 
 def require_neighborhood(context: Context, vertex: int, sender: int) -> None:
@@ -27,11 +29,12 @@ def require_neighborhood(context: Context, vertex: int, sender: int) -> None:
 class Round:
     """Collects answers from its creation on, and runs `on_end` once after `begin`, as a separate job."""
 
-    def __init__(self, context: Context, timeout_ticks: float) -> None:
+    def __init__(self, context: Context, peers: Collection[int], timeout_ticks: float) -> None:
         self._context = context
         self._timeout_ticks = timeout_ticks
         self._on_end: Callback | None = None
-        self._missing = set(context.neighbors)
+        self._peer_count = len(peers)
+        self._missing = set(peers)
         self._has_timer = False
 
     def begin(self, on_end: Callback) -> None:
@@ -46,13 +49,12 @@ class Round:
         self.check_progress()
 
     def check_progress(self) -> None:
-        degree = len(self._context.neighbors)
-        if self._on_end is None or degree - len(self._missing) < RECEIPT_THRESHOLD:
+        if self._on_end is None or self._peer_count - len(self._missing) < RECEIPT_THRESHOLD:
             return
         awaited = self._get_awaited()
         if not awaited:
             self._context.call_soon(self._end_round)
-        elif not self._has_timer and 2 * len(awaited) < degree:
+        elif not self._has_timer and 2 * len(awaited) < self._peer_count:
             self._has_timer = True
             self._context.call_after_idle_ticks(self._timeout_ticks, self._handle_timeout)
 

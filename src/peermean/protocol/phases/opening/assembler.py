@@ -1,26 +1,26 @@
-"""Computes the value v of one vertex from verified shares, whoever supplies them.
+"""Computes the value v of one vertex from verified seeds, whoever supplies them.
 
-    entry's dealing:    + y - (masks of disclosed seeds) + (unused masks) + (lane mask, unless it was chosen)
+    entry's dealing:    + difference + pad + (unused masks) + (lane mask, unless chosen) - (disclosed masks)
     any other dealing:  - (used masks)
 
-Over all vertices this adds up to the inputs of the entries minus the chosen lane masks. The masked input
-of a dealing without an entry, and the used masks of a dealing with one, are never opened.
+Over all vertices this adds up to the inputs of the entries minus the chosen lane masks. The pad of a dealing
+without an entry, and the used masks of a dealing with one, are never opened.
 """
 
-from collections.abc import Collection, Iterable
+from collections.abc import Callable
 from contextlib import suppress
-from functools import reduce
 
 import msgspec
 import numpy as np
 
-from peermean.crypto.field import FieldVector, add_vectors, subtract_vectors
-from peermean.crypto.secret_sharing import interpolate_share
+from peermean.crypto.expansions import add_expansions, subtract_expansions
+from peermean.crypto.field import FieldVector, add_vectors, decode_vector
 from peermean.decoding import decode_peer_data
 from peermean.membership.roster import Roster
 from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.dealing.items import INPUT_ITEM, SHARE_THRESHOLD, get_secret_point
+from peermean.protocol.dealing.items import BLOCK_COUNT, FIRST_MASK_ITEM, PAD_ITEM, derive_seeds
+from peermean.protocol.dealing.records import Holding
 from peermean.protocol.dealing.scheme import PublicDealing, Scheme
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.opening.messages import DealingShares, Share, VertexShares
@@ -38,42 +38,46 @@ def list_opened_items(manifest: Manifest, dealing: PublicDealing) -> list[int]:
     has_entry = is_entry_dealing(manifest, dealer, digest)
     masks = [
         item
-        for item, user in enumerate(dealing.scheme.roster.neighbors[dealer], start=1)
+        for item, user in enumerate(dealing.scheme.get_mask_users(dealer), start=FIRST_MASK_ITEM)
         if manifest.is_mask_used(dealer, digest, user) != has_entry
     ]
     if not has_entry:
         return masks
     opens_lane_mask = dealing.has_lane_mask and dealer not in manifest.lane_mask_issuers
-    return [INPUT_ITEM, *masks, *([dealing.scheme.lane_item] if opens_lane_mask else [])]
+    return [PAD_ITEM, *masks, *([dealing.lane_item] if opens_lane_mask else [])]
+
+
+def list_opened_shares(manifest: Manifest, holding: Holding) -> tuple[Share, ...]:
+    """Return the seeds in `holding` of only those items that `manifest` opens."""
+    items = list_opened_items(manifest, holding.dealing)
+    item_count = max(items, default=0) + 1
+    block_seeds = {block: derive_seeds(key, item_count) for block, key in holding.block_keys.items()}
+    return tuple(Share(item, block, seeds[item]) for item in items for block, seeds in block_seeds.items())
 
 
 class _DealingAssembler:
-    """Opens `items` of one dealing."""
+    """Gathers the seeds of `items` of one dealing."""
 
-    def __init__(self, dealing: PublicDealing, items: Collection[int]) -> None:
+    def __init__(self, dealing: PublicDealing, items: list[int]) -> None:
         self.dealing = dealing
-        self.accepted_shares: list[Share] = []
-        self.secrets: list[FieldVector] = []
-        self.missing_items: dict[int, dict[int, FieldVector]] = {item: {} for item in items}
+        self.items = items
+        self.shares: dict[tuple[int, int], Share] = {}
 
-    def add_share(self, share: Share, is_verified: bool) -> None:
-        item, scheme = share.item, self.dealing.scheme
-        vectors = self.missing_items.get(item)
-        if vectors is None or share.point in vectors:
-            return
-        if is_verified:
-            vectors[share.point] = scheme.expand_item(item, share.payload)
-        else:
-            vectors[share.point] = self.dealing.verify_share(item, share.point, share.payload)
-        self.accepted_shares.append(share)
-        secret_point = get_secret_point(item, scheme.degree)
-        if secret_point in vectors or len(vectors) == SHARE_THRESHOLD:
-            secret = interpolate_share(self.missing_items.pop(item), secret_point)
-            self.secrets.append(scheme.scatter_item(item, secret))
+    @property
+    def is_complete(self) -> bool:
+        return len(self.shares) == len(self.items) * BLOCK_COUNT
+
+    def add_share(self, share: Share) -> None:
+        if share.item in self.items and (share.item, share.block) not in self.shares:
+            self.dealing.verify_seed(share.item, share.block, share.seed)
+            self.shares[share.item, share.block] = share
 
 
 class VertexAssembler:
-    """Keeps what was valid in a message, even if another part of it raises ProtocolViolationError."""
+    """Keeps what was valid in a message, even if another part of it raises ProtocolViolationError.
+
+    It holds seeds only. A vector exists only in `compute_value`, unless a peer supplied the difference.
+    """
 
     def __init__(self, scheme: Scheme, manifest: Manifest, vertex: int) -> None:
         self.vertex = vertex
@@ -82,72 +86,38 @@ class VertexAssembler:
         self._digests = manifest.get_dealing_digests(vertex)
         self._entry_digest = self._digests[0] if manifest.entry_mask[vertex] else None
         self._dealings: dict[bytes, _DealingAssembler] = {}
-        self._disclosed_seeds: tuple[bytes, ...] = ()
-        self._disclosed_masks: list[FieldVector] | None = [] if self._entry_digest is None else None
+        self._load_difference: Callable[[], bytes | None] | None = None
+        self._disclosed_seeds: tuple[bytes, ...] | None = () if self._entry_digest is None else None
 
     @property
-    def accepted_count(self) -> int:
-        """The number of headers, shares and seeds accepted so far."""
-        share_count = sum(len(dealing.accepted_shares) for dealing in self._dealings.values())
-        return len(self._dealings) + share_count + len(self._disclosed_seeds)
+    def needs_difference(self) -> bool:
+        return self._entry_digest is not None and self._load_difference is None
+
+    @property
+    def is_complete(self) -> bool:
+        return (
+            self._disclosed_seeds is not None
+            and not self.needs_difference
+            and len(self._dealings) == len(self._digests)
+            and all(assembler.is_complete for assembler in self._dealings.values())
+        )
 
     def add_shares(self, message: VertexShares) -> None:
         for dealing_shares in message.dealings:
             self._add_dealing_shares(dealing_shares)
-        self._add_disclosed_seeds(message.disclosed_seeds)
+        self.add_disclosed_seeds(message.disclosed_seeds)
 
-    def add_stored_shares(
-        self, dealing: PublicDealing, shares: Iterable[Share], disclosed_seeds: tuple[bytes, ...]
-    ) -> None:
-        """Add `shares` of a `dealing` in the manifest that this member dealt, or verified on receipt."""
+    def add_holding(self, holding: Holding, load_difference: Callable[[], bytes | None] | None) -> None:
+        """Add a stored `holding` of a dealing in the manifest, with its verified difference if that is stored."""
+        dealing = holding.dealing
         assembler = self._dealings.get(dealing.digest) or self._add_dealing(dealing)
-        for share in shares:
-            assembler.add_share(share, is_verified=True)
-        self._add_disclosed_seeds(disclosed_seeds)
+        for share in list_opened_shares(self._manifest, holding):
+            assembler.shares[share.item, share.block] = share
+        if dealing.digest == self._entry_digest and load_difference is not None:
+            self._load_difference = load_difference
 
-    def compute_value(self) -> FieldVector | None:
-        """Return v, or None if something is missing."""
-        if (
-            self._disclosed_masks is None
-            or len(self._dealings) < len(self._digests)
-            or any(dealing.missing_items for dealing in self._dealings.values())
-        ):
-            return None
-        added: list[FieldVector] = []
-        subtracted = list(self._disclosed_masks)
-        for digest, dealing in self._dealings.items():
-            (added if digest == self._entry_digest else subtracted).extend(dealing.secrets)
-        total = reduce(add_vectors, added) if added else np.zeros(self._scheme.layout.length, np.uint32)
-        return reduce(subtract_vectors, subtracted, total)
-
-    def export_value_proof(self) -> bytes:
-        dealings = tuple(
-            DealingShares(digest, dealing.dealing.header, tuple(dealing.accepted_shares))
-            for digest, dealing in self._dealings.items()
-        )
-        return msgspec.msgpack.encode(VertexShares(self.vertex, dealings, self._disclosed_seeds))
-
-    def _add_dealing(self, dealing: PublicDealing) -> _DealingAssembler:
-        assembler = _DealingAssembler(dealing, list_opened_items(self._manifest, dealing))
-        self._dealings[dealing.digest] = assembler
-        return assembler
-
-    def _add_dealing_shares(self, dealing_shares: DealingShares) -> None:
-        digest = dealing_shares.dealing_digest
-        if digest not in self._digests:
-            raise ProtocolViolationError(f"the manifest has no such dealing of vertex {self.vertex}")
-        if digest not in self._dealings:
-            if dealing_shares.header is None:
-                return
-            dealing = PublicDealing(self._scheme, self.vertex, dealing_shares.header)
-            if dealing.digest != digest:
-                raise ProtocolViolationError(f"the header of vertex {self.vertex} does not match its digest")
-            self._add_dealing(dealing)
-        for share in dealing_shares.shares:
-            self._dealings[digest].add_share(share, is_verified=False)
-
-    def _add_disclosed_seeds(self, seeds: tuple[bytes, ...]) -> None:
-        if self._disclosed_masks is not None or self._entry_digest not in self._dealings:
+    def add_disclosed_seeds(self, seeds: tuple[bytes, ...]) -> None:
+        if self._disclosed_seeds is not None or self._entry_digest not in self._dealings:
             return
         dealing = self._dealings[self._entry_digest].dealing
         used_masks = self._manifest.used_masks[self.vertex].tolist()
@@ -157,12 +127,72 @@ class VertexAssembler:
             if mask is not None and not used_masks[offset]
         ]
         if not offsets:
-            self._disclosed_masks = []
+            self._disclosed_seeds = ()
         elif len(seeds) == len(offsets):
             # An equivocating member can have had an honest neighbor store the seeds of another entry.
             with suppress(ProtocolViolationError):
-                self._disclosed_masks = list(map(dealing.verify_disclosed_seed, offsets, seeds))
+                for offset, mask_seeds in zip(offsets, seeds, strict=True):
+                    dealing.verify_disclosed_seeds(offset, mask_seeds)
                 self._disclosed_seeds = seeds
+
+    def compute_value(self) -> FieldVector:
+        """Return v. The assembler must be complete."""
+        layout, difference = self._scheme.layout, self._get_difference()
+        if difference is None:
+            total = np.zeros(layout.length, np.uint32)
+        else:
+            total = decode_vector(difference, layout.length).copy()
+        added_seeds, subtracted_seeds = [], list(self._disclosed_seeds or ())
+        for digest, assembler in self._dealings.items():
+            for share in assembler.shares.values():
+                if digest != self._entry_digest:
+                    subtracted_seeds.append(share.seed)
+                elif share.item != assembler.dealing.lane_item:
+                    added_seeds.append(share.seed)
+                else:
+                    total = add_vectors(total, self._scheme.expand_lane_seed(share.seed))
+        add_expansions(total, b"".join(added_seeds))
+        subtract_expansions(total, b"".join(subtracted_seeds))
+        return total
+
+    def export_value_proof(self) -> bytes:
+        """Return the only valid evidence for v. The assembler must be complete."""
+        dealings = tuple(
+            DealingShares(
+                digest,
+                self._dealings[digest].dealing.header,
+                self._get_difference() if digest == self._entry_digest else None,
+                tuple(share for _, share in sorted(self._dealings[digest].shares.items())),
+            )
+            for digest in self._digests
+        )
+        return msgspec.msgpack.encode(VertexShares(self.vertex, dealings, self._disclosed_seeds or ()))
+
+    def _get_difference(self) -> bytes | None:
+        return None if self._load_difference is None else self._load_difference()
+
+    def _add_dealing(self, dealing: PublicDealing) -> _DealingAssembler:
+        assembler = _DealingAssembler(dealing, list_opened_items(self._manifest, dealing))
+        self._dealings[dealing.digest] = assembler
+        return assembler
+
+    def _add_dealing_shares(self, dealing_shares: DealingShares) -> None:
+        digest, difference = dealing_shares.dealing_digest, dealing_shares.difference
+        if digest not in self._digests:
+            raise ProtocolViolationError(f"the manifest has no such dealing of vertex {self.vertex}")
+        if digest not in self._dealings:
+            if dealing_shares.header is None:
+                return
+            dealing = PublicDealing(self._scheme, self.vertex, dealing_shares.header)
+            if dealing.digest != digest:
+                raise ProtocolViolationError(f"the header of vertex {self.vertex} does not match its digest")
+            self._add_dealing(dealing)
+        assembler = self._dealings[digest]
+        if difference is not None and digest == self._entry_digest and self.needs_difference:
+            assembler.dealing.verify_difference(difference)
+            self._load_difference = lambda: difference
+        for share in dealing_shares.shares:
+            assembler.add_share(share)
 
 
 def verify_value_proof(
@@ -179,4 +209,6 @@ def verify_value_proof(
         assembler.add_shares(decode_peer_data(evidence, _evidence_decoder, "shares"))
     except ProtocolViolationError:
         return None
-    return assembler.compute_value() if assembler.export_value_proof() == evidence else None
+    if not assembler.is_complete or assembler.export_value_proof() != evidence:
+        return None
+    return assembler.compute_value()

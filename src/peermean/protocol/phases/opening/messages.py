@@ -5,18 +5,19 @@ from peermean.protocol.dealing.structures import DealingHeader, Record
 
 
 class Share(Record, frozen=True):
-    """The value of one item's polynomial at one point, as a seed or as an encoded vector."""
+    """The seed of one block of one item."""
 
     item: int
-    point: int
-    payload: bytes
+    block: int
+    seed: bytes
 
 
 class DealingShares(Record, frozen=True):
-    """Shares of one dealing. `header` is None where the receiver is expected to have stored it."""
+    """Shares of one dealing. A field is None where the receiver is expected to have it, or does not need it."""
 
     dealing_digest: bytes
     header: DealingHeader | None
+    difference: bytes | None
     shares: tuple[Share, ...]
 
 
@@ -32,6 +33,7 @@ class ShareRequest(Message, frozen=True, tag=26):
     """Asks `vertex` or one of its neighbors for a `VertexShares` with headers."""
 
     vertex: int
+    needs_difference: bool
 
 
 MESSAGE_TYPES: tuple[type[Message], ...] = (VertexShares, ShareRequest)

@@ -1,37 +1,35 @@
 """After the manifest is final, each member learns its own value and those of its neighbors.
 
-A dealer sends its opening to its neighbors unasked. A member that cannot complete a value from it, because
-the dealer is down, late or lying, or because the member stored nothing, asks the first few holders, and then
-all of them. The same recovers the own value after a disk loss. A holder serves only the vertex and its
-neighbors.
+A dealer sends the seeds of its opened items to its neighbors unasked. A member that cannot complete a value
+from them, because the dealer is down, late or lying, or because the member stored nothing, asks all holders.
+If it lacks the difference, it asks a few of them for that, and then all. The same recovers the own value after
+a disk loss. A holder serves only the vertex and its neighbors, and answers again if it gains a role later.
 """
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
-from contextlib import suppress
 from functools import partial
-from itertools import islice
+
+from msgspec.structs import replace
 
 from peermean.crypto.field import FieldVector
-from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
+from peermean.protocol.core.step import Context, Handlers, Message, Step
 from peermean.protocol.core.timeouts import DEALER_TIMEOUT_TICKS, HOLDER_TIMEOUT_TICKS
-from peermean.protocol.dealing.items import INPUT_ITEM, SHARE_THRESHOLD
-from peermean.protocol.dealing.records import DealingStore
+from peermean.protocol.dealing.records import DealingStore, Holding, SignedEntry
 from peermean.protocol.delivery.early_messages import (
     MAX_BYTES_PER_SENDER,
     EarlyMessageBuffer,
     dispatch_message,
 )
-from peermean.protocol.delivery.fetcher import Fetcher
+from peermean.protocol.delivery.fetcher import MessageFetcher, create_message_fetcher
 from peermean.protocol.liveness.failure_detector import SOURCE_RULE, is_responsive
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.contribution.rounds import require_neighborhood
-from peermean.protocol.phases.opening.assembler import VertexAssembler, list_opened_items
-from peermean.protocol.phases.opening.messages import ShareRequest, VertexShares
-from peermean.protocol.phases.opening.stored_shares import StoredShares
+from peermean.protocol.phases.opening.assembler import VertexAssembler, is_entry_dealing, list_opened_shares
+from peermean.protocol.phases.opening.messages import DealingShares, ShareRequest, VertexShares
 
-SPARE_HOLDER_COUNT = 2
-"""Further holders asked at once. Most are not neighbors, so this member does not know which are down."""
+DIFFERENCE_SOURCE_COUNT = 2
+"""Holders that are asked for the difference at first."""
 RESPONSE_LIMIT = 8
 """Responses per requester and vertex. A requester asks again after each restart."""
 
@@ -40,7 +38,6 @@ class Opening(Step):
     """Calls `on_value(vertex)` once for this member and once for each neighbor, never from `start`."""
 
     _manifest: Manifest
-    _stored: StoredShares
 
     def __init__(self, context: Context, records: DealingStore, on_value: Callable[[int], None]) -> None:
         super().__init__(context)
@@ -52,20 +49,20 @@ class Opening(Step):
         )
         self._values: dict[int, FieldVector] = {}
         self._assemblers: dict[int, VertexAssembler] = {}
-        self._recoveries: dict[int, Fetcher[int]] = {}
-        self._answered_sources: defaultdict[int, set[int]] = defaultdict(set)
-        self._useful_messages: dict[int, list[VertexShares]] = {}
-        self._response_counts: Counter[tuple[int, int]] = Counter()
+        self._recoveries: dict[int, MessageFetcher] = {}
+        self._response_counts: defaultdict[int, Counter[int]] = defaultdict(Counter)
+        """By vertex and requester."""
 
     def get_handlers(self) -> Handlers:
         return {VertexShares: self._handle_shares, ShareRequest: self._handle_request}
 
     def start(self, manifest: Manifest) -> None:
         self._manifest = manifest
-        self._stored = StoredShares(self.context, self.records, manifest)
-        if manifest.dealer_mask[self.context.own_index]:
-            for receivers, opening in self._stored.create_openings():
-                self.send_shares(receivers, opening)
+        own_index = self.context.own_index
+        if manifest.dealer_mask[own_index]:
+            response = self._create_response(own_index, includes_difference=False)
+            dealings = tuple(replace(dealing, header=None) for dealing in response.dealings)
+            self.send_shares(self._scheme.get_holders(own_index), replace(response, dealings=dealings))
         self.context.call_soon(self._assemble_values)
 
     def get_value(self, vertex: int) -> FieldVector | None:
@@ -74,19 +71,13 @@ class Opening(Step):
 
     def get_value_proof(self, vertex: int) -> bytes | None:
         """Return what `verify_value_proof` needs, once the value of `vertex` is known."""
-        if vertex not in self._values:
-            return None
-        assembler = VertexAssembler(self._scheme, self._manifest, vertex)
-        for message in (self._stored.create_response(vertex), *self._useful_messages.get(vertex, ())):
-            with suppress(ProtocolViolationError):
-                assembler.add_shares(message)
-        return assembler.export_value_proof()
+        return self._assemblers[vertex].export_value_proof() if vertex in self._values else None
 
     def send_shares(self, peers: Sequence[int], message: VertexShares) -> None:
         self.context.multicast(peers, message)
 
     def handle_peer_change(self) -> None:
-        for vertex in list(self._assemblers):
+        for vertex in self._list_incomplete_vertices():
             if vertex in self._recoveries:
                 self._recoveries[vertex].send_requests()
             elif vertex == self.context.own_index or SOURCE_RULE.is_failed(self.context, vertex):
@@ -99,11 +90,41 @@ class Opening(Step):
             return None
         return f"too few neighbors of {', '.join(names)} are reachable to open its shares"
 
+    def _list_incomplete_vertices(self) -> list[int]:
+        return [vertex for vertex in self._assemblers if vertex not in self._values]
+
+    def _list_holdings(self, vertex: int) -> list[Holding]:
+        digests = self._manifest.get_dealing_digests(vertex)
+        return list(filter(None, (self.records.load_holding(vertex, digest) for digest in digests)))
+
+    def _find_difference_loader(self, holding: Holding) -> Callable[[], bytes | None] | None:
+        """Return None unless `holding` is the dealing of an entry and its difference is stored."""
+        vertex, digest = holding.dealing.dealer, holding.dealing.digest
+        stored = self.records.load_dealing(vertex)
+        if stored is None or stored.digest != digest or not is_entry_dealing(self._manifest, vertex, digest):
+            return None
+        return partial(self.records.load_blob, vertex, "difference")
+
+    def _load_disclosed_seeds(self, vertex: int) -> tuple[bytes, ...]:
+        has_entry = self._manifest.entry_mask[vertex]
+        signed_entry = self.records.load_record(vertex, SignedEntry) if has_entry else None
+        return () if signed_entry is None else signed_entry.disclosed_seeds
+
+    def _create_response(self, vertex: int, includes_difference: bool) -> VertexShares:
+        dealings = []
+        for holding in self._list_holdings(vertex):
+            load_difference = self._find_difference_loader(holding) if includes_difference else None
+            difference = None if load_difference is None else load_difference()
+            shares = list_opened_shares(self._manifest, holding)
+            dealings.append(DealingShares(holding.dealing.digest, holding.dealing.header, difference, shares))
+        return VertexShares(vertex, tuple(dealings), self._load_disclosed_seeds(vertex))
+
     def _assemble_values(self) -> None:
         for vertex in (self.context.own_index, *self.context.neighbors):
             self._assemblers[vertex] = VertexAssembler(self._scheme, self._manifest, vertex)
-            self._add_stored_shares(vertex, include_masks=vertex == self.context.own_index)
+            self._add_holdings(vertex)
         self.records.release_records()
+        self.records.holding_listeners.append(self._handle_holding)
         early_messages, self._early_messages = self._early_messages, None
         if early_messages is not None:
             early_messages.replay_messages(
@@ -112,54 +133,51 @@ class Opening(Step):
         self.handle_peer_change()
         self.context.call_after_ticks(DEALER_TIMEOUT_TICKS, self._handle_dealer_timeout)
 
-    def _add_stored_shares(self, vertex: int, include_masks: bool) -> None:
-        if vertex not in self._assemblers:
+    def _add_holdings(self, vertex: int) -> None:
+        if vertex in self._values:
             return
-        dealing = self._stored.load_dealing(vertex)
-        if dealing is not None:
-            items = list_opened_items(self._manifest, dealing) if include_masks else [INPUT_ITEM]
-            self._assemblers[vertex].add_stored_shares(
-                dealing, self._stored.load_shares(vertex, items), self._stored.load_disclosed_seeds(vertex)
-            )
+        assembler = self._assemblers[vertex]
+        for holding in self._list_holdings(vertex):
+            assembler.add_holding(holding, self._find_difference_loader(holding))
+        assembler.add_disclosed_seeds(self._load_disclosed_seeds(vertex))
         self._check_value(vertex)
 
+    def _handle_holding(self, vertex: int) -> None:
+        self._add_holdings(vertex)
+        if requesters := list(self._response_counts[vertex]):
+            self.send_shares(requesters, self._create_response(vertex, includes_difference=False))
+
     def _check_value(self, vertex: int) -> None:
-        value = self._assemblers[vertex].compute_value()
-        if value is not None:
-            self._values[vertex] = value
-            del self._assemblers[vertex]
+        if self._assemblers[vertex].is_complete:
+            self._values[vertex] = self._assemblers[vertex].compute_value()
             if vertex in self._recoveries:
                 self._recoveries.pop(vertex).stop()
             self._on_value(vertex)
 
     def _handle_dealer_timeout(self) -> None:
-        self.context.memory.late_openers.update(self._assemblers.keys() & self.context.neighbors)
-        for vertex in list(self._assemblers):
+        vertices = self._list_incomplete_vertices()
+        self.context.memory.late_openers.update(set(vertices).intersection(self.context.neighbors))
+        for vertex in vertices:
             self._start_recovery(vertex)
 
     def _start_recovery(self, vertex: int) -> None:
-        if vertex in self._recoveries:
-            return
-        self._add_stored_shares(vertex, include_masks=True)
-        if vertex in self._assemblers:
-            fetcher = self._recoveries[vertex] = Fetcher(
-                self.context.call_after_ticks,
-                HOLDER_TIMEOUT_TICKS,
-                partial(self._choose_sources, vertex),
-                lambda peers: self.context.multicast(peers, ShareRequest(vertex)),
-            )
+        if vertex not in self._recoveries and vertex not in self._values:
+            choose_requests = partial(self._choose_requests, vertex)
+            fetcher = create_message_fetcher(self.context, HOLDER_TIMEOUT_TICKS, choose_requests)
+            self._recoveries[vertex] = fetcher
             fetcher.start()
 
-    def _choose_sources(self, vertex: int, attempt: int) -> list[int]:
-        """Return the dealer and the first holders, whose shares of the masked input are seeds, or all."""
+    def _choose_requests(self, vertex: int, attempt: int) -> list[tuple[int, Message]]:
         context = self.context
-        holders = [holder for holder in context.roster.neighbors[vertex] if holder != context.own_index]
-        if attempt == 0:
-            holder_count = SHARE_THRESHOLD + SPARE_HOLDER_COUNT - (vertex != context.own_index)
-            holders = list(islice((peer for peer in holders if is_responsive(context, peer)), holder_count))
+        sources = [peer for peer in (*self._scheme.get_holders(vertex), vertex) if peer != context.own_index]
+        if not self._assemblers[vertex].needs_difference:
+            difference_sources = []
+        elif attempt == 0:
+            difference_sources = [peer for peer in sources if is_responsive(context, peer)]
+            del difference_sources[DIFFERENCE_SOURCE_COUNT:]
         else:
-            self._add_stored_shares(vertex, include_masks=True)  # The dealing may have arrived since.
-        return holders if vertex == context.own_index else [vertex, *holders]
+            difference_sources = sources
+        return [(peer, ShareRequest(vertex, peer in difference_sources)) for peer in sources]
 
     def _handle_shares(self, sender: int, message: VertexShares) -> None:
         vertex = message.vertex
@@ -168,33 +186,18 @@ class Opening(Step):
             self.context.memory.late_openers.discard(vertex)
         if self._early_messages is not None:
             self._early_messages.add_message(sender, message)
-            return
-        assembler = self._assemblers.get(vertex)
-        if assembler is None:
-            return
-        accepted_count = assembler.accepted_count
-        try:
-            assembler.add_shares(message)
-        finally:
-            if assembler.accepted_count > accepted_count:
-                self._useful_messages.setdefault(vertex, []).append(message)
-            self._check_value(vertex)
-            self._continue_recovery(vertex, sender)
-
-    def _continue_recovery(self, vertex: int, sender: int) -> None:
-        recovery = self._recoveries.get(vertex)
-        if recovery is None:
-            if sender == vertex:
-                self._start_recovery(vertex)
-            return
-        self._answered_sources[vertex].add(sender)
-        if recovery.asked_sources - {vertex} <= self._answered_sources[vertex]:
-            recovery.start_next_attempt()
+        elif vertex not in self._values:
+            try:
+                self._assemblers[vertex].add_shares(message)
+            finally:
+                self._check_value(vertex)
+                if sender == vertex:
+                    self._start_recovery(vertex)
 
     def _handle_request(self, sender: int, message: ShareRequest) -> None:
         require_neighborhood(self.context, message.vertex, sender)
         if self._early_messages is not None:
             self._early_messages.add_message(sender, message)
-        elif self._response_counts[sender, message.vertex] < RESPONSE_LIMIT:
-            self._response_counts[sender, message.vertex] += 1
-            self.send_shares((sender,), self._stored.create_response(message.vertex))
+        elif self._response_counts[message.vertex][sender] < RESPONSE_LIMIT:
+            self._response_counts[message.vertex][sender] += 1
+            self.send_shares((sender,), self._create_response(message.vertex, message.needs_difference))
