@@ -6,8 +6,8 @@ from functools import cached_property
 from types import SimpleNamespace
 
 import msgspec
-
 from peermean.crypto.secret_sharing import interpolate_share
+
 from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.frames import Direct, Gossip, Relayed, decode_frame
 from peermean.protocol.dealing.items import (

@@ -6,10 +6,10 @@ keys, and zero-knowledge proofs. Those hide computationally, so no alternative c
 
 import numpy as np
 import pytest
+from peermean.crypto.secret_sharing import interpolate_share
 
 from peermean.crypto.field import MODULUS, add_vectors, combine_vectors, encode_vector, subtract_vectors
 from peermean.crypto.fingerprint import FINGERPRINT_LENGTH
-from peermean.crypto.secret_sharing import interpolate_share
 from peermean.protocol.dealing.items import (
     INPUT_ITEM,
     SHARE_THRESHOLD,

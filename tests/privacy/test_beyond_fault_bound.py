@@ -9,9 +9,9 @@ import dataclasses
 import msgspec
 import numpy as np
 import pytest
+from peermean.crypto.secret_sharing import compute_lagrange_weights
 
 from peermean.crypto.field import add_vectors, combine_vectors, encode_vector
-from peermean.crypto.secret_sharing import compute_lagrange_weights
 from peermean.protocol.dealing.builder import DealingBuilder
 from peermean.protocol.dealing.items import SHARE_THRESHOLD, get_basis_points
 from peermean.protocol.dealing.scheme import PublicDealing

@@ -32,27 +32,30 @@ from peermean.crypto.modular import (
     INPUT_VECTOR,
     INTEGER,
     MODULUS,
+    MONTGOMERY_RADIX,
     add_elements,
     compile_kernel,
     compute_inner_product,
 )
+from peermean.crypto.simd import PACK_SIZE, accumulate_products, broadcast_word, load_pack, store_pack
 
 FINGERPRINT_LENGTH = EXTENSION_DEGREE
-DEFAULT_ROW_LENGTH = 256
 _POINT_KEY = compute_digest("fingerprint point")
-_DIGEST_WORD_COUNT = 2 * EXTENSION_DEGREE
 
 
 def derive_point(seed: bytes) -> FieldVector:
     """Return the challenge point z that `seed` selects."""
-    return _reduce_digest(_hash_seeds((seed,)))
+    return _reduce_digest(_hash_seed(seed))
 
 
-def compute_paired_fingerprints(seeds: Sequence[bytes], matrix: FieldMatrix) -> FieldMatrix:
-    """Return the fingerprint of each row `i` of `matrix` under the challenge that `seeds[i]` selects."""
-    if len(seeds) != len(matrix):
-        raise ValueError(f"got {len(seeds)} seeds for {len(matrix)} rows")
-    return _evaluate_pairs(np.ascontiguousarray(matrix), _hash_seeds(seeds))
+def compute_power_tables(seeds: Sequence[bytes], length: int) -> FieldMatrix:
+    """Return for each of `seeds` 4 consecutive rows, which `evaluate_vector` takes as its `powers`."""
+    return np.concatenate([_compute_powers(_hash_seed(seed), choose_row_length(length)) for seed in seeds])
+
+
+def choose_row_length(length: int) -> int:
+    """Balance the cost of the powers against that of each segment's reduction."""
+    return min(length, 512 if length < 2**14 else 2048)
 
 
 class Challenge:
@@ -62,15 +65,15 @@ class Challenge:
     and memory against evaluation time, and has no effect on the fingerprints.
     """
 
-    def __init__(self, seed: bytes, length: int, row_length: int = DEFAULT_ROW_LENGTH) -> None:
+    def __init__(self, seed: bytes, length: int, row_length: int | None = None) -> None:
         self.length = length
-        self._powers = _compute_powers(_hash_seeds((seed,)), min(row_length, length))
+        self._powers = _compute_powers(_hash_seed(seed), min(row_length or choose_row_length(length), length))
 
     def compute_fingerprint(self, vector: FieldVector) -> FieldVector:
         """Return the 4 coordinates of the fingerprint of `vector`."""
         if vector.shape != (self.length,):
             raise ValueError(f"vector has shape {vector.shape}, expected length {self.length}")
-        return _evaluate_vector(np.ascontiguousarray(vector), self._powers)
+        return evaluate_vector(np.ascontiguousarray(vector), self._powers)
 
     def compute_fingerprints(self, matrix: FieldMatrix) -> FieldMatrix:
         """Return the fingerprint of each row of `matrix`, as a row of 4 coordinates."""
@@ -79,8 +82,8 @@ class Challenge:
         return _evaluate_rows(np.ascontiguousarray(matrix), self._powers)
 
 
-def _hash_seeds(seeds: Sequence[bytes]) -> FieldVector:
-    return np.frombuffer(b"".join([blake3(seed, key=_POINT_KEY).digest() for seed in seeds]), "<u4")
+def _hash_seed(seed: bytes) -> FieldVector:
+    return np.frombuffer(blake3(seed, key=_POINT_KEY).digest(), "<u4")
 
 
 @compile_kernel(INPUT_VECTOR)
@@ -101,19 +104,35 @@ def _compute_powers(digest_words: FieldVector, row_length: int) -> FieldMatrix:
 
 
 @compile_kernel(INPUT_VECTOR, INPUT_MATRIX)
-def _evaluate_vector(vector: FieldVector, powers: FieldMatrix) -> FieldVector:
+def evaluate_vector(vector: FieldVector, powers: FieldMatrix) -> FieldVector:
     """Apply Horner's rule to segments of `vector`; the last column of `powers` is the multiplier."""
     segment_length = powers.shape[1] - 1
     multiplier = powers[:, segment_length].copy()
     last_start = (len(vector) - 1) // segment_length * segment_length
     fingerprint = np.zeros(EXTENSION_DEGREE, np.uint32)
+    sums = np.empty((EXTENSION_DEGREE, PACK_SIZE), np.uint32)
     for start in range(last_start, -1, -segment_length):
         segment = vector[start : start + segment_length]
         if start < last_start:
             fingerprint = multiply_extension_elements(fingerprint, multiplier)
+        packed_length = len(segment) - len(segment) % PACK_SIZE
+        a = b = c = d = broadcast_word(0)
+        for index in range(0, packed_length, PACK_SIZE):
+            pack = load_pack(segment, index)
+            a = accumulate_products(a, pack, load_pack(powers, (0, index)), MODULUS)
+            b = accumulate_products(b, pack, load_pack(powers, (1, index)), MODULUS)
+            c = accumulate_products(c, pack, load_pack(powers, (2, index)), MODULUS)
+            d = accumulate_products(d, pack, load_pack(powers, (3, index)), MODULUS)
+        for coordinate, pack in enumerate((a, b, c, d)):
+            store_pack(sums, (coordinate, 0), pack)
         for coordinate in range(EXTENSION_DEGREE):
-            segment_value = compute_inner_product(segment, powers[coordinate])
-            fingerprint[coordinate] = add_elements(fingerprint[coordinate], segment_value)
+            total = np.uint64(0)
+            for index in range(0, PACK_SIZE, 2):
+                total += np.uint64(sums[coordinate, index + 1]) * np.uint64(MONTGOMERY_RADIX)
+                total += np.uint64(sums[coordinate, index])
+            if packed_length < len(segment):
+                total += compute_inner_product(segment[packed_length:], powers[coordinate, packed_length:])
+            fingerprint[coordinate] = add_elements(fingerprint[coordinate], total % np.uint64(MODULUS))
     return fingerprint
 
 
@@ -121,14 +140,5 @@ def _evaluate_vector(vector: FieldVector, powers: FieldMatrix) -> FieldVector:
 def _evaluate_rows(matrix: FieldMatrix, powers: FieldMatrix) -> FieldMatrix:
     fingerprints = np.empty((len(matrix), EXTENSION_DEGREE), np.uint32)
     for row_index in range(len(matrix)):
-        fingerprints[row_index] = _evaluate_vector(matrix[row_index], powers)
-    return fingerprints
-
-
-@compile_kernel(INPUT_MATRIX, INPUT_VECTOR)
-def _evaluate_pairs(matrix: FieldMatrix, digest_words: FieldVector) -> FieldMatrix:
-    fingerprints = np.empty((len(matrix), EXTENSION_DEGREE), np.uint32)
-    for row_index in range(len(matrix)):
-        powers = _compute_powers(digest_words[row_index * _DIGEST_WORD_COUNT :], DEFAULT_ROW_LENGTH)
-        fingerprints[row_index] = _evaluate_vector(matrix[row_index], powers)
+        fingerprints[row_index] = evaluate_vector(matrix[row_index], powers)
     return fingerprints

@@ -132,6 +132,27 @@ def broadcast_word(_typing_context: Any, word: Any) -> Any:
 
 
 @_define_intrinsic
+def accumulate_products(_typing_context: Any, _sums: Any, _left: Any, _right: Any, modulus: Any) -> Any:
+    """Add the products of two packs to `sums`, in which each pair of words is one 64-bit integer.
+
+    The factors are below `modulus`, which is below 2^31. Each sum is kept modulo `modulus` * 2^32.
+    """
+
+    def generate_code(context: Any, builder: Any, _signature: Any, arguments: Any) -> Any:
+        wide_type = ir.VectorType(ir.IntType(64), PACK_SIZE // 2)
+        modulus_pack = _emit_conversion(context, builder, arguments[3], modulus, _PACK)
+        sums, left, right, moduli = (
+            builder.bitcast(pack, wide_type) for pack in (*arguments[:3], modulus_pack)
+        )
+        for extract, operand in ((builder.and_, wide_type(2**32 - 1)), (builder.lshr, wide_type(32))):
+            sums = builder.add(sums, builder.mul(extract(left, operand), extract(right, operand)))
+        reduced = builder.sub(sums, builder.shl(moduli, wide_type(32)))
+        return builder.bitcast(_emit_minimum(builder, sums, reduced), _VECTOR)
+
+    return _PACK(_PACK, _PACK, _PACK, modulus), generate_code
+
+
+@_define_intrinsic
 def load_pack(_typing_context: Any, array: Any, index: Any) -> Any:
     def generate_code(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
         pointer = _emit_pointer(context, builder, signature, arguments)

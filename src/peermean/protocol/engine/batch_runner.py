@@ -155,7 +155,7 @@ class BatchRunner:
     def _advance_batch(self, batch: BatchRecord, instance_index: int) -> None:
         self._pool.finish_instance(batch.key)
         batch.instance_index = instance_index
-        batch.participants, batch.has_contributed = (), False
+        batch.participants = ()
         self._registry.save_batch(batch)
         if self._list_records(batch):
             delay_seconds = RETRY_DELAY_SECONDS * (2 ** min(batch.failure_count, 16) - 1)
@@ -223,7 +223,7 @@ class BatchRunner:
             batch.key, parts, range(min(sequences), max(sequences) + 1), partial(self.apply_result, batch)
         )
         contribute = partial(instance.context.call_soon, partial(self._contribute, batch, instance, records))
-        if batch.has_contributed:
+        if instance.contribution.has_stored_entry:
             instance.context.call_soon(instance.resume_without_contributing)
         elif services.witness.is_ready:
             contribute()
@@ -246,8 +246,6 @@ class BatchRunner:
     def _contribute(self, batch: BatchRecord, instance: Instance, records: list[SessionRecord]) -> None:
         if batch.key != instance.key:
             return
-        batch.has_contributed = True
-        self._registry.save_batch(batch)
         if instance.context.is_forgotten:
             instance.resume_without_contributing()
         else:

@@ -273,6 +273,7 @@ class Instance:
             self.context.watched_peers.clear()
             self._add_steps(self.audit.participant)
             self._deliver_early_messages()
+            self.contribution.backups.restore_roles(manifest)
             self.audit.start(manifest)
             self.mixing.start(manifest)
             self.opening.start(manifest)

@@ -46,7 +46,6 @@ class BatchRecord(msgspec.Struct):
     seal: Seal | None = None
     participants: tuple[Participant, ...] = ()
     """The composition of the current instance, once it has started. A restart keeps it."""
-    has_contributed: bool = False
 
     @property
     def key(self) -> InstanceKey:

@@ -23,8 +23,8 @@ from peermean.crypto.field import (
 )
 from peermean.crypto.fingerprint import FINGERPRINT_LENGTH
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
-from peermean.crypto.secret_sharing import interpolate_share
 from peermean.protocol.version1.manifest import Manifest
+from peermean.protocol.version1.secret_sharing import interpolate_share
 from peermean.protocol.version1.structures import DealingHeader, GroupProof, VertexShares
 from peermean.statistics.layout import BLINDING_GROUP, Layout
 from peermean.statistics.spec import BooleanArray

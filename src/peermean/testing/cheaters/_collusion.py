@@ -7,16 +7,17 @@ greeting arrives before any other message of the session.
 from functools import cached_property
 from typing import cast
 
-from peermean.protocol.core.certificates import Entry, compute_dealing_statement, compute_entry_statement
+from peermean.protocol.core.certificates import compute_dealing_statement, compute_entry_statement
 from peermean.protocol.core.step import Context, Message
-from peermean.protocol.dealing.entries import compute_used_digest
+from peermean.protocol.dealing.entries import create_entry
 from peermean.protocol.dealing.scheme import PublicDealing
-from peermean.protocol.dealing.structures import EntryRequest, Excerpt
+from peermean.protocol.dealing.structures import EntryRequest
 from peermean.protocol.instance.context import InstanceContext
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.contribution.holder import Holder
-from peermean.protocol.phases.contribution.messages import Dealing, DealingReceipt, EntryReceipt
+from peermean.protocol.phases.contribution.messages import Dealing, DealingReceipt, EntryReceipt, RoleGrant
 from peermean.protocol.phases.contribution.phase import Contribution
+from peermean.protocol.phases.contribution.role_assigner import RoleAssigner
 from peermean.protocol.phases.mixing.messages import StallReply
 
 GREETING = StallReply(vertex=-1, round_index=-1)
@@ -45,22 +46,33 @@ class ColludingHolder(Holder):
             return
         dealing = PublicDealing(self.scheme, sender, message.header)
         self._dealings[dealing.digest] = dealing
-        statement = compute_dealing_statement(self.context.instance_id, sender, dealing.digest)
-        self._sign_when_durable(sender, DealingReceipt, statement)
+
+    def _handle_grant(self, sender: int, message: RoleGrant) -> None:
+        if sender not in get_accomplices(self.context):
+            super()._handle_grant(sender, message)
+            return
+        for dealing in self._dealings.values():
+            if dealing.dealer == sender:
+                instance_id = self.context.instance_id
+                statement = compute_dealing_statement(instance_id, sender, dealing.digest, message.role)
+                self._sign_when_durable(sender, DealingReceipt, statement)
 
     def _handle_entry_request(self, sender: int, message: EntryRequest) -> None:
-        dealing = self._dealings.get(message.dealing_digest)
+        dealing = self._dealings.get(message.dealing_certificate.dealing_digest)
         if dealing is None:
             super()._handle_entry_request(sender, message)
             return
-        used_dealings = tuple(
-            compute_used_digest(dealing, offset, evidence) if isinstance(evidence, Excerpt) else b""
-            for offset, evidence in enumerate(message.mask_justification)
-        )
-        entry = Entry(sender, dealing.digest, dealing.header.commitment.empty_sessions, used_dealings)
+        entry = create_entry(dealing, message.mask_justification)
         self._sign_when_durable(
             sender, EntryReceipt, compute_entry_statement(self.context.instance_id, entry)
         )
+
+
+class ColludingAssigner(RoleAssigner):
+    """Gives the first roles to accomplices."""
+
+    def rank_holders(self) -> list[int]:
+        return sorted(super().rank_holders(), key=lambda holder: holder not in get_accomplices(self.context))
 
 
 class ColludingContribution(Contribution):

@@ -1,54 +1,33 @@
-"""Deals shares that are off the polynomial to as many holders as it can while still getting a certificate.
+"""Gives wrong block keys to as many holders as it can while still getting a certificate.
 
-In the opening, it corrupts every share that it sends, its own and those that it holds for others. It gives
+In the opening, it corrupts every seed that it sends, its own and those that it holds for others. It gives
 an auditor no value.
 
-Defense: holders check their shares against the fingerprints, so F + 1 honest ones hold correct shares.
-The opening accepts only shares that match their hash and fingerprint.
+Defense: holders check their seeds against the header's hashes, so an honest one holds each block. The opening
+accepts only seeds that match their hash.
 """
 
-from collections.abc import Sequence
-from typing import cast
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
-from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
-from peermean.protocol.dealing.builder import DealingBuilder, Sharing
-from peermean.protocol.dealing.items import INPUT_ITEM
+from peermean.protocol.core.certificates import ROLE_COUNT
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.opening.messages import DealingShares, VertexShares
 from peermean.protocol.phases.opening.phase import Opening
-from peermean.statistics.submission import Submission
-from peermean.testing.cheaters._collusion import ColludingContribution, ColludingInstance, get_accomplices
-from peermean.testing.cheaters._vectors import add_offset_to_payload
+from peermean.testing.cheaters._collusion import ColludingAssigner, ColludingContribution, ColludingInstance
 
 
-class _Builder(DealingBuilder):
-    corrupted_points: Sequence[int] = ()
-
-    def compute_sharing(self, item: int) -> Sharing:
-        sharing = super().compute_sharing(item)
-        if item == INPUT_ITEM:
-            for point in self.corrupted_points:
-                sharing.payloads[point] = add_offset_to_payload(
-                    sharing.payloads[point], self.scheme.layout.length
-                )
-        return sharing
+class _Assigner(ColludingAssigner):
+    def send_grant(self, holder: int, role: int, block_keys: Mapping[int, bytes]) -> None:
+        if self._certificate is not None and list(self.roles).index(holder) >= ROLE_COUNT:
+            block_keys = {block: key[::-1] for block, key in block_keys.items()}
+        super().send_grant(holder, role, block_keys)
 
 
 class _Dealer(Dealer):
-    builder_class = _Builder
-
-    def _commit_input(self, builder: DealingBuilder, submissions: Sequence[Submission | None]) -> None:
-        accomplices = get_accomplices(self.context)
-        honest_points = [
-            point for point, peer in enumerate(self.context.neighbors, 1) if peer not in accomplices
-        ]
-        cast(_Builder, builder).corrupted_points = honest_points[
-            max(RECEIPT_THRESHOLD - len(accomplices), 0) :
-        ]
-        super()._commit_input(builder, submissions)
+    assigner_class = _Assigner
 
 
 class _Contribution(ColludingContribution):
@@ -64,7 +43,7 @@ class _Opening(Opening):
 
 
 def _corrupt_shares(dealing: DealingShares) -> DealingShares:
-    shares = tuple(replace(share, payload=share.payload[::-1]) for share in dealing.shares)
+    shares = tuple(replace(share, seed=share.seed[::-1]) for share in dealing.shares)
     return replace(dealing, shares=shares)
 
 

@@ -1,57 +1,43 @@
-"""Shares its masked input correctly, but commits to the hash of another vector, and later opens that one.
+"""Commits to the hash of another pad seed than the one in its fingerprints, in order to open that one later.
 
-No holder can check the hash of the secret, so the dealing is certified.
+Its accomplices get roles that hold the seed's block. A seed is opened by its hash alone, so a certificate
+would shift the sum.
 
-Defense: an opened vector must also match its fingerprint, and any F + 1 shares open the true one.
+Defense: the block has F + 1 roles. The honest holder of one compares the seed with its hash, and so does each
+holder that replaces it, so the dealing gets no certificate.
 """
 
-from collections.abc import Sequence
-
-from msgspec.structs import replace
-
-from peermean.protocol.dealing.builder import DealingBuilder, Sharing
-from peermean.protocol.dealing.items import INPUT_ITEM
-from peermean.protocol.dealing.records import OwnDealing
+from peermean.crypto.hashing import DIGEST_SIZE
+from peermean.protocol.dealing.builder import DealingBuilder
+from peermean.protocol.dealing.items import BLOCK_COUNT, ROLE_BLOCKS, SEED_SIZE, hash_secret
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.contribution.dealer import Dealer
-from peermean.protocol.phases.contribution.phase import Contribution
-from peermean.protocol.phases.opening.messages import Share, VertexShares
-from peermean.protocol.phases.opening.phase import Opening
-from peermean.testing.cheaters._vectors import add_offset_to_payload
+from peermean.testing.cheaters._collusion import ColludingAssigner, ColludingContribution, ColludingInstance
+
+FORGED_BLOCK = next(
+    block for block in range(BLOCK_COUNT) if all(block in blocks for blocks in ROLE_BLOCKS[:3])
+)
 
 
 class _Builder(DealingBuilder):
-    def compute_sharing(self, item: int) -> Sharing:
-        sharing = super().compute_sharing(item)
-        if item == INPUT_ITEM:
-            sharing.payloads[0] = add_offset_to_payload(sharing.payloads[0], self.scheme.layout.length)
-        return sharing
+    def hash_seeds(self) -> tuple[bytes, ...]:
+        pad_hashes, *other_hashes = super().hash_seeds()
+        start = FORGED_BLOCK * DIGEST_SIZE
+        forged_hashes = pad_hashes[:start] + hash_secret(bytes(SEED_SIZE)) + pad_hashes[start + DIGEST_SIZE :]
+        return (forged_hashes, *other_hashes)
 
 
 class _Dealer(Dealer):
     builder_class = _Builder
+    assigner_class = ColludingAssigner
 
 
-class _Contribution(Contribution):
+class _Contribution(ColludingContribution):
     dealer_class = _Dealer
 
 
-class _Opening(Opening):
-    def send_shares(self, peers: Sequence[int], message: VertexShares) -> None:
-        context = self.context
-        own = self.records.load_record(context.own_index, OwnDealing)
-        if own is not None and message.vertex == context.own_index and message.dealings:
-            dealing = message.dealings[0]
-            false_input = Share(INPUT_ITEM, 0, add_offset_to_payload(own.masked_input, context.layout.length))
-            masks = (share for share in dealing.shares if share.item != INPUT_ITEM)
-            message = replace(message, dealings=(replace(dealing, shares=(false_input, *masks)),))
-        super().send_shares(peers, message)
-
-
-class _Instance(Instance):
+class _Instance(ColludingInstance):
     contribution_class = _Contribution
-    opening_class = _Opening
 
 
 class CheatingEngine(Engine):

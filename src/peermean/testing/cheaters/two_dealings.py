@@ -39,6 +39,9 @@ class _PartialContext:
         if peer in self.audience:
             self._context.send(peer, message)
 
+    def is_suspected(self, peer: int) -> bool:
+        return peer not in self.audience or self._context.is_suspected(peer)
+
     def multicast(self, peers: Iterable[int], message: Message) -> None:
         for peer in peers:
             self.send(peer, message)
@@ -81,7 +84,7 @@ class _Contribution(ColludingContribution):
         self._second_dealer = Dealer(
             second_context, DealingStore(second_context), CertificateDirectory(context), on_report
         )
-        self.steps = (_Multiplexer(context, (self.dealer, self._second_dealer)), self.holder)
+        self.steps = (_Multiplexer(context, (self.dealer, self._second_dealer)), self.holder, self.backups)
 
     def start(self, submissions: Sequence[Submission | None]) -> None:
         self._context.call_after_ticks(GREETING_TIMEOUT_TICKS, partial(self._start_dealers, submissions))

@@ -4,7 +4,7 @@ The accomplice with the lower index is the issuer. It publishes the fingerprints
 user's challenge, so the user's range proof verifies and its entry is certified. As a coordinator, a cheater
 includes such entries.
 
-Defense: the issuer's holders check that binding, so its dealing gets no certificate. An honest coordinator
+Defense: an honest holder of each block checks that binding, so its dealing gets no certificate. An honest coordinator
 drops an entry that uses an uncertified dealing, and the issuer's neighbors do not vote for a manifest with
 one.
 """
@@ -12,72 +12,97 @@ one.
 from collections.abc import Sequence
 from typing import cast
 
-from peermean.crypto.field import FieldMatrix
+import numpy as np
+from msgspec.structs import replace
+
+from peermean.crypto.field import FieldVector, add_vectors, encode_vector
+from peermean.crypto.range_proof import Prover
 from peermean.protocol.core.certificates import DealingCertificate, Entry
-from peermean.protocol.dealing.builder import CompleteDealing, DealingBuilder
-from peermean.protocol.dealing.headers import create_excerpt
+from peermean.protocol.core.step import Context
+from peermean.protocol.dealing.builder import DealingBuilder, OfferedMask
+from peermean.protocol.dealing.headers import create_excerpt, decode_block_fingerprints
+from peermean.protocol.dealing.items import FIRST_MASK_ITEM, ROLE_BLOCKS, split_seeds
+from peermean.protocol.dealing.records import OwnEntry
 from peermean.protocol.dealing.scheme import PublicDealing
-from peermean.protocol.dealing.structures import Commitment, Excerpt
+from peermean.protocol.dealing.structures import Commitment, DealingHeader
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.manifest.model import Accusation
 from peermean.protocol.phases.agreement.phase import ManifestAgreement, Plan
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.messages import DealingCertified
-from peermean.statistics.submission import Submission
-from peermean.testing.cheaters._collusion import ColludingContribution, ColludingInstance, get_accomplices
+from peermean.testing.cheaters._collusion import (
+    ColludingAssigner,
+    ColludingContribution,
+    ColludingInstance,
+    get_accomplices,
+)
 from peermean.testing.cheaters._vectors import add_offset
+
+_FORGED_BLOCK = min(set(ROLE_BLOCKS[0]).intersection(ROLE_BLOCKS[1]))
+"""The accomplices hold as many of its roles as possible."""
+
+
+def _is_colluding_user(context: Context, member: int) -> bool:
+    return member in get_accomplices(context) and member > context.own_index
+
+
+def _is_colluding_issuer(context: Context, member: int) -> bool:
+    return member in get_accomplices(context) and member < context.own_index
 
 
 class _Builder(DealingBuilder):
-    forged_offsets: Sequence[int] = ()
+    context: Context
 
-    def complete_dealing(self, commitment: Commitment, user_seeds: Sequence[bytes | None]) -> CompleteDealing:
-        self._forged_seeds = [user_seeds[offset] for offset in self.forged_offsets]
-        return super().complete_dealing(commitment, user_seeds)
+    def commit_input(
+        self,
+        input_vector: FieldVector,
+        proof_commitment: bytes,
+        empty_sessions: bytes,
+        offers: Sequence[OfferedMask | None],
+    ) -> Commitment:
+        for issuer in self.scheme.get_mask_issuers(self.dealer):
+            if _is_colluding_issuer(self.context, issuer):
+                input_vector = add_offset(input_vector)
+        return super().commit_input(input_vector, proof_commitment, empty_sessions, offers)
 
-    def bind_mask(self, basis: FieldMatrix, binding_seed: bytes) -> bytes:
-        is_forged = binding_seed in self._forged_seeds
-        return super().bind_mask(add_offset(basis) if is_forged else basis, binding_seed)
+    def create_header(self, commitment: Commitment, user_seeds: Sequence[bytes | None]) -> DealingHeader:
+        header, scheme = super().create_header(commitment, user_seeds), self.scheme
+        table = decode_block_fingerprints(header).copy()
+        offset = add_offset(np.zeros(scheme.layout.length, np.uint32))
+        users = zip(scheme.get_mask_users(self.dealer), split_seeds(header.binding_seeds), strict=True)
+        for item, (user, binding_seed) in enumerate(users, start=FIRST_MASK_ITEM):
+            if _is_colluding_user(self.context, user):
+                error = scheme.create_challenge(binding_seed).compute_fingerprint(offset)
+                table[_FORGED_BLOCK, item] = add_vectors(table[_FORGED_BLOCK, item], error)
+        return replace(header, block_fingerprints=encode_vector(table))
 
 
 class _Dealer(Dealer):
     builder_class = _Builder
+    assigner_class = ColludingAssigner
 
-    def send_dealing(self, neighbor: int, dealing: CompleteDealing) -> None:
-        super().send_dealing(neighbor, dealing)
-        if self._is_colluding_user(neighbor):
-            context = self.context
-            public = PublicDealing(self.scheme, context.own_index, dealing.header)
-            certificate = DealingCertificate(context.own_index, public.digest, ())
-            excerpt = create_excerpt(dealing.header, public.challenge_seed)
-            context.send(neighbor, DealingCertified(certificate, excerpt))
+    def send_dealing(self, dealing: PublicDealing) -> None:
+        super().send_dealing(dealing)
+        certificate = DealingCertificate(dealing.dealer, dealing.digest, ())
+        message = DealingCertified(certificate, create_excerpt(dealing.header, dealing.challenge_seed))
+        self.context.multicast(
+            [user for user in self.users if _is_colluding_user(self.context, user)], message
+        )
 
-    def choose_mask_justification(self, dealing: PublicDealing, offset: int) -> Excerpt | bytes | None:
-        issuer = self.context.neighbors[offset]
-        if self._is_colluding_issuer(issuer) and issuer in self._certified_masks:
-            return self._certified_masks[issuer].excerpt
-        return super().choose_mask_justification(dealing, offset)
-
-    def _is_colluding_user(self, neighbor: int) -> bool:
-        return neighbor in get_accomplices(self.context) and neighbor > self.context.own_index
-
-    def _is_colluding_issuer(self, neighbor: int) -> bool:
-        return neighbor in get_accomplices(self.context) and neighbor < self.context.own_index
-
-    def _commit_input(self, builder: DealingBuilder, submissions: Sequence[Submission | None]) -> None:
-        neighbors = self.context.neighbors
-        for _ in filter(self._is_colluding_issuer, neighbors):
-            builder.masked_input = add_offset(builder.masked_input)
-        users = filter(self._is_colluding_user, neighbors)
-        cast(_Builder, builder).forged_offsets = [neighbors.index(user) for user in users]
-        super()._commit_input(builder, submissions)
+    def _commit_input(self, builder: DealingBuilder, prover: Prover, empty_sessions: bytes) -> None:
+        cast(_Builder, builder).context = self.context
+        super()._commit_input(builder, prover, empty_sessions)
 
     def _handle_dealing_certificate(self, sender: int, message: DealingCertified) -> None:
-        if self._is_colluding_issuer(sender):
+        if _is_colluding_issuer(self.context, sender):
             self._certified_masks.setdefault(sender, message)
             self._certificate_round.record_answer(sender)
         else:
             super()._handle_dealing_certificate(sender, message)
+
+    def _finish_entry(self, own_entry: OwnEntry) -> None:
+        certificates = tuple(item for item in own_entry.dealing_certificates if item.receipts)
+        super()._finish_entry(replace(own_entry, dealing_certificates=certificates))
 
 
 class _Contribution(ColludingContribution):

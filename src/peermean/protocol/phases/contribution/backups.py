@@ -85,7 +85,9 @@ class RoleBackups(Step):
             len(message.dealing_digest) + len(message.encrypted_role) > MAX_BACKUP_SIZE
             or len(backups) >= MAX_BACKUPS_PER_ROLE
         ):
-            raise ProtocolViolationError(f"a backup for dealer {message.dealer} exceeds the size or count limit")
+            raise ProtocolViolationError(
+                f"a backup for dealer {message.dealer} exceeds the size or count limit"
+            )
         self.context.store(_get_key(message.dealer, sender), msgspec.msgpack.encode((*backups, message)))
 
     def _handle_request(self, sender: int, message: BackupRequest) -> None:

@@ -247,7 +247,9 @@ class Dealer(Step):
             self._report_abstention()
             return
         self.records.store_record(context.own_index, challenge)
-        context.call_when_durable(self._guard_callback(self._prove_input, builder, prover, commitment, challenge))
+        context.call_when_durable(
+            self._guard_callback(self._prove_input, builder, prover, commitment, challenge)
+        )
 
     def _send_challenges(self, challenge: OwnChallenge) -> None:
         for issuer, offer in zip(self.issuers, challenge.offers, strict=True):

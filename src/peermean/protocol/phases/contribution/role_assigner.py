@@ -159,6 +159,10 @@ class RoleAssigner:
             self._on_certificate(record.certificate)
 
     def _handle_timeout(self, wave_index: int) -> None:
-        if wave_index == self._wave_index and self._expired_timeout_count is not None and not self._is_stopped:
+        if (
+            wave_index == self._wave_index
+            and self._expired_timeout_count is not None
+            and not self._is_stopped
+        ):
             self._expired_timeout_count += 1
             self.replace_holders()

@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 
 from peermean.crypto.expansions import add_expansions, subtract_expansions
-from peermean.crypto.field import FieldVector, add_vectors, decode_vector
+from peermean.crypto.field import FieldVector, decode_vector
 from peermean.decoding import decode_peer_data
 from peermean.membership.roster import Roster
 from peermean.protocol.core.batch_layout import BatchLayout
@@ -137,20 +137,16 @@ class VertexAssembler:
 
     def compute_value(self) -> FieldVector:
         """Return v. The assembler must be complete."""
-        layout, difference = self._scheme.layout, self._get_difference()
+        length, difference = self._scheme.layout.length, self._get_difference()
         if difference is None:
-            total = np.zeros(layout.length, np.uint32)
+            total = np.zeros(length, np.uint32)
         else:
-            total = decode_vector(difference, layout.length).copy()
-        added_seeds, subtracted_seeds = [], list(self._disclosed_seeds or ())
+            total = decode_vector(difference, length).copy()
+        added_seeds: list[bytes] = []
+        subtracted_seeds = list(self._disclosed_seeds or ())
         for digest, assembler in self._dealings.items():
-            for share in assembler.shares.values():
-                if digest != self._entry_digest:
-                    subtracted_seeds.append(share.seed)
-                elif share.item != assembler.dealing.lane_item:
-                    added_seeds.append(share.seed)
-                else:
-                    total = add_vectors(total, self._scheme.expand_lane_seed(share.seed))
+            seeds = added_seeds if digest == self._entry_digest else subtracted_seeds
+            seeds += (share.seed for share in assembler.shares.values())
         add_expansions(total, b"".join(added_seeds))
         subtract_expansions(total, b"".join(subtracted_seeds))
         return total

@@ -1,4 +1,4 @@
-"""Shamir secret sharing of field vectors, by Lagrange interpolation.
+"""Lagrange interpolation of the Shamir shares in version 1 outcomes.
 
 A sharing is a vector of polynomials, given by its values at as many points as it has coefficients. The caller
 chooses those points, so both the secret and the shares that are derived from seeds can lie anywhere.
