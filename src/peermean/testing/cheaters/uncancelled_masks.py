@@ -4,9 +4,9 @@ The accomplice with the lower index is the issuer. It publishes the fingerprints
 user's challenge, so the user's range proof verifies and its entry is certified. As a coordinator, a cheater
 includes such entries.
 
-Defense: an honest holder of each block checks that binding, so its dealing gets no certificate. An honest coordinator
-drops an entry that uses an uncertified dealing, and the issuer's neighbors do not vote for a manifest with
-one.
+Defense: an honest holder of each block checks that binding, so its dealing gets no certificate. An honest
+coordinator drops an entry that uses an uncertified dealing, and the issuer's neighbors do not vote for a
+manifest with one.
 """
 
 from collections.abc import Sequence

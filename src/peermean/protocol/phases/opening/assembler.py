@@ -108,7 +108,7 @@ class VertexAssembler:
         self.add_disclosed_seeds(message.disclosed_seeds)
 
     def add_holding(self, holding: Holding, load_difference: Callable[[], bytes | None] | None) -> None:
-        """Add a stored `holding` of a dealing in the manifest, with its verified difference if that is stored."""
+        """Add a `holding` of a dealing in the manifest, and its verified difference if that is stored."""
         dealing = holding.dealing
         assembler = self._dealings.get(dealing.digest) or self._add_dealing(dealing)
         for share in list_opened_shares(self._manifest, holding):

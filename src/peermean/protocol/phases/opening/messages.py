@@ -13,7 +13,7 @@ class Share(Record, frozen=True):
 
 
 class DealingShares(Record, frozen=True):
-    """Shares of one dealing. A field is None where the receiver is expected to have it, or does not need it."""
+    """Shares of one dealing. A field is None where the receiver should have it, or does not need it."""
 
     dealing_digest: bytes
     header: DealingHeader | None

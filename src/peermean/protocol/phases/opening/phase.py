@@ -2,8 +2,8 @@
 
 A dealer sends the seeds of its opened items to its neighbors unasked. A member that cannot complete a value
 from them, because the dealer is down, late or lying, or because the member stored nothing, asks all holders.
-If it lacks the difference, it asks a few of them for that, and then all. The same recovers the own value after
-a disk loss. A holder serves only the vertex and its neighbors, and answers again if it gains a role later.
+If it lacks the difference, it asks a few of them for that, and then all. The same recovers the own value
+after a disk loss. A holder serves only the vertex and its neighbors, and answers again if it gains a role.
 """
 
 from collections import Counter, defaultdict
