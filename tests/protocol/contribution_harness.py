@@ -20,10 +20,9 @@ from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
 from peermean.protocol.instance.state_machine import MESSAGE_TYPES
 from peermean.protocol.manifest.model import build_manifest, get_lane_mask_centers
 from peermean.protocol.phases.contribution.phase import Contribution
-from peermean.protocol.phases.lane_opening.evidence import verify_lane_evidence
 from peermean.protocol.phases.lane_opening.phase import LaneOpening
 from peermean.protocol.phases.opening.phase import Opening
-from peermean.statistics.layout import BLINDING_GROUP, PUBLIC_GROUP, build_layout
+from peermean.statistics.layout import BLINDING_GROUP, build_layout
 from peermean.statistics.spec import decode_spec
 from peermean.testing.freight import generate_market
 from tests.protocol.harness_context import HarnessContext
@@ -79,12 +78,12 @@ class Member(HarnessContext):
         self.is_witnessed = True
         self.report_ticks = []
         self.opened_vertices = []
-        self.lane_evidence = None
+        self.lane_totals = None
         contribution_class = network.contribution_classes.get(index, Contribution)
         self.contribution = contribution_class(self, lambda: self.report_ticks.append(network.now))
         self.opening = Opening(self, self.contribution.records, self.opened_vertices.append)
         self.lane_opening = LaneOpening(
-            self, self.contribution.records, partial(setattr, self, "lane_evidence")
+            self, self.contribution.records, partial(setattr, self, "lane_totals")
         )
         self.steps = (*self.contribution.steps, self.opening, self.lane_opening)
         self.handlers = {key: handler for step in self.steps for key, handler in step.get_handlers().items()}
@@ -129,6 +128,7 @@ class Network:
         self.contribution_classes = contribution_classes or {}
         self.random = random.Random(seed)
         self.duplicate_probability = 0.1
+        self.max_delay = 0.5
         self.rewrite = lambda sender, peer, message: message
         self.now = 0.0
         self.down_members = set()
@@ -170,7 +170,7 @@ class Network:
         self.sent_bytes[type(message).__name__] += len(frame)
         for _ in range(1 + (self.random.random() < self.duplicate_probability)):
             self.schedule_event(
-                self.random.uniform(0.05, 0.5), partial(self.deliver_frame, sender, peer, frame)
+                self.random.uniform(0.05, self.max_delay), partial(self.deliver_frame, sender, peer, frame)
             )
 
     def deliver_frame(self, sender, peer, frame):
@@ -237,14 +237,10 @@ class Network:
 
     def run_lane_opening(self):
         for member in self.get_live_members():
-            start = partial(member.lane_opening.start, self.manifest, self.masked_sum)
-            member.call_after_ticks(self.random.random(), start)
+            member.lane_opening.start(self.manifest)
+            handle_sum = partial(member.lane_opening.handle_certified_sum, self.masked_sum)
+            member.call_after_ticks(2 + self.random.random(), handle_sum)
         self.run_ticks(400)
-
-    def verify_lane_evidence(self, evidence):
-        return verify_lane_evidence(
-            self.roster, SESSION_ID, self.layout, self.manifest, self.masked_sum, evidence
-        )
 
     def compute_input_sum(self):
         witnesses = [
@@ -257,8 +253,10 @@ class Network:
         """Check that every member's total is the sum of the inputs on the opened groups, and only there."""
         expected, groups = self.compute_input_sum(), self.layout.position_groups
         for member in self.get_honest_members():
-            total, opened_groups = self.verify_lane_evidence(member.lane_evidence)
-            is_revealed = (groups == PUBLIC_GROUP) | ((groups != BLINDING_GROUP) & opened_groups[groups])
+            total, opened_groups = member.lane_totals.total, member.lane_totals.opened_groups
+            assert opened_groups[-1]
+            assert not self.layout.select_groups(expected, opened_groups)[~opened_groups].any()
+            is_revealed = (groups != BLINDING_GROUP) & opened_groups[groups]
             assert np.array_equal(total == expected, is_revealed)
 
     def finish_session(self, omitted=()):

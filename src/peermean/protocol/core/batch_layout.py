@@ -1,9 +1,8 @@
 """The vector of an instance: the vectors of its sessions, with one circuit and one blinding.
 
-A session's counts may be revealed only if enough members have an input for it. With several sessions, the
-lane masks therefore cover the counts too, as *count groups* that follow all other groups. They need only the
-manifest to be selected. The counts of a single session stay public, because an instance in which no session
-has enough inputs adds up nothing.
+A session's counts may be revealed only if enough members have an input for it. The lane masks therefore
+cover the counts too, as one *count group* per session after all other groups. Only the manifest is needed to
+select those.
 """
 
 from collections.abc import Iterable, Sequence
@@ -60,17 +59,14 @@ class BatchLayout:
         if self.needs_price_agreement and self.session_count > 1:
             raise ValueError(f"one of {self.session_count} sessions has linked prices, and must run alone")
         self._group_slices = _split_range(0, [layout.group_count for layout in layouts])
-        self._count_slices: list[slice] = []
-        self.group_count = self._group_slices[-1].stop
-        # A position of no session is proven to be zero.
-        self.position_groups = np.full(self.length, PUBLIC_GROUP, np.int32)
-        self.position_groups[self.circuit.blinding_positions] = BLINDING_GROUP
-        session_groups = [layout.position_groups[: layout.circuit.blinding_offset] for layout in layouts]
-        group_size = max(int(np.bincount(groups[groups >= 0]).max()) for groups in session_groups)
-        for index, groups in enumerate(session_groups):
-            is_count = groups == PUBLIC_GROUP
+        self._first_count_group = self._group_slices[-1].stop
+        self.group_count = self._first_count_group + self.session_count
+        # Like the blinding, a position of no session is never opened.
+        self.position_groups = np.full(self.length, BLINDING_GROUP, np.int32)
+        for index, layout in enumerate(layouts):
+            groups = layout.position_groups[: layout.circuit.blinding_offset]
             batch_groups = groups + self._group_slices[index].start
-            batch_groups[is_count] = self._add_count_groups(int(is_count.sum()), group_size)
+            batch_groups[groups == PUBLIC_GROUP] = self._first_count_group + index
             self.merged_circuit.insert_output(self.position_groups, index, batch_groups)
 
     def get_circuit(self, empty_sessions: bytes) -> Circuit:
@@ -78,17 +74,16 @@ class BatchLayout:
         return self.merged_circuit.restrict_outputs(decode_sessions(empty_sessions, self.session_count))
 
     def select_count_groups(self, has_enough_inputs: BooleanArray) -> BooleanArray:
-        """Return the groups to open first, given a flag for each session. A single session has none."""
+        """Return the groups to open first, given a flag for each session."""
         groups = np.zeros(self.group_count, np.bool_)
-        for index in np.flatnonzero(has_enough_inputs):
-            groups[self._count_slices[index]] = True
+        groups[self._first_count_group :] = has_enough_inputs
         return groups
 
     def select_groups(self, partial_sum: FieldVector, opened_groups: BooleanArray) -> BooleanArray:
         """Return the groups to open next, in the sessions whose counts are open; none at the end."""
         groups = np.zeros(self.group_count, np.bool_)
         for index, layout in enumerate(self.layouts):
-            if opened_groups[self._count_slices[index]].all():
+            if opened_groups[self._first_count_group + index]:
                 totals = self.extract_totals(index, partial_sum, opened_groups)
                 groups[self._group_slices[index]] = layout.select_groups(totals.total, totals.opened_groups)
         return groups
@@ -97,16 +92,6 @@ class BatchLayout:
         """Return the part of session `index`, with zeros for the blinding of its own layout."""
         session_total = self.merged_circuit.extract_output(total, index)
         return PassTotals(session_total, opened_groups[self._group_slices[index]].copy())
-
-    def _add_count_groups(self, position_count: int, group_size: int) -> NDArray[np.int32] | int:
-        """Return the groups of the next session's counts. Lane masks pad every group to the largest."""
-        start = self.group_count
-        if self.session_count > 1:
-            self.group_count += -(-position_count // group_size)
-        self._count_slices.append(slice(start, self.group_count))
-        if self.session_count == 1:
-            return PUBLIC_GROUP
-        return np.arange(start, self.group_count, dtype=np.int32).repeat(group_size)[:position_count]
 
 
 def _split_range(start: int, lengths: Iterable[int]) -> list[slice]:

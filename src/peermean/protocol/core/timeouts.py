@@ -62,8 +62,18 @@ ACCUSATION_TICKS = 8
 BLAME_LIFETIME_TICKS = 4 * ACCUSATION_TICKS
 
 # Lane opening
+PARTNER_TIMEOUT_TICKS = 3
+"""How long an issuer waits for the values of the other issuers."""
 ISSUER_TIMEOUT_TICKS = 5
-ATTESTATION_TIMEOUT_TICKS = 6
+"""How long a holder waits for its issuer's table."""
+JOINT_RELEASE_TIMEOUT_TICKS = 5
+"""From an issuer's joint attempt until it releases its own mask alone."""
+RELEASE_TIMEOUT_TICKS = 12
+"""How long a holder that has signed a table waits for the release."""
+ROLE_TIMEOUT_TICKS = 1
+BLOCK_TIMEOUT_TICKS = 3
+SHARE_FLOOD_TICKS = 20
+"""In idle ticks: flooded shares cost at least ten times the bytes of a release."""
 TURN_TICKS = 1.5
 DELAY_REPORT_TICKS = 30
 

@@ -45,8 +45,6 @@ from peermean.protocol.phases.contribution import messages as contribution_messa
 from peermean.protocol.phases.contribution.messages import Abstention, MaskOffer
 from peermean.protocol.phases.contribution.phase import Contribution
 from peermean.protocol.phases.lane_opening import messages as lane_opening_messages
-from peermean.protocol.phases.lane_opening.evidence import apply_lane_evidence
-from peermean.protocol.phases.lane_opening.messages import LaneEvidence
 from peermean.protocol.phases.lane_opening.phase import LaneOpening
 from peermean.protocol.phases.mixing import messages as mixing_messages
 from peermean.protocol.phases.mixing.phase import Mixing
@@ -142,7 +140,7 @@ class Instance:
             context, self.opening, self._handle_certified_sum, self.blame.start_trace
         )
         self.lane_opening = self.lane_opening_class(
-            context, self.contribution.records, self._handle_lane_evidence
+            context, self.contribution.records, self._handle_totals
         )
         self.certification = self.certification_class(context, self._finish_if_certified)
         self._steps: list[Step] = []
@@ -159,7 +157,6 @@ class Instance:
         self._is_peer_change_queued = False
         self._advanced_parts: list[SessionPart] = []
         self._manifest: Manifest
-        self._masked_sum: FieldVector
         self._totals: PassTotals
 
     def start(self) -> None:
@@ -277,6 +274,7 @@ class Instance:
             self.audit.start(manifest)
             self.mixing.start(manifest)
             self.opening.start(manifest)
+            self.lane_opening.start(manifest)
 
     def _is_shortfall_final(self, session_index: int, minimum: int) -> bool:
         """Return whether to refuse a session with too few inputs, instead of retrying it."""
@@ -295,7 +293,7 @@ class Instance:
 
     def _handle_certified_sum(self, certified: CertifiedSum, masked_sum: FieldVector) -> None:
         self._apply_event(Event.SUM_CERTIFIED)
-        self.certified_sum, self._masked_sum = certified, masked_sum
+        self.certified_sum = certified
         mixing_result = self.mixing.result
         if mixing_result is not None and np.array_equal(mixing_result, masked_sum):
             self.context.call_soon(self.mixing.stop)  # After any accusation that `blame` has queued.
@@ -303,15 +301,15 @@ class Instance:
             self._services.counters["wrong_mixing_results"] += 1
         self.audit.stop()
         self.blame.handle_certified_sum(masked_sum)
-        self.lane_opening.start(self._manifest, masked_sum)
+        self.lane_opening.handle_certified_sum(masked_sum)
 
-    def _handle_lane_evidence(self, evidence: LaneEvidence) -> None:
-        layout = self.context.layout
-        self._totals = PassTotals(*apply_lane_evidence(layout, self._manifest, self._masked_sum, evidence))
+    def _handle_totals(self, totals: PassTotals) -> None:
+        self._totals = totals
         if self.price_agreement is None:
             self._advance_parts(Event.PASS_COMPLETED)
         elif self._apply_event(Event.SOLVER_NEEDED):
-            self.price_agreement.start(self._totals.total, self._totals.opened_groups)
+            totals = self.context.layout.extract_totals(0, totals.total, totals.opened_groups)
+            self.price_agreement.start(totals.total, totals.opened_groups)
 
     def _handle_prices(self, decision: Decision) -> None:
         self.price_decision = decision

@@ -15,7 +15,6 @@ from peermean.protocol.core.step import Message
 from peermean.protocol.core.timeouts import (
     DEALER_TIMEOUT_TICKS,
     GRACE_TICKS,
-    ISSUER_TIMEOUT_TICKS,
     REPORT_TIMEOUT_TICKS,
     ROUND_DEADLINE_BASE_TICKS,
     ROUND_DEADLINE_STEP_TICKS,
@@ -30,7 +29,7 @@ from peermean.protocol.phases.agreement.messages import Report
 from peermean.protocol.phases.audit.auditor import Auditor
 from peermean.protocol.phases.audit.phase import Audit
 from peermean.protocol.phases.contribution import messages
-from peermean.protocol.phases.lane_opening.messages import LaneShare
+from peermean.protocol.phases.lane_opening.messages import LaneValues, TableCertified
 from peermean.protocol.phases.mixing.messages import MixingState
 from peermean.protocol.phases.opening.messages import VertexShares
 from peermean.testing.cheaters._leadership import create_agreement_class
@@ -45,7 +44,8 @@ TIMEOUT_TICKS: dict[type[Message], float] = {
     Report: REPORT_TIMEOUT_TICKS / 2,
     Vote: GRACE_TICKS,
     VertexShares: DEALER_TIMEOUT_TICKS,
-    LaneShare: ISSUER_TIMEOUT_TICKS,
+    LaneValues: timeouts.PARTNER_TIMEOUT_TICKS,
+    TableCertified: timeouts.JOINT_RELEASE_TIMEOUT_TICKS,
 }
 
 

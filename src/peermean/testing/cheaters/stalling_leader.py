@@ -17,8 +17,9 @@ from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.audit.auditor import Auditor
 from peermean.protocol.phases.audit.messages import AuditCertificate
 from peermean.protocol.phases.audit.phase import Audit
-from peermean.protocol.phases.lane_opening.committee import CommitteeMember
+from peermean.protocol.phases.lane_opening.issuer import Issuer
 from peermean.protocol.phases.lane_opening.phase import LaneOpening
+from peermean.protocol.phases.lane_opening.stage_runner import StageRunner
 from peermean.testing.cheaters._frames import InterceptingEngine
 from peermean.testing.cheaters._leadership import create_agreement_class
 
@@ -35,13 +36,20 @@ class _Auditor(Auditor):
             super().publish_message(message)
 
 
-class _CommitteeMember(CommitteeMember):
+class _Issuer(Issuer):
     def start(self) -> None:
         pass
 
+    def check_progress(self) -> None:
+        pass
+
+
+class _StageRunner(StageRunner):
+    issuer_class = _Issuer
+
 
 class _LaneOpening(LaneOpening):
-    committee_class = _CommitteeMember
+    runner_class = _StageRunner
 
 
 class _Audit(Audit):

@@ -1,154 +1,147 @@
-"""Removes the lane masks from the certified sum, stage by stage, on the groups that the layout selects.
+"""Removes the lane masks from the certified sum, stage by stage.
 
-Every member derives each stage's groups itself, from the certified sum and the earlier stages, so an honest
-issuer or holder reveals nothing of any other group. Each opening is unique and carries its own evidence. It
-is flooded, and needs no global vote.
+Stage 0 opens the counts of the sessions with enough inputs. It follows from the manifest, so it runs during
+mixing. Every member derives each later stage's groups itself, from the certified sum and the earlier stages,
+so an honest issuer or holder reveals nothing of any other group. The values are unique and carry their own
+evidence, so they need no global vote.
 """
 
 from collections.abc import Callable
 from functools import partial
 
-from peermean.crypto.field import FieldVector
-from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
+import numpy as np
+
+from peermean.crypto.field import FieldVector, add_vectors
+from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import DELAY_REPORT_TICKS
+from peermean.protocol.dealing.lane_masks import GroupMask
 from peermean.protocol.dealing.records import DealingStore
-from peermean.protocol.delivery.early_messages import (
-    MAX_BYTES_PER_SENDER,
-    EarlyMessageBuffer,
-    dispatch_message,
-)
+from peermean.protocol.delivery.early_messages import MAX_BYTES_PER_SENDER, EarlyMessageBuffer
+from peermean.protocol.liveness.failure_detector import ISSUER_RULE
 from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.phases.contribution.rounds import require_neighborhood
-from peermean.protocol.phases.lane_opening.committee import CommitteeMember
-from peermean.protocol.phases.lane_opening.evidence import LaneProgress, verify_group_opening
-from peermean.protocol.phases.lane_opening.messages import (
-    GroupOpening,
-    LaneAttestation,
-    LaneEvidence,
-    LaneRelease,
-    LaneShare,
-)
+from peermean.protocol.phases.lane_opening import messages
+from peermean.protocol.phases.lane_opening.messages import StageMessage
+from peermean.protocol.phases.lane_opening.stage import Stage
+from peermean.protocol.phases.lane_opening.stage_runner import StageRunner
+from peermean.statistics.plan import PassTotals
+
+COUNT_STAGE = 0
 
 
 class LaneOpening(Step):
-    """Calls `on_complete` once, never from `start`."""
+    """Call `start` if a session is viable, then `handle_certified_sum`. `on_complete` is called once."""
 
-    committee_class: type[CommitteeMember] = CommitteeMember
+    runner_class = StageRunner
 
     _manifest: Manifest
-    _progress: LaneProgress
+    _total: FieldVector
+    """The opened masks, plus the certified sum once it is known."""
 
     def __init__(
-        self, context: Context, records: DealingStore, on_complete: Callable[[LaneEvidence], None]
+        self, context: Context, records: DealingStore, on_complete: Callable[[PassTotals], None]
     ) -> None:
         super().__init__(context)
-        self._on_complete = on_complete
         self.records = records
-        self._scheme = records.scheme
-        self._early_messages: EarlyMessageBuffer[Message] = EarlyMessageBuffer(max_bytes=MAX_BYTES_PER_SENDER)
-        self._stage = -1
-        self._overdue_stage: int | None = None
-        self._missing_issuers: set[int] = set()
-        self._replaced_issuers: set[int] = set()
-        self._openings: dict[int, GroupOpening] = {}
-        self._committees: dict[int, CommitteeMember] = {}
+        self._on_complete = on_complete
+        self._opened_groups: GroupMask = np.zeros(context.layout.group_count, np.bool_)
+        self._postponed_messages: EarlyMessageBuffer[StageMessage] = EarlyMessageBuffer(
+            max_bytes=MAX_BYTES_PER_SENDER
+        )
+        self._stage_index = COUNT_STAGE
+        self._runner: StageRunner | None = None
+        self._has_sum = False
+        self._is_waiting_for_sum = False
+        self._overdue_stage_index: int | None = None
+        self._replacement_stages: dict[int, int] = {}
+        """Per issuer, the last stage in which its holders opened its mask."""
+        self._senders: set[int] = set()
+        records.holding_listeners.append(self._handle_holding)
 
     def get_handlers(self) -> Handlers:
-        return {
-            LaneShare: self._handle_share,
-            LaneAttestation: self._handle_attestation,
-            LaneRelease: self._handle_release,
-        }
+        return dict.fromkeys(messages.MESSAGE_TYPES, self._handle_message)
 
-    def start(self, manifest: Manifest, masked_sum: FieldVector) -> None:
-        self._manifest = manifest
-        self._progress = LaneProgress(self.context.layout, manifest, masked_sum)
-        self.context.call_soon(self._begin_stage)
+    def start(self, manifest: Manifest) -> None:
+        layout = self.context.layout
+        self._manifest, self._total = manifest, np.zeros(layout.length, np.uint32)
+        groups = layout.select_count_groups(manifest.find_viable_sessions(layout.input_rules))
+        self.context.call_soon(partial(self._begin_stage, groups))
+
+    def handle_certified_sum(self, masked_sum: FieldVector) -> None:
+        self._total, self._has_sum = add_vectors(self._total, masked_sum), True
+        if self._is_waiting_for_sum:
+            self.context.call_soon(self._select_stage)
 
     def handle_peer_change(self) -> None:
-        for committee in self._committees.values():
-            committee.check_issuer()
+        if self._runner is not None:
+            self._runner.check_progress()
 
     def describe_delay(self) -> str | None:
-        if self._overdue_stage != self._stage or not self._missing_issuers:
+        if self._runner is None or self._overdue_stage_index != self._stage_index:
             return None
-        names = ", ".join(
-            self.context.roster.members[issuer].name for issuer in sorted(self._missing_issuers)
-        )
+        members = self.context.roster.members
+        names = ", ".join(members[issuer].name for issuer in sorted(self._runner.releases.missing_issuers))
         return f"too few neighbors of {names} are reachable to open its lane mask"
 
-    def _begin_stage(self) -> None:
-        context, progress = self.context, self._progress
-        self._stage = stage = len(progress.stages)
-        if progress.is_complete:
-            self._on_complete(LaneEvidence(tuple(progress.stages)))
+    def _handle_holding(self, dealer: int) -> None:
+        if self._runner is not None:
+            self.context.call_soon(partial(self._runner.load_holding, dealer))
+
+    def _advance_stage(self) -> None:
+        self._stage_index += 1
+        self._is_waiting_for_sum = not self._has_sum
+        if self._has_sum:
+            self._select_stage()
+
+    def _select_stage(self) -> None:
+        groups = self.context.layout.select_groups(self._total, self._opened_groups) & ~self._opened_groups
+        if groups.any():
+            self._begin_stage(groups)
+        else:
+            self._on_complete(PassTotals(self._total, self._opened_groups))
+
+    def _begin_stage(self, groups: GroupMask) -> None:
+        context = self.context
+        stage = Stage(context, self.records.scheme, self._manifest, self._stage_index, groups)
+        on_change = partial(context.call_soon, self._check_stage)
+        self._runner = self.runner_class(stage, self.records, self._is_issuer_failed, on_change)
+        self._runner.start()
+        context.call_after_ticks(DELAY_REPORT_TICKS, partial(self._mark_overdue, stage.index))
+        self._check_stage()
+
+    def _check_stage(self) -> None:
+        runner = self._runner
+        if runner is None:
             return
-        self._missing_issuers = set(self._manifest.lane_mask_issuers)
-        for issuer in self._manifest.lane_mask_issuers:
-            if issuer == context.own_index or issuer in context.neighbors:
-                on_release = partial(self._release_opening, issuer, stage)
-                self._committees[issuer] = self.committee_class(
-                    context, self.records, self._manifest, issuer, stage, progress.groups, on_release
-                )
-                self._committees[issuer].start()
-                if issuer in self._replaced_issuers:
-                    self._committees[issuer].start_recovery()
-        context.call_after_ticks(DELAY_REPORT_TICKS, partial(self._mark_overdue, stage))
-        self._early_messages.replay_messages(
-            self.context, partial(dispatch_message, self.get_handlers()), "opening"
-        )
-
-    def _mark_overdue(self, stage: int) -> None:
-        self._overdue_stage = stage
-
-    def _release_opening(self, issuer: int, stage: int, opening: GroupOpening) -> None:
-        if stage == self._stage and issuer in self._missing_issuers:
-            self._accept_release(LaneRelease(issuer, stage, self.context.own_index, opening))
-
-    def _accept_release(self, message: LaneRelease) -> None:
-        self.context.broadcast(message, message.origin)
-        self._openings[message.issuer] = message.opening
-        self._missing_issuers.remove(message.issuer)
-        if message.origin != message.issuer:
-            self._replaced_issuers.add(message.issuer)
-        if message.issuer in self._committees:
-            self._committees.pop(message.issuer).stop()
-        if not self._missing_issuers:
-            self.context.withdraw(LaneShare)
-            self._progress.apply_stage(
-                tuple(self._openings[issuer] for issuer in self._manifest.lane_mask_issuers)
-            )
-            self.context.call_soon(self._begin_stage)
-
-    def _is_awaited(self, sender: int, message: LaneShare | LaneAttestation | LaneRelease) -> bool:
-        """Return whether `message` concerns a missing opening. Keep it if it belongs to a later stage."""
-        if message.stage > self._stage:
-            self._early_messages.add_message(sender, message)
-        return message.stage == self._stage and message.issuer in self._missing_issuers
-
-    def _handle_share(self, sender: int, message: LaneShare) -> None:
-        require_neighborhood(self.context, message.issuer, sender)
-        if not self._is_awaited(sender, message):
+        if runner.releases.missing_issuers:
+            self._postponed_messages.replay_messages(self.context, self._handle_message, "lane opening")
+            runner.check_progress()
             return
-        committee = self._committees[message.issuer]
-        try:
-            committee.add_share(message.share)
-        except ProtocolViolationError:
-            if sender == message.issuer:
-                committee.start_recovery()
-            raise
+        self._runner, stage = None, runner.stage
+        for message_type in (messages.LaneValues, messages.BlockShare):
+            self.context.withdraw(message_type)
+        self._replacement_stages |= dict.fromkeys(runner.releases.replaced_issuers, stage.index)
+        # The issuers subtracted their masks.
+        masked_values = self._total.take(stage.positions)
+        self._total[stage.positions] = add_vectors(masked_values, runner.releases.compute_total())
+        self._opened_groups |= stage.groups
+        self._advance_stage()
 
-    def _handle_attestation(self, sender: int, message: LaneAttestation) -> None:
-        require_neighborhood(self.context, message.issuer, sender)
-        if self._is_awaited(sender, message):
-            self._committees[message.issuer].add_signature(sender, message.signature)
+    def _is_issuer_failed(self, issuer: int) -> bool:
+        """An issuer that was only late for the counts, under the load of mixing, has not failed."""
+        stage_index = self._replacement_stages.get(issuer)
+        is_replaced = stage_index is not None and (stage_index != COUNT_STAGE or issuer not in self._senders)
+        return is_replaced or ISSUER_RULE.is_failed(self.context, issuer)
 
-    def _handle_release(self, sender: int, message: LaneRelease) -> None:
+    def _mark_overdue(self, stage_index: int) -> None:
+        self._overdue_stage_index = stage_index
+
+    def _handle_message(self, sender: int, message: StageMessage) -> None:
         if self.context.roster.get_distances(self.context.own_index)[sender] > 2:
-            raise ProtocolViolationError(f"member {sender} is too distant to forward a lane release")
-        if not 0 <= message.origin < self.context.roster.member_count:
-            raise ProtocolViolationError(f"origin {message.origin} is not a member")
-        if self._is_awaited(sender, message):
-            groups = self._progress.groups
-            verify_group_opening(self._scheme, self._manifest, message.issuer, groups, message.opening)
-            self._accept_release(message)
+            raise ProtocolViolationError(f"member {sender} is too distant to take part in a lane opening")
+        if isinstance(message, messages.LaneValues | messages.TableRequest):
+            self._senders.add(sender)
+        if message.stage < self._stage_index:
+            return
+        runner = self._runner if message.stage == self._stage_index else None
+        if runner is None or not runner.handle_message(sender, message):
+            self._postponed_messages.add_message(sender, message)
