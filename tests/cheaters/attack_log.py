@@ -16,8 +16,8 @@ from peermean.protocol.phases.mixing.messages import MixingState, StallReply
 OBSERVATIONS = {
     "out-of-range": "the range proof is invalid",
     "value-without-presence": "the range proof is invalid",
-    "bad-shares": "a share does not match",
-    "false-hash": "share 0 of item 0 does not match its fingerprint",
+    "bad-shares": "invalid dealing: seed",
+    "false-hash": "of item 0 does not match its hash",
     "uncancelled-masks": "a bound mask does not match",
     "lying-recomputation": "outside the trim band",
     "false-reports": "a vote with an invalid signature",

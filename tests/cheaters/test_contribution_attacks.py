@@ -2,7 +2,7 @@
 
 import pytest
 
-from peermean.protocol.phases.contribution.messages import EntryCertified, EntryReceipt
+from peermean.protocol.phases.contribution.messages import DealingCertified, EntryCertified, EntryReceipt
 from peermean.protocol.phases.opening.messages import ShareRequest
 from peermean.testing.cheaters import trials
 from peermean.testing.scenario import FreightSession
@@ -61,16 +61,16 @@ def test_forged_witness_fails_the_range_proof(strategy):
 def test_bad_shares_are_rejected_in_the_dealing_and_in_the_opening():
     trial = create_trial("bad-shares")
     assert run_exact_session(trial).counted == EVERYONE
-    assert list_observed(trial, "invalid dealing: a share does not match") == sorted(trial.strategies)
-    assert list_observed(trial, "does not match its hash") == sorted(trial.strategies)
+    assert list_observed(trial, "invalid dealing: seed") == sorted(trial.strategies)
+    assert list_observed(trial, ": seed 0 of item 0 does not match its hash") == sorted(trial.strategies)
 
 
-def test_vector_with_a_false_hash_fails_its_fingerprint():
+def test_seed_with_a_false_hash_gets_no_certificate():
     trial = create_trial("false-hash")
-    assert run_exact_session(trial).counted == EVERYONE
-    assert list_observed(trial, "share 0 of item 0 does not match its fingerprint") == sorted(
-        trial.strategies
-    )
+    certificates = record_messages(trial, DealingCertified)
+    assert run_exact_session(trial).counted == trial.list_honest_members()
+    assert list_observed(trial, "of item 0 does not match its hash") == sorted(trial.strategies)
+    assert {source for source, _, _ in certificates} == set(trial.list_honest_members())
 
 
 def test_two_certified_dealings_count_once_and_exclude_no_user():
@@ -113,7 +113,7 @@ def test_replayed_messages_fail_in_another_session():
     assert run_exact_session(trial).counted == trial.list_honest_members()
     for text in (
         "cannot decrypt the mask seed",
-        "cannot decrypt the shares",
+        "cannot decrypt the block keys",
         "the entry certificate of member",
     ):
         assert list_observed(trial, text) == sorted(trial.strategies)

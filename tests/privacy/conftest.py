@@ -5,7 +5,8 @@ import pytest
 from peermean.protocol.dealing.structures import EntryRequest
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.state_machine import Instance
-from peermean.protocol.phases.lane_opening.messages import LaneShare
+from peermean.protocol.phases.contribution.messages import BackupRequest
+from peermean.protocol.phases.lane_opening.messages import TableRequest
 from peermean.protocol.phases.opening.messages import ShareRequest, VertexShares
 from peermean.protocol.phases.opening.phase import Opening
 from peermean.testing.placement import place_cheaters
@@ -18,14 +19,16 @@ LANE_COUNT = 8
 
 
 class RequestingOpening(Opening):
-    """Asks every holder for its shares of every neighbor, which an honest member does only in a recovery."""
+    """Asks every holder for all it has of every neighbor, which an honest member does only in a recovery."""
 
     def start(self, manifest):
         super().start(manifest)
         context = self.context
         for vertex in context.neighbors:
             for peer in {vertex, *context.roster.neighbors[vertex]} - {context.own_index}:
-                context.send(peer, ShareRequest(vertex))
+                context.send(peer, ShareRequest(vertex, needs_difference=True))
+                if peer != vertex:
+                    context.send(peer, BackupRequest(vertex))
 
 
 class RequestingInstance(Instance):
@@ -60,7 +63,7 @@ def recording():
 
     call_on_first_message(simulation, EntryRequest, block_member, sender=excluded_member)
     call_on_first_message(simulation, VertexShares, block_member, sender=silent_member)
-    call_on_first_message(simulation, LaneShare, block_member)
+    call_on_first_message(simulation, TableRequest, block_member, condition=lambda request: request.stage > 0)
     session.close()
     simulation.wait_until_final(session.id, coalition)
     simulation.heal()

@@ -6,22 +6,32 @@ from functools import cached_property
 from types import SimpleNamespace
 
 import msgspec
-from peermean.crypto.secret_sharing import interpolate_share
 
-from peermean.protocol.core.batch_layout import BatchLayout
+from peermean.crypto.field import decode_vector, expand_seed, sum_vectors
 from peermean.protocol.core.frames import Direct, Gossip, Relayed, decode_frame
 from peermean.protocol.dealing.items import (
-    SHARE_THRESHOLD,
-    get_secret_point,
-    get_share_hash,
-    hash_payload,
+    BLOCK_COUNT,
+    FIRST_MASK_ITEM,
+    SEED_SIZE,
+    derive_block_keys,
+    derive_seeds,
+    hash_secret,
+    split_seeds,
 )
 from peermean.protocol.dealing.scheme import PublicDealing, Scheme
 from peermean.protocol.instance.state_machine import decode_message
-from peermean.protocol.phases.contribution.encryption import SEED_ROLE, SHARES_ROLE, decrypt_payload
-from peermean.protocol.phases.contribution.messages import Dealing, MaskOffer
+from peermean.protocol.phases.contribution.encryption import (
+    KEYS_PURPOSE,
+    SEEDS_PURPOSE,
+    decrypt_backup,
+    decrypt_payload,
+)
+from peermean.protocol.phases.contribution.messages import Dealing, MaskOffer, RoleBackup, RoleGrant
 from peermean.statistics.layout import build_layout
 from peermean.testing.instance_recorder import InstanceRecorder
+
+MAX_SPLIT_SIZE = 1024
+"""Longer strings are vectors, proofs and lists of hashes. Nested strings are split by themselves."""
 
 
 def decode_session_message(data):
@@ -29,11 +39,12 @@ def decode_session_message(data):
     return decode_message(frame.body) if isinstance(frame, Direct | Gossip | Relayed) else None
 
 
-def call_on_first_message(simulation, message_type, callback, sender=None):
+def call_on_first_message(simulation, message_type, callback, sender=None, condition=lambda _: True):
     """Call `callback(source)` once, when the first message of `message_type` is about to enter a link."""
 
     def handle_frame(source, _destination, data):
-        if sender in (None, source) and isinstance(decode_session_message(data), message_type):
+        message = decode_session_message(data) if sender in (None, source) else None
+        if isinstance(message, message_type) and condition(message):
             simulation.frame_listeners = [
                 listener for listener in simulation.frame_listeners if listener is not handle_frame
             ]
@@ -70,6 +81,7 @@ class Recording:
         self.layout = build_layout(
             session.spec, self.roster.member_count, self.roster.policy.contributor_threshold
         )
+        self._found_shares = {}
         self._recorder = InstanceRecorder(self.simulation)
 
     @cached_property
@@ -79,7 +91,7 @@ class Recording:
 
     @cached_property
     def scheme(self):
-        return Scheme(self.roster, self.instance.context.instance_id, BatchLayout([self.layout]))
+        return Scheme(self.roster, self.instance.context.instance_id, self.instance.context.layout)
 
     @cached_property
     def manifest(self):
@@ -99,25 +111,58 @@ class Recording:
         }
 
     @cached_property
+    def differences(self):
+        return {
+            source: decode_vector(message.difference, self.layout.length)
+            for (source, _), messages in self.messages.items()
+            for message in messages
+            if isinstance(message, Dealing)
+        }
+
+    @cached_property
     def sharings(self):
-        """Per (dealer, item): the dealt vector at every point, as a holder of all keys computes it."""
-        sharings = {}
-        for key, shares in self.create_view(range(self.roster.member_count)).shares.items():
-            basis = dict(list(shares.items())[:SHARE_THRESHOLD])
-            sharings[key] = {
-                point: interpolate_share(basis, point) for point in range(self.scheme.degree + 1)
-            }
+        """Per (dealer, item): the expansion of every block, as a holder of all keys computes it."""
+        sharings = dict(self.create_view(range(self.roster.member_count)).shares)
+        assert set(map(len, sharings.values())) == {BLOCK_COUNT}
         return sharings
 
+    def get_mask_item(self, issuer, user):
+        return FIRST_MASK_ITEM + self.scheme.get_mask_users(issuer).index(user)
+
     def list_input_terms(self, member):
-        """Return the signs by (dealer, item) of the secrets that add up to the input of `member`."""
+        """Return the signs by (dealer, item) of the secrets that add up to the input minus the difference."""
         dealing = self.dealings[member]
         terms = {(member, item): 1 for item in range(dealing.item_count)}
         received_masks = dealing.header.commitment.received_masks
-        for issuer, mask in zip(self.roster.neighbors[member], received_masks, strict=True):
+        for issuer, mask in zip(self.scheme.get_mask_issuers(member), received_masks, strict=True):
             if mask is not None:
-                terms[issuer, self.scheme.get_point(issuer, member)] = -1
+                terms[issuer, self.get_mask_item(issuer, member)] = -1
         return terms
+
+    def find_shares(self, string):
+        """Return ((dealer, item), block, expansion) for each seed that a part of `string` is or derives."""
+        if string not in self._found_shares:
+            parts = split_seeds(string) if len(string) <= MAX_SPLIT_SIZE else []
+            parts = [part for part in parts if len(part) == SEED_SIZE]
+            keys = parts + [key for part in parts for key in derive_block_keys(part).values()]
+            keys = [key for key in keys if hash_secret(derive_seeds(key, 1)[0]) in self._seed_owners]
+            item_count = max(dealing.item_count for dealing in self.dealings.values()) if keys else 0
+            seeds = parts + [seed for key in keys for seed in derive_seeds(key, item_count)]
+            self._found_shares[string] = [
+                (*owner, expand_seed(seed, self.layout.length))
+                for seed in seeds
+                if (owner := self._seed_owners.get(hash_secret(seed)))
+            ]
+        return self._found_shares[string]
+
+    @cached_property
+    def _seed_owners(self):
+        return {
+            seed_hash: ((dealer, item), block)
+            for dealer, dealing in self.dealings.items()
+            for item, hashes in enumerate(dealing.header.commitment.seed_hashes)
+            for block, seed_hash in enumerate(split_seeds(hashes))
+        }
 
     def get_input_vector(self, member):
         """Return the encoded submission of `member`, with zeros at the blinding positions."""
@@ -133,7 +178,7 @@ class Recording:
         for link in self.frames if links is None else links:
             strings |= self._link_strings[link]
             if not set(link).isdisjoint(key_owners):
-                strings.update(self._decrypt_link(*link))
+                strings.update(self._decrypt_link(*link, key_owners))
         return View(self, strings)
 
     @cached_property
@@ -143,39 +188,40 @@ class Recording:
             for link, frames in self.frames.items()
         }
 
-    def _decrypt_link(self, source, destination):
-        context = SimpleNamespace(
+    def _create_context(self, member):
+        return SimpleNamespace(
             roster=self.roster,
-            identity=self.simulation.identities[destination],
-            own_index=destination,
+            identity=self.simulation.identities[member],
+            own_index=member,
             instance_id=self.scheme.instance_id,
         )
+
+    def _decrypt_link(self, source, destination, key_owners):
+        context = self._create_context(destination)
         for message in self.messages[source, destination]:
             if isinstance(message, MaskOffer):
-                yield decrypt_payload(context, SEED_ROLE, source, message.encrypted_seed)
-            elif isinstance(message, Dealing):
-                shares = decrypt_payload(context, SHARES_ROLE, source, message.encrypted_shares)
-                yield from list_byte_strings(shares)
+                yield decrypt_payload(context, SEEDS_PURPOSE, source, message.encrypted_seeds)
+            elif isinstance(message, RoleGrant):
+                yield decrypt_payload(context, KEYS_PURPOSE, source, message.encrypted_keys)
+            elif isinstance(message, RoleBackup) and source in key_owners:
+                owner = self._create_context(source)
+                yield from list_byte_strings(
+                    decrypt_backup(owner, message.dealing_digest, message.encrypted_role)
+                )
 
 
 class View:
-    """An observer's byte strings. Shares are recognized by their hashes, whichever message carried them."""
+    """An observer's byte strings. Seeds and keys are recognized by the hashes, whichever message had them."""
 
     def __init__(self, recording, strings):
         self.strings = strings
         self.shares = defaultdict(dict)
-        """Per (dealer, item) and point: the dealt vector."""
-        self._scheme = recording.scheme
-        payloads = {hash_payload(string): string for string in strings}
-        for dealer, dealing in recording.dealings.items():
-            for item, hashes in enumerate(dealing.header.commitment.share_hashes):
-                for point in range(recording.scheme.degree + 1):
-                    if payload := payloads.get(get_share_hash(hashes, point)):
-                        self.shares[dealer, item][point] = recording.scheme.expand_item(item, payload)
+        """Per (dealer, item) and block: the expansion."""
+        for string in strings:
+            for key, block, expansion in recording.find_shares(string):
+                self.shares[key][block] = expansion
 
     def find_secret(self, dealer, item):
-        """Return the item's secret at the layout's positions, or None if the shares leave it uniform."""
-        shares, point = self.shares[dealer, item], get_secret_point(item, self._scheme.degree)
-        if point not in shares and len(shares) < SHARE_THRESHOLD:
-            return None
-        return self._scheme.scatter_item(item, interpolate_share(shares, point))
+        """Return the item, or None if a missing block leaves it uniform."""
+        shares = self.shares[dealer, item]
+        return sum_vectors(shares.values()) if len(shares) == BLOCK_COUNT else None

@@ -1,22 +1,17 @@
 """Builds other inputs and sharings that produce every share and fingerprint that an observer has seen.
 
-The rest of a view is hashes of vectors with at least 8 unknown uniform elements, ciphertexts under unknown
-keys, and zero-knowledge proofs. Those hide computationally, so no alternative can reproduce their bytes.
+The expansion of an unknown seed is treated as a uniform vector. The rest of a view is hashes of unknown
+seeds, salted hashes, ciphertexts under unknown keys, and zero-knowledge proofs. Those hide computationally,
+so no alternative can reproduce their bytes.
 """
 
 import numpy as np
 import pytest
-from peermean.crypto.secret_sharing import interpolate_share
 
-from peermean.crypto.field import MODULUS, add_vectors, combine_vectors, encode_vector, subtract_vectors
+from peermean.crypto.field import MODULUS, add_vectors, combine_vectors, subtract_vectors, sum_vectors
 from peermean.crypto.fingerprint import FINGERPRINT_LENGTH
-from peermean.protocol.dealing.items import (
-    INPUT_ITEM,
-    SHARE_THRESHOLD,
-    get_basis_points,
-    get_secret_point,
-    split_seeds,
-)
+from peermean.protocol.dealing.headers import decode_block_fingerprints
+from peermean.protocol.dealing.items import BLOCK_COUNT, PAD_ITEM, split_seeds
 from peermean.statistics.submission import Submission
 from tests.privacy.linear_algebra import reduce_rows
 
@@ -33,7 +28,9 @@ def add_blinding(recording, difference, dealers):
     """Return `difference` with the blinding that makes its fingerprints zero for each of `dealers`."""
     positions = recording.layout.circuit.blinding_positions[: FINGERPRINT_LENGTH * len(dealers)]
     vectors = np.vstack([np.eye(len(difference), dtype=np.uint32)[positions], difference])
-    challenges = [recording.dealings[dealer].challenge for dealer in dealers]
+    challenges = [
+        recording.scheme.create_challenge(recording.dealings[dealer].challenge_seed) for dealer in dealers
+    ]
     rows, _ = reduce_rows(np.hstack([challenge.compute_fingerprints(vectors) for challenge in challenges]).T)
     blinded = difference.copy()
     blinded[positions] = -rows[:, -1] % MODULUS
@@ -41,24 +38,16 @@ def add_blinding(recording, difference, dealers):
 
 
 def shift_secret(recording, view, dealer, item, difference):
-    """Return the sharings with `difference` added to one secret, and up to F shares in `view` unchanged."""
-    secret_point = get_secret_point(item, recording.scheme.degree)
+    """Return the sharings with `difference` added to one block of an item, if possible one not in `view`."""
     sharing = recording.sharings[dealer, item]
-    points = dict.fromkeys([secret_point, *view.shares[dealer, item], *sharing])
-    basis = {point: sharing[point] for point in list(points)[:SHARE_THRESHOLD]}
-    basis[secret_point] = add_vectors(basis[secret_point], difference)
-    return recording.sharings | {
-        (dealer, item): {point: interpolate_share(basis, point) for point in sharing}
-    }
+    block = min(sharing, key=view.shares[dealer, item].__contains__)
+    return recording.sharings | {(dealer, item): sharing | {block: add_vectors(sharing[block], difference)}}
 
 
 def compute_input(recording, sharings, member):
-    scheme, terms = recording.scheme, recording.list_input_terms(member)
-    secrets = [
-        scheme.scatter_item(item, sharings[dealer, item][get_secret_point(item, scheme.degree)])
-        for dealer, item in terms
-    ]
-    vector = combine_vectors(list(terms.values()), secrets)
+    terms = recording.list_input_terms(member)
+    secrets = [sum_vectors(sharings[key].values()) for key in terms]
+    vector = combine_vectors([1, *terms.values()], [recording.differences[member], *secrets])
     vector[recording.layout.circuit.blinding_positions] = 0
     return vector
 
@@ -67,25 +56,23 @@ def list_contradictions(recording, view, sharings):
     """Return the kinds of the observations in `view` that `sharings` would not have produced."""
     scheme, kinds = recording.scheme, set()
     for key, shares in view.shares.items():
-        if any(not np.array_equal(share, sharings[key][point]) for point, share in shares.items()):
+        if any(not np.array_equal(share, sharings[key][block]) for block, share in shares.items()):
             kinds.add("share")
     for dealer, dealing in recording.dealings.items():
-        bases = [
-            np.array([sharings[dealer, item][point] for point in get_basis_points(item, scheme.degree)])
-            for item in range(dealing.item_count)
-        ]
-        table = [
-            dealing.challenge.compute_fingerprints(scheme.scatter_item(item, basis))
-            for item, basis in enumerate(bases)
-        ]
-        if dealing.header.fingerprints != encode_vector(np.array(table)):
+        table = decode_block_fingerprints(dealing.header)
+        expansions = np.array(
+            [
+                [sharings[dealer, item][block] for block in range(BLOCK_COUNT)]
+                for item in range(dealing.item_count)
+            ]
+        )
+        challenge = scheme.create_challenge(dealing.challenge_seed)
+        if not np.array_equal(table[:, 0], challenge.compute_fingerprints(sum_vectors(expansions))):
             kinds.add("fingerprint")
-        binding_table = [
-            scheme.create_challenge(seed).compute_fingerprints(bases[item])
-            for item, seed in enumerate(split_seeds(dealing.header.binding_seeds), start=1)
-        ]
-        if dealing.header.binding_fingerprints != encode_vector(np.array(binding_table)):
-            kinds.add("binding")
+        for item, seed in enumerate(split_seeds(dealing.header.binding_seeds), start=1):
+            bindings = scheme.create_challenge(seed).compute_fingerprints(expansions[item])
+            if not np.array_equal(table[:, item], bindings):
+                kinds.add("binding")
     return kinds
 
 
@@ -111,9 +98,7 @@ def test_victim_with_one_hidden_link_may_have_the_input_of_the_issuer(recording)
         view = create_link_view(recording, victim, issuer)
         victim_input, issuer_input = map(recording.get_input_vector, (victim, issuer))
         difference = add_blinding(recording, subtract_vectors(victim_input, issuer_input), (victim, issuer))
-        sharings = shift_secret(
-            recording, view, issuer, recording.scheme.get_point(issuer, victim), difference
-        )
+        sharings = shift_secret(recording, view, issuer, recording.get_mask_item(issuer, victim), difference)
         assert list_contradictions(recording, view, sharings) == set()
         assert np.array_equal(compute_input(recording, sharings, victim), issuer_input)
         assert np.array_equal(compute_input(recording, sharings, issuer), victim_input)
@@ -133,7 +118,7 @@ def test_victim_with_one_hidden_link_may_have_either_end_of_every_range(recordin
     view, spec = recording.create_view(key_owners, links), recording.session.spec
     alternative = encode_submission(recording, np.ones(spec.lane_count, np.bool_), getattr(spec, bound))
     difference = subtract_vectors(recording.get_input_vector(victim), alternative)
-    item = recording.scheme.get_point(issuer, victim)
+    item = recording.get_mask_item(issuer, victim)
     sharings = shift_secret(
         recording, view, issuer, item, add_blinding(recording, difference, (victim, issuer))
     )
@@ -143,7 +128,7 @@ def test_victim_with_one_hidden_link_may_have_either_end_of_every_range(recordin
 
 def test_control_the_hidden_link_or_missing_blinding_would_contradict_the_alternative(recording):
     victim, issuer = list_hidden_links(recording)[0]
-    spec, item = recording.session.spec, recording.scheme.get_point(issuer, victim)
+    spec, item = recording.session.spec, recording.get_mask_item(issuer, victim)
     alternative = encode_submission(recording, np.ones(spec.lane_count, np.bool_), spec.maximums)
     difference = subtract_vectors(recording.get_input_vector(victim), alternative)
 
@@ -162,11 +147,9 @@ def test_excluded_member_may_have_any_input_although_its_masks_are_opened(record
     member, spec = recording.excluded_member, recording.session.spec
     view = recording.create_view(recording.coalition)
     unknown = [key for key in recording.list_input_terms(member) if view.find_secret(*key) is None]
-    assert set(unknown) - {(member, recording.scheme.lane_item)} == {(member, INPUT_ITEM)}
+    assert set(unknown) - {(member, recording.scheme.get_lane_item(member))} == {(member, PAD_ITEM)}
     alternative = encode_submission(recording, np.ones(spec.lane_count, np.bool_), spec.maximums)
     difference = subtract_vectors(alternative, recording.get_input_vector(member))
-    sharings = shift_secret(
-        recording, view, member, INPUT_ITEM, add_blinding(recording, difference, [member])
-    )
+    sharings = shift_secret(recording, view, member, PAD_ITEM, add_blinding(recording, difference, [member]))
     assert list_contradictions(recording, view, sharings) == set()
     assert np.array_equal(compute_input(recording, sharings, member), alternative)

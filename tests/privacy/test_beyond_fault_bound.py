@@ -1,61 +1,62 @@
 """The strongest known attack beyond the threat model, which docs/security.md states as a limit.
 
-With F + 1 cheating holders, only F honest ones check a dealing, which leaves its fingerprint table one degree
-of freedom. The dealer uses it to hide a shift of its masked input in a mask that is never opened.
+F + 1 cheating holders can fill every role of one block. The dealer then hides a shift of its difference in
+that block's fingerprint, which no honest member checks.
 """
-
-import dataclasses
 
 import msgspec
 import numpy as np
 import pytest
-from peermean.crypto.secret_sharing import compute_lagrange_weights
 
-from peermean.crypto.field import add_vectors, combine_vectors, encode_vector
+from peermean.crypto.field import add_vectors, encode_vector, subtract_vectors
 from peermean.protocol.dealing.builder import DealingBuilder
-from peermean.protocol.dealing.items import SHARE_THRESHOLD, get_basis_points
+from peermean.protocol.dealing.headers import decode_block_fingerprints
 from peermean.protocol.dealing.scheme import PublicDealing
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.holder import Holder
 from peermean.protocol.phases.contribution.phase import Contribution
+from peermean.protocol.phases.contribution.role_assigner import RoleAssigner
+from peermean.testing.cheaters.false_hash import FORGED_BLOCK
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation, create_members
 
 MEMBER_COUNT = 24
 DEALER = 7
 SHIFT_CENTS = 10**8
-FORGED_POINT = 1
-HONEST_POINTS = (7, 8)
 
 
 class ShiftingBuilder(DealingBuilder):
     def get_shift(self):
         return ((self.scheme.layout.position_groups == 0) * SHIFT_CENTS).astype(np.uint32)
 
-    def commit_masks(self):
-        self.masked_input = add_vectors(self.masked_input, self.get_shift())
-        return super().commit_masks()
+    def commit_input(self, input_vector, *arguments):
+        return super().commit_input(add_vectors(input_vector, self.get_shift()), *arguments)
 
-    def complete_dealing(self, commitment, user_seeds):
-        complete = super().complete_dealing(commitment, user_seeds)
-        dealing = PublicDealing(self.scheme, self.dealer, complete.header)
-        error = dealing.challenge.compute_fingerprint(self.get_shift())
-        table = dealing.table.copy()
-        for row, point in enumerate(get_basis_points(FORGED_POINT, 8), start=FORGED_POINT * SHARE_THRESHOLD):
-            weight = compute_lagrange_weights((FORGED_POINT, *HONEST_POINTS), point)[0]
-            table[row] = combine_vectors([1, -weight], [table[row], error])
-        header = msgspec.structs.replace(complete.header, fingerprints=encode_vector(table))
-        return dataclasses.replace(complete, header=header)
+    def create_header(self, commitment, user_seeds):
+        header = super().create_header(commitment, user_seeds)
+        challenge = self.scheme.create_challenge(
+            PublicDealing(self.scheme, self.dealer, header).challenge_seed
+        )
+        table = decode_block_fingerprints(header).copy()
+        error = challenge.compute_fingerprint(self.get_shift())
+        table[FORGED_BLOCK, 0] = subtract_vectors(table[FORGED_BLOCK, 0], error)
+        return msgspec.structs.replace(header, block_fingerprints=encode_vector(table))
+
+
+class RosterOrderAssigner(RoleAssigner):
+    def rank_holders(self):
+        return sorted(super().rank_holders())
 
 
 class ShiftingDealer(Dealer):
     builder_class = ShiftingBuilder
+    assigner_class = RosterOrderAssigner
 
 
 class UncheckingHolder(Holder):
-    def verify_dealing(self, dealing, payloads, lane_table):
+    def verify_role(self, dealing, role):
         pass
 
 

@@ -1,44 +1,62 @@
 """The rank test: which linear functions of the honest inputs a coalition's view determines.
 
 The coalition holds its members' keys and the plaintext of every link. At one position of the vector, the
-unknowns are the inputs and the dealt secrets that the view does not determine. Each masked input gives one
+unknowns are the inputs and the dealt secrets that the view does not determine. Each difference gives one
 equation. Those that remain once the secrets are eliminated are all that the shares say about the inputs.
 `test_alternative_inputs.py` covers the fingerprints, which combine positions.
 """
 
+from itertools import combinations
+
 import numpy as np
 import pytest
 
-from peermean.crypto.field import MODULUS, encode_vector
-from peermean.protocol.dealing.items import SHARE_THRESHOLD
-from peermean.protocol.phases.lane_opening.messages import LaneShare
+from peermean.crypto.field import MODULUS
+from peermean.protocol.dealing.items import BLOCK_COUNT
+from peermean.protocol.dealing.structures import EntryRequest
+from peermean.protocol.phases.contribution.messages import RoleGrant
+from peermean.protocol.phases.lane_opening.messages import BlockShare
 from peermean.statistics.layout import PUBLIC_GROUP
 from tests.privacy.linear_algebra import reduce_rows
 
 
-def add_group_shares(recording, view, group):
-    """Add to `view` each share of a lane mask whose part for `group` occurs anywhere in its bytes."""
-    geometry, lane_item = recording.scheme.lane_geometry, recording.scheme.lane_item
-    groups = np.arange(geometry.group_count) == group
-    data = b"".join(view.strings)
-    for issuer in recording.manifest.lane_mask_issuers:
-        for point, vector in recording.sharings[issuer, lane_item].items():
-            if encode_vector(geometry.pack_rows(geometry.build_rows(vector)[groups], groups)) in data:
-                view.shares[issuer, lane_item][point] = vector
+def list_messages(recording, message_type):
+    return [
+        (link, message)
+        for link, messages in recording.messages.items()
+        for message in messages
+        if isinstance(message, message_type)
+    ]
+
+
+def collect_elements(recording, view):
+    """Return every aligned word of the strings in `view`, without those of the range proofs."""
+    proof_size = min(len(request.proof) for _, request in list_messages(recording, EntryRequest))
+    strings = [string for string in view.strings if len(string) % 4 == 0 and len(string) < proof_size]
+    return np.frombuffer(b"".join(strings), "<u4")
 
 
 def find_secrets(recording, coalition, position):
-    """Return by (dealer, item) the secrets at `position` that `coalition` can compute."""
-    view, group = recording.create_view(coalition), recording.layout.position_groups[position]
-    secrets = {}
-    if group == PUBLIC_GROUP:
-        secrets = {(dealer, recording.scheme.lane_item): 0 for dealer in recording.dealings}
-    else:
-        add_group_shares(recording, view, group)
+    """Return what `coalition` can compute at `position`, as sums of secrets by tuple of (dealer, item).
+
+    A lane mask's block, a whole lane mask or a sum of several counts as known if it occurs in any message.
+    """
+    view, issuers = recording.create_view(coalition), recording.manifest.lane_mask_issuers
+    elements = collect_elements(recording, view)
+    lane_keys = [(issuer, recording.scheme.get_lane_item(issuer)) for issuer in issuers]
+    sums = {}
+    for keys in (keys for count in (1, 2, 3) for keys in combinations(lane_keys, count)):
+        total = sum(int(vector[position]) for key in keys for vector in recording.sharings[key].values())
+        if total % MODULUS in elements:
+            sums[keys] = total % MODULUS
+    for key in lane_keys:
+        for block, vector in recording.sharings[key].items():
+            if vector[position] in elements:
+                view.shares[key][block] = vector
     for key in recording.sharings:
         if (secret := view.find_secret(*key)) is not None:
-            secrets[key] = int(secret[position])
-    return secrets
+            sums[key,] = int(secret[position])
+    return sums
 
 
 def compute_revealed_functions(recording, coalition, position):
@@ -46,14 +64,20 @@ def compute_revealed_functions(recording, coalition, position):
 
     Each is a pair of the coefficients by member and the value.
     """
-    secrets = find_secrets(recording, coalition, position)
+    sums = find_secrets(recording, coalition, position)
+    secrets = {keys[0]: value for keys, value in sums.items() if len(keys) == 1}
+    joint_sums = [(keys, value) for keys, value in sums.items() if len(keys) > 1]
     members = range(recording.roster.member_count)
     terms = {member: recording.list_input_terms(member) for member in members}
     unknowns = sorted({key for member in members for key in terms[member]} - secrets.keys())
     columns = {key: index for index, key in enumerate(unknowns)}
     honest_members = [member for member in members if member not in coalition]
-    matrix = np.zeros((len(members), len(columns) + len(honest_members) + 1), np.int64)
+    matrix = np.zeros((len(members) + len(joint_sums), len(columns) + len(honest_members) + 1), np.int64)
+    for row, (keys, value) in zip(matrix[len(members) :], joint_sums, strict=True):
+        row[[columns[key] for key in keys if key in columns]] = 1
+        row[-1] = value - sum(secrets.get(key, 0) for key in keys)
     for member in members:
+        matrix[member, -1] = recording.differences[member][position]
         for key, sign in terms[member].items():
             if key in secrets:
                 matrix[member, -1] += sign * secrets[key]
@@ -96,14 +120,7 @@ def list_honest_counted(recording, coalition):
 
 
 def test_recording_has_a_recovery_of_lane_masks(recording):
-    points = {
-        message.share.point
-        for messages in recording.messages.values()
-        for message in messages
-        if isinstance(message, LaneShare)
-    }
-    assert 0 in points
-    assert len(points) > SHARE_THRESHOLD
+    assert len({share.block for _, share in list_messages(recording, BlockShare)}) > BLOCK_COUNT // 2
 
 
 @pytest.mark.parametrize("kind", ["count", "published lane"])
@@ -127,7 +144,9 @@ def test_coalition_learns_nothing_on_a_withheld_lane(recording):
 
 def test_control_three_neighbors_learn_the_input_of_the_excluded_member(recording):
     member, position = recording.excluded_member, list_lane_positions(recording, is_published=True)[0]
-    functions = compute_revealed_functions(recording, recording.roster.neighbors[member][:3], position)
+    grants = list_messages(recording, RoleGrant)
+    holders = {grant.role: holder for (dealer, holder), grant in grants if dealer == member}
+    functions = compute_revealed_functions(recording, list(holders.values())[:3], position)
     assert describe_sum(recording, [member], position) in functions
 
 

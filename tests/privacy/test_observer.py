@@ -7,7 +7,7 @@ import numpy as np
 from scipy import stats
 
 from benchmarks.textbook.simulation import SCENARIOS, generate_inputs, recover_input, run_simulation
-from peermean.crypto.field import MODULUS, combine_vectors
+from peermean.crypto.field import MODULUS, combine_vectors, sum_vectors
 from peermean.protocol.phases.mixing.codec import decode_codes
 from peermean.protocol.phases.mixing.messages import MixingState
 from peermean.protocol.phases.mixing.recurrence import replay_columns
@@ -19,7 +19,7 @@ def add_known_secrets(recording, view, member):
     """Return the observer's best estimate: the input, less the secrets that `view` leaves uniform."""
     terms = recording.list_input_terms(member)
     known = {key: secret for key in terms if (secret := view.find_secret(*key)) is not None}
-    return combine_vectors([terms[key] for key in known], list(known.values()))
+    return combine_vectors([1, *map(terms.get, known)], [recording.differences[member], *known.values()])
 
 
 def compute_errors(recording, has_keys):
@@ -57,7 +57,10 @@ def test_mixing_states_follow_from_the_opened_secrets_so_they_add_nothing_to_the
     values = np.zeros((recording.roster.member_count, recording.layout.length), np.uint32)
     for member, dealing in recording.dealings.items():
         secrets = [view.find_secret(member, item) for item in list_opened_items(manifest, dealing)]
-        values[member] = combine_vectors([1 if manifest.entry_mask[member] else -1] * len(secrets), secrets)
+        if manifest.entry_mask[member]:
+            values[member] = sum_vectors([recording.differences[member], *secrets])
+        else:
+            values[member] = combine_vectors([-1] * len(secrets), secrets)
     history = replay_columns(manifest.schedule, recording.roster.neighbor_array, manifest.dealer_mask, values)
     states = {
         MixingState(message.vertex, message.round_index, message.payload)

@@ -5,8 +5,9 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from peermean.crypto.hashing import compute_digest
+from peermean.protocol.dealing.items import ITEM_SEEDS_SIZE
 from peermean.protocol.manifest import spectrum
-from peermean.protocol.phases.contribution.encryption import NONCE_SIZE, SEED_ROLE
+from peermean.protocol.phases.contribution.encryption import NONCE_SIZE, SEEDS_PURPOSE
 from peermean.protocol.phases.contribution.messages import MaskChallenge, MaskOffer
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
@@ -71,10 +72,10 @@ def test_payload_key_is_specific_to_the_session_and_the_direction():
     shared_key = session.simulation.identities[sender].get_shared_key(roster.members[receiver].exchange_key)
 
     def decrypt_seed(*key_parts):
-        cipher = AESGCM(compute_digest("payload key", shared_key, SEED_ROLE, *key_parts))
-        return cipher.decrypt(offer.encrypted_seed[:NONCE_SIZE], offer.encrypted_seed[NONCE_SIZE:], None)
+        cipher = AESGCM(compute_digest("payload key", shared_key, SEEDS_PURPOSE, *key_parts))
+        return cipher.decrypt(offer.encrypted_seeds[:NONCE_SIZE], offer.encrypted_seeds[NONCE_SIZE:], None)
 
-    assert len(decrypt_seed(recording.scheme.instance_id, sender, receiver)) == 32
+    assert len(decrypt_seed(recording.scheme.instance_id, sender, receiver)) == ITEM_SEEDS_SIZE
     for key_parts in ((recording.scheme.instance_id, receiver, sender), (bytes(32), sender, receiver)):
         with pytest.raises(InvalidTag):
             decrypt_seed(*key_parts)

@@ -15,6 +15,7 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import Policy, create_local_roster
 from peermean.protocol.core.certificates import (
     RECEIPT_THRESHOLD,
+    ROLE_COUNT,
     DealingCertificate,
     Entry,
     EntryCertificate,
@@ -212,7 +213,10 @@ class Network:
         return tuple(Receipt(signer, self.identities[signer].sign(statement)) for signer in signers)
 
     def certify_dealing(self, dealer, digest):
-        receipts = self.sign_receipts(dealer, compute_dealing_statement(SESSION_ID, dealer, digest))
+        receipts = tuple(
+            self.sign_receipts(dealer, compute_dealing_statement(SESSION_ID, dealer, digest, role))[role]
+            for role in range(ROLE_COUNT)
+        )
         for holder in (dealer, *self.roster.neighbors[dealer]):
             self.contributions[holder].dealings[dealer, digest] = DealingCertificate(dealer, digest, receipts)
 

@@ -19,6 +19,7 @@ from peermean.protocol.core.certificates import verify_entry_certificate
 from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
 from peermean.protocol.instance.state_machine import MESSAGE_TYPES
 from peermean.protocol.manifest.model import build_manifest, get_lane_mask_centers
+from peermean.protocol.phases.contribution.messages import RoleGrant
 from peermean.protocol.phases.contribution.phase import Contribution
 from peermean.protocol.phases.lane_opening.phase import LaneOpening
 from peermean.protocol.phases.opening.phase import Opening
@@ -200,6 +201,29 @@ class Network:
         self.members[index] = Member(self, index, self.members[index].storage if keep_storage else {})
         return self.members[index]
 
+    def resend_messages(self, receiver):
+        """Deliver again what the outboxes of the other members would resend after a restart of `receiver`."""
+        for sender, peer, message in self.sent_messages:
+            if peer == receiver:
+                deliver = partial(self.deliver_frame, sender, peer, msgspec.msgpack.encode(message))
+                self.schedule_event(self.random.uniform(0.05, self.max_delay), deliver)
+
+    def get_roles(self, dealer):
+        """Return the roles that `dealer` has sent, by holder, after checking that each holder has one."""
+        grants = {
+            (peer, grant.role)
+            for sender, peer, grant in self.get_sent_messages(RoleGrant)
+            if sender == dealer
+        }
+        assert len(dict(grants)) == len(grants)
+        return dict(sorted(grants))
+
+    def list_signers(self, dealer):
+        """Return the holders that get the roles of `dealer` at first, unless it deals a lane mask."""
+        return sorted(
+            self.roster.neighbors[dealer], key=lambda holder: (holder - dealer) % len(self.members)
+        )[:5]
+
     def run_contribution(self, tick_count=100):
         for member in self.get_live_members():
             member.call_soon(partial(member.contribution.start, [self.submissions[member.own_index]]))
@@ -223,6 +247,7 @@ class Network:
     def run_opening(self):
         """Return the masked sum, after checking that all members agree on the values that they know."""
         for member in self.get_live_members():
+            member.contribution.backups.restore_roles(self.manifest)
             member.call_after_ticks(self.random.random(), partial(member.opening.start, self.manifest))
         self.run_ticks()
         values = {}

@@ -7,31 +7,32 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from peermean.crypto.field import add_vectors, encode_vector
+from peermean.crypto.field import MODULUS, add_vectors, encode_vector
 from peermean.crypto.signatures import SIGNATURE_SIZE
 from peermean.protocol.core.certificates import compute_complaint_statement, verify_receipts
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import ESCALATION_TICKS, OFFER_TIMEOUT_TICKS
-from peermean.protocol.dealing.builder import DealingBuilder, derive_seeds
-from peermean.protocol.dealing.headers import compute_header_digests
-from peermean.protocol.dealing.records import HeldMasks, OwnDealing
+from peermean.protocol.dealing.builder import DealingBuilder
+from peermean.protocol.dealing.items import ITEM_SEEDS_SIZE, derive_block_keys, derive_seeds, hash_secret
+from peermean.protocol.dealing.records import OwnStart
 from peermean.protocol.dealing.structures import EntryRequest, Excerpt
 from peermean.protocol.manifest.model import get_lane_mask_candidates
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.encryption import (
-    SEED_ROLE,
-    SHARES_ROLE,
+    KEYS_PURPOSE,
+    SEEDS_PURPOSE,
     decrypt_payload,
     encrypt_payload,
 )
+from peermean.protocol.phases.contribution.mask_evidence import MaskEvidence
 from peermean.protocol.phases.contribution.messages import (
-    Abstention,
     Dealing,
     DealingCertified,
     DealingReceipt,
     EntryReceipt,
     MaskChallenge,
     MaskOffer,
+    RoleGrant,
 )
 from peermean.testing.placement import place_cheaters
 from peermean.testing.scenario import FreightSession
@@ -49,25 +50,13 @@ ROSTER = create_members(16)[1]
 CHEATER = min(get_lane_mask_candidates(ROSTER, ROTATION_SEED))
 
 
-def create_network(dealer_class=Dealer, builder_class=DealingBuilder):
-    dealer = type("CheatingDealer", (dealer_class,), {"builder_class": builder_class})
+def create_network(**dealer_attributes):
+    dealer = type("CheatingDealer", (Dealer,), dealer_attributes)
     return Network(contribution_classes={CHEATER: create_contribution_class(dealer)})
 
 
 def get_complainants(network, accused):
     return [member.own_index for member in network.members if accused in member.contribution.complaints]
-
-
-def create_bad_share_builder(bad_item, bad_points):
-    class BadShareBuilder(DealingBuilder):
-        def compute_sharing(self, item):
-            sharing = super().compute_sharing(item)
-            for point in bad_points if item == bad_item else ():
-                vector = self.scheme.expand_item(item, sharing.payloads[point])
-                sharing.payloads[point] = encode_vector(add_vectors(vector, np.ones_like(vector)))
-            return sharing
-
-    return BadShareBuilder
 
 
 def test_honest_members_use_every_mask_and_send_five_proofs():
@@ -123,29 +112,59 @@ def test_late_member_is_awaited_again_after_it_delivers():
     network.finish_session()
 
 
-@pytest.mark.parametrize("item", [0, 4, 9])
-def test_holders_of_bad_shares_complain_and_the_others_certify(item):
-    network = create_network(builder_class=create_bad_share_builder(item, (7, 8)))
+def test_holders_of_wrong_keys_complain_and_are_replaced():
+    network, victims = Network(), []
+
+    def corrupt_keys(sender, peer, message):
+        if sender != CHEATER or not isinstance(message, RoleGrant) or len(victims) == 2:
+            return message
+        victims.append(peer)
+        return replace(
+            message, encrypted_keys=encrypt_payload(network.members[CHEATER], KEYS_PURPOSE, peer, bytes(192))
+        )
+
+    network.rewrite = corrupt_keys
     network.run_contribution()
-    assert get_complainants(network, CHEATER) == list(ROSTER.neighbors[CHEATER][6:])
+    assert get_complainants(network, CHEATER) == sorted(victims)
     assert len(network.get_entries()) == 16
     network.crash_member(CHEATER)
     network.finish_session()
 
 
 class WrongBindingBuilder(DealingBuilder):
-    def bind_mask(self, basis, binding_seed):
-        return super().bind_mask(basis, bytes(32))
+    def create_header(self, commitment, user_seeds):
+        header = super().create_header(commitment, [bytes(32)] * len(user_seeds))
+        return replace(header, binding_seeds=b"".join(user_seeds))
 
 
-class WrongLaneTableBuilder(DealingBuilder):
-    def compute_lane_table(self, basis, challenge_seed):
-        return super().compute_lane_table(basis, bytes(32))
+class WrongBlockBuilder(DealingBuilder):
+    """Fingerprints another pad than the one whose hashes it has committed to."""
+
+    def create_header(self, commitment, user_seeds):
+        self.block_seeds = [[bytes(32), *seeds[1:]] for seeds in self.block_seeds]
+        return super().create_header(commitment, user_seeds)
+
+
+class WrongDifferenceFingerprintBuilder(DealingBuilder):
+    def create_header(self, commitment, user_seeds):
+        return replace(super().create_header(commitment, user_seeds), difference_fingerprint=bytes(16))
+
+
+class WrongDifferenceHashBuilder(DealingBuilder):
+    def commit_input(self, *arguments):
+        return replace(super().commit_input(*arguments), difference_hash=bytes(32))
+
+
+class NonCanonicalDifferenceBuilder(DealingBuilder):
+    def create_header(self, commitment, user_seeds):
+        header = super().create_header(commitment, user_seeds)
+        self.difference = encode_vector(np.frombuffer(self.difference, "<u4") + np.uint32(MODULUS))
+        return replace(header, commitment=replace(commitment, difference_hash=hash_secret(self.difference)))
 
 
 class WrongLaneRootBuilder(DealingBuilder):
-    def compute_lane_roots(self, sharing):
-        return (bytes(32),) * 9
+    def compute_lane_roots(self):
+        return (bytes(32),) * 10
 
 
 class NoLaneMaskBuilder(DealingBuilder):
@@ -154,8 +173,8 @@ class NoLaneMaskBuilder(DealingBuilder):
 
 
 class WrongHashBuilder(DealingBuilder):
-    def hash_sharing(self, sharing):
-        return super().hash_sharing(sharing)[::-1]
+    def hash_seeds(self):
+        return super().hash_seeds()[::-1]
 
 
 class ShiftedInputBuilder(DealingBuilder):
@@ -170,62 +189,62 @@ class FalseEmptyFlagBuilder(DealingBuilder):
         return super().commit_input(input_vector, proof_commitment, b"\1", offers)
 
 
-class HiddenMaskDealer(Dealer):
-    def choose_mask_justification(self, dealing, offset):
-        return None if offset == 0 else super().choose_mask_justification(dealing, offset)
+def create_evidence_class(change_first):
+    """Return a `MaskEvidence` that applies `change_first` to the excerpt of the first mask."""
+
+    class CheatingEvidence(MaskEvidence):
+        def create_request(self):
+            request = super().create_request()
+            first, *others = request.mask_justification
+            return replace(request, mask_justification=(change_first(first), *others))
+
+    return CheatingEvidence
 
 
-class WrongSeedDealer(Dealer):
-    def choose_mask_justification(self, dealing, offset):
-        return bytes(32) if offset == 0 else super().choose_mask_justification(dealing, offset)
-
-
-class WrongExcerptDealer(Dealer):
-    def choose_mask_justification(self, dealing, offset):
-        return replace(super().choose_mask_justification(dealing, offset), binding_seeds=bytes(256))
-
-
-class WrongMaskFingerprintDealer(Dealer):
-    def choose_mask_justification(self, dealing, offset):
-        return replace(super().choose_mask_justification(dealing, offset), mask_fingerprints=bytes(128))
-
-
-@pytest.mark.parametrize(
-    ("dealer_class", "builder_class", "reason"),
-    [
-        (Dealer, WrongBindingBuilder, "a bound mask does not match its fingerprint"),
-        (Dealer, WrongLaneTableBuilder, "a group does not match its fingerprint"),
-        (Dealer, WrongLaneRootBuilder, "does not match its root"),
-        (Dealer, NoLaneMaskBuilder, "must deal a lane mask"),
-        (Dealer, WrongHashBuilder, "does not match its hash"),
-        (Dealer, ShiftedInputBuilder, "the range proof is invalid"),
-        (Dealer, FalseEmptyFlagBuilder, "the range proof is invalid"),
-        (HiddenMaskDealer, DealingBuilder, "neither used nor disclosed"),
-        (WrongSeedDealer, DealingBuilder, "disclosed seed 0 does not match"),
-        (WrongExcerptDealer, DealingBuilder, "lacks the user's binding"),
-        (WrongMaskFingerprintDealer, DealingBuilder, "the range proof is invalid"),
-    ],
-)
-def test_invalid_contribution_excludes_only_its_member(dealer_class, builder_class, reason):
-    network = create_network(dealer_class, builder_class)
+def check_exclusion(network, reason, complaint_count):
     network.run_contribution()
     assert set(network.get_entries()) == set(range(16)) - {CHEATER}
     assert all(sender == CHEATER and reason in text for sender, _, text in network.violations)
+    complainants = get_complainants(network, CHEATER)
     complaints = tuple(
-        network.members[neighbor].contribution.complaints[CHEATER] for neighbor in ROSTER.neighbors[CHEATER]
+        network.members[neighbor].contribution.complaints[CHEATER] for neighbor in complainants
     )
-    assert verify_receipts(ROSTER, CHEATER, compute_complaint_statement(SESSION_ID, CHEATER), complaints, 8)
+    statement = compute_complaint_statement(SESSION_ID, CHEATER)
+    assert verify_receipts(ROSTER, CHEATER, statement, complaints, complaint_count)
     assert len(network.members[CHEATER].report_ticks) == 1
     network.finish_session()
 
 
-def test_header_with_a_padded_proof_commitment_is_rejected():
-    network = Network()
-    network.run_contribution()
-    header = network.members[0].contribution.records.load_record(0, OwnDealing).header
-    padded_header = replace(header, commitment=replace(header.commitment, proof_commitment=bytes(33)))
-    with pytest.raises(ProtocolViolationError, match="does not fit degree 8"):
-        compute_header_digests(SESSION_ID, 0, padded_header, 8)
+@pytest.mark.parametrize(
+    ("builder_class", "reason", "complaint_count"),
+    [
+        (WrongBindingBuilder, "a bound mask does not match its fingerprint", 5),
+        (WrongBlockBuilder, "a block does not match its fingerprint", 5),
+        (WrongDifferenceFingerprintBuilder, "the difference does not match its fingerprint", 5),
+        (WrongLaneRootBuilder, "does not match its root", 5),
+        (WrongHashBuilder, "does not match its hash", 5),
+        (WrongDifferenceHashBuilder, "the difference does not match its hash", 8),
+        (NonCanonicalDifferenceBuilder, "not below the modulus", 8),
+        (NoLaneMaskBuilder, "must deal a lane mask", 8),
+        (ShiftedInputBuilder, "the range proof is invalid", 8),
+        (FalseEmptyFlagBuilder, "the range proof is invalid", 8),
+    ],
+)
+def test_invalid_dealing_excludes_only_its_member(builder_class, reason, complaint_count):
+    check_exclusion(create_network(builder_class=builder_class), reason, complaint_count)
+
+
+@pytest.mark.parametrize(
+    ("change_first", "reason"),
+    [
+        (lambda _: None, "neither used nor disclosed"),
+        (lambda _: bytes(ITEM_SEEDS_SIZE), "disclosed mask 0 do not match"),
+        (lambda excerpt: replace(excerpt, binding_seeds=bytes(256)), "lacks the user's binding"),
+        (lambda excerpt: replace(excerpt, mask_fingerprints=bytes(128)), "the range proof is invalid"),
+    ],
+)
+def test_invalid_mask_evidence_excludes_only_its_member(change_first, reason):
+    check_exclusion(create_network(evidence_class=create_evidence_class(change_first)), reason, 8)
 
 
 def test_user_discloses_a_seed_that_differs_from_the_dealt_mask():
@@ -234,8 +253,8 @@ def test_user_discloses_a_seed_that_differs_from_the_dealt_mask():
 
     def replace_seed(sender, peer, message):
         if (sender, peer) == (CHEATER, user) and isinstance(message, MaskOffer):
-            seed = encrypt_payload(network.members[CHEATER], SEED_ROLE, user, b"x" * 32)
-            return replace(message, encrypted_seed=seed)
+            seed = encrypt_payload(network.members[CHEATER], SEEDS_PURPOSE, user, b"x" * ITEM_SEEDS_SIZE)
+            return replace(message, encrypted_seeds=seed)
         return message
 
     network.rewrite = replace_seed
@@ -269,7 +288,11 @@ def test_suspected_verifier_is_replaced_before_the_timeout():
         return None
 
     network.rewrite = drop_first_request
-    network.run_contribution(tick_count=ESCALATION_TICKS)
+    for member_context in network.members:
+        member_context.contribution.start([network.submissions[member_context.own_index]])
+    while not suspects:
+        network.run_ticks(0.1)
+    network.run_ticks(ESCALATION_TICKS / 2)
     assert 0 in network.get_entries()
     delivered_count = [sender for sender, _, _ in network.get_sent_messages(EntryRequest)].count(0)
     assert delivered_count == 5
@@ -310,7 +333,7 @@ def test_member_without_a_witness_releases_no_dealing_and_no_seed():
     network = Network()
     network.members[CHEATER].is_witnessed = False
     network.run_contribution()
-    senders = {sender for sender, _, _ in network.get_sent_messages(Dealing | EntryRequest)}
+    senders = {sender for sender, _, _ in network.get_sent_messages(Dealing | RoleGrant | EntryRequest)}
     assert senders == set(network.get_entries()) == set(range(16)) - {CHEATER}
     network.finish_session()
 
@@ -325,7 +348,7 @@ def test_holder_signs_nothing_before_its_write_is_durable():
     assert CHEATER not in {
         sender for sender, _, _ in network.get_sent_messages(DealingReceipt | EntryReceipt)
     }
-    assert len(network.get_entries()) == 16
+    assert len(network.get_entries()) == 15
 
 
 def test_concurrent_instances_share_the_signatures_of_their_receipts(monkeypatch):
@@ -346,22 +369,6 @@ def test_concurrent_instances_share_the_signatures_of_their_receipts(monkeypatch
         if isinstance(message, DealingReceipt | EntryReceipt)
     ]
     assert len(set(signatures)) < len(signatures) / 2
-
-
-def test_restarted_member_never_deals_again():
-    network = Network()
-    network.schedule_event(0.2, lambda: network.restart_member(CHEATER).contribution.start([None]))
-    network.run_contribution()
-    own_messages = [type(message) for sender, _, message in network.sent_messages if sender == CHEATER]
-    assert [own_messages.count(kind) for kind in (MaskOffer, Dealing, Abstention, DealingReceipt)] == [
-        8,
-        0,
-        8,
-        8,
-    ]
-    assert all(member.memory.late_members == set() for member in network.members)
-    assert len(network.members[CHEATER].report_ticks) == 1
-    network.finish_session()
 
 
 def test_restarted_member_reports_its_stored_entry():
@@ -391,27 +398,27 @@ def test_no_seed_or_share_is_sent_in_plaintext():
     network = Network()
     network.run_contribution()
     traffic = b"".join(msgspec.msgpack.encode(message) for _, _, message in network.sent_messages)
-    own = network.members[0].contribution.records.load_record(0, OwnDealing)
-    secrets = [own.master_seed, own.masked_input, derive_seeds(own.master_seed, 1)[0]]
-    for holder in ROSTER.neighbors[0]:
-        secrets += network.members[holder].contribution.records.load_record(0, HeldMasks).payloads
-    assert own.header.fingerprints in traffic
+    records = network.members[0].contribution.records
+    master_seed = records.load_record(0, OwnStart).master_seed
+    keys = derive_block_keys(master_seed).values()
+    secrets = [master_seed, *keys, *(seed for key in keys for seed in derive_seeds(key, 10))]
+    assert records.load_dealing(0).header.block_fingerprints in traffic
     assert not any(secret in traffic for secret in secrets)
     for _, _, request in network.get_sent_messages(EntryRequest):
         assert all(isinstance(evidence, Excerpt) for evidence in request.mask_justification)
 
 
-def test_ciphertext_is_bound_to_role_direction_and_session():
+def test_ciphertext_is_bound_to_purpose_direction_and_session():
     sender, receiver = Network().members[:2]
-    ciphertext = encrypt_payload(sender, SEED_ROLE, 1, b"secret")
-    assert ciphertext != encrypt_payload(sender, SEED_ROLE, 1, b"secret")
-    assert decrypt_payload(receiver, SEED_ROLE, 0, ciphertext) == b"secret"
-    for context, role, peer in [(receiver, SHARES_ROLE, 0), (sender, SEED_ROLE, 1)]:
+    ciphertext = encrypt_payload(sender, SEEDS_PURPOSE, 1, b"secret")
+    assert ciphertext != encrypt_payload(sender, SEEDS_PURPOSE, 1, b"secret")
+    assert decrypt_payload(receiver, SEEDS_PURPOSE, 0, ciphertext) == b"secret"
+    for context, purpose, peer in [(receiver, KEYS_PURPOSE, 0), (sender, SEEDS_PURPOSE, 1)]:
         with pytest.raises(ProtocolViolationError):
-            decrypt_payload(context, role, peer, ciphertext)
+            decrypt_payload(context, purpose, peer, ciphertext)
     receiver.instance_id = bytes(32)
     with pytest.raises(ProtocolViolationError):
-        decrypt_payload(receiver, SEED_ROLE, 0, ciphertext)
+        decrypt_payload(receiver, SEEDS_PURPOSE, 0, ciphertext)
 
 
 def test_certificate_of_another_dealer_is_rejected():

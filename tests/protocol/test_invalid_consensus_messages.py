@@ -113,8 +113,12 @@ def test_complaint_of_another_member_does_not_count_for_the_sender(injector):
     ids=["valid", "another dealing", "too few signers", "repeated signer", "non-neighbor"],
 )
 def test_dealing_certificate_needs_distinct_neighbors(injector, signers, signed_digest, is_valid):
-    statement = compute_dealing_statement(injector.instance_id, NEIGHBOR, signed_digest)
-    receipts = tuple(Receipt(signer, IDENTITIES[signer].sign(statement)) for signer in signers)
+    statements = [
+        compute_dealing_statement(injector.instance_id, NEIGHBOR, signed_digest, role) for role in range(5)
+    ]
+    receipts = tuple(
+        Receipt(signer, IDENTITIES[signer].sign(statements[role])) for role, signer in enumerate(signers)
+    )
     evidence = CertificateSet(dealings=(DealingCertificate(NEIGHBOR, DIGEST, receipts),))
     assert ("is invalid" in injector.inject_message(NEIGHBOR, evidence)) != is_valid
 

@@ -1,4 +1,4 @@
-"""The opening of values and lane masks, with and without the dealers' help."""
+"""The opening of values, with and without the dealers' help."""
 
 import random
 from functools import partial
@@ -8,33 +8,19 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from peermean.crypto.field import MODULUS
 from peermean.protocol.core.certificates import compute_dealing_statement
-from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.core.timeouts import DEALER_TIMEOUT_TICKS, HOLDER_TIMEOUT_TICKS, ISSUER_TIMEOUT_TICKS
-from peermean.protocol.dealing.builder import DealingBuilder
-from peermean.protocol.dealing.headers import compute_header_digests
-from peermean.protocol.dealing.records import HeldMasks
-from peermean.protocol.delivery.early_messages import MAX_MESSAGES_PER_SENDER
-from peermean.protocol.phases.contribution.dealer import Dealer
-from peermean.protocol.phases.contribution.messages import Dealing, DealingReceipt, EntryReceipt
-from peermean.protocol.phases.lane_opening.evidence import apply_lane_evidence
-from peermean.protocol.phases.lane_opening.messages import (
-    LaneAttestation,
-    LaneEvidence,
-    LaneRelease,
-    LaneShare,
+from peermean.protocol.core.timeouts import DEALER_TIMEOUT_TICKS, HOLDER_TIMEOUT_TICKS
+from peermean.protocol.phases.contribution.messages import (
+    BackupReply,
+    BackupRequest,
+    DealingReceipt,
+    EntryReceipt,
+    RoleBackup,
+    RoleGrant,
 )
 from peermean.protocol.phases.opening.assembler import verify_value_proof
-from peermean.protocol.phases.opening.messages import ShareRequest, VertexShares
-from peermean.statistics.submission import Submission
-from tests.protocol.contribution_harness import (
-    SESSION_ID,
-    Member,
-    Network,
-    create_contribution_class,
-    mutate_message,
-)
+from peermean.protocol.phases.opening.messages import DealingShares, Share, ShareRequest, VertexShares
+from tests.protocol.contribution_harness import SESSION_ID, Member, Network, mutate_message
 
 
 def create_finalized_network(omitted=(), **options):
@@ -64,13 +50,13 @@ def get_opened_items(network, vertex):
     }
 
 
-def test_honest_opening_needs_no_request_and_no_holder_share():
+def test_honest_opening_needs_no_request_and_sends_no_vector():
     network = create_finalized_network()
     run_openings(network)
-    assert network.get_sent_messages(ShareRequest) == []
-    assert {sender for sender, _, _ in network.get_sent_messages(LaneShare)} == set(
-        network.manifest.lane_mask_issuers
-    )
+    assert network.get_sent_messages(ShareRequest | BackupRequest) == []
+    assert network.sent_bytes["VertexShares"] < 16 * 8 * 1000
+    for _, _, message in network.get_sent_messages(VertexShares):
+        assert [dealing.difference for dealing in message.dealings] == [None]
 
 
 def test_only_the_items_that_the_manifest_opens_are_sent():
@@ -91,7 +77,7 @@ def test_requests_are_served_only_after_the_manifest_and_within_the_neighborhood
     holder, requester = network.roster.neighbors[0][:2]
     outsider = next(member for member in range(1, 16) if member not in network.roster.neighbors[0])
     for sender in (requester, outsider):
-        network.send_message(sender, holder, ShareRequest(0))
+        network.send_message(sender, holder, ShareRequest(0, True))
     network.run_ticks()
     assert network.get_sent_messages(VertexShares) == []
     network.finalize_manifest()
@@ -136,81 +122,126 @@ def test_withheld_opening_costs_a_timeout_only_in_the_first_session():
     assert not any(member.memory.late_openers for member in third.members)
 
 
-def test_suspected_issuer_is_replaced_before_the_timeout():
+def drop_backups(sender, peer, message):
+    return None if isinstance(message, BackupReply) else message
+
+
+def test_three_roles_suffice_and_fewer_delay_the_opening():
     network = create_finalized_network()
+    network.rewrite = drop_backups
+    holders = list({role: holder for holder, role in network.get_roles(0).items()}.values())[:3]
+    network.crash_member(0)
+    for holder in set(network.roster.neighbors[0]) - set(holders):
+        network.restart_member(holder).storage.pop("contribution/HeldDealing/0")
     network.run_opening()
-    issuer = network.manifest.lane_mask_issuers[0]
-    members = [member for member in network.members if member.own_index != issuer]
-    for member in members:
-        member.is_suspected = lambda peer: peer == issuer
-        member.lane_opening.start(network.manifest, network.masked_sum)
-    network.run_ticks(ISSUER_TIMEOUT_TICKS)
-    assert all(member.lane_evidence is not None for member in members)
 
-
-def test_three_holders_suffice_and_fewer_delay_the_opening():
-    network = create_finalized_network()
-    vertex = network.manifest.lane_mask_issuers[0]
-    holders = network.roster.neighbors[vertex]
-    network.crash_member(vertex)
-    for holder in holders[:5]:
-        network.restart_member(holder).storage.pop(f"contribution/HeldDealing/{vertex}")
-    run_openings(network)
-    assert network.members[holders[0]].lane_evidence.stages[0][0].proof is not None
-
-    network.members[holders[5]].storage.pop(f"contribution/HeldDealing/{vertex}")
+    network.members[holders[0]].storage.pop("contribution/HeldDealing/0")
     members = [network.restart_member(member.own_index) for member in network.get_live_members()]
     for member in members:
         member.opening.start(network.manifest)
-        member.lane_opening.start(network.manifest, network.masked_sum)
     network.run_ticks()
-    name = network.roster.members[vertex].name
+    name = network.roster.members[0].name
     for member in members:
-        assert name in member.lane_opening.describe_delay()
-        assert (name in (member.opening.describe_delay() or "")) == (member.own_index in holders)
-        assert member.opening.get_value(vertex) is None
+        assert (name in (member.opening.describe_delay() or "")) == (0 in member.neighbors)
+        assert member.opening.get_value(0) is None
 
 
-def test_shares_open_an_item_whose_own_hash_is_false():
-    class FalseHashBuilder(DealingBuilder):
-        def compute_sharing(self, item):
-            sharing = super().compute_sharing(item)
-            if item == 0:
-                sharing.payloads[0] = bytes(len(sharing.payloads[0]))
-            return sharing
+@pytest.mark.parametrize("has_backups", [True, False])
+def test_backup_restores_the_only_honest_holder_of_a_block(has_backups):
+    """The dealer grants no spare role, and it and two holders are silent. The third holder loses its disk."""
+    network = Network()
+    network.rewrite = lambda sender, peer, message: (
+        None if sender == 0 and isinstance(message, RoleGrant) and not message.needs_receipt else message
+    )
+    network.run_contribution()
+    network.finalize_manifest()
+    *cheaters, holder = list(network.get_roles(0))[:3]
+    network.rewrite = lambda sender, peer, message: (
+        None
+        if sender == 0
+        or (sender in cheaters and getattr(message, "vertex", getattr(message, "dealer", None)) == 0)
+        or (isinstance(message, BackupReply) and not has_backups)
+        else message
+    )
+    network.restart_member(holder, keep_storage=False)
+    for member in network.members:
+        member.opening.start(network.manifest)
+    network.run_ticks()
+    network.members[holder].contribution.backups.restore_roles(network.manifest)
+    network.run_ticks()
+    for neighbor in set(network.roster.neighbors[0]) - set(cheaters):
+        value = network.members[neighbor].opening.get_value(0)
+        assert np.array_equal(value, network.members[0].opening.get_value(0)) == has_backups
 
-    dealer = type("FalseHashDealer", (Dealer,), {"builder_class": FalseHashBuilder})
-    network = create_finalized_network(contribution_classes={0: create_contribution_class(dealer)})
 
-    def send_committed_vector(sender, peer, message):
-        if sender == 0 and isinstance(message, VertexShares) and message.vertex == 0:
-            dealing = message.dealings[0]
-            share = replace(dealing.shares[0], point=0, payload=bytes(4 * network.layout.length))
-            return replace(message, dealings=(replace(dealing, shares=(share,)),))
+def test_backups_are_bounded_and_never_overwritten():
+    network = create_finalized_network()
+    network.duplicate_probability = 0
+    holder, keeper, backup = network.get_sent_messages(RoleBackup)[0]
+    forgeries = [replace(backup, encrypted_role=b""), replace(backup, dealing_digest=bytes(300))]
+    extra_backups = [replace(backup, dealing_digest=bytes([index])) for index in range(4)]
+    for message in [*forgeries, *extra_backups, *[BackupRequest(backup.dealer)] * 9]:
+        network.deliver_frame(holder, keeper, msgspec.msgpack.encode(message))
+    assert len(network.violations) == 2
+    replies = [reply.backups for _, _, reply in network.get_sent_messages(BackupReply)]
+    assert replies == [(backup, *extra_backups[:3])] * 8
+
+
+def test_difference_is_fetched_from_further_holders_if_the_first_lie():
+    network = create_finalized_network()
+    *liars, victim = network.roster.neighbors[0][:3]
+    network.crash_member(0)
+    network.restart_member(victim, keep_storage=False)
+
+    def corrupt_difference(sender, peer, message):
+        if sender in liars and isinstance(message, VertexShares) and message.vertex == 0:
+            dealing = replace(message.dealings[0], difference=bytes(4 * network.layout.length))
+            return replace(message, dealings=(dealing,))
         return message
 
-    network.rewrite = send_committed_vector
-    network.members[0].opening.start(network.manifest)
-    network.run_ticks()  # The false vector reaches every holder before any true share does.
-    network.down_members.add(0)
+    network.rewrite = corrupt_difference
     run_openings(network)
-    expected = [(0, "sent an invalid opening: share 0 of item 0 does not match its fingerprint")]
-    for member in network.members[1:]:
-        assert member.observations == (expected if 0 in member.neighbors else [])
-    assert network.violations == []
+    reports = [text for _, peer, text in network.violations if peer == victim]
+    reports += [text for _, text in network.members[victim].observations]
+    assert reports
+    assert all("the difference does not match its hash" in text for text in reports)
 
 
-def test_padded_evidence_is_rejected():
+def test_opening_rejects_foreign_dealings_headers_blocks_and_senders():
+    network = create_finalized_network()
+    member = network.restart_member(network.roster.neighbors[0][0], keep_storage=False)
+    network.rewrite = lambda *_: None
+    member.opening.start(network.manifest)
+    network.run_ticks()
+    dealing, other = (network.members[index].contribution.records.load_dealing(index) for index in (0, 15))
+    seed = network.members[0].contribution.records.load_holding(0, dealing.digest).get_seeds(0)[9]
+    outsider = next(index for index in range(1, 16) if index not in network.roster.neighbors[0])
+    for sender, shares, reason in [
+        (0, DealingShares(other.digest, None, None, ()), "no such dealing"),
+        (0, DealingShares(dealing.digest, other.header, None, ()), "does not match its digest"),
+        (0, DealingShares(dealing.digest, dealing.header, None, (Share(0, -1, seed),)), "seed -1 of item 0"),
+        (0, DealingShares(dealing.digest, None, None, (Share(0, 8, seed),)), "seed 8 of item 0"),
+        (outsider, DealingShares(dealing.digest, None, None, ()), "shares no dealing"),
+    ]:
+        network.deliver_frame(
+            sender, member.own_index, msgspec.msgpack.encode(VertexShares(0, (shares,), ()))
+        )
+        assert reason in network.violations.pop()[2]
+
+
+def test_padded_or_incomplete_evidence_is_rejected():
     network = create_finalized_network()
     network.run_opening()
     evidence = network.members[0].opening.get_value_proof(0)
     assert verify_evidence(network, 0, evidence) is not None
     message = msgspec.msgpack.decode(evidence, type=VertexShares)
     (dealing,) = message.dealings
-    unused_share = replace(dealing.shares[0], payload=bytes(1000))
+    unused_share = replace(dealing.shares[0], seed=bytes(1000))
     for padded in (
         replace(message, dealings=(replace(dealing, shares=(*dealing.shares, unused_share)),)),
         replace(message, dealings=(dealing, dealing)),
+        replace(message, dealings=(replace(dealing, shares=dealing.shares[1:]),)),
+        replace(message, dealings=(replace(dealing, difference=None),)),
         replace(message, disclosed_seeds=(bytes(1000),)),
         [*msgspec.msgpack.decode(evidence), bytes(1000)],
     ):
@@ -227,10 +258,9 @@ def test_both_dealings_of_an_equivocating_issuer_cancel():
     def send_from_instance(instance, audience, peer, message):
         if peer in audience:
             network.send_message(0, peer, message)
-        elif peer in colluders and isinstance(message, Dealing):
-            statement = compute_dealing_statement(
-                SESSION_ID, 0, compute_header_digests(SESSION_ID, 0, message.header, 8).dealing_digest
-            )
+        elif peer in colluders and isinstance(message, RoleGrant):
+            digest = instance.contribution.records.load_dealing(0).digest
+            statement = compute_dealing_statement(SESSION_ID, 0, digest, message.role)
             receipt = DealingReceipt(network.identities[peer].sign(statement))
             instance.call_soon(lambda: instance.handlers[DealingReceipt](peer, receipt))
 
@@ -243,6 +273,8 @@ def test_both_dealings_of_an_equivocating_issuer_cancel():
 
     first.send = partial(send_from_instance, first, honest_neighbors[:3])
     second.send = partial(send_from_instance, second, honest_neighbors[3:])
+    first.is_suspected = honest_neighbors[3:].__contains__
+    second.is_suspected = honest_neighbors[:3].__contains__
     network.rewrite = route_to_instances
     second.contribution.start([None])
     network.run_contribution()
@@ -270,71 +302,6 @@ def test_opening_evidence_proves_the_value_and_no_other():
                 assert result is None or np.array_equal(result, value)
 
 
-def test_thin_lane_stays_masked_even_in_a_recovery():
-    network = Network()
-    for index, submission in enumerate(network.submissions):
-        present = np.arange(len(submission.present)) > (0 if index >= 4 else -1)
-        network.submissions[index] = Submission(present, network.session_layout.spec.maximums)
-    network.run_contribution()
-    network.finalize_manifest()
-    issuer = network.manifest.lane_mask_issuers[0]
-    network.crash_member(issuer)
-    run_openings(network)
-    evidence = network.get_live_members()[0].lane_evidence
-    _, opened_groups = apply_lane_evidence(network.layout, network.manifest, network.masked_sum, evidence)
-    assert opened_groups.tolist() == [False] + [True] * 11
-    traffic = b"".join(msgspec.msgpack.encode(message) for _, _, message in network.sent_messages)
-    share = (
-        network.members[network.roster.neighbors[issuer][7]]
-        .contribution.records.load_record(issuer, HeldMasks)
-        .payloads[-1]
-    )
-    group_size = 4 * (4 + np.count_nonzero(network.layout.position_groups == 0))
-    assert share[group_size : group_size + 16] in traffic
-    assert share[:16] not in traffic
-    assert share[-16:] not in traffic
-
-
-@pytest.mark.parametrize("dropped_types", [LaneRelease, LaneShare | LaneRelease])
-def test_holders_replace_an_issuer_that_withholds_in_several_stages(dropped_types):
-    network = create_finalized_network(
-        max_volume=10000, objective={"type": "quadratic", "below_cost_penalty": 2}
-    )
-    issuer = network.manifest.lane_mask_issuers[1]
-    network.rewrite = lambda sender, peer, message: (
-        None if sender == issuer and isinstance(message, dropped_types) else message
-    )
-    run_openings(network)
-    assert len(network.members[0].lane_evidence.stages) > 1
-
-
-def test_altered_lane_evidence_is_rejected():
-    network = create_finalized_network()
-    network.rewrite = lambda sender, peer, message: (
-        None
-        if isinstance(message, LaneAttestation) and message.issuer == network.manifest.lane_mask_issuers[0]
-        else message
-    )
-    run_openings(network)
-    evidence = network.members[0].lane_evidence
-    (stage,) = evidence.stages
-    assert [opening.proof is not None for opening in stage] == [True, False, False]
-    total, _ = network.verify_lane_evidence(evidence)
-    forgeries = [(), (stage, stage), (stage[:2],), (stage[::-1],)]
-    for index, opening in enumerate(stage):
-        values = (np.frombuffer(opening.values, "<u4") + 1) % MODULUS
-        forgeries.append(((*stage[:index], replace(opening, values=values.tobytes()), *stage[index + 1 :]),))
-    for stages in forgeries:
-        with pytest.raises(ProtocolViolationError):
-            network.verify_lane_evidence(LaneEvidence(stages))
-    generator = random.Random(0)
-    for _ in range(300):
-        try:
-            assert np.array_equal(network.verify_lane_evidence(mutate_message(evidence, generator))[0], total)
-        except ProtocolViolationError:
-            continue
-
-
 @pytest.mark.parametrize("seed", range(10))
 def test_lying_issuer_and_holder_change_no_value(seed):
     network = create_finalized_network(seed=seed, omitted=[seed])
@@ -342,13 +309,3 @@ def test_lying_issuer_and_holder_change_no_value(seed):
     network.add_liars([issuer, network.roster.neighbors[issuer][0]])
     run_openings(network)
     assert {sender for sender, _, _ in network.violations} == network.liars
-
-
-def test_backlog_is_bounded():
-    network = Network()
-    network.duplicate_probability = 0
-    sender = network.roster.neighbors[0][0]
-    for stage in range(MAX_MESSAGES_PER_SENDER + 3):
-        network.send_message(sender, 0, LaneAttestation(0, stage, b""))
-    network.run_ticks()
-    assert len(network.violations) == 3

@@ -139,9 +139,7 @@ class Instance:
         self.audit = self.audit_class(
             context, self.opening, self._handle_certified_sum, self.blame.start_trace
         )
-        self.lane_opening = self.lane_opening_class(
-            context, self.contribution.records, self._handle_totals
-        )
+        self.lane_opening = self.lane_opening_class(context, self.contribution.records, self._handle_totals)
         self.certification = self.certification_class(context, self._finish_if_certified)
         self._steps: list[Step] = []
         self._handlers: defaultdict[type[Message], list[Callable[[int, Any], None]]] = defaultdict(list)

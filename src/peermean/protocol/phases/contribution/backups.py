@@ -1,8 +1,8 @@
 """Copies of a holder's role at other holders, so that a lost disk loses no block.
 
 A cheating dealer with F cheating holders leaves some block with one honest holder. Before that holder signs,
-it sends its role to F + 2 of the dealer's other holders, encrypted under a key that derives from its key file.
-A holder that lacks its role in a dealing of the manifest asks them for the copy and for the header.
+it sends its role to F + 2 of the dealer's other holders, encrypted under a key that derives from its key
+file. A holder that lacks its role in a dealing of the manifest asks them for the copy and the header.
 """
 
 from collections import Counter

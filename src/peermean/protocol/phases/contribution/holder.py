@@ -1,10 +1,10 @@
 """A member's duties for its neighbors: it holds their dealings and verifies their entries.
 
-It accepts one dealing, one role in it and one entry per neighbor, and signs only once what the receipt vouches
-for is durable: the header, the difference and the block keys, or the disclosed seeds of the entry. It signs
-only an entry whose dealing it holds and whose certificate it has verified, so an entry's certificate also
-certifies that dealing. An invalid request yields a signed complaint, and the neighbor's further requests are
-ignored.
+It accepts one dealing, one role in it and one entry per neighbor, and signs only once what the receipt
+vouches for is durable: the header, the difference and the block keys, or the disclosed seeds of the entry. It
+signs only an entry whose dealing it holds and whose certificate it has verified, so an entry's certificate
+also certifies that dealing. An invalid request yields a signed complaint, and the neighbor's further requests
+are ignored.
 """
 
 from collections.abc import Iterator

@@ -28,7 +28,7 @@ class Contribution:
         self.steps: tuple[Step, ...] = (self.dealer, self.holder, self.backups)
 
     def start(self, submissions: Sequence[Submission | None]) -> None:
-        """Deal each session's submission, or a proven empty input for None. A restart continues the rounds."""
+        """Deal each session's submission, or a proven empty input for None, or continue to do so."""
         self.dealer.start(submissions)
 
     def resume(self) -> None:
