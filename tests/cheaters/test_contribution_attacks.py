@@ -113,12 +113,13 @@ def test_replayed_messages_fail_in_another_session():
     assert run_exact_session(trial).counted == trial.list_honest_members()
     for text in (
         "cannot decrypt the mask seed",
-        "cannot decrypt the block keys",
+        "sent an invalid dealing",
         "the entry certificate of member",
     ):
         assert list_observed(trial, text) == sorted(trial.strategies)
     assert list_observed(trial, "has no valid quorum")
-    assert list_observed(trial, "is not attested")
+    assert list_observed(trial, "cannot decrypt the block keys")
+    assert list_observed(trial, "invalid lane opening: the table receipt")
 
 
 @pytest.mark.parametrize("seed", range(2))

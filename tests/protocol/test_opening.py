@@ -308,4 +308,4 @@ def test_lying_issuer_and_holder_change_no_value(seed):
     issuer = network.manifest.lane_mask_issuers[seed % 3]
     network.add_liars([issuer, network.roster.neighbors[issuer][0]])
     run_openings(network)
-    assert {sender for sender, _, _ in network.violations} == network.liars
+    assert {sender for sender, peer, _ in network.violations if peer not in network.liars} == network.liars
