@@ -49,9 +49,12 @@ from peermean.storage.store_format import (
 DATABASE_FILE_NAME = "store.db"
 QUARANTINE_DIRECTORY_NAME = "corrupt"
 MIN_FREE_LOG_BYTES = 200_000
+MAX_WRITE_BUFFER_BYTES = 2**20
+"""Adjacent values share a write up to this size. Only one write's ciphertext is in memory."""
 
-_Write = tuple[int, bytes | memoryview]
-"""An offset in the file, and the data for it."""
+_LargeValue = tuple[str, bytes, ValueLocation]
+_Write = tuple[int, bytes | list[_LargeValue]]
+"""An offset in the file, and the data for it, or adjacent values that are encrypted just before the write."""
 
 logger = logging.getLogger(__name__)
 
@@ -214,26 +217,19 @@ class Database:
     def _encode_values(self, values: Mapping[str, Entry | None]) -> tuple[Changes, list[_Write]]:
         """Return the entries of `values`, and one write for each run of adjacent large values."""
         changes: Changes = dict(values)
-        large_values = [
-            (key, value, self._allocate_value(key, len(value) + TAG_SIZE))
-            for key, value in values.items()
-            if isinstance(value, bytes) and len(value) > MAX_INLINE_SIZE
-        ]
-        buffer = memoryview(bytearray(sum(location.extent.size for _, _, location in large_values)))
         writes: list[_Write] = []
-        start = run_offset = run_start = 0
-        for key, value, location in large_values:
-            changes[key] = location
-            for copy_start, _ in Extent(start, location.extent.size).split_copies(location.copy_count):
-                encrypt_value(
-                    key, value, location.cipher_key, buffer[copy_start : copy_start + location.size]
-                )
-            if location.offset - run_offset == start - run_start:
-                writes.pop()
-            else:
-                run_offset, run_start = location.offset, start
-            start += location.extent.size
-            writes.append((run_offset, buffer[run_start:start]))
+        run: list[_LargeValue] = []
+        run_offset = run_end = 0
+        for key, value in values.items():
+            if not isinstance(value, bytes) or len(value) <= MAX_INLINE_SIZE:
+                continue
+            location = changes[key] = self._allocate_value(key, len(value) + TAG_SIZE)
+            end = location.offset + location.extent.size
+            if location.offset != run_end or end - run_offset > MAX_WRITE_BUFFER_BYTES:
+                run, run_offset = [], location.offset
+                writes.append((run_offset, run))
+            run.append((key, value, location))
+            run_end = end
         return changes, writes
 
     def _allocate_value(self, key: str, size: int) -> ValueLocation:
@@ -268,7 +264,19 @@ class Database:
         ]
 
 
-def _write_data(descriptor: int, offset: int, data: bytes | memoryview) -> None:
+def _encrypt_values(run: list[_LargeValue]) -> memoryview:
+    """Return the content of the adjacent extents of `run`."""
+    buffer = memoryview(bytearray(sum(location.extent.size for _, _, location in run)))
+    start = 0
+    for key, value, location in run:
+        for copy_start, _ in Extent(start, location.extent.size).split_copies(location.copy_count):
+            encrypt_value(key, value, location.cipher_key, buffer[copy_start : copy_start + location.size])
+        start += location.extent.size
+    return buffer
+
+
+def _write_data(descriptor: int, offset: int, content: bytes | list[_LargeValue]) -> None:
+    data = _encrypt_values(content) if isinstance(content, list) else content
     while data:
         written_size = os.pwrite(descriptor, data, offset)
         offset, data = offset + written_size, data[written_size:]
