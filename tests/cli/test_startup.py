@@ -5,7 +5,7 @@ import sys
 
 SCRIPT = """
 import sys
-from peermean.cli.main import create_application
+from peermean.cli.application import create_application
 create_application("session")
 print(*sys.modules)
 """

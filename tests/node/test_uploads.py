@@ -4,7 +4,7 @@ import httpx
 import pytest
 from typer.testing import CliRunner
 
-from peermean.cli.main import create_application
+from peermean.cli.application import create_application
 from peermean.errors import ConflictError, InvalidInputError, LimitExceededError, NotFoundError
 from peermean.files.options import ReadOptions
 from tests.files.support import create_workbook, replace_in_workbook

@@ -1,75 +1,16 @@
-"""The entry point of the `peermean` command.
+"""The entry point of the `peermean` command."""
 
-A command imports the protocol only when it runs, because loading the compiled kernels takes about a second.
-"""
+import atexit
+import gc
 
-import sys
-from typing import Annotated
-
-import typer
-
-from peermean import errors
-from peermean.cli import announcements, comparisons, contributions, results, sessions
-from peermean.cli.common import ExitCode, escape_text
-from peermean.client import SessionRefusedError, WaitTimeoutError
-
-EXIT_CODES: dict[type[errors.PeermeanError], ExitCode] = {
-    errors.InvalidInputError: ExitCode.INVALID_INPUT,
-    errors.NotFoundError: ExitCode.NOT_FOUND,
-    errors.ForbiddenError: ExitCode.FORBIDDEN,
-    errors.ConflictError: ExitCode.CONFLICT,
-    errors.LimitExceededError: ExitCode.LIMIT_EXCEEDED,
-    errors.UnavailableError: ExitCode.UNAVAILABLE,
-    SessionRefusedError: ExitCode.REFUSED,
-    WaitTimeoutError: ExitCode.TIMEOUT,
-}
-
-sessions.app.command("create")(announcements.create_session)
-sessions.app.command("result")(results.show_result)
-sessions.app.command("contribution")(contributions.show_contribution)
-sessions.app.command("compare")(comparisons.compare_session)
-sessions.app.command("history")(comparisons.show_history)
-sessions.app.command("propose-ranges")(results.propose_next_ranges)
-
-
-def _print_version(is_requested: bool) -> None:
-    if is_requested:
-        from importlib.metadata import version
-
-        print(f"peermean {version('peermean')}")
-        raise typer.Exit
-
-
-def parse_global_options(
-    _: Annotated[bool, typer.Option("--version", callback=_print_version, help="Print the version.")] = False,
-) -> None:
-    """Private, attack-resistant averages and joint prices on a peer-to-peer network."""
-
-
-def create_application(command_name: str | None) -> typer.Typer:
-    """Return the commands. Scripts run `session` most often, so it loads none of the others."""
-    app = typer.Typer(no_args_is_help=True, pretty_exceptions_enable=False, add_completion=False)
-    app.callback()(parse_global_options)
-    app.add_typer(sessions.app, name="session")
-    if command_name == "session":
-        return app
-    from peermean.cli import cluster, demo, doctor, member_setup, node, roster
-
-    app.add_typer(node.app, name="node")
-    app.add_typer(cluster.app, name="cluster")
-    app.add_typer(roster.app, name="roster")
-    app.add_typer(member_setup.app, name="member")
-    app.command("init")(member_setup.initialize_member)
-    app.command("doctor")(doctor.run_doctor)
-    app.command("verify")(results.verify_result)
-    app.command("demo")(demo.run_demo)
-    return app
+COLLECTION_THRESHOLD = 200_000
+"""More than the objects that the imports of a session command create."""
 
 
 def main() -> None:
-    try:
-        create_application(sys.argv[1] if len(sys.argv) > 1 else None)()
-    except errors.PeermeanError as error:
-        print(f"error: {escape_text(str(error))}", file=sys.stderr)
-        codes = (code for error_class, code in EXIT_CODES.items() if isinstance(error, error_class))
-        sys.exit(next(codes, ExitCode.FAILURE))
+    """Run a command. Collections during its imports and at its exit would take a third of its time."""
+    gc.set_threshold(COLLECTION_THRESHOLD)
+    atexit.register(gc.freeze)
+    from peermean.cli.application import run_application
+
+    run_application()
