@@ -9,7 +9,7 @@ from typing import Any
 
 from benchmarks.fault_load import record
 from benchmarks.fault_load.check import RecordChecker
-from benchmarks.fault_load.faults import get_faults_end_seconds
+from benchmarks.fault_load.faults import get_faults_end_seconds, plan_faults
 from peermean.protocol.status import FINAL_STATUSES
 
 Interval = tuple[float, float]
@@ -65,14 +65,16 @@ def _list_faults(checker: RecordChecker) -> Iterator[tuple[str, float]]:
 
 def _summarize_wave(checker: RecordChecker, wave: int, intervals: dict[str, Interval]) -> dict[str, Any]:
     session_ids = [session_id for session_id in intervals if checker.sessions[session_id].wave == wave]
-    fault_starts = [event for event in checker.events if isinstance(event, record.FaultStart)]
+    faults = [fault for fault in plan_faults(checker.settings, checker.plan) if fault.kind != "backup"]
     done_kinds: Counter[str] = Counter()
     counted_counts = []
     exclusions: Counter[str] = Counter()
     for session_id in session_ids:
         start_seconds, end_seconds = wave * checker.settings.wave_seconds, intervals[session_id][1]
         faulty_members = {
-            event.member for event in fault_starts if start_seconds <= event.seconds <= end_seconds
+            fault.member
+            for fault in faults
+            if fault.start_seconds <= end_seconds and start_seconds <= fault.end_seconds
         }
         exclusions += checker.history.count_exclusions(session_id, faulty_members)
         for result in checker.history.sessions[session_id].list_results():
