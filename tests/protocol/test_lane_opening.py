@@ -283,6 +283,16 @@ def test_lying_issuer_and_holder_change_no_value(seed):
     assert blamed == network.liars
 
 
+def test_member_beyond_two_hops_cannot_fill_the_backlog():
+    network = Network(member_count=100)
+    network.duplicate_probability = 0
+    distances = network.roster.get_distances(0).tolist()
+    for distance in (2, 3):
+        network.send_message(distances.index(distance), 0, LaneStripe(1, 0, b""))
+    network.run_ticks()
+    assert [sender for sender, _, _ in network.violations] == [distances.index(3)]
+
+
 def test_backlog_is_bounded():
     network = Network()
     network.duplicate_probability = 0

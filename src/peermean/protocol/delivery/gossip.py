@@ -31,6 +31,15 @@ MAX_DIGESTS_PER_PEER = 8192
 MAX_DIGESTS_PER_TWO_HOP_PEER = 256
 
 
+class Pipelined:
+    """Marks one of several parts of a large value. Each level forwards it while the next part is sent.
+
+    It gets no shortcut to the grandchildren, which would delay the later parts.
+    """
+
+    __slots__ = ()
+
+
 class Broadcaster:
     def __init__(self, context: Context, outbox: Outbox) -> None:
         self._context = context
@@ -59,7 +68,8 @@ class Broadcaster:
         if are_children_served:
             subtrees = {child: members for child, members in subtrees.items() if context.is_suspected(child)}
         grandchildren = [member for members in subtrees.values() for member in members]
-        if len(grandchildren) * len(body) <= MAX_SHORTCUT_BYTES and (grandchildren or is_small):
+        max_shortcut_bytes = 0 if isinstance(message, Pipelined) else MAX_SHORTCUT_BYTES
+        if len(grandchildren) * len(body) <= max_shortcut_bytes and (grandchildren or is_small):
             frame = prefix + body
             for member in grandchildren:
                 self._outbox.send_once(member, frame)

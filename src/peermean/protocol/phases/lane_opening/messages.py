@@ -3,6 +3,7 @@
 from peermean.protocol.core.certificates import Receipt
 from peermean.protocol.core.step import Message
 from peermean.protocol.dealing.structures import DealingHeader, Record
+from peermean.protocol.delivery.gossip import Pipelined
 
 
 class RoleReceipt(Record, frozen=True):
@@ -59,7 +60,7 @@ class LaneRelease(StageMessage, frozen=True, tag=34):
     first_stripe: bytes
 
 
-class LaneStripe(StageMessage, frozen=True, tag=35):
+class LaneStripe(StageMessage, Pipelined, frozen=True, tag=35):
     origin: int
     values: bytes
 

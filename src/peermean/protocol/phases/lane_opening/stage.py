@@ -19,7 +19,7 @@ from peermean.protocol.dealing.scheme import Scheme
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.lane_opening.messages import RoleReceipt, TableCertificate
 
-MIN_STRIPE_LENGTH = 2**13
+MIN_STRIPE_LENGTH = 2**14
 MAX_STRIPE_COUNT = 8
 """A member forwards each stripe as it arrives, so the levels of the broadcast tree send at the same time."""
 
