@@ -1,30 +1,31 @@
 """Rounds and bytes of mixing for each resolution of the codes. Run: python benchmarks/mixing_codes.py"""
 
 import argparse
-from types import SimpleNamespace
 
 import numpy as np
 
 from peermean.crypto.field import MODULUS
-from peermean.membership.graph import generate_graph
 from peermean.protocol.manifest import mixing_schedule as planning
+from peermean.protocol.manifest.mixing_graph import build_mixing_graph
 from peermean.protocol.phases.mixing.codec import encode_codes
 from peermean.protocol.phases.mixing.recurrence import Recurrence
+from peermean.testing.simulator import create_members
 
 CODE_DEVIATIONS = (2, 3, 4, 5, 6, 8, 12)
 
 
-def measure_run(neighbor_array, dealer_mask, length):
+def measure_run(roster, dealer_mask, length, is_clustered):
     """Return the scheduled rounds, the first exact round, bytes sent per dealer, and peak code per band."""
-    schedule = planning.plan_schedule(
-        SimpleNamespace(neighbor_array=neighbor_array, neighbors=neighbor_array), dealer_mask
-    )
-    dealers = np.flatnonzero(dealer_mask).tolist()
-    neighbors = {i: [j for j in neighbor_array[i].tolist() if dealer_mask[j]] for i in dealers}
+    schedule = planning.plan_schedule(roster, dealer_mask, b"", planning.MIN_CLUSTERED_LENGTH * is_clustered)
+    graph = build_mixing_graph(roster, dealer_mask, b"", schedule.is_clustered)
+    dealers = np.flatnonzero(graph.vertex_mask).tolist()
+    neighbors = {i: graph.list_adjacent_vertices(i) for i in dealers}
     values = np.random.default_rng(0).integers(0, MODULUS, (len(dealer_mask), length), np.uint32)
     expected = values[dealer_mask].sum(axis=0, dtype=np.uint64) % MODULUS
-    recurrences = {i: Recurrence(schedule, values[i]) for i in dealers}
-    byte_count, peak_share, first_exact_round = 0, 0.0, None
+    first_states = graph.sum_clusters(values)
+    recurrences = {i: Recurrence(schedule, first_states[i]) for i in dealers}
+    byte_count = graph.is_clustered * 4 * length * sum(map(len, neighbors.values()))
+    peak_share, first_exact_round = 0.0, None
     for round_index, band in enumerate(schedule.bands):
         codes = {i: recurrence.codes for i, recurrence in recurrences.items()}
         for i, recurrence in recurrences.items():
@@ -36,7 +37,7 @@ def measure_run(neighbor_array, dealer_mask, length):
             np.array_equal(item.compute_sum(len(dealers)), expected) for item in recurrences.values()
         )
         first_exact_round = (first_exact_round or round_index + 1) if is_exact else None
-    return schedule.round_count, first_exact_round, byte_count / len(dealers), peak_share
+    return schedule.round_count, first_exact_round, byte_count / dealer_mask.sum(), peak_share
 
 
 def main():
@@ -45,14 +46,15 @@ def main():
     parser.add_argument("--absent-share", type=float, default=0.0)
     parser.add_argument("--length", type=int, default=4000)
     parser.add_argument("--deviations", type=float, nargs="+", default=CODE_DEVIATIONS)
+    parser.add_argument("--clustered", action="store_true", help="mix among cluster heads")
     arguments = parser.parse_args()
-    neighbor_array = np.array(generate_graph(arguments.members, 8, 0), np.int32)
+    _, roster = create_members(arguments.members, 8, 0)
     dealer_mask = np.random.default_rng(0).random(arguments.members) >= arguments.absent_share
     for deviation in arguments.deviations:
-        planning.CODE_DEVIATION = deviation
+        planning.CODE_DEVIATION = planning.CLUSTERED_CODE_DEVIATION = deviation
         planning.derive_schedule.cache_clear()
         round_count, exact_round, byte_count, peak_share = measure_run(
-            neighbor_array, dealer_mask, arguments.length
+            roster, dealer_mask, arguments.length, arguments.clustered
         )
         print(
             f"deviation {deviation}: {round_count} rounds, exact from round {exact_round}, "
