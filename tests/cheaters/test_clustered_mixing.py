@@ -4,6 +4,7 @@ from collections import Counter
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.manifest import mixing_schedule
@@ -49,6 +50,19 @@ def test_overlay_counts_each_dealer_once_and_keeps_its_heads(absent_share):
         assert all(head in graph.neighbors[other] for other in graph.neighbors[head])
         assert set(roster.get_distances(head)[list(graph.neighbors[head])]) <= {1, 2}
     assert np.count_nonzero(graph.vertex_mask & ~next_graph.vertex_mask) <= 2 * PROMPT_VIEW_COUNT
+
+
+def test_avoided_members_are_no_heads_and_the_schedule_names_them():
+    roster, dealer_mask = trials.get_roster(300), np.ones(300, np.bool_)
+    heads = np.flatnonzero(build_mixing_graph(roster, dealer_mask, b"", True).vertex_mask).tolist()
+    schedule = mixing_schedule.plan_schedule(roster, dealer_mask, b"", 1, heads)
+    graph = build_mixing_graph(roster, dealer_mask, b"", True, schedule.avoided_members)
+
+    assert np.count_nonzero(graph.vertex_mask[heads]) <= PROMPT_VIEW_COUNT
+    assert all(head in (member, *roster.neighbors[member]) for member, head in enumerate(graph.heads))
+    assert graph.vertex_mask[graph.heads].all()
+    assert mixing_schedule.verify_schedule(roster, dealer_mask, schedule)
+    assert not mixing_schedule.verify_schedule(roster, dealer_mask, replace(schedule, avoided_members=()))
 
 
 def test_only_heads_send_states():

@@ -10,7 +10,7 @@ The fault bound says nothing about neighborhoods of the overlay. That affects on
 sum against the roster's graph, and adds the values in another way if mixing fails or stalls.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -83,15 +83,22 @@ class MixingGraph:
 
 
 def build_mixing_graph(
-    roster: Roster, dealer_mask: MemberMask, rotation_seed: bytes, is_clustered: bool
+    roster: Roster,
+    dealer_mask: MemberMask,
+    rotation_seed: bytes,
+    is_clustered: bool,
+    avoided_members: Collection[int] = (),
 ) -> MixingGraph:
+    """A member of `avoided_members` is a head only as an auditor, or if no neighbor can take its value."""
     if not is_clustered:
         return MixingGraph(dealer_mask, roster.neighbors, roster.neighbor_array)
     keys = expand_seed(compute_digest("mixing graph", roster.roster_id), roster.member_count).astype(
         np.uint64
     )
     auditors = [get_leader(roster, rotation_seed, AUDIT_ROLE, view) for view in range(PROMPT_VIEW_COUNT)]
-    heads = _assign_heads(roster, dealer_mask, auditors, np.argsort(keys, kind="stable").tolist())
+    heads = _assign_heads(
+        roster, dealer_mask, auditors, np.argsort(keys, kind="stable").tolist(), set(avoided_members)
+    )
     vertex_mask = heads == np.arange(roster.member_count)
     neighbors = _join_heads(roster, vertex_mask, keys)
     rows = [
@@ -101,7 +108,7 @@ def build_mixing_graph(
 
 
 def _assign_heads(
-    roster: Roster, dealer_mask: MemberMask, auditors: list[int], order: list[int]
+    roster: Roster, dealer_mask: MemberMask, auditors: list[int], order: list[int], avoided: set[int]
 ) -> NDArray[np.intp]:
     """Make a head of each auditor, of a maximal independent set, and of each dealer that no cluster takes."""
     is_dealer = dealer_mask.tolist()
@@ -110,14 +117,25 @@ def _assign_heads(
         if independent_members.isdisjoint(roster.neighbors[member]):
             independent_members.add(member)
     heads = [-1] * roster.member_count
-    for member in (*independent_members, *auditors):
-        if is_dealer[member]:
-            heads[member] = member
-    for member in sorted(order, key=lambda member: member not in independent_members):
-        if is_dealer[member] and heads[member] in (-1, member):
-            for other in (member, *roster.neighbors[member]):
-                if is_dealer[other] and heads[other] == -1:
-                    heads[other] = member
+
+    def add_cluster(head: int) -> None:
+        heads[head] = head
+        for member in roster.neighbors[head]:
+            if is_dealer[member] and heads[member] == -1:
+                heads[member] = head
+
+    preferred_heads = [member for member in order if member in independent_members and member not in avoided]
+    first_heads = [member for member in (*preferred_heads, *auditors) if is_dealer[member]]
+    for head in first_heads:
+        heads[head] = head
+    for head in first_heads:
+        add_cluster(head)
+    for member in order:
+        if is_dealer[member] and heads[member] == -1:
+            candidates = (member, *roster.neighbors[member])
+            add_cluster(
+                next((other for other in candidates if is_dealer[other] and other not in avoided), member)
+            )
     return np.array(heads, np.intp)
 
 

@@ -14,6 +14,7 @@ The planner uses only correctly rounded operations, so that all machines derive 
 """
 
 import math
+from collections.abc import Collection
 from contextlib import suppress
 from functools import lru_cache
 
@@ -45,6 +46,7 @@ CLUSTERED_CODE_DEVIATION = 4.0
 MIN_CLUSTERED_LENGTH = 16_384
 """Below this vector length, hops cost more than bytes, and every dealer mixes with its own neighbors."""
 MIN_CLUSTERED_DEALER_COUNT = 48
+MAX_AVOIDED_MEMBER_COUNT = 1024
 SAFETY_DEVIATIONS = 7.0
 SLOW_VERTEX_FACTOR = 1.7
 """The allowance for the error of a vertex with few neighbors, relative to the average error."""
@@ -78,6 +80,8 @@ class Schedule(msgspec.Struct, array_like=True, frozen=True):
     """Per round: the largest magnitude of a code. Round 0 has no codes, and a band of 0."""
     is_clustered: bool = False
     """Selects the graph: see `mixing_graph`."""
+    avoided_members: tuple[int, ...] = ()
+    """The dealers that the coordinator expects to fail as heads. Any choice affects only speed."""
 
     @property
     def round_count(self) -> int:
@@ -85,12 +89,18 @@ class Schedule(msgspec.Struct, array_like=True, frozen=True):
 
 
 def plan_schedule(
-    roster: Roster, dealer_mask: NDArray[np.bool_], rotation_seed: bytes = b"", length: int = 0
+    roster: Roster,
+    dealer_mask: NDArray[np.bool_],
+    rotation_seed: bytes = b"",
+    length: int = 0,
+    avoided_members: Collection[int] = (),
 ) -> Schedule:
     """Return the schedule for the dealers' vectors of `length` elements, or raise ScheduleError."""
     if length >= MIN_CLUSTERED_LENGTH and np.count_nonzero(dealer_mask) >= MIN_CLUSTERED_DEALER_COUNT:
         with suppress(ScheduleError):
-            return _plan_graph(build_mixing_graph(roster, dealer_mask, rotation_seed, is_clustered=True))
+            avoided = tuple(sorted(avoided_members))[:MAX_AVOIDED_MEMBER_COUNT]
+            schedule = _plan_graph(build_mixing_graph(roster, dealer_mask, rotation_seed, True, avoided))
+            return msgspec.structs.replace(schedule, avoided_members=avoided)
     return _plan_graph(build_mixing_graph(roster, dealer_mask, rotation_seed, is_clustered=False))
 
 
@@ -98,7 +108,9 @@ def verify_schedule(
     roster: Roster, dealer_mask: NDArray[np.bool_], schedule: Schedule, rotation_seed: bytes = b""
 ) -> bool:
     """Return whether `schedule` converges on the graph that it selects, without needless rounds."""
-    graph = build_mixing_graph(roster, dealer_mask, rotation_seed, schedule.is_clustered)
+    graph = build_mixing_graph(
+        roster, dealer_mask, rotation_seed, schedule.is_clustered, schedule.avoided_members
+    )
     lower_bound, upper_bound = _compute_bounds(graph)
     # Another machine's eigenvalues can round to the adjacent unit, which SPECTRUM_TOLERANCE covers.
     if not (
@@ -107,7 +119,7 @@ def verify_schedule(
     ):
         return False
     try:
-        return schedule == derive_schedule(
+        return msgspec.structs.replace(schedule, avoided_members=()) == derive_schedule(
             schedule.lower_bound, schedule.upper_bound, graph.vertex_count, graph.is_clustered
         )
     except ScheduleError:
@@ -118,6 +130,8 @@ def check_schedule_limits(schedule: Schedule) -> None:
     """Raise ProtocolViolationError unless `schedule` is safe to execute. It may still fail to converge."""
     if not 1 <= schedule.round_count <= MAX_ROUND_COUNT or len(schedule.bands) != schedule.round_count:
         raise ProtocolViolationError(f"schedule needs 1 to {MAX_ROUND_COUNT} scales and as many bands")
+    if len(schedule.avoided_members) > MAX_AVOIDED_MEMBER_COUNT:
+        raise ProtocolViolationError(f"schedule avoids more than {MAX_AVOIDED_MEMBER_COUNT} members")
     coefficients = (schedule.lower_bound, schedule.upper_bound, schedule.damping, schedule.inverse_step)
     if not all(0 < coefficient <= _MAX_COEFFICIENT for coefficient in coefficients):
         raise ProtocolViolationError(f"schedule coefficients {coefficients} are out of range")

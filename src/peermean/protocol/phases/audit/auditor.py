@@ -9,7 +9,6 @@ import numpy as np
 from peermean.crypto.field import FieldMatrix, FieldVector, encode_vector, sum_vectors
 from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.membership.roster import FAULT_BOUND
-from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.quorum import (
     MemberMask,
     QuorumCertificate,
@@ -58,6 +57,7 @@ WATCHING_RANK_COUNT = 4
 MIXING_SLACK_TICKS = 16
 """Beyond one tick per round. Then the auditor adds the values without mixing, which bounds any stalling."""
 MAX_ROW_CHECKS = 8
+MAX_UNAWAITED_VERTICES = 3
 MAX_FETCHED_ROW_SHARE = 0.02
 MAX_DIRECT_ELEMENT_COUNT = 2**20
 """Up to this many elements in all values, fetching them is faster than the further hops of group sums."""
@@ -339,15 +339,20 @@ class Auditor(Step):
         )
 
     def _find_uncovered(self, signers: MemberMask) -> list[int]:
-        """Return the uncovered vertices, except those with known evidence and too few live neighbors."""
+        """Return the uncovered vertices, except those with too few live neighbors and cheap evidence.
+
+        That holds for evidence that has arrived, and after reports for a few more vertices.
+        """
         assert self._fetcher is not None
         roster = self.context.roster
         uncovered = self._manifest.dealer_mask & ~compute_coverage(roster, signers)
-        for vertex in self._fetcher.unsolicited_values:
-            live_count = sum(
-                member in self._reports or signers[member] for member in roster.neighbors[vertex]
-            )
-            uncovered[vertex] &= live_count >= RECEIPT_THRESHOLD
+        is_live = signers.copy()
+        is_live[list(self._reports)] = True
+        uncoverable = uncovered & ~compute_coverage(roster, is_live)
+        if len(self._reports) >= roster.quorum and np.count_nonzero(uncoverable) <= MAX_UNAWAITED_VERTICES:
+            uncovered &= ~uncoverable
+        supplied_vertices = list(self._fetcher.unsolicited_values)
+        uncovered[supplied_vertices] &= ~uncoverable[supplied_vertices]
         vertices: list[int] = np.flatnonzero(uncovered).tolist()
         return vertices
 

@@ -85,6 +85,8 @@ class StreamFetcher:
     ) -> None:
         self._context = context
         self._neighbors = graph.neighbors[context.own_index]
+        self._first_state_timeout_ticks = 0 if graph.is_clustered else FIRST_STATE_TIMEOUT_TICKS
+        """Heads are few and their states long, so a needless query costs nothing in comparison."""
         self._start_recomputation = start_recomputation
         self._nonce = context.generate_random_bytes(NONCE_SIZE)
         self._fetches: dict[int, _Fetch] = {}
@@ -246,7 +248,7 @@ class StreamFetcher:
     def _start_wait(self, fetch: _Fetch, source: int) -> None:
         fetch.wait = _Wait(source, fetch.stream.next_round)
         if not self._new_waits:
-            self._context.call_after_ticks(FIRST_STATE_TIMEOUT_TICKS, self._check_first_states)
+            self._context.call_after_ticks(self._first_state_timeout_ticks, self._check_first_states)
         self._new_waits.append((fetch, fetch.wait))
 
     def _check_first_states(self) -> None:

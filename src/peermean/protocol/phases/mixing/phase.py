@@ -104,7 +104,11 @@ class Mixing(Step):
         context, own_index = self.context, self.context.own_index
         self.manifest = manifest
         graph = self.graph = build_mixing_graph(
-            context.roster, manifest.dealer_mask, context.rotation_seed, manifest.schedule.is_clustered
+            context.roster,
+            manifest.dealer_mask,
+            context.rotation_seed,
+            manifest.schedule.is_clustered,
+            manifest.schedule.avoided_members,
         )
         self._fetcher = StreamFetcher(context, graph, self._schedule_recomputation)
         self._subscriptions = Subscriptions(context, graph)

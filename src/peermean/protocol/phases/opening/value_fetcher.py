@@ -161,7 +161,8 @@ class ValueFetcher:
         are_few = attempt > 0 and len(fetch.unasked_sources) <= SOURCES_PER_ATTEMPT
         if are_few or not fetch.has_progressed:
             is_long = self._context.layout.length >= MIN_CLUSTERED_LENGTH
-            source_count = 1 if is_long and attempt == 0 else SOURCES_PER_ATTEMPT
+            are_many = len(fetch.unasked_sources) > len(self._context.neighbors) + 1
+            source_count = 1 if is_long and are_many and attempt == 0 else SOURCES_PER_ATTEMPT
             for vertex, sources in fetch.unasked_sources.items():
                 for source in sources[:source_count]:
                     request_count = self._request_counts[source, vertex]
