@@ -21,6 +21,8 @@ from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViol
 from peermean.protocol.core.timeouts import VIEW_TIMEOUT_TICKS
 
 MAX_BACKOFF_FACTOR = 16
+VOTING_TIMEOUT_SHARE = 0.35
+"""Of the view's timeout. After its proposal, a leader only collects votes."""
 VIEW_WINDOW = 8
 """Messages for this many views beyond the current one are retained."""
 MAX_VIEW = 2**31
@@ -58,6 +60,7 @@ class ViewClock(Step):
         self._on_view = on_view
         self._timeout_ticks = timeout_ticks
         self._backoff_factor = 1
+        self._timeout_share = 1.0
         self._is_ready = False
         self._is_stopped = False
         self._is_overdue = False
@@ -104,8 +107,9 @@ class ViewClock(Step):
             self._enter_view(view)
 
     def restart_timer(self) -> None:
-        """Give the leader a full timeout again, because it has made verified progress."""
+        """Give the leader the time for one round of votes, because it has made verified progress."""
         self._cancel_timer()
+        self._timeout_share = VOTING_TIMEOUT_SHARE
         self._start_timer()
 
     def request_skip(self, view: int) -> None:
@@ -138,7 +142,7 @@ class ViewClock(Step):
         self._is_overdue = True
 
     def _enter_view(self, view: int) -> None:
-        self.view = view
+        self.view, self._timeout_share = view, 1.0
         self._skip_signers = {key: signers for key, signers in self._skip_signers.items() if key >= view}
         self._cancel_timer()
         if not self.is_running:
@@ -172,7 +176,7 @@ class ViewClock(Step):
         if 2 * ready_count > len(self.context.neighbors):
             self._is_timer_running = True
             timer_id = self._timer_id
-            timeout_ticks = self._timeout_ticks * self._backoff_factor
+            timeout_ticks = self._timeout_ticks * self._timeout_share * self._backoff_factor
             self.context.call_after_idle_ticks(timeout_ticks, lambda: self._handle_timeout(timer_id))
 
     def _cancel_timer(self) -> None:

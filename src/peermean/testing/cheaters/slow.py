@@ -9,6 +9,7 @@ from functools import cached_property, partial
 
 from peermean.protocol.consensus.messages import Certificate, Proposal
 from peermean.protocol.consensus.proposer import Proposer
+from peermean.protocol.consensus.views import VOTING_TIMEOUT_SHARE
 from peermean.protocol.core import timeouts
 from peermean.protocol.core.quorum import Vote
 from peermean.protocol.core.step import Message
@@ -81,7 +82,7 @@ class _Proposer(Proposer[Manifest]):
         self.context.call_after_ticks(delay_ticks, partial(super().send_proposal, proposal))
 
     def send_certificate(self, certificate: Certificate) -> None:
-        delay_ticks = VIEW_TIMEOUT_TICKS - GRACE_TICKS - MARGIN_TICKS
+        delay_ticks = VOTING_TIMEOUT_SHARE * VIEW_TIMEOUT_TICKS - GRACE_TICKS - MARGIN_TICKS
         self.context.call_after_ticks(delay_ticks, partial(super().send_certificate, certificate))
 
 
