@@ -26,6 +26,9 @@ app = typer.Typer(no_args_is_help=True, help="Run and inspect your node.")
 def run_configured_node(config_file: ConfigOption = DEFAULT_CONFIG_FILE) -> None:
     """Run the node in the foreground until SIGTERM or SIGINT. It logs JSON lines to stderr."""
     config = load_config(config_file)
+    from peermean.kernel_cache import import_kernels
+
+    import_kernels("peermean.node.runtime")
     from peermean.node.runtime import run_node
 
     run_node(config)

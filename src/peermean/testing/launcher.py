@@ -17,15 +17,17 @@ import os
 import pkgutil
 import sys
 from pathlib import Path
-from typing import NoReturn
+from typing import TYPE_CHECKING, NoReturn
 
 from peermean.api.config import load_config
 from peermean.errors import PeermeanError
+from peermean.kernel_cache import import_kernels
 from peermean.node.roster_watcher import RosterWatcher
-from peermean.node.runtime import run_node
-from peermean.protocol.engine.engine import Engine
 from peermean.testing.cluster import disable_wakeup_preemption
 from peermean.testing.cluster_nodes import ClusterNode, load_nodes
+
+if TYPE_CHECKING:
+    from peermean.protocol.engine.engine import Engine
 
 PRELOADED_MODULES = (
     "peermean.statistics.validation",
@@ -44,6 +46,7 @@ logger = logging.getLogger(__name__)
 
 
 def launch_nodes(directory: Path, names: set[str]) -> None:
+    import_kernels("peermean.node.runtime")
     nodes = [node for node in load_nodes(directory) if node.name in names]
     engine_classes = {node.cheater: _get_engine_class(node.cheater) for node in nodes}
     for module in PRELOADED_MODULES:
@@ -62,7 +65,7 @@ def launch_nodes(directory: Path, names: set[str]) -> None:
             os.wait()
 
 
-def _get_engine_class(strategy: str | None) -> type[Engine]:
+def _get_engine_class(strategy: str | None) -> type["Engine"]:
     if strategy is None:
         engine_class: type[Engine] = pkgutil.resolve_name(os.environ.get(ENGINE_VARIABLE, DEFAULT_ENGINE))
         return engine_class
@@ -71,7 +74,7 @@ def _get_engine_class(strategy: str | None) -> type[Engine]:
     return get_engine_class(strategy)
 
 
-def _fork_node(node: ClusterNode, engine_class: type[Engine], rosters: RosterWatcher) -> int:
+def _fork_node(node: ClusterNode, engine_class: type["Engine"], rosters: RosterWatcher) -> int:
     # The child inherits the locked descriptor and holds it until it exits.
     with node.pid_file.open("w") as pid_file:
         fcntl.flock(pid_file, fcntl.LOCK_EX)
@@ -82,7 +85,9 @@ def _fork_node(node: ClusterNode, engine_class: type[Engine], rosters: RosterWat
     return pid
 
 
-def _run_child(node: ClusterNode, engine_class: type[Engine], rosters: RosterWatcher) -> NoReturn:
+def _run_child(node: ClusterNode, engine_class: type["Engine"], rosters: RosterWatcher) -> NoReturn:
+    from peermean.node.runtime import run_node
+
     exit_code = 1
     try:
         with node.log_file.open("ab") as log_file:

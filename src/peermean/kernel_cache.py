@@ -1,0 +1,89 @@
+"""Fills numba's cache on several processors at a first start (journal/speed-startup.md).
+
+Kernels compile when their module is imported, one at a time per process. At the first cache
+miss, worker processes import the same modules, and each compiles its share of the kernels into the cache.
+The importing process then loads those, and compiles any that a failed worker has left.
+"""
+
+import contextlib
+import importlib
+import itertools
+import os
+import subprocess
+import sys
+from collections.abc import Callable
+from typing import Any
+
+import numba
+from numba.core import event
+
+MAX_WORKER_COUNT = 6
+"""Each worker repeats the imports and the compilation of inlined functions, so more gain little."""
+
+
+def import_kernels(module_name: str) -> None:
+    """Import `module_name`, and compile in parallel those of its kernels that are not cached."""
+    with event.install_listener("numba:compile", _CacheMissListener(module_name)):
+        importlib.import_module(module_name)
+
+
+class _CacheMissListener(event.Listener):  # type: ignore[misc]
+    """Runs the workers during the first compilation of this process."""
+
+    def __init__(self, module_name: str) -> None:
+        self._module_name = module_name
+        self._first_dispatcher: object = None
+        self._workers: list[subprocess.Popen[bytes]] = []
+
+    def on_start(self, compilation: Any) -> None:
+        if self._first_dispatcher is not None:
+            return
+        self._first_dispatcher = compilation.data["dispatcher"]
+        worker_count = min(_count_processors() - 1, MAX_WORKER_COUNT)
+        with contextlib.suppress(OSError):
+            for index in range(worker_count if worker_count > 1 else 0):
+                arguments = ("-P", "-m", __name__, self._module_name, str(index), str(worker_count))
+                self._workers.append(
+                    subprocess.Popen((sys.executable, *arguments), stdout=subprocess.DEVNULL)
+                )
+
+    def on_end(self, compilation: Any) -> None:
+        while self._workers and compilation.data["dispatcher"] is self._first_dispatcher:
+            self._workers.pop().wait()
+
+
+def _count_processors() -> int:
+    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
+def _compile_on_first_use(dispatcher: Any, signatures: list[object]) -> Any:
+    """Whatever types a caller has, it gets `signatures`, so that it compiles as it does without workers."""
+
+    def compile_signatures(_: object) -> object:
+        del dispatcher.compile
+        entry_points = [dispatcher.compile(signature) for signature in signatures]
+        dispatcher.disable_compile()
+        return entry_points[0]
+
+    dispatcher.compile = compile_signatures
+    return dispatcher
+
+
+def _run_worker(module_name: str, worker_index: int, worker_count: int) -> None:
+    """Import `module_name`, and compile the kernels of other workers only where they are called."""
+    # The importing process compiles the first kernel of an empty cache.
+    create_decorator, kernel_numbers = numba.njit, itertools.count(-1)
+
+    def create_selective_decorator(signatures: Any = None, **options: Any) -> Callable[[Any], Any]:
+        is_kernel = signatures is not None and options.get("cache")
+        if not is_kernel or ((number := next(kernel_numbers)) >= 0 and number % worker_count == worker_index):
+            return create_decorator(signatures, **options)  # type: ignore[no-any-return]
+        declared = signatures if isinstance(signatures, list) else [signatures]
+        return lambda function: _compile_on_first_use(create_decorator(**options)(function), declared)
+
+    numba.njit = create_selective_decorator
+    importlib.import_module(module_name)
+
+
+if __name__ == "__main__":
+    _run_worker(sys.argv[1], int(sys.argv[2]), int(sys.argv[3]))

@@ -1,0 +1,37 @@
+"""The workers of a first start leave kernels in the cache that equal those of a serial compilation."""
+
+import os
+import subprocess
+import sys
+
+KERNELS = """
+import numba
+
+@numba.njit("int64(int64)", cache=True)
+def first(value):
+    return value
+
+@numba.njit("int64(uint8)", cache=True)
+def truncate(value):
+    return value
+
+@numba.njit(["int64(int64)"], cache=True)
+def call_truncate(value):
+    return truncate(value)
+"""
+SCRIPT = """
+from peermean import kernel_cache
+kernel_cache._count_processors = lambda: 3
+kernel_cache.import_kernels("kernels")
+import kernels
+dispatchers = kernels.first, kernels.truncate, kernels.call_truncate
+print(*(len(item.stats.cache_hits) for item in dispatchers), kernels.call_truncate(257))
+"""
+
+
+def test_workers_compile_the_later_kernels_with_their_declared_signatures(tmp_path):
+    (tmp_path / "kernels.py").write_text(KERNELS)
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join((str(tmp_path), *sys.path))}
+    environment["NUMBA_CACHE_DIR"] = str(tmp_path / "cache")
+    output = subprocess.check_output([sys.executable, "-c", SCRIPT], env=environment, text=True)
+    assert output.split() == ["0", "1", "1", "1"]
