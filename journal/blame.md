@@ -52,9 +52,28 @@ A member without an accusation is now no root if an earlier root's error can hav
 a verdict named 18 or 19 members before, and 2 now. Distrust lasts 10,000 sessions. The repeated run started with the liars unknown, so that it met the same event under load:
 about 24 sessions needed the direct sum, and no backlog remained.
 
+## The sum after a lie, for long vectors
+
+The direct sum of a batch is 440 MB at one member.
+
+| Option | Outcome |
+|---|---|
+| Linear fingerprints in the filter | Rounding is not linear, and a liar that knows the challenge lies in its kernel |
+| Mix a small probe vector first | Costs 22 hops in every instance, and an adaptive liar behaves during it |
+| A tree of partial sums, checked against the failed audit's rows | That challenge is public before the partial sums are sent, so they can be forged. With a new audit per attempt, each liar on a path can cost one attempt |
+| **`sqrt(n)` random aggregators** | Each party receives 32 vectors, 14 MB. An audit exposes all wrong group sums at once, and the right ones are kept |
+
+The first three were rejected on paper. Blame no longer has all values at the auditor, so a candidate names up to 4 positions, and members append their neighbors' elements there to their rows.
+
+With every aggregator lying, the tests need two audits of group sums, and a third of the auditor's own. On 100 processes with 50,000 lanes, 9 unknown cheaters (`drift`, `equivocate`, `withhold`) and an overloaded host,
+the mean time in mixing and audit was 0.55 and 2.1 s in the two runs with group sums, against 0.34 to 0.53 s without cheaters. Two further runs had no wrong state and took 4.2 and 4.3 s, and the old design took 2.0 and 3.8 s.
+The likely cause is withholders: each one that is unknown, or that is asked to replace another, costs 3 to 6 ticks, and a tick under load is 0.4 s. So the fallback is cheap, and silence is not.
+
+Members store the verdicts' suspects, but not those that only missed a timeout.
+
 ## Limits
 
 - An earlier lie hides later ones, so k staggered liars can cause k direct sums.
 - A Byzantine member among the first 8 auditors can name honest members. A member accepts a verdict only if its own result
   was wrong or missing, and keeps at most 2B entries, so the cost is traffic and, through eviction, more direct sums.
-- A member that loses its distrust set next to a liar causes one more direct sum, and becomes a suspect itself.
+- A member that loses its disk next to a liar causes one more direct sum, and becomes a suspect itself.

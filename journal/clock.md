@@ -46,3 +46,19 @@ In traces of 1,000 nodes, the median time from a neighbor's last frame to its su
 end to end. A half-life of 0.7 s instead of 2 s for the delay gave more suspicions and no gain.
 
 Four neighbors that fell silent together stalled three rounds for 3 s each, and every running session waited 8 s for that member. A neighbor now stalls only one round.
+
+## Timing cheaters
+
+Seconds for one session of 60 simulated members, which takes 0.2 s without cheaters. Each change acts on another phase.
+
+| Cheaters | Before | After | Change |
+|---|---|---|---|
+| `false-load`, one or a maximal placement | 12.2 | 5.1 | Load that at most F neighbors claim has its own credit: 2.5 s plus twice the member's own backlog, at most 10 s |
+| One `slow` | 6.5 | 5.0 | The auditor stops waiting for mixing after 16 ticks plus one per round, instead of 140: 4.4 s become 2.8 s |
+| `slow`, a maximal placement | 8.8 | 6.5 | The same |
+| A `slow` coordinator | 21.1 | 11.2 | Also, a round of votes gets 35% of the view timeout: agreement takes 6.3 s instead of 14.8 s |
+
+One overloaded neighbor cannot be told from one that lies about it, so the credit is a trade-off: a member that falls more than about 3 s behind idle neighbors now loses its masks with them.
+Load that F + 1 neighbors claim is believed as before. Relayed levels spend the credit more slowly, so that a member that waits is not excluded by those that wait for it.
+
+Checking a stalled source's excuse with the neighbor that it blames was rejected on paper. The clock's rounds are 1.5 ticks, so a cheater could still take 3 ticks per mixing round unnoticed, which is what it gets now.

@@ -201,6 +201,69 @@ Two mistakes showed only in the full simulator, with 24 members:
 - A withholder was marked late, and its next contribution cleared the mark, so mixing took 1.4 s in every session. A
   source that times out and falls behind its replacement is now distrusted: 0.8 s once, then the normal 0.12 s.
 
+## Long vectors: cluster heads
+
+### Problem and roofline
+
+A batch of 40 sessions is one vector of about 110,000 elements. At 200 bytes per element a member sends 22 MB. With four members per core and 30 ns
+a byte, that is 2.6 s of a 6 s target, and every pause stalls the only running instance. A tree needs 8 bytes per element, but Laplacian consensus is a requirement.
+
+I expected to have to fuse the kernels. One round at that length takes 0.26 ms for the recurrence, 0.19 ms to encode and 8 x 0.11 ms to decode (best of 15), against
+27 ms for sending its 0.9 MB. So only bytes and hops matter, and the kernels are unchanged.
+
+| Option | Bytes | Rounds | Outcome |
+|---|---|---|---|
+| Deviation 4 instead of 6 | -8% | 23 | Measured. Used for long vectors |
+| One limb, coarse codes | -21% | 42 | From the tables above. The rounds cost more than the bytes save |
+| Three limbs | +21% | 18 | From the tables above. A round of a head is already dominated by its bytes |
+| A subgraph of degree 4 | about -50% | about 70, one limb | On paper |
+| One matching per round, states sent modulo a small range | about -65% | about 55 | On paper. One wrap-around breaks the sum |
+| Skip the last rounds far from the auditor | -14% | 22 | On paper |
+| Stop early, and add the low bits along a tree | any | any | On paper. The tree could then do all of it, which leaves the consensus no function |
+| Only one side of a bisection mixes | about -53% | about 31 | On paper |
+| **Only a dominating set mixes, over two-hop links** | **-75%** | **22** | Built |
+
+The opening already gives each member its neighbors' values, so a head adds its cluster without a message. A maximal independent set has 25% of the members,
+and each has about 15 others within two hops, to which links already stand. Eight of them give `lambda_2` of 2.5 to 2.8, as good as the roster's graph. Building the overlay takes 3 to 7 ms.
+
+`python benchmarks/mixing_codes.py [--clustered] [--absent-share 0.25]`, 4,000 elements. Bytes are the mean over all dealers, with the heads' first states:
+
+| Members, absent | Graph, deviation | Rounds | Sent per dealer |
+|---|---|---|---|
+| 1,000 | Roster, 6 | 22 | 800 KB |
+| 1,000 | Roster, 4 | 23 | 738 KB |
+| 1,000 | Heads, 6 | 21 | 217 KB |
+| 1,000 | **Heads, 4** | 22 | **202 KB** |
+| 1,000 | Heads, 3 | 24 | 199 KB |
+| 1,000, 25% | Roster, 6 | 31, and 39 on another graph | 864 KB |
+| 1,000, 25% | Heads, 4 | 22 | 248 KB |
+| 4,000 | Heads, 4 | 24 | 215 KB |
+
+On 100 processes, one exact session of 50,000 lanes, 5% paused, two cluster starts each, alternating. The host had a load of 50 to 100 on 32 cores from other work, so the
+times show little. The old design is the same code with `MIN_CLUSTERED_DEALER_COUNT` and `MAX_DIRECT_ELEMENT_COUNT` out of reach.
+
+| Design | Mixing MB per node | Mean seconds in mixing and audit |
+|---|---|---|
+| Every dealer | 9.3, 9.1, 9.0, 9.2 | 1.33, 0.45, 2.90, 1.59 |
+| Heads | 2.9, 3.2, 2.6, 3.0 | 0.38, 0.34, 0.37, 0.53 |
+
+The share is above a quarter there, because the 8 auditors are always heads. A head sends as much as every member did before.
+
+### What went wrong
+
+- **Rotating heads.** At first they followed the rotation seed, to spread the load. Each instance then exposed only the liars that were heads: with 16 liars among 400 simulated members,
+  the first and third sessions fell back, and 9 were known after three. The heads now follow the roster. The price is that the same members do the work every time.
+- **Strangers.** Adjacent heads have not dealt with each other, so a known withholder cost its new neighbors 5 ticks. The member between them now sends a hint, and a head queries its sources at once.
+- **Heads that had already failed.** The first run on 1,000 nodes took 3.3 s to mix, with idle processors. 57 heads requested replacement streams in the first 0.5 s, and the fetch of
+  a cluster's values was retried at 0.4 s a tick. The schedule now names dealers to avoid, and a small fetch asks two sources. Neither was measured alone.
+- **Waiting for votes that cannot come.** In the same run the auditor spent 0.7 s between its table and its request for evidence. It no longer waits for up to 3 vertices of which fewer than 5 neighbors have reported.
+
+### Left
+
+- Only a quarter of the pauses stall mixing now, but one recomputation still fetches about 13 MB. If all scales were powers of two, a neighbor's potential and its running sum could be sent modulo 256 scales, because
+  the recomputing head knows the high bits. That is 2 bytes per limb instead of 8.5 on average. Not built.
+- A head keeps 21 MB of streams, 5 MB of state and 4 to 8 MB of values per 110,000 elements (computed). Four disjoint sets of heads, one per quarter of the vector, would divide that and the time per round by four. Not built.
+
 ## Memory
 
 A member keeps its neighbors' compressed streams until its result is certified or the session ends, about 0.7 MB. A recomputation needs them from
