@@ -35,10 +35,11 @@ class Holder:
         self._served_requests: set[tuple[int, int]] = set()
         self._shares: dict[int, list[BlockShare]] = {}
         self._has_announced_role = False
+        self._has_notice = False
         self._needs_recovery = False
 
     def start(self) -> None:
-        self._context.call_after_ticks(ISSUER_TIMEOUT_TICKS, self._handle_table_timeout)
+        self._context.call_after_ticks(ISSUER_TIMEOUT_TICKS, self._handle_notice_timeout)
         self.check_progress()
 
     def check_progress(self) -> None:
@@ -57,6 +58,11 @@ class Holder:
         for request in self._requests:
             self._sign_table(request)
         self.check_progress()
+
+    def add_notice(self) -> None:
+        if not self._has_notice:
+            self._has_notice = True
+            self._context.call_after_ticks(RELEASE_TIMEOUT_TICKS, self._handle_table_timeout)
 
     def add_table(self, request: TableRequest) -> None:
         if request not in self._requests and len(self._requests) < MAX_TABLES_PER_STAGE:
@@ -108,6 +114,10 @@ class Holder:
             self._has_announced_role = True
             role = None if self._holding is None else self._holding.role
             self._context.multicast(self.recovery.others, HolderRole(self._stage.index, self._issuer, role))
+
+    def _handle_notice_timeout(self) -> None:
+        if not self._has_notice:
+            self._handle_table_timeout()
 
     def _handle_table_timeout(self) -> None:
         if not self._requests:

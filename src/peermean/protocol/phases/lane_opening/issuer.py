@@ -15,6 +15,7 @@ from peermean.protocol.core.timeouts import JOINT_RELEASE_TIMEOUT_TICKS, PARTNER
 from peermean.protocol.dealing.items import decode_peer_vector
 from peermean.protocol.dealing.records import Holding
 from peermean.protocol.phases.lane_opening.messages import (
+    IssuerNotice,
     LaneValues,
     RoleReceipt,
     TableCertificate,
@@ -49,6 +50,7 @@ class Issuer:
         self._releases = releases
         self._is_failed = is_failed
         self._own_index = stage.context.own_index
+        self._holders = stage.scheme.get_holders(self._own_index)
         self._rows = stage.expand_seeds(holding.get_seeds(holding.dealing.lane_item).values())
         self._values = {self._own_index: sum_vectors(self._rows)}
         self._attempts: list[Attempt] = []
@@ -60,6 +62,7 @@ class Issuer:
         if self._stage.length < MIN_JOINT_LENGTH:
             self._begin_attempt((self._own_index,))
             return
+        self._context.multicast(self._holders, IssuerNotice(self._stage.index))
         partners = [issuer for issuer in self._stage.issuers if issuer != self._own_index]
         values = encode_vector(self._values[self._own_index])
         self._context.multicast(partners, LaneValues(self._stage.index, values))
@@ -102,8 +105,7 @@ class Issuer:
         challenge_seed = stage.compute_challenge_seed(issuers, hash_stripes(stripes))
         table = encode_vector(stage.create_challenge(challenge_seed).compute_fingerprints(self._rows))
         self._attempts.append(Attempt(issuers, stripes, challenge_seed, table))
-        holders = stage.scheme.get_holders(self._own_index)
-        self._context.multicast(holders, TableRequest(stage.index, challenge_seed, table))
+        self._context.multicast(self._holders, TableRequest(stage.index, challenge_seed, table))
 
     def _add_receipt(self, attempt: Attempt, receipt: RoleReceipt) -> None:
         stage = self._stage

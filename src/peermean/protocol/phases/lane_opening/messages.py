@@ -29,6 +29,10 @@ class LaneValues(StageMessage, frozen=True, tag=30):
     values: bytes
 
 
+class IssuerNotice(StageMessage, frozen=True, tag=60):
+    """Tells the holders that their issuer has begun the stage, since its table may wait for a partner."""
+
+
 class TableRequest(StageMessage, frozen=True, tag=31):
     """From an issuer to its holders."""
 
@@ -103,6 +107,7 @@ class ValuesReceipt(StageMessage, frozen=True, tag=39):
 
 MESSAGE_TYPES: tuple[type[Message], ...] = (
     LaneValues,
+    IssuerNotice,
     TableRequest,
     TableReceipt,
     TableCertified,

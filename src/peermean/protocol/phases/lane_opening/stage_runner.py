@@ -85,6 +85,8 @@ class StageRunner:
                 if not self._accepts_flooded_shares:
                     return False
                 self._add_flooded_share(message, origin)
+            case messages.IssuerNotice():
+                self._get_holder(sender).add_notice()
             case messages.TableRequest():
                 self._get_holder(sender).add_table(message)
             case messages.HolderRole():
