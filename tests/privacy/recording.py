@@ -7,7 +7,8 @@ from types import SimpleNamespace
 
 import msgspec
 
-from peermean.crypto.field import decode_vector, expand_seed, sum_vectors
+from peermean.crypto.expansions import expand_shared_seed
+from peermean.crypto.field import decode_vector, sum_vectors
 from peermean.protocol.core.frames import Direct, Gossip, Relayed, decode_frame
 from peermean.protocol.dealing.items import (
     BLOCK_COUNT,
@@ -149,7 +150,7 @@ class Recording:
             item_count = max(dealing.item_count for dealing in self.dealings.values()) if keys else 0
             seeds = parts + [seed for key in keys for seed in derive_seeds(key, item_count)]
             self._found_shares[string] = [
-                (*owner, expand_seed(seed, self.layout.length))
+                (*owner, expand_shared_seed(seed, self.layout.length))
                 for seed in seeds
                 if (owner := self._seed_owners.get(hash_secret(seed)))
             ]

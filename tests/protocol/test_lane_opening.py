@@ -5,7 +5,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from peermean.crypto.field import encode_vector, expand_seed
+from peermean.crypto.expansions import expand_shared_seed
+from peermean.crypto.field import encode_vector
 from peermean.protocol.core.timeouts import (
     ISSUER_TIMEOUT_TICKS,
     PARTNER_TIMEOUT_TICKS,
@@ -212,7 +213,7 @@ def test_withheld_lane_and_blinding_stay_secret_in_a_recovery(dropped_types):
     segment = next(item for item in lane_masks.LaneGeometry(network.layout).segments if 70 in item.groups)
     row = int(np.flatnonzero(segment.groups == 70)[0])
     for seed in seeds.values():
-        is_sent = np.isin(expand_seed(seed, network.layout.length), np.frombuffer(shares, "<u4"))
+        is_sent = np.isin(expand_shared_seed(seed, network.layout.length), np.frombuffer(shares, "<u4"))
         assert np.array_equal(is_sent, (groups >= 0) & (groups != 70))
         keys = segment.derive_salt_keys(seed)
         salts = lane_masks.expand_salt_keys(keys)
@@ -226,7 +227,10 @@ def test_salts_are_independent_of_the_expansion_and_of_each_other():
     seed = bytes(32)
     keys = [segment.derive_salt_keys(seed) for segment in lane_masks.LaneGeometry(network.layout).segments]
     salts = [lane_masks.expand_salt_keys(item) for item in keys]
-    words = np.concatenate([item.ravel() for item in (*keys, *salts, expand_seed(seed, 1000))]) & 0x7FFFFFFF
+    words = (
+        np.concatenate([item.ravel() for item in (*keys, *salts, expand_shared_seed(seed, 1000))])
+        & 0x7FFFFFFF
+    )
     assert len(keys) > 1
     assert len(set(words.tolist())) == len(words)
 

@@ -13,6 +13,7 @@ from peermean.protocol.core.timeouts import DEALER_TIMEOUT_TICKS, HOLDER_TIMEOUT
 from peermean.protocol.phases.contribution.messages import (
     BackupReply,
     BackupRequest,
+    DealingCertified,
     DealingReceipt,
     EntryReceipt,
     RoleBackup,
@@ -205,6 +206,22 @@ def test_difference_is_fetched_from_further_holders_if_the_first_lie():
     reports += [text for _, text in network.members[victim].observations]
     assert reports
     assert all("the difference does not match its hash" in text for text in reports)
+
+
+def test_only_the_seeds_of_the_received_mask_count_as_disclosed():
+    network = Network()
+    link = (network.roster.neighbors[0][0], 0)
+    network.rewrite = lambda sender, peer, message: (
+        None if (sender, peer) == link and isinstance(message, DealingCertified) else message
+    )
+    network.run_contribution()
+    network.finalize_manifest()
+    network.run_opening()
+    message = msgspec.msgpack.decode(network.members[0].opening.get_value_proof(0), type=VertexShares)
+    (seeds,) = message.disclosed_seeds
+    for disclosed_seeds, is_valid in (((seeds,), True), ((seeds[::-1],), False), ((), False)):
+        evidence = msgspec.msgpack.encode(replace(message, disclosed_seeds=disclosed_seeds))
+        assert (verify_evidence(network, 0, evidence) is not None) == is_valid
 
 
 def test_opening_rejects_foreign_dealings_headers_blocks_and_senders():

@@ -96,7 +96,7 @@ def expand_seed(seed: bytes, length: int) -> FieldVector:
     group of 16 blocks of 16 words is read in transposed order.
     """
     elements = np.empty(length + PACK_SIZE, np.uint32)
-    sample_elements(elements, length, decode_key(seed))
+    _sample_elements(elements, length, decode_key(seed))
     return elements[:length]
 
 
@@ -139,7 +139,7 @@ def _multiply_matrices(left: FieldMatrix, right: FieldMatrix) -> FieldMatrix:
 
 
 @compile_kernel(VECTOR, INTEGER, INPUT_VECTOR)
-def sample_elements(elements: FieldVector, length: int, key: FieldVector) -> None:
+def _sample_elements(elements: FieldVector, length: int, key: FieldVector) -> None:
     """Fill the first `length` of `elements`, and overwrite at most `PACK_SIZE` more."""
     state = create_state()
     filled_count = block_index = 0

@@ -15,8 +15,6 @@ The coefficients are a tensor product at every offset and row length: z^(offset 
 z^offset * z^i. The range proof relies on that to fingerprint rows that start at any output position.
 """
 
-from collections.abc import Sequence
-
 import numpy as np
 from blake3 import blake3
 
@@ -48,12 +46,7 @@ def derive_point(seed: bytes) -> FieldVector:
     return _reduce_digest(_hash_seed(seed))
 
 
-def compute_power_tables(seeds: Sequence[bytes], length: int) -> FieldMatrix:
-    """Return for each of `seeds` 4 consecutive rows, which `evaluate_vector` takes as its `powers`."""
-    return np.concatenate([_compute_powers(_hash_seed(seed), choose_row_length(length)) for seed in seeds])
-
-
-def choose_row_length(length: int) -> int:
+def _choose_row_length(length: int) -> int:
     """Balance the cost of the powers against that of each segment's reduction."""
     return min(length, 512 if length < 2**14 else 2048)
 
@@ -67,13 +60,15 @@ class Challenge:
 
     def __init__(self, seed: bytes, length: int, row_length: int | None = None) -> None:
         self.length = length
-        self._powers = _compute_powers(_hash_seed(seed), min(row_length or choose_row_length(length), length))
+        self._powers = _compute_powers(
+            _hash_seed(seed), min(row_length or _choose_row_length(length), length)
+        )
 
     def compute_fingerprint(self, vector: FieldVector) -> FieldVector:
         """Return the 4 coordinates of the fingerprint of `vector`."""
         if vector.shape != (self.length,):
             raise ValueError(f"vector has shape {vector.shape}, expected length {self.length}")
-        return evaluate_vector(np.ascontiguousarray(vector), self._powers)
+        return _evaluate_vector(np.ascontiguousarray(vector), self._powers)
 
     def compute_fingerprints(self, matrix: FieldMatrix) -> FieldMatrix:
         """Return the fingerprint of each row of `matrix`, as a row of 4 coordinates."""
@@ -104,7 +99,7 @@ def _compute_powers(digest_words: FieldVector, row_length: int) -> FieldMatrix:
 
 
 @compile_kernel(INPUT_VECTOR, INPUT_MATRIX)
-def evaluate_vector(vector: FieldVector, powers: FieldMatrix) -> FieldVector:
+def _evaluate_vector(vector: FieldVector, powers: FieldMatrix) -> FieldVector:
     """Apply Horner's rule to segments of `vector`; the last column of `powers` is the multiplier."""
     segment_length = powers.shape[1] - 1
     multiplier = powers[:, segment_length].copy()
@@ -140,5 +135,5 @@ def evaluate_vector(vector: FieldVector, powers: FieldMatrix) -> FieldVector:
 def _evaluate_rows(matrix: FieldMatrix, powers: FieldMatrix) -> FieldMatrix:
     fingerprints = np.empty((len(matrix), EXTENSION_DEGREE), np.uint32)
     for row_index in range(len(matrix)):
-        fingerprints[row_index] = evaluate_vector(matrix[row_index], powers)
+        fingerprints[row_index] = _evaluate_vector(matrix[row_index], powers)
     return fingerprints

@@ -15,13 +15,13 @@ from itertools import combinations
 
 from blake3 import blake3
 
+from peermean.crypto.expansions import SEED_SIZE as SEED_SIZE
 from peermean.crypto.field import FieldVector, decode_vector
 from peermean.crypto.hashing import compute_digest
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.certificates import ROLE_COUNT
 from peermean.protocol.core.step import ProtocolViolationError
 
-SEED_SIZE = 32
 PAD_ITEM = 0
 FIRST_MASK_ITEM = 1
 

@@ -8,8 +8,8 @@ alone verifies a seed.
 from collections.abc import Mapping, Sequence
 from functools import cached_property
 
-from peermean.crypto.expansions import compute_expansion_fingerprints
-from peermean.crypto.field import FieldMatrix, FieldVector, encode_vector, expand_seed
+from peermean.crypto.expansions import compute_expansion_fingerprints, expand_shared_seed
+from peermean.crypto.field import FieldMatrix, FieldVector, encode_vector
 from peermean.crypto.fingerprint import Challenge
 from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.membership.roster import Roster
@@ -67,7 +67,7 @@ class Scheme:
         return self.layout.circuit.create_challenge(challenge_seed)
 
     def compute_lane_root(self, seed: bytes) -> bytes:
-        return self.lane_geometry.compute_seed_root(seed, expand_seed(seed, self.layout.length))
+        return self.lane_geometry.compute_seed_root(seed, expand_shared_seed(seed, self.layout.length))
 
     def compute_block_fingerprints(
         self, block_seeds: Sequence[Sequence[bytes]], challenge_seed: bytes, binding_seeds: bytes

@@ -7,13 +7,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermean.crypto.batch_hashing import DIGEST_WORD_COUNT, WordMatrix
+from peermean.crypto.expansions import expand_shared_seed
 from peermean.crypto.field import (
     ELEMENT_SIZE,
     FieldMatrix,
     FieldVector,
     add_vectors,
     encode_vector,
-    expand_seed,
 )
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.dealing import lane_masks
@@ -64,7 +64,7 @@ def select_segments(stage: Stage) -> dict[int, SegmentSelection]:
 def create_shares(
     stage: Stage, issuer: int, header: DealingHeader, block: int, seed: bytes
 ) -> list[BlockShare]:
-    expansion = expand_seed(seed, stage.context.layout.length)
+    expansion = expand_shared_seed(seed, stage.context.layout.length)
     leaves = [segment.compute_leaves(seed, expansion) for segment in stage.scheme.lane_geometry.segments]
     segment_digests = tuple(map(lane_masks.hash_leaves, leaves))
     shares = []
@@ -108,7 +108,7 @@ class MaskAssembler:
     def add_seeds(self, seeds: dict[int, bytes]) -> None:
         """Add the blocks that this member holds."""
         for block in seeds.keys() & self.missing_segments.keys():
-            expansion = expand_seed(seeds[block], len(self._mask))
+            expansion = expand_shared_seed(seeds[block], len(self._mask))
             for index in self.missing_segments.pop(block):
                 positions = self._selections[index].positions
                 self._add_elements(positions, expansion.take(positions))

@@ -6,7 +6,8 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 from blake3 import blake3
 
-from peermean.crypto.field import ELEMENT_SIZE, FieldMatrix, FieldVector, encode_vector, expand_seed
+from peermean.crypto.expansions import expand_shared_seed
+from peermean.crypto.field import ELEMENT_SIZE, FieldMatrix, FieldVector, encode_vector
 from peermean.crypto.fingerprint import FINGERPRINT_LENGTH, Challenge
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.signatures import verify_signature
@@ -61,7 +62,7 @@ class Stage:
     def expand_seeds(self, seeds: Iterable[bytes]) -> FieldMatrix:
         """Return each block's expansion at the stage's positions."""
         length = int(self.positions[-1]) + 1
-        return np.stack([expand_seed(seed, length).take(self.positions) for seed in seeds])
+        return np.stack([expand_shared_seed(seed, length).take(self.positions) for seed in seeds])
 
     def split_values(self, values: FieldVector) -> list[bytes]:
         data = encode_vector(values)
