@@ -16,8 +16,8 @@ CODE_DEVIATIONS = (2, 3, 4, 5, 6, 8, 12)
 
 def measure_run(roster, dealer_mask, length, is_clustered):
     """Return the scheduled rounds, the first exact round, bytes sent per dealer, and peak code per band."""
-    schedule = planning.plan_schedule(roster, dealer_mask, b"", planning.MIN_CLUSTERED_LENGTH * is_clustered)
-    graph = build_mixing_graph(roster, dealer_mask, b"", schedule.is_clustered)
+    graph = build_mixing_graph(roster, dealer_mask, b"", is_clustered)
+    schedule = planning.plan_graph_schedule(graph)
     dealers = np.flatnonzero(graph.vertex_mask).tolist()
     neighbors = {i: graph.list_adjacent_vertices(i) for i in dealers}
     values = np.random.default_rng(0).integers(0, MODULUS, (len(dealer_mask), length), np.uint32)

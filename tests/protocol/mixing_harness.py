@@ -18,7 +18,7 @@ from peermean.membership.roster import create_local_roster
 from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
 from peermean.protocol.instance.state_machine import MESSAGE_TYPES
 from peermean.protocol.manifest.mixing_graph import PROMPT_VIEW_COUNT, build_mixing_graph
-from peermean.protocol.manifest.mixing_schedule import MAX_CODE, plan_schedule
+from peermean.protocol.manifest.mixing_schedule import MAX_CODE, plan_graph_schedule
 from peermean.protocol.phases.audit.checks import choose_traced_positions, get_auditor
 from peermean.protocol.phases.blame.phase import Blame
 from peermean.protocol.phases.mixing.codec import decode_codes, encode_codes
@@ -100,10 +100,8 @@ class MixingNetwork:
         self.mixing_classes, self.blame_classes = dict(mixing_classes), dict(blame_classes)
         self.memories = memories or [PeerMemory() for _ in range(member_count)]
         dealer_mask = np.isin(np.arange(member_count), list(absent), invert=True)
-        self.manifest = SimpleNamespace(
-            dealer_mask=dealer_mask, schedule=plan_schedule(self.roster, dealer_mask)
-        )
         self.graph = build_mixing_graph(self.roster, dealer_mask, self.rotation_seed, is_clustered=False)
+        self.manifest = SimpleNamespace(dealer_mask=dealer_mask, schedule=plan_graph_schedule(self.graph))
         self.values = np.random.default_rng(seed).integers(0, MODULUS, (member_count, length), np.uint32)
         self.values[~dealer_mask] = 0
         self.true_sum = (self.values.sum(axis=0, dtype=np.uint64) % MODULUS).astype(np.uint32)

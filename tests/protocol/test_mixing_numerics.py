@@ -10,6 +10,7 @@ import zstandard
 from peermean.crypto.field import MODULUS
 from peermean.membership.graph import generate_graph
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.manifest.mixing_graph import build_mixing_graph
 from peermean.protocol.manifest.mixing_schedule import (
     DAMPING_BITS,
     FRACTION_BITS,
@@ -21,6 +22,7 @@ from peermean.protocol.manifest.mixing_schedule import (
     check_schedule_limits,
     compute_divisor,
     derive_schedule,
+    plan_graph_schedule,
     plan_schedule,
     verify_schedule,
 )
@@ -133,7 +135,7 @@ def test_kernels_and_replay_match_the_reference(band_limit):
 )
 def test_every_dealer_rounds_to_the_exact_sum(vertex_count, absent_share, degree):
     graph, mask = create_graph(vertex_count, absent_share, degree)
-    schedule = plan_schedule(graph, mask)
+    schedule = plan_graph_schedule(build_mixing_graph(graph, mask, b"", is_clustered=False))
     check_schedule_limits(schedule)
     values = draw_values((vertex_count, 64))
     values[:, 0], values[:, 1], values[:, 2] = 0, MODULUS - 1, values[:, 2] % 2 * (MODULUS - 1)

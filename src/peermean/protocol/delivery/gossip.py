@@ -1,7 +1,7 @@
 """Broadcast over standing links.
 
 A message follows the shortest-path tree from its origin, two levels per hop: a member sends it to its
-children and grandchildren, and only the latter continue. A child stands in for a grandchild that is down.
+children and grandchildren, and only the latter continue. A child stands in for a failed grandchild.
 
 All other neighbors get the message if it is small, and otherwise its digest. A member whose copy is late
 requests one from a neighbor that offered it, so no member can withhold it.
@@ -23,6 +23,7 @@ from peermean.protocol.core.frames import (
 from peermean.protocol.core.step import Context, ProtocolViolationError
 from peermean.protocol.core.timeouts import GOSSIP_REQUEST_TICKS
 from peermean.protocol.delivery.outbox import Outbox
+from peermean.protocol.liveness.failure_detector import SOURCE_RULE
 
 MAX_FLOODED_BYTES = 1024
 MAX_SHORTCUT_BYTES = 2**20
@@ -66,7 +67,9 @@ class Broadcaster:
         subtrees, is_small = self._get_subtrees(origin), len(body) <= MAX_FLOODED_BYTES
         are_children_served = digest in self._digests_served_to_children
         if are_children_served:
-            subtrees = {child: members for child, members in subtrees.items() if context.is_suspected(child)}
+            subtrees = {
+                child: members for child, members in subtrees.items() if SOURCE_RULE.is_failed(context, child)
+            }
         grandchildren = [member for members in subtrees.values() for member in members]
         max_shortcut_bytes = 0 if isinstance(message, Pipelined) else MAX_SHORTCUT_BYTES
         if len(grandchildren) * len(body) <= max_shortcut_bytes and (grandchildren or is_small):
@@ -112,7 +115,7 @@ class Broadcaster:
             return
         parent = self._find_parent(self._context.own_index, frame.origin)
         self._missing[frame.digest] = (parent, [peer])
-        if self._context.is_suspected(parent):
+        if SOURCE_RULE.is_failed(self._context, parent):
             self._request_message(frame.digest)
         self._schedule_request(frame.digest)
 
@@ -124,7 +127,7 @@ class Broadcaster:
 
     def handle_peer_change(self) -> None:
         for digest, (expected_sender, _) in list(self._missing.items()):
-            if self._context.is_suspected(expected_sender):
+            if SOURCE_RULE.is_failed(self._context, expected_sender):
                 self._request_message(digest)
 
     def _get_subtrees(self, origin: int) -> dict[int, list[int]]:

@@ -50,7 +50,7 @@ RELAY_RULE = FailureRule(counts_suspicion=True, counts_distrust=True)
 SOURCE_REPLACEMENT_RULE = FailureRule(counts_suspicion=True, counts_late_opening=True)
 """Which chosen source of mixing states is replaced. A distrusted one was chosen for lack of others."""
 SOURCE_RULE = FailureRule(counts_suspicion=True, counts_late_opening=True, counts_distrust=True)
-"""Who is bypassed as a source of openings and mixing states."""
+"""Who is bypassed as a source of openings, mixing states and broadcasts."""
 
 
 def is_responsive(context: Context, member: int) -> bool:

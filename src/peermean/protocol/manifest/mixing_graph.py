@@ -1,7 +1,7 @@
 """The graph on which the values are mixed: the dealers' subgraph, or an overlay of cluster heads.
 
-The opening gives every member the values of its neighbors, so a dealer can add them without a message. For a
-long vector only a dominating set mixes, about a quarter of the dealers. Each of these heads starts from the
+The opening gives every member the values of its neighbors, so a dealer can add them without a message. In a
+large instance only a dominating set mixes, about a quarter of the dealers. Each such head starts from the
 sum of its cluster. Heads are joined over the standing links to members within two hops. Apart from the
 auditors and replacements for absent members, they depend only on the roster, so that a cheating head is
 exposed once. Every member derives the same graph (journal/mixing.md).

@@ -44,8 +44,10 @@ CODE_DEVIATION = 6.0
 """Resolution of the codes. A lower value saves bytes and adds rounds: see journal/mixing.md."""
 CLUSTERED_CODE_DEVIATION = 4.0
 MIN_CLUSTERED_LENGTH = 16_384
-"""Below this vector length, hops cost more than bytes, and every dealer mixes with its own neighbors."""
 MIN_CLUSTERED_DEALER_COUNT = 48
+"""From both of these on, only cluster heads mix. Otherwise their further hops cost more than they save."""
+ALWAYS_CLUSTERED_DEALER_COUNT = 256
+"""From this many dealers on, the frames and pauses of the others outweigh those hops at any length."""
 MAX_AVOIDED_MEMBER_COUNT = 1024
 SAFETY_DEVIATIONS = 7.0
 SLOW_VERTEX_FACTOR = 1.7
@@ -96,12 +98,21 @@ def plan_schedule(
     avoided_members: Collection[int] = (),
 ) -> Schedule:
     """Return the schedule for the dealers' vectors of `length` elements, or raise ScheduleError."""
-    if length >= MIN_CLUSTERED_LENGTH and np.count_nonzero(dealer_mask) >= MIN_CLUSTERED_DEALER_COUNT:
+    is_long = length >= MIN_CLUSTERED_LENGTH
+    if np.count_nonzero(dealer_mask) >= (
+        MIN_CLUSTERED_DEALER_COUNT if is_long else ALWAYS_CLUSTERED_DEALER_COUNT
+    ):
         with suppress(ScheduleError):
             avoided = tuple(sorted(avoided_members))[:MAX_AVOIDED_MEMBER_COUNT]
-            schedule = _plan_graph(build_mixing_graph(roster, dealer_mask, rotation_seed, True, avoided))
+            schedule = plan_graph_schedule(
+                build_mixing_graph(roster, dealer_mask, rotation_seed, True, avoided)
+            )
             return msgspec.structs.replace(schedule, avoided_members=avoided)
-    return _plan_graph(build_mixing_graph(roster, dealer_mask, rotation_seed, is_clustered=False))
+    return plan_graph_schedule(build_mixing_graph(roster, dealer_mask, rotation_seed, is_clustered=False))
+
+
+def plan_graph_schedule(graph: MixingGraph) -> Schedule:
+    return derive_schedule(*_compute_bounds(graph), graph.vertex_count, graph.is_clustered)
 
 
 def verify_schedule(
@@ -170,10 +181,6 @@ def derive_schedule(
     return Schedule(
         lower_bound, upper_bound, damping, inverse_step, tuple(scales), tuple(bands), is_clustered
     )
-
-
-def _plan_graph(graph: MixingGraph) -> Schedule:
-    return derive_schedule(*_compute_bounds(graph), graph.vertex_count, graph.is_clustered)
 
 
 def _compute_bounds(graph: MixingGraph) -> tuple[int, int]:

@@ -41,7 +41,7 @@ def omit_entries(
     entries = [entry for entry in map(manifest.get_entry, members) if entry is not None]
     draft = build_manifest(roster, entries, (), None)
     issuers = select_lane_mask_issuers(roster, context.rotation_seed, draft.entry_mask) or ()
-    schedule = plan_schedule(roster, draft.dealer_mask)
+    schedule = plan_schedule(roster, draft.dealer_mask, context.rotation_seed)
     return build_manifest(roster, entries, issuers, schedule, context.own_index, accusations)
 
 

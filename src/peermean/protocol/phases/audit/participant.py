@@ -243,12 +243,14 @@ class AuditParticipant(Step):
             return
         if attempt.encoded_rows is None and attempt_number != DIRECT_ATTEMPT:
             self._report_rows(get_auditor(context, view), own_rows, *attempt.challenge)
-        if attempt.encoded_rows is None or candidate is None:
+        if attempt.encoded_rows is None:
             return
         attempt.has_checked_table = True
         rows = decode_rows(attempt.encoded_rows, context.roster.member_count)
-        if candidate.is_sum_of(rows) and np.array_equal(rows[list(context.neighbors)], own_rows):
-            digest = compute_vote_digest(candidate.digest, compute_table_digest(attempt.encoded_rows))
+        # Whoever accepts the certificate checks the sum, so the vote need not wait for a long candidate.
+        can_be_certified = candidate is None or candidate.is_sum_of(rows)
+        if can_be_certified and np.array_equal(rows[list(context.neighbors)], own_rows):
+            digest = compute_vote_digest(attempt.challenge[0], compute_table_digest(attempt.encoded_rows))
             send_vote(context, get_auditor(context, view), AUDIT_ROLE, digest)
 
     def _handle_group_sum_request(self, sender: int, request: GroupSumRequest) -> None:
