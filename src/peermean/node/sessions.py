@@ -179,11 +179,8 @@ class SessionService:
 
     def _report_limits(self, session_id: str, parsed: ParsedFile) -> ParsedFile:
         owner = self._find_version(session_id).engine.owner
-        report = msgspec.structs.replace(
-            parsed.report,
-            limits=owner.preview_limits(session_id, parsed.submission),
-            lane_count_without_band=owner.count_lanes_without_band(session_id, parsed.submission),
-        )
+        limits, lane_count = owner.preview_limits(session_id, parsed.submission)
+        report = msgspec.structs.replace(parsed.report, limits=limits, lane_count_without_band=lane_count)
         return dataclasses.replace(parsed, report=report)
 
     def _find_version(self, session_id: str) -> RosterEngine:

@@ -16,6 +16,7 @@ from peermean.statistics.contribution import Limit
 from peermean.statistics.layout import ExactLayout, Layout, PublishingLayout
 from peermean.statistics.protected.band_layout import BandLayout
 from peermean.statistics.protected.bands import list_weight_ranges
+from peermean.statistics.protected.encoding import BandEncoding
 from peermean.statistics.protected.history import History
 from peermean.statistics.protected.passes import MAX_PASS_COUNT as MAX_PASS_COUNT
 from peermean.statistics.protected.passes import PassState, create_first_state
@@ -117,7 +118,12 @@ class Plan:
         """
         if self.spec.mode == "exact":
             return self._exact_layout.list_limits(submission)
-        return self._first_state.build_band_layout().list_limits(submission)
+        state = self._first_state
+        return BandEncoding(self.spec, state.bands, state.is_noisy).list_limits(submission)
+
+    def count_lanes_without_band(self, submission: Submission) -> int:
+        """Return how many submitted lanes of a protected session get their limits only when it runs."""
+        return int((submission.present & ~self._first_state.bands.has_band).sum())
 
     @cached_property
     def _exact_layout(self) -> ExactLayout:

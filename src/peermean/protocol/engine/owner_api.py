@@ -22,7 +22,6 @@ from peermean.statistics.contribution import Limit
 from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.plan import Plan
 from peermean.statistics.policy import check_policy
-from peermean.statistics.protected.history import History
 from peermean.statistics.spec import SessionSpec, encode_spec
 from peermean.statistics.submission import Submission, list_limits, validate_structure
 from peermean.statistics.validation import validate_spec
@@ -97,23 +96,15 @@ class OwnerApi:
         record.has_input = True
         self._registry.save_record(record)
 
-    def preview_limits(self, session_id: str, submission: Submission) -> list[Limit]:
-        """Return the values that the session limits, given the topic's latest history on this node."""
+    def preview_limits(self, session_id: str, submission: Submission) -> tuple[list[Limit], int]:
+        """Return the limited values and the number of lanes without a band, given the latest history."""
         spec = self.get_spec(session_id)
         if spec.mode == "exact":
-            return list_limits(spec, submission)  # It needs no layout.
+            return list_limits(spec, submission), 0  # It needs no layout.
         history = self._read_latest_history(spec.topic)
         threshold = self._roster.policy.contributor_threshold
         plan = Plan(spec, self._roster.member_count, threshold, history, is_first_session=False)
-        return plan.preview_limits(submission)
-
-    def count_lanes_without_band(self, session_id: str, submission: Submission) -> int:
-        """Return the number of submitted lanes whose limits `preview_limits` cannot know yet."""
-        spec = self.get_spec(session_id)
-        if spec.mode == "exact":
-            return 0
-        bands = History(spec, self._read_latest_history(spec.topic)).read_bands()
-        return int((submission.present & ~bands.has_band).sum())
+        return plan.preview_limits(submission), plan.count_lanes_without_band(submission)
 
     def prepare_contribution_report(self, session_id: str) -> Callable[[], ContributionReport]:
         """Return a function that computes this member's contribution. It may run on another thread."""
