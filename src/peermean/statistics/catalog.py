@@ -1,7 +1,7 @@
 """The lanes of a session. They are stored by column, so that a node needs no object per lane."""
 
 from collections.abc import Iterator, Sequence
-from functools import cached_property
+from functools import cached_property, lru_cache
 from typing import Any, Self, overload
 
 import msgspec
@@ -28,6 +28,31 @@ class LaneSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
     min: float
     max: float
     attributes: dict[str, str | float] = {}
+
+
+class LaneNames:
+    """A decoded list of names. Catalogs with equal names share one, so it must not be modified."""
+
+    def __init__(self, encoded_names: bytes) -> None:
+        self.names = _names_decoder.decode(encoded_names)
+
+    @cached_property
+    def indexes(self) -> dict[str, int]:
+        """It has fewer entries than `names` if a name is repeated."""
+        return dict(zip(self.names, range(len(self.names)), strict=True))
+
+    @cached_property
+    def max_length(self) -> int:
+        return max(map(len, self.names), default=0)
+
+    @cached_property
+    def are_printable(self) -> bool:
+        """Whether no name is blank or has an unprintable character."""
+        return all(map(str.strip, self.names)) and "".join(self.names).isprintable()
+
+
+_decode_lane_names = lru_cache(maxsize=2)(LaneNames)
+"""A session is decoded at its announcement, submission and start, and topics often have the same lanes."""
 
 
 class Catalog(Sequence[LaneSpec]):
@@ -69,11 +94,15 @@ class Catalog(Sequence[LaneSpec]):
         return self._scaled_bounds.astype(np.float64) / self._scale
 
     @cached_property
+    def shared_names(self) -> LaneNames:
+        shared = _decode_lane_names(bytes(self._encoded_names))
+        if len(shared.names) != len(self):
+            raise ValueError(f"the catalog has {len(shared.names)} names for {len(self)} ranges")
+        return shared
+
+    @property
     def names(self) -> list[str]:
-        names = _names_decoder.decode(self._encoded_names)
-        if len(names) != len(self):
-            raise ValueError(f"the catalog has {len(names)} names for {len(self)} ranges")
-        return names
+        return self.shared_names.names
 
     @cached_property
     def attributes(self) -> AttributeColumns:

@@ -127,9 +127,9 @@ class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     def lane_names(self) -> list[str]:
         return self.catalog.names
 
-    @cached_property
+    @property
     def lane_indexes(self) -> dict[str, int]:
-        return dict(zip(self.lane_names, range(self.lane_count), strict=True))
+        return self.catalog.shared_names.indexes
 
     @cached_property
     def bounds(self) -> IntegerArray:

@@ -85,13 +85,11 @@ def _check_lane_names(spec: SessionSpec) -> None:
         raise InvalidInputError("lanes must list at least one lane")
     if spec.lane_count > MAX_LANE_COUNT:
         raise LimitExceededError(f"{spec.lane_count} lanes exceed the limit of {MAX_LANE_COUNT}")
-    names = spec.lane_names
-    if not (all(map(str.strip, names)) and "".join(names).isprintable()) or (
-        max(map(len, names)) > MAX_NAME_LENGTH
-    ):
-        for name in names:
+    shared = spec.catalog.shared_names
+    if not shared.are_printable or shared.max_length > MAX_NAME_LENGTH:
+        for name in shared.names:
             _check_name("lane", name)
-    if len(set(spec.lane_names)) < spec.lane_count:
+    if len(shared.indexes) < spec.lane_count:
         name, count = Counter(spec.lane_names).most_common(1)[0]
         raise InvalidInputError(f"lane {name!r} is listed {count} times")
 
