@@ -37,6 +37,8 @@ from peermean.statistics.spec import SessionSpec
 ANNOUNCEMENT_BATCH_BYTES = 262_144
 MAX_OUTCOME_FETCHES = 8
 INVENTORY_INTERVAL_SECONDS = 15.0
+MIN_INVENTORY_INTERVAL_SECONDS = 0.2
+"""The first of a series of announcements spreads at once, and the others share messages and commits."""
 MAX_REQUESTS_PER_ROUND = 512
 
 
@@ -203,12 +205,15 @@ class CatchUp:
         )
 
     def _send_inventories(self, frame: bytes) -> None:
-        self._is_inventory_scheduled = False
         self._inventory_sent_at_seconds = self._host.get_monotonic_seconds()
         for neighbor in self._neighbors:
             if not self._clock.peers[neighbor].is_down:
                 self._host.send_frame(neighbor, frame)
-        if frame != self._encode_inventory():
+        self._host.call_later(MIN_INVENTORY_INTERVAL_SECONDS, partial(self._publish_if_changed, frame))
+
+    def _publish_if_changed(self, sent_frame: bytes) -> None:
+        self._is_inventory_scheduled = False
+        if sent_frame != self._encode_inventory():
             self.publish_inventory()
 
     def _fetch_announcements(self, organizer: int) -> None:
