@@ -258,6 +258,12 @@ The share is above a quarter there, because the 8 auditors are always heads. A h
   a cluster's values was retried at 0.4 s a tick. The schedule now names dealers to avoid, and a small fetch asks two sources. Neither was measured alone.
 - **Waiting for votes that cannot come.** In the same run the auditor spent 0.7 s between its table and its request for evidence. It no longer waits for up to 3 vertices of which fewer than 5 neighbors have reported.
 
+- **The tail of a flood.** In the second run, mixing took 1.85 s and the certificate followed the table after 0.6 s: a tenth of the members got the candidate 0.2 to 0.4 s late, and voted only then. A vote now needs only
+  the digest and the table, since whoever accepts a certificate checks the sum. A member also requests a broadcast at once if its parent is known to withhold.
+
+In that run a round took 55 ms in a batch, against 21 ms for one small session that all 944 dealers mixed. So bytes still set the pace, and by estimate a third limb gains nothing: 17 rounds of 75 ms against 22 of 55 ms.
+Since the heads' audit took about as long as the plain one (0.11 and 0.09 s to the table), alliances of 256 dealers or more now use heads at any length. That gain is an estimate.
+
 ### Left
 
 - Only a quarter of the pauses stall mixing now, but one recomputation still fetches about 13 MB. If all scales were powers of two, a neighbor's potential and its running sum could be sent modulo 256 scales, because

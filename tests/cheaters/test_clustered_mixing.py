@@ -1,6 +1,7 @@
 """Mixing among cluster heads and group sums, which are for long vectors, forced on short ones."""
 
 from collections import Counter
+from functools import partial
 
 import numpy as np
 import pytest
@@ -126,6 +127,27 @@ def test_only_wrong_group_sums_are_requested_again(monkeypatch, lie_count, attem
     assert {message.attempt for message in candidates if message.view == 0} == set(range(attempt_count))
     group_count = -(-MEMBER_COUNT // get_group_size(ROSTER))
     assert len(senders) == group_count + (min(lie_count, group_count) if lie_count > 1 else 0)
+
+
+def test_sum_is_certified_and_spreads_without_the_flood_of_the_candidate(monkeypatch):
+    publish_message = auditor.Auditor.publish_message
+
+    def publish_without_candidate(step, message):
+        if isinstance(message, Candidate):
+            monkeypatch.setattr(step.context, "broadcast", partial(skip_candidate, step.context.broadcast))
+        publish_message(step, message)
+
+    def skip_candidate(broadcast, message, origin):
+        if not isinstance(message, Candidate):
+            broadcast(message, origin)
+
+    monkeypatch.setattr(auditor.Auditor, "publish_message", publish_without_candidate)
+    trial = trials.Trial(MEMBER_COUNT, {}, seed=0)
+    candidates = record_messages(trial, Candidate)
+    run_exact_session(trial)
+
+    assert candidates == []
+    assert trial.get_instance().certified_sum.certificate.view == 0
 
 
 def test_silent_aggregators_are_replaced(monkeypatch):
