@@ -35,7 +35,7 @@ The result is three times the roofline. The four hops before the flood are seria
 
 **Counts during mixing.** They are 107 KB, a quarter of the values. That stage also finds a silent issuer before the time matters.
 
-**A notice to the holders.** On 32 real processes with a silent issuer, the traffic showed about 3.3 recoveries where 2 were needed. The honest issuers wait 3 ticks for their partner, their holders waited 5, and under load the members' clocks differ by more than that. An issuer now tells its holders that it has begun.
+**A notice to the holders.** On 32 real processes with a silent issuer, the traffic showed about 3.3 recoveries where 2 were needed. The honest issuers wait 3 ticks for their partner, their holders waited 5, and under load the members' clocks differ by more than that. An issuer now tells its holders that it has begun. In one rerun, the traffic showed 2. The batch of 10 sessions then spent 0.55 s in this phase, against 0.03 to 0.07 s with honest issuers.
 
 **Salt keys.** A share needs a 16-byte salt per 4-byte value. The generated market opens 99.95% of its lanes, so one key stands for the salts of 64 groups that are all opened. By count, a block then takes about 0.4 MB instead of 1.6 MB, and a recovery moves 32 blocks. With 2% of the lanes withheld at random, only 27% of the keys could be opened.
 
