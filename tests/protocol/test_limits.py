@@ -1,10 +1,11 @@
 """Per-peer quotas and session limits: past a limit, work is refused or queued, and sessions stay exact."""
 
-from unittest.mock import Mock
+from unittest.mock import Mock, call
 
 import pytest
 from msgspec.structs import replace
 
+from peermean.decoding import ProtocolViolationError
 from peermean.errors import LimitExceededError
 from peermean.protocol.core.frames import Poll, Resend, encode
 from peermean.protocol.engine import instance_pool
@@ -63,6 +64,22 @@ def test_flood_queues_no_more_than_the_peer_quota(simulation, monkeypatch):
             pass
     assert 0 < len(polls) <= quota_bytes / instance_pool.QUEUED_FRAME_OVERHEAD_BYTES
     assert len(session.wait_for_result(MEMBERS).counted) == len(MEMBERS)
+
+
+def test_sender_of_many_invalid_frames_is_delayed_and_loses_none(simulation, monkeypatch):
+    FreightSession(simulation).close()
+    node, free_count = simulation.nodes[0], instance_pool.MAX_FREE_VIOLATIONS
+    handle_poll = Mock(side_effect=ProtocolViolationError("invalid poll"))
+    monkeypatch.setattr(InstanceContext, "handle_poll", handle_poll)
+    polls = [encode(Poll(CONSENSUS_ID))] * (free_count + 3)
+    node.execute(node.host, lambda: node.engine.receive_frames(1, polls))
+    assert handle_poll.call_count == free_count + 1
+    node.execute(node.host, lambda: node.engine.receive_frames(2, polls[:1]))
+    assert handle_poll.call_args.args == (2,)
+    simulation.run_for(1.5 * instance_pool.VIOLATION_PAUSE_SECONDS)
+    assert handle_poll.call_args_list.count(call(1)) == free_count + 2
+    simulation.run_for(instance_pool.VIOLATION_PAUSE_SECONDS)
+    assert handle_poll.call_args_list.count(call(1)) == free_count + 3
 
 
 def test_resend_requests_past_the_quota_are_ignored(simulation):

@@ -106,6 +106,7 @@ class FrameFuzzer:
             index = self._random.randrange(len(data))
             data = data[:index] + self._random.randbytes(self._random.randrange(3)) + data[index + 1 :]
         self.phase_counts[self._get_phase(receiver)] += 1
+        node.engine.pool.violation_counts.clear()  # A paused sender's frame would meet another phase.
         self._is_injecting = True  # Replies trigger no injections, so the run is finite.
         node.execute(node.host, lambda: node.engine.receive_frames(sender, [data]))
         self._is_injecting = False

@@ -1,7 +1,7 @@
 """The instances that one member is running: their admission, the routing of their frames, and their end."""
 
 import itertools
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Sequence
 from functools import partial
 
@@ -25,6 +25,9 @@ MAX_QUEUED_BYTES_PER_PEER = 64 * 2**20
 QUEUED_FRAME_OVERHEAD_BYTES = 512
 MAX_REMEMBERED_INSTANCES_PER_PEER = 1024
 MAX_FRAMES_PER_JOB = 16
+MAX_FREE_VIOLATIONS = 32
+VIOLATION_PAUSE_SECONDS = 0.05
+"""An invalid frame can cost a pairing. After each further one, its sender's frames wait for this long."""
 
 _Inbox = deque[tuple[int, InstanceFrame | Relayed, int]]
 """Sender, frame, and the size that is charged to the sender's quota."""
@@ -43,6 +46,9 @@ class InstancePool:
         """Per priority, the frames of the newest queued job."""
         self._dropped: defaultdict[int, dict[bytes, None]] = defaultdict(dict)
         """Per peer, the instances of which a frame was dropped, oldest first."""
+        self.violation_counts: Counter[int] = Counter()
+        """Per peer, since an instance last ended."""
+        self._paused_inboxes: dict[int, _Inbox] = {}
 
     def is_busy(self) -> bool:
         return any(instance.phase is not Phase.FINISHED for instance in self.instances.values())
@@ -154,6 +160,7 @@ class InstancePool:
             record.add_observations(context.observations)
             self._registry.save_record(record)
         self._inboxes.pop(context.priority, None)
+        self.violation_counts.clear()
         context.end()
         self._services.counters["ended_instances"] += 1
 
@@ -162,19 +169,43 @@ class InstancePool:
 
     def _deliver_frames(self, priority: int, inbox: _Inbox) -> None:
         while inbox:
-            sender, frame, size = inbox.popleft()
-            self._queued_bytes[sender] -= size
-            instance = self.instances.get(frame.instance_id[:CONSENSUS_ID_SIZE])
-            if instance is None:
+            item = inbox.popleft()
+            if item[0] in self._paused_inboxes:
+                self._paused_inboxes[item[0]].append(item)
                 continue
             try:
-                instance.handle_frame(sender, frame)
-            except ProtocolViolationError as error:
-                self._services.counters["protocol_violations"] += 1
-                instance.context.record_observation(sender, str(error))
+                self._deliver_frame(*item)
             except Exception:
                 self._queue_inbox(priority, inbox)  # A defect in one handler must not drop the other frames.
                 raise
+
+    def _deliver_frame(self, sender: int, frame: InstanceFrame | Relayed, size: int) -> None:
+        self._queued_bytes[sender] -= size
+        instance = self.instances.get(frame.instance_id[:CONSENSUS_ID_SIZE])
+        if instance is None:
+            return
+        try:
+            instance.handle_frame(sender, frame)
+        except ProtocolViolationError as error:
+            self._services.counters["protocol_violations"] += 1
+            instance.context.record_observation(sender, str(error))
+            self.violation_counts[sender] += 1
+            if self.violation_counts[sender] > MAX_FREE_VIOLATIONS:
+                self._pause_sender(sender, deque())
+
+    def _pause_sender(self, sender: int, inbox: _Inbox) -> None:
+        if sender not in self._paused_inboxes:
+            self._services.host.call_later(VIOLATION_PAUSE_SECONDS, partial(self._resume_sender, sender))
+        self._paused_inboxes[sender] = inbox
+
+    def _resume_sender(self, sender: int) -> None:
+        inbox = self._paused_inboxes.pop(sender)
+        try:
+            while inbox and sender not in self._paused_inboxes:
+                self._deliver_frame(*inbox.popleft())
+        finally:
+            if inbox:
+                self._pause_sender(sender, inbox)
 
     def _request_resends(self) -> None:
         for peer, dropped_ids in self._dropped.items():

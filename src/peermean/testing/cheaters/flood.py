@@ -3,10 +3,14 @@
 Defense: the transport's rate limit per peer. The simulator has none, so this strategy needs node processes.
 """
 
-from peermean.protocol.core.frames import Finished, OutcomeReply, encode
+import msgspec
+
+from peermean.protocol.core.frames import Direct, Finished, OutcomeReply, encode
 from peermean.protocol.engine.engine import Engine
 
 INTERVAL_SECONDS = 0.02
+INVALID_MESSAGE_COUNT = 100
+"""Per interval and running instance."""
 FRAMES = (
     *[encode(Finished(bytes(32)))] * 1000,
     *[b"invalid"] * 10,
@@ -25,4 +29,8 @@ class CheatingEngine(Engine):
         for neighbor in self._neighbors:
             for frame in FRAMES:
                 host.send_frame(neighbor, frame)
+            for instance in self.pool.instances.values():
+                invalid = encode(Direct(instance.context.instance_id, msgspec.Raw(encode("invalid"))))
+                for _ in range(INVALID_MESSAGE_COUNT):
+                    host.send_frame(neighbor, invalid)
         host.call_later(INTERVAL_SECONDS, self._flood_neighbors)
