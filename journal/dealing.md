@@ -1,5 +1,7 @@
 # Dealings and openings
 
+This is the design with Shamir shares, which [seed-dealing.md](seed-dealing.md) replaced.
+
 ## Problem
 
 A mask must cancel even if its issuer crashes or lies, so masks and masked inputs are secret-shared to the
