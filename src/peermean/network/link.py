@@ -112,6 +112,11 @@ class Link(asyncio.Protocol):
         return self.is_established and not (self.is_closing or self._is_socket_full)
 
     @property
+    def is_flushed(self) -> bool:
+        """Whether the kernel has accepted every frame."""
+        return self.is_writable and self._socket is not None and not self._socket.get_write_buffer_size()
+
+    @property
     def is_lossless(self) -> bool:
         """Whether the peer's close frame acknowledged every data frame that was sent."""
         return self._acknowledged_count == self._sent_count

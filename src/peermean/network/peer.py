@@ -89,6 +89,10 @@ class Peer:
     def is_evictable(self) -> bool:
         return not (self.is_persistent or self._queue)
 
+    @property
+    def is_flushed(self) -> bool:
+        return bool(self.links) and self.links[0].is_flushed and not self._queue
+
     def enqueue_frame(self, frame: Payload) -> None:
         size = get_payload_size(frame)
         if size > MAX_FRAME_SIZE:

@@ -14,6 +14,7 @@ from peermean.errors import ConflictError, ForbiddenError, InvalidInputError, No
 from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
 from peermean.files.submissions import ParsedFile, build_preview
+from peermean.membership.roster import FAULT_BOUND
 from peermean.node.consent import ConsentStore
 from peermean.node.engines import EngineGroup, RosterEngine
 from peermean.node.uploads import UploadParser
@@ -26,6 +27,8 @@ from peermean.statistics.submission import Submission, remove_limits, validate_s
 from peermean.storage.store import Store
 
 ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 120
+CLOSE_FLUSH_TIMEOUT_SECONDS = 5
+"""An organizer that is cut off acknowledges a durable close after this long, and sends it later."""
 _STORAGE_POLL_SECONDS = 1
 
 T = TypeVar("T")
@@ -104,10 +107,11 @@ class SessionService:
         return self._find_version(session_id).engine.owner.is_withdrawn(session_id)
 
     async def close_session(self, session_id: str) -> None:
-        """End the submission window."""
+        """End the submission window, and wait until the close has left for an honest neighbor."""
         self._check_storage()
         self._find_version(session_id).engine.owner.close_session(session_id)
         await self._wait_until_durable()
+        await self._engines.transport.wait_until_flushed(FAULT_BOUND + 1, CLOSE_FLUSH_TIMEOUT_SECONDS)
 
     def get_spec(self, session_id: str) -> SessionSpec:
         return self._find_version(session_id).engine.owner.get_spec(session_id)
