@@ -16,6 +16,8 @@ from benchmarks.burst.pauses import Pause, apply_pauses, find_paused_nodes, plan
 from benchmarks.burst.workload import BenchmarkSession, check_result
 from benchmarks.rendezvous import Rendezvous
 from peermean.protocol.core.quorum import get_leader
+from peermean.protocol.instance.composition import InstanceKey
+from peermean.protocol.sessions.outcome import decode_outcome
 from peermean.testing.cluster_plan import ClusterPlan
 
 SUBMISSION_LEAD_SECONDS = 15.0
@@ -40,6 +42,7 @@ class Run:
         self._rendezvous = rendezvous
         self._sessions = sessions
         self._honest_nodes = [index for index in requests.nodes if index not in plan.strategies]
+        self._next_key = InstanceKey(0, 0)
         self._pauses: list[Pause] = []
         self._statuses: dict[tuple[int, int], dict[str, Any]] = {}
         self._memory_samples: list[float] = []
@@ -47,6 +50,8 @@ class Run:
     async def measure(self) -> dict[str, Any]:
         """Return this host's raw figures. With a rate, sessions close one after another, else all at once."""
         requests, rate = self._requests, self._options.rate
+        if self._options.fail == "coordinator":
+            self._next_key = await self._predict_next_key()
         counters_before = await requests.read_counters()
         cpu_before = requests.read_cpu_seconds()
         await self._rendezvous.gather()
@@ -75,6 +80,16 @@ class Run:
         for first in numbers[::CONCURRENT_SUMMARIES]:
             summaries += await asyncio.gather(*map(self._summarize, numbers[first:][:CONCURRENT_SUMMARIES]))
         return figures | {"sessions": summaries}
+
+    async def _predict_next_key(self) -> InstanceKey:
+        """Return the instance that the next close starts, from the outcome of the latest session."""
+        index = self._honest_nodes[0]
+        listed = (await self._requests.request_json(index, "GET", "/v1/sessions"))["sessions"]
+        if not listed:
+            return InstanceKey(0, 0)
+        _, outcome = await self._requests.request(index, "GET", f"/v1/sessions/{listed[-1]['id']}/outcome")
+        key = InstanceKey.from_consensus_id(decode_outcome(outcome).certificate.consensus_id)
+        return InstanceKey(key.batch_number + 1, 0)
 
     async def _announce(self, session: BenchmarkSession) -> None:
         if session.organizer in self._requests.nodes:
@@ -117,7 +132,9 @@ class Run:
         if options.fail == "host":
             failed_nodes = list(plan.get_indexes(len(plan.hosts) - 1))
         elif options.fail == "coordinator":
-            failed_nodes = [get_leader(plan.roster, self._sessions[0].rotation_seed, "manifest", 0)]
+            failed_nodes = [
+                get_leader(plan.roster, self._next_key.compute_rotation_seed(plan.roster), "manifest", 0)
+            ]
         failed_at = self._sessions[0].closed_at + options.fail_after
         return pauses + [Pause(failed_at, failed_at + FAILURE_SECONDS, index) for index in failed_nodes]
 

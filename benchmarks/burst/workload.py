@@ -8,7 +8,6 @@ from typing import Any
 import numpy as np
 
 from peermean.protocol.dealing.input_secrets import derive_input_secrets
-from peermean.protocol.instance.composition import InstanceKey
 from peermean.protocol.sessions.announcement import Announcement
 from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.statistics.spec import decode_spec, encode_spec
@@ -24,8 +23,6 @@ class BenchmarkSession:
     document: bytes
     organizer: int
     session_id: str
-    rotation_seed: bytes
-    """That of a batch that starts with this session."""
     closed_at: float = 0.0
     submitters: set[int] = field(default_factory=set)
 
@@ -59,9 +56,8 @@ class Workload:
         sequence = self._sequences[organizer]
         self._sequences[organizer] += 1
         announcement = Announcement(organizer, sequence, encode_spec(decode_spec(document)))
-        rotation_seed = InstanceKey(sequence, organizer, 0).compute_rotation_seed(plan.roster)
         return BenchmarkSession(
-            market, document, organizer, announcement.compute_session_id(plan.roster).hex(), rotation_seed
+            market, document, organizer, announcement.compute_session_id(plan.roster).hex()
         )
 
 

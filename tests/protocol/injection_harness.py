@@ -21,8 +21,8 @@ COORDINATOR = trials.get_first_leader(ROSTER, "manifest")
 RECEIVER = COORDINATOR
 NEIGHBOR = max(ROSTER.neighbors[RECEIVER])
 NON_NEIGHBOR = max(set(range(MEMBER_COUNT)) - {RECEIVER, *ROSTER.neighbors[RECEIVER]})
-ROTATION_SEED = InstanceKey(0, 0, 0).compute_rotation_seed(ROSTER)
-CONSENSUS_ID = InstanceKey(0, 0, 0).compute_consensus_id(ROSTER)
+ROTATION_SEED = InstanceKey(0, 0).compute_rotation_seed(ROSTER)
+CONSENSUS_ID = InstanceKey(0, 0).compute_consensus_id(ROSTER)
 STEP_SECONDS = 0.0005
 
 

@@ -125,7 +125,9 @@ def test_session_that_is_closed_into_two_batches_gets_at_most_one_manifest(simul
         for member in MEMBERS:
             number = batch_numbers[member < 2]
             close = sign_close(identity, Close(bytes.fromhex(session.id), number, b"", False))
-            deliver_frames(simulation, member, close, sign_seal(simulation.roster, identity, number, 1))
+            deliver_frames(
+                simulation, member, close, sign_seal(simulation.roster, identity, number, (close.session_id,))
+            )
     assert session.list_counted(session.wait_for_result(MEMBERS)) == list(MEMBERS[2:])
     instances = [instance for recorder in recorders for instance in recorder.list_instances(session.id)]
     assert {instance.key.batch_number for instance in instances} == {0, 1}
@@ -155,7 +157,7 @@ def test_organizer_cannot_claim_old_history_or_a_first_session(simulation):
         sessions[-1].wait_for_result(MEMBERS)
     third, identity = FreightSession(simulation, 2), simulation.identities[0]
     close = sign_close(identity, Close(bytes.fromhex(third.id), 2, bytes.fromhex(sessions[0].id), True))
-    deliver_frames(simulation, 1, close, sign_seal(simulation.roster, identity, 2, 1))
+    deliver_frames(simulation, 1, close, sign_seal(simulation.roster, identity, 2, (close.session_id,)))
     third.wait_for_result(MEMBERS)
     progress = read_progress(simulation, third)
     assert (progress.history_id.hex(), progress.is_first_session) == (sessions[1].id, False)
@@ -166,7 +168,9 @@ def test_two_sessions_that_claim_to_be_first_both_finish_with_noise(simulation):
     for member in MEMBERS:
         number = member % 2
         close = sign_close(identity, Close(bytes.fromhex(sessions[number].id), number, b"", True))
-        deliver_frames(simulation, member, close, sign_seal(simulation.roster, identity, number, 1))
+        deliver_frames(
+            simulation, member, close, sign_seal(simulation.roster, identity, number, (close.session_id,))
+        )
     for session in sessions:
         assert len(session.wait_for_result(MEMBERS).counted) == len(MEMBERS)
         assert not read_progress(simulation, session).is_first_session
@@ -213,7 +217,7 @@ def test_protected_session_beside_an_exact_one_over_the_same_data_has_noise(simu
     simulation.run_for(1.0)
     identity = simulation.identities[0]
     close = sign_close(identity, Close(bytes.fromhex(session_id), 1, b"", True))
-    deliver_frames(simulation, 1, close, sign_seal(simulation.roster, identity, 1, 1))
+    deliver_frames(simulation, 1, close, sign_seal(simulation.roster, identity, 1, (close.session_id,)))
     simulation.wait_until_final(session_id, MEMBERS)
     assert simulation.get_result(1, session_id).protections.has_random_weights
 

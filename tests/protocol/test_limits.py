@@ -17,7 +17,7 @@ from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation, create_members
 
 MEMBERS = range(9)
-CONSENSUS_ID = InstanceKey(0, 0, 0).compute_consensus_id(create_members(len(MEMBERS), 8, 0)[1])
+CONSENSUS_ID = InstanceKey(0, 0).compute_consensus_id(create_members(len(MEMBERS), 8, 0)[1])
 
 
 @pytest.fixture

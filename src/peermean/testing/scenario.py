@@ -24,9 +24,11 @@ class FreightSession:
         submitters: Iterable[int] | None = None,
         dense: bool = False,
         market_seed: int | None = None,
+        organizer: int = 0,
         **extra_fields: Any,
     ) -> None:
         self.simulation = simulation
+        self.organizer = organizer
         member_count = simulation.roster.member_count
         random_seed = simulation.random.getrandbits(32)
         self.market = generate_market(
@@ -35,14 +37,14 @@ class FreightSession:
         self.spec = decode_spec(
             json.dumps(self.market.get_spec_document("freight", str(number), **extra_fields))
         )
-        self.id = simulation.announce(self.spec)
+        self.id = simulation.announce(self.spec, organizer)
         self.submitters = list(simulation.list_live_members() if submitters is None else submitters)
         for member in self.submitters:
             simulation.submit(member, self.id, self.market.get_submission(member))
         simulation.run_for(COMMIT_MARGIN_SECONDS)
 
     def close(self) -> None:
-        self.simulation.close(self.id)
+        self.simulation.close(self.id, self.organizer)
 
     def wait_for_result(
         self,

@@ -34,12 +34,14 @@ class SimulationTimeoutError(Exception):
 
 
 @lru_cache(maxsize=8)
-def create_members(member_count: int, degree: int, seed: int) -> tuple[list[Identity], Roster]:
+def create_members(
+    member_count: int, degree: int, seed: int, organizer_count: int = 1
+) -> tuple[list[Identity], Roster]:
     generator = random.Random(seed)
     names = [f"member-{index:04d}" for index in range(member_count)]
     identities = [Identity.from_seed(name, generator.randbytes(32)) for name in names]
     addresses = [f"127.0.0.1:{1024 + index}" for index in range(member_count)]
-    policy = Policy(degree=degree, organizers=(names[0],))
+    policy = Policy(degree=degree, organizers=tuple(names[:organizer_count]))
     return identities, create_local_roster(identities, addresses, policy, generator.randbytes(32))
 
 
@@ -194,11 +196,12 @@ class Simulation:
         cheaters: Mapping[int, type[Engine]] | None = None,
         roster_seed: int = 0,
         max_delay_seconds: float = 0.005,
+        organizer_count: int = 1,
     ) -> None:
         self.random = random.Random(seed)
         self.now_seconds = 0.0
         self.max_delay_seconds = max_delay_seconds
-        self.identities, self.roster = create_members(member_count, degree, roster_seed)
+        self.identities, self.roster = create_members(member_count, degree, roster_seed, organizer_count)
         self.frame_listeners: list[Callable[[int, int, bytes], None]] = []
         """Called with source, destination and content of every frame that is sent."""
         self._events: list[tuple[float, int, Callback]] = []

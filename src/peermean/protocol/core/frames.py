@@ -98,11 +98,11 @@ class Close(_Frame, tag=9, frozen=True):
 
 
 class Seal(_Frame, tag=22, frozen=True):
-    """The organizer's signed statement that a batch is complete."""
+    """An organizer's signed list of the sessions in a batch. An empty one only stops further closes."""
 
     organizer: int
     batch_number: int
-    session_count: int
+    session_ids: tuple[bytes, ...]
     signature: bytes = b""
 
 

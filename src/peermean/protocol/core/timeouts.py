@@ -83,9 +83,14 @@ GOSSIP_REQUEST_TICKS = 1
 # Batches, in seconds
 BATCH_IDLE_SECONDS = 0.25
 """An idle organizer seals a batch this long after its last close."""
-BATCH_WINDOW_SECONDS = 2.0
-"""The longest time from a batch's first close to its seal."""
-SEAL_TIMEOUT_SECONDS = 3 * BATCH_WINDOW_SECONDS
+BATCH_WINDOW_SECONDS = 3.0
+"""From a batch's first close to its seal, if closes keep arriving or another instance runs."""
+MAX_BATCH_WINDOW_SECONDS = 3 * BATCH_WINDOW_SECONDS
+"""The same under overload."""
+SEAL_NOTICE_SECONDS = 0.3
+"""For the empty seal to reach the other organizers, and their last closes to come back."""
+SEAL_TAKEOVER_SECONDS = 1.5
+SEAL_TIMEOUT_SECONDS = 2 * BATCH_WINDOW_SECONDS
 HISTORY_TIMEOUT_SECONDS = SEAL_TIMEOUT_SECONDS
 RETRY_DELAY_SECONDS = 0.5
 """Before the instance that follows a failed one. It doubles with each further failure."""

@@ -21,13 +21,21 @@ from peermean.protocol.instance.composition import InstanceKey, SessionPart
 from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.results import InstanceResult, SessionProgress
 from peermean.protocol.instance.state_machine import Instance
-from peermean.protocol.sessions.batches import BatchRecord, Participant, estimate_load, select_sessions
+from peermean.protocol.liveness.rollback_detector import BATCH_COUNTER
+from peermean.protocol.sessions.batches import (
+    BatchRecord,
+    Participant,
+    SessionLoad,
+    estimate_load,
+    select_sessions,
+)
 from peermean.protocol.sessions.history import HistoryStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.statistics.submission import Submission
 
 FinishCallback = Callable[[SessionRecord, SessionPart, InstanceResult], None]
+SEPARATION_FAILURE_COUNT = 2
 LATEST_HISTORY_FAILURE_COUNT = 3
 """After this many failed instances, members stop following the organizer's choice of history."""
 
@@ -48,14 +56,15 @@ class BatchRunner:
         self._histories = histories
         self._pool = pool
         self._on_final = on_final
-        self._batches: dict[tuple[int, int], BatchRecord] = {}
-        """Those with an unfinished session, by organizer and number."""
-        self._start_times: dict[tuple[int, int], float] = {}
+        self.batches: dict[int, BatchRecord] = {}
+        """Those with an unfinished session, by number."""
+        self._loads: dict[bytes, SessionLoad] = {}
+        self._start_times: dict[int, float] = {}
         """When each batch without a running instance starts one, in monotonic seconds."""
         self._awaiting_storage_check: list[Callable[[], None]] = []
 
     def get_batch(self, record: SessionRecord) -> BatchRecord | None:
-        return self._batches.get((record.organizer, record.close.batch_number)) if record.close else None
+        return self.batches.get(record.close.batch_number) if record.close else None
 
     def get_instance(self, record: SessionRecord) -> Instance | None:
         """Return the running instance that has the session of `record`."""
@@ -68,43 +77,59 @@ class BatchRunner:
         """Return the batch whose current instance has `consensus_id`."""
         roster = self._services.roster
         batches = (
-            batch
-            for batch in self._batches.values()
-            if batch.key.compute_consensus_id(roster) == consensus_id
+            batch for batch in self.batches.values() if batch.key.compute_consensus_id(roster) == consensus_id
         )
         return next(batches, None)
 
     def list_consensus_ids(self) -> list[bytes]:
-        return [batch.key.compute_consensus_id(self._services.roster) for batch in self._batches.values()]
+        return [batch.key.compute_consensus_id(self._services.roster) for batch in self.batches.values()]
+
+    def list_records(self, batch: BatchRecord) -> list[SessionRecord]:
+        """Return the unfinished sessions. Each instance of the batch puts another organizer's first."""
+        organizers = sorted(self._services.roster.organizers)
+        records = (record for record in self._registry.unfinished.values() if self.get_batch(record) is batch)
+
+        def get_order(record: SessionRecord) -> tuple[int, int, bytes]:
+            turn = (organizers.index(record.organizer) - batch.instance_index) % len(organizers)
+            return turn, record.sequence, record.session_id
+
+        return sorted(records, key=get_order)
+
+    def get_load(self, record: SessionRecord) -> SessionLoad:
+        if record.session_id not in self._loads:
+            self._loads[record.session_id] = estimate_load(self._registry.get_spec(record))
+        return self._loads[record.session_id]
 
     def add_closed_session(self, record: SessionRecord, close: Close) -> None:
-        name = (record.organizer, close.batch_number)
-        if name not in self._batches:
-            self._batches[name] = self._registry.read_batch(*name)
-            self._start_times[name] = 0.0
-        batch = self._batches[name]
+        number = close.batch_number
+        if number not in self.batches:
+            self.batches[number] = self._registry.read_batch(number)
+            self._start_times[number] = 0.0
+        batch = self.batches[number]
         if not self._histories.has_history(record.topic, close.history_id):
             self._histories.request_history(record.topic, close.history_id)
-        if name in self._start_times:
-            is_due = batch.instance_index > 0 or batch.participants or self._is_sealed(batch)
+        if number in self._start_times:
+            is_due = batch.instance_index > 0 or batch.participants or self._has_sealed_sessions(batch)
             self._schedule_start(batch, 0.0 if is_due else SEAL_TIMEOUT_SECONDS)
 
     def needs_seal(self, seal: Seal) -> bool:
-        batch = self._batches.get((seal.organizer, seal.batch_number))
-        return batch is not None and batch.seal is None
+        """Only an organizer with a session in the batch seals it, and only an empty seal is replaced."""
+        batch = self.batches.get(seal.batch_number)
+        if batch is None or (batch.seal is not None and (batch.seal.session_ids or not seal.session_ids)):
+            return False
+        return any(record.organizer == seal.organizer for record in self.list_records(batch))
 
     def add_seal(self, seal: Seal) -> None:
-        if self.needs_seal(seal):
-            batch = self._batches[seal.organizer, seal.batch_number]
-            batch.seal = seal
-            self._registry.save_batch(batch)
-            if batch.instance_index == 0 and not batch.participants and self._is_sealed(batch):
-                self._schedule_start(batch, 0.0)
+        batch = self.batches[seal.batch_number]
+        batch.seal = seal
+        self._registry.save_batch(batch)
+        if batch.instance_index == 0 and not batch.participants and self._has_sealed_sessions(batch):
+            self._schedule_start(batch, 0.0)
 
     def start_due_instances(self) -> None:
         now_seconds = self._services.host.get_monotonic_seconds()
-        for batch in sorted(map(self._batches.__getitem__, self._start_times), key=lambda batch: batch.key):
-            overdue_seconds = now_seconds - self._start_times[batch.organizer, batch.number]
+        for number, start_seconds in sorted(self._start_times.items()):
+            batch, overdue_seconds = self.batches[number], now_seconds - start_seconds
             if overdue_seconds < 0 or not self._pool.has_room(batch.key):
                 continue
             if overdue_seconds > HISTORY_TIMEOUT_SECONDS or self._has_histories(batch):
@@ -135,7 +160,7 @@ class BatchRunner:
         has_advanced = any(progress.passes or progress.is_final for progress in result.sessions)
         batch.failure_count = 0 if has_advanced else batch.failure_count + 1
         batch.failure_reason = instance.failure_reason if instance else None
-        if self._list_records(batch):
+        if self.list_records(batch):
             registry.save_instance_result(result)
         self._advance_batch(batch, batch.instance_index + 1)
 
@@ -143,12 +168,11 @@ class BatchRunner:
         """Move past the instance `key` that finished `record`, once the own instance has no session left."""
         bound_batch = self.get_batch(record)
         if key is not None:
-            name = (key.organizer, key.batch_number)
-            batch = self._batches.get(name) or self._registry.read_batch(*name)
+            batch = self.batches.get(key.batch_number) or self._registry.read_batch(key.batch_number)
             is_running = any(item.session_id in self._registry.unfinished for item in batch.participants)
             if batch.key <= key and not is_running:
                 self._advance_batch(batch, key.instance_index + 1)
-        if bound_batch is not None and not self._list_records(bound_batch):
+        if bound_batch is not None and not self.list_records(bound_batch):
             self._pool.finish_instance(bound_batch.key)
             self._remove_batch(bound_batch)
 
@@ -157,7 +181,7 @@ class BatchRunner:
         batch.instance_index = instance_index
         batch.participants = ()
         self._registry.save_batch(batch)
-        if self._list_records(batch):
+        if self.list_records(batch):
             delay_seconds = RETRY_DELAY_SECONDS * (2 ** min(batch.failure_count, 16) - 1)
             self._schedule_start(batch, min(delay_seconds, MAX_RETRY_DELAY_SECONDS))
         else:
@@ -165,35 +189,42 @@ class BatchRunner:
 
     def _remove_batch(self, batch: BatchRecord) -> None:
         self._registry.delete_instance_results(batch)
-        self._batches.pop((batch.organizer, batch.number), None)
-        self._start_times.pop((batch.organizer, batch.number), None)
+        self.batches.pop(batch.number, None)
+        self._start_times.pop(batch.number, None)
+        self._loads = {key: load for key, load in self._loads.items() if key in self._registry.unfinished}
         self.start_due_instances()
 
     def _schedule_start(self, batch: BatchRecord, delay_seconds: float) -> None:
         host = self._services.host
-        self._start_times[batch.organizer, batch.number] = host.get_monotonic_seconds() + delay_seconds
+        self._start_times[batch.number] = host.get_monotonic_seconds() + delay_seconds
         if delay_seconds:
             host.call_later(delay_seconds, self.start_due_instances)
         else:
             self.start_due_instances()
 
-    def _list_records(self, batch: BatchRecord) -> list[SessionRecord]:
-        records = (record for record in self._registry.unfinished.values() if self.get_batch(record) is batch)
-        return sorted(records, key=lambda record: (record.sequence, record.session_id))
+    def _has_sealed_sessions(self, batch: BatchRecord) -> bool:
+        if batch.seal is None or not batch.seal.session_ids:
+            return False
+        return {record.session_id for record in self.list_records(batch)}.issuperset(batch.seal.session_ids)
 
-    def _is_sealed(self, batch: BatchRecord) -> bool:
-        return batch.seal is not None and len(self._list_records(batch)) >= batch.seal.session_count
+    def _select_records(self, batch: BatchRecord) -> list[SessionRecord]:
+        """After failures, organizers take turns, so that one that signs two closes blocks no other."""
+        records = self.list_records(batch)
+        if batch.seal is not None and batch.instance_index == 0 and self._has_sealed_sessions(batch):
+            records = [record for record in records if record.session_id in batch.seal.session_ids]
+        elif batch.failure_count >= SEPARATION_FAILURE_COUNT:
+            records = [record for record in records if record.organizer == records[0].organizer]
+        return select_sessions((record, self.get_load(record)) for record in records)
 
     def _has_histories(self, batch: BatchRecord) -> bool:
         return all(
             record.close and self._histories.has_history(record.topic, record.close.history_id)
-            for record in self._list_records(batch)
+            for record in self.list_records(batch)
         )
 
     def _choose_participants(self, batch: BatchRecord) -> tuple[Participant, ...]:
         registry, histories = self._registry, self._histories
-        loads = ((record, estimate_load(registry.get_spec(record))) for record in self._list_records(batch))
-        records = select_sessions(loads)
+        records = self._select_records(batch)
         first_ids = [
             record.session_id
             for record in records
@@ -213,15 +244,18 @@ class BatchRunner:
 
     def _start_instance(self, batch: BatchRecord) -> None:
         services, registry = self._services, self._registry
-        del self._start_times[batch.organizer, batch.number]
+        del self._start_times[batch.number]
         batch.participants = batch.participants or self._choose_participants(batch)
         registry.save_batch(batch)
         records = [registry.read_required_record(item.session_id) for item in batch.participants]
         parts = list(map(self._create_part, records, batch.participants))
-        sequences = [batch.number, *(record.sequence for record in records)]
-        instance = self._pool.start_instance(
-            batch.key, parts, range(min(sequences), max(sequences) + 1), partial(self.apply_result, batch)
-        )
+        spans = {BATCH_COUNTER: range(batch.number, batch.number + 1)}
+        for record in records:
+            span = spans.get(record.organizer, range(record.sequence, record.sequence + 1))
+            spans[record.organizer] = range(
+                min(span.start, record.sequence), max(span.stop, record.sequence + 1)
+            )
+        instance = self._pool.start_instance(batch.key, parts, spans, partial(self.apply_result, batch))
         contribute = partial(instance.context.call_soon, partial(self._contribute, batch, instance, records))
         if instance.contribution.has_stored_entry:
             instance.context.call_soon(instance.resume_without_contributing)

@@ -18,7 +18,7 @@ from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.liveness.clock import LogicalClock
 from peermean.protocol.liveness.liar_store import LiarStore
-from peermean.protocol.liveness.rollback_detector import RollbackDetector
+from peermean.protocol.liveness.rollback_detector import BATCH_COUNTER, RollbackDetector
 
 STORAGE_CHECK_ROUNDS = 4
 """How long the disk check waits for neighbors that still have their records."""
@@ -149,7 +149,9 @@ class Engine:
         lifecycle, has_settled = self.lifecycle, self._clock.round_count > STORAGE_CHECK_ROUNDS
         if not self._witness.is_ready and has_settled and lifecycle.has_all_announcements():
             counts = lifecycle.registry.announcement_counts
-            self._witness.abandon_check({organizer: count - 1 for organizer, count in counts.items()})
+            batch_number = max([lifecycle.registry.certified_batch_number, *lifecycle.runner.batches])
+            sequences = {organizer: count - 1 for organizer, count in counts.items()}
+            self._witness.abandon_check(sequences | {BATCH_COUNTER: batch_number})
         self._relay.handle_round()
         if not self.pool.instances and has_settled:
             self._relay.derive_keys()

@@ -13,6 +13,7 @@ from peermean.protocol.instance.context import Services, get_scratch_prefix
 from peermean.protocol.instance.results import InstanceResult
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.instance.transitions import Phase
+from peermean.protocol.liveness.rollback_detector import SequenceSpans
 from peermean.protocol.sessions.registry import Registry
 
 MAX_RUNNING_INSTANCES = 64
@@ -50,8 +51,8 @@ class InstancePool:
         """Per peer, since an instance last ended."""
         self._paused_inboxes: dict[int, _Inbox] = {}
 
-    def is_busy(self) -> bool:
-        return any(instance.phase is not Phase.FINISHED for instance in self.instances.values())
+    def count_unfinished_instances(self) -> int:
+        return sum(instance.phase is not Phase.FINISHED for instance in self.instances.values())
 
     def has_room(self, key: InstanceKey) -> bool:
         """Only earlier instances count, so every member runs the earliest one, whatever arrived first."""
@@ -69,12 +70,10 @@ class InstancePool:
         self,
         key: InstanceKey,
         parts: Sequence[SessionPart],
-        sequences: range,
+        spans: SequenceSpans,
         on_result: Callable[[InstanceResult], None],
     ) -> Instance:
-        instance = self._instance_class(
-            self._services, key, parts, sequences, next(self._priorities), on_result
-        )
+        instance = self._instance_class(self._services, key, parts, spans, next(self._priorities), on_result)
         self.instances[instance.context.consensus_id] = instance
         self._services.clock.set_active(True)
         if grace_seconds := max(part.plan.spec.grace_seconds for part in parts):

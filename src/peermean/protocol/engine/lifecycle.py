@@ -39,7 +39,13 @@ class SessionLifecycle:
             services, registry, self.submissions, self.histories, self.pool, self._finish_part
         )
         self.former = BatchFormer(
-            services, registry, self.histories, self.pool.is_busy, self._apply_close, self._apply_seal
+            services,
+            registry,
+            self.histories,
+            self.runner,
+            self.pool.count_unfinished_instances,
+            self._apply_close,
+            self._apply_seal,
         )
         self.catch_up = CatchUp(
             roster,
@@ -55,7 +61,7 @@ class SessionLifecycle:
         self.repair.start()
         for record in list(self.registry.unfinished.values()):
             if record.close is not None:
-                self.runner.add_closed_session(record, record.close)
+                self._add_closed_session(record, record.close)
         self.registry.erase_stale_scratch(self.runner.list_consensus_ids())
 
     def has_all_announcements(self) -> bool:
@@ -77,8 +83,7 @@ class SessionLifecycle:
         """A close that precedes its announcement is dropped. The next inventory asks for it again."""
         record = self.registry.unfinished.get(close.session_id)
         if record is not None and record.close is None and not self.registry.has_version1_lock(record):
-            batch_count = self.registry.announcement_counts[record.organizer]
-            verify_close(self._services.roster, record.organizer, batch_count, close)
+            verify_close(self._services.roster, record.organizer, self.registry.get_batch_limit(), close)
             self._apply_close(record, close, sender=peer)
 
     def handle_seal(self, peer: int, seal: Seal) -> None:
@@ -124,6 +129,7 @@ class SessionLifecycle:
     def handle_round(self) -> None:
         if self._services.own_index in self._services.roster.organizers:
             self._close_due_sessions()
+            self.former.seal_due_batches()
         self.catch_up.handle_round()
         self.repair.handle_round()
         self.pool.handle_round()
@@ -150,8 +156,13 @@ class SessionLifecycle:
         record.close = close
         self.registry.save_record(record)
         self._flood_frame(close, sender)
-        self.runner.add_closed_session(record, close)
+        self._add_closed_session(record, close)
         self._notify_listeners(record)
+
+    def _add_closed_session(self, record: SessionRecord, close: Close) -> None:
+        self.runner.add_closed_session(record, close)
+        if self._services.own_index in self._services.roster.organizers:
+            self.former.handle_close(close)
 
     def _apply_seal(self, seal: Seal, sender: int | None = None) -> None:
         self._flood_frame(seal, sender)

@@ -1,6 +1,6 @@
 """The identity of an instance, and the sessions that it runs.
 
-An organizer closes each session into a numbered batch. A batch runs as consecutive instances, until all of
+Organizers close their sessions into numbered batches. A batch runs as consecutive instances, until all of
 its sessions are final. One instance adds up one pass of each, or decides that it opens nothing.
 
 The *consensus ID* names the instance, so it has one decision. The *instance ID* appends a digest of the
@@ -26,7 +26,7 @@ from peermean.statistics.layout import Layout
 from peermean.statistics.plan import PassTotals, Plan
 from peermean.statistics.spec import SessionSpec
 
-_KEY_FORMAT = struct.Struct(">IHI")
+_KEY_FORMAT = struct.Struct(">II")
 MIN_HISTORY_INPUT_RATIO = 0.5
 """A protected session with history needs this fraction of the inputs that any history has had."""
 
@@ -35,7 +35,6 @@ class InstanceKey(NamedTuple):
     """Keys sort in the order in which members admit instances."""
 
     batch_number: int
-    organizer: int
     instance_index: int
 
     def compute_consensus_id(self, roster: Roster) -> bytes:
@@ -47,8 +46,7 @@ class InstanceKey(NamedTuple):
 
     def compute_rotation_seed(self, roster: Roster) -> bytes:
         """The seed omits the composition, so an organizer cannot search for favorable coordinators."""
-        seed = compute_digest("rotation", roster.roster_id, self.organizer, self.batch_number)
-        return compute_digest("next rotation", seed, self.instance_index) if self.instance_index else seed
+        return compute_digest("rotation", roster.roster_id, self.instance_index, self.batch_number)
 
 
 class SessionPart:

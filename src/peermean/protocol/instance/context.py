@@ -18,7 +18,7 @@ from peermean.protocol.delivery.relay import MAX_RELAYED_BYTES, Relay
 from peermean.protocol.instance.composition import InstanceKey
 from peermean.protocol.instance.grace_period import GracePeriod
 from peermean.protocol.liveness.clock import LogicalClock, PeerState
-from peermean.protocol.liveness.rollback_detector import RollbackDetector
+from peermean.protocol.liveness.rollback_detector import RollbackDetector, SequenceSpans
 from peermean.protocol.status import Observation
 
 MAX_OBSERVATIONS = 64
@@ -60,7 +60,7 @@ class InstanceContext:
         services: Services,
         key: InstanceKey,
         instance_id: bytes,
-        sequences: range,
+        spans: SequenceSpans,
         layout: BatchLayout,
         priority: int,
         dispatch: Callable[[int, Message], None],
@@ -83,8 +83,7 @@ class InstanceContext:
         """The non-neighbors whose state a step of the current phase has asked for."""
         self.observations: list[Observation] = []
         self._services = services
-        self._organizer = key.organizer
-        self._sequences = sequences
+        self._spans = spans
         self._dispatch = dispatch
         self._direct_prefix = encode_direct_prefix(instance_id)
         self._scratch_prefix = get_scratch_prefix(self.consensus_id)
@@ -99,7 +98,7 @@ class InstanceContext:
     @property
     def is_forgotten(self) -> bool:
         """Whether this member may have acted in the batch, or on one of its sessions, and lost the record."""
-        return self._services.witness.may_have_forgotten(self._organizer, self._sequences.start)
+        return self._services.witness.may_have_forgotten_any(self._spans)
 
     def end(self) -> None:
         """Cancel every callback and erase what the instance stored."""
@@ -189,7 +188,7 @@ class InstanceContext:
 
     def call_when_witnessed(self, callback: Callback) -> None:
         trigger = self._defer_callback(callback)
-        self._services.witness.call_when_witnessed(self._organizer, self._sequences, trigger)
+        self._services.witness.call_when_witnessed(self._spans, trigger)
 
     def generate_random_bytes(self, size: int) -> bytes:
         return self._services.host.generate_random_bytes(size)

@@ -30,6 +30,7 @@ from peermean.protocol.instance.composition import InstanceKey, SessionPart, com
 from peermean.protocol.instance.context import InstanceContext, Services
 from peermean.protocol.instance.results import InstanceResult, PassResult
 from peermean.protocol.instance.transitions import Event, Phase, get_next_phase
+from peermean.protocol.liveness.rollback_detector import SequenceSpans
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.agreement import messages as agreement_messages
 from peermean.protocol.phases.agreement.messages import CertificateSet, Report
@@ -109,11 +110,10 @@ class Instance:
         services: Services,
         key: InstanceKey,
         parts: Sequence[SessionPart],
-        sequences: range,
+        spans: SequenceSpans,
         priority: int,
         on_result: Callable[[InstanceResult], None],
     ) -> None:
-        """`sequences` spans the batch number and the sessions' sequence numbers, for the rollback check."""
         self.key = key
         self.parts = parts
         self.phase = Phase.CONTRIBUTION
@@ -129,7 +129,7 @@ class Instance:
         _ = layout.circuit.constraint_system  # Compiled at once, because that frees most of the layout.
         instance_id = compute_instance_id(key.compute_consensus_id(services.roster), parts)
         context = self.context = self.context_class(
-            services, key, instance_id, sequences, layout, priority, self.dispatch
+            services, key, instance_id, spans, layout, priority, self.dispatch
         )
         self.contribution = self.contribution_class(context, self._handle_report)
         self.agreement = self.agreement_class(context, self.contribution, self._handle_decision)

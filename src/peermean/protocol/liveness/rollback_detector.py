@@ -12,6 +12,7 @@ member first waits for unreachable neighbors whose answers could still complete 
 """
 
 from collections import deque
+from collections.abc import Mapping
 from functools import partial
 
 import msgspec
@@ -32,6 +33,11 @@ from peermean.protocol.core.frames import (
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.core.step import Callback, ProtocolViolationError
+
+BATCH_COUNTER = -1
+"""Stands for an organizer in the progress record, with the batch numbers as its sequence numbers."""
+SequenceSpans = Mapping[int, range]
+"""Per organizer, and for `BATCH_COUNTER`: the sequence numbers that an instance involves."""
 
 _PEERS_PREFIX = "witness/peers/"
 _COMPLETE_KEY = _PEERS_PREFIX + "complete"
@@ -133,12 +139,17 @@ class RollbackDetector:
         self._damage = _Damage(dict(self._progress.joined_sequences), exempt_sequences)
         self._host.write(_DAMAGE_KEY, encode(self._damage))
 
-    def call_when_witnessed(self, organizer: int, sequences: range, callback: Callback) -> None:
+    def may_have_forgotten_any(self, spans: SequenceSpans) -> bool:
+        return any(self.may_have_forgotten(organizer, span.start) for organizer, span in spans.items())
+
+    def call_when_witnessed(self, spans: SequenceSpans, callback: Callback) -> None:
         def call_unless_forgotten() -> None:
-            if not self.may_have_forgotten(organizer, sequences.start):
+            if not self.may_have_forgotten_any(spans):
                 callback()
 
-        _merge_sequences(self._progress.joined_sequences, {organizer: sequences[-1]})
+        _merge_sequences(
+            self._progress.joined_sequences, {organizer: span[-1] for organizer, span in spans.items()}
+        )
         if self._startup_actions is None:
             self._record_action(call_unless_forgotten)
         else:

@@ -9,6 +9,7 @@ from peermean.decoding import decode_peer_data
 from peermean.errors import PeermeanError
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
+from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.frames import Close, Seal
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.statistics.policy import check_policy
@@ -62,23 +63,29 @@ def sign_close(identity: Identity, unsigned: Close) -> Close:
     return replace(unsigned, signature=identity.sign(compute_digest("close", unsigned)))
 
 
-def verify_close(roster: Roster, organizer: int, announcement_count: int, close: Close) -> None:
-    """A batch number is a used sequence number, so the organizer has few coordinators to choose from."""
+def verify_close(roster: Roster, organizer: int, batch_limit: int, close: Close) -> None:
+    """`batch_limit` leaves the organizer few batch numbers, and so few coordinators, to choose from."""
     statement = compute_digest("close", replace(close, signature=b""))
     if not verify_signature(roster.members[organizer].signing_key, statement, close.signature):
         raise ProtocolViolationError("the close is not signed by the organizer")
-    if not 0 <= close.batch_number < announcement_count or len(close.history_id) > DIGEST_SIZE:
+    if not 0 <= close.batch_number < batch_limit or len(close.history_id) > DIGEST_SIZE:
         raise ProtocolViolationError(
-            f"the close has the unknown batch {close.batch_number}, or a long history ID"
+            f"the close has the distant batch {close.batch_number}, or a long history ID"
         )
 
 
-def sign_seal(roster: Roster, identity: Identity, batch_number: int, session_count: int) -> Seal:
-    unsigned = Seal(roster.get_index(identity.name), batch_number, session_count)
+def sign_seal(roster: Roster, identity: Identity, batch_number: int, session_ids: tuple[bytes, ...]) -> Seal:
+    unsigned = Seal(roster.get_index(identity.name), batch_number, session_ids)
     return replace(unsigned, signature=identity.sign(compute_digest("seal", roster.roster_id, unsigned)))
 
 
 def verify_seal(roster: Roster, seal: Seal) -> None:
+    if len(seal.session_ids) > MAX_SESSION_COUNT or any(
+        len(item) != DIGEST_SIZE for item in seal.session_ids
+    ):
+        raise ProtocolViolationError(
+            f"the seal lists more than {MAX_SESSION_COUNT} sessions, or a malformed ID"
+        )
     statement = compute_digest("seal", roster.roster_id, replace(seal, signature=b""))
     if not verify_signature(roster.members[seal.organizer].signing_key, statement, seal.signature):
         raise ProtocolViolationError("the seal is not signed by the organizer")

@@ -37,7 +37,6 @@ class Participant(msgspec.Struct, array_like=True, frozen=True):
 
 
 class BatchRecord(msgspec.Struct):
-    organizer: int
     number: int
     instance_index: int = 0
     failure_count: int = 0
@@ -49,7 +48,12 @@ class BatchRecord(msgspec.Struct):
 
     @property
     def key(self) -> InstanceKey:
-        return InstanceKey(self.number, self.organizer, self.instance_index)
+        return InstanceKey(self.number, self.instance_index)
+
+    @property
+    def is_forming(self) -> bool:
+        """Whether the sessions of its first instance are still undecided."""
+        return not (self.instance_index or self.participants or (self.seal and self.seal.session_ids))
 
 
 def estimate_load(spec: SessionSpec) -> SessionLoad:

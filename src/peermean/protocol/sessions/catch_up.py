@@ -184,10 +184,10 @@ class CatchUp:
         """Send the closes that `peer` lacks, and then the seals of its batches, once they are durable."""
         registry, open_ids = self._registry, set(inventory.open_ids)
         records = filter(None, map(registry.unfinished.get, inventory.open_ids + inventory.closed_ids))
-        closes = [(record.organizer, record.close) for record in records if record.close is not None]
-        batch_names = dict.fromkeys((organizer, close.batch_number) for organizer, close in closes)
-        seals = filter(None, (registry.read_batch(*name).seal for name in batch_names))
-        for frame in (*(close for _, close in closes if close.session_id in open_ids), *seals):
+        closes = [record.close for record in records if record.close is not None]
+        numbers = dict.fromkeys(close.batch_number for close in closes)
+        seals = filter(None, (registry.read_batch(number).seal for number in numbers))
+        for frame in (*(close for close in closes if close.session_id in open_ids), *seals):
             self._host.call_when_durable(partial(self._host.send_frame, peer, encode(frame)))
 
     def count_request(self, peer: int) -> None:

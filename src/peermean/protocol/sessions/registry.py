@@ -21,6 +21,7 @@ MAX_UNFINISHED_SESSIONS = 256
 MAX_FORKED_SESSIONS = 128
 """Per organizer. One that loses its disk, or cheats, can sign two announcements with one sequence number."""
 _FIRST_SESSION_KEY = "first-session"
+_BATCH_NUMBER_KEY = "certified-batch-number"
 
 
 class SessionRecord(msgspec.Struct):
@@ -70,6 +71,8 @@ class Registry:
         )
         records = sorted(self._read_records("unfinished/"), key=lambda record: record.announced_at)
         self.unfinished = {record.session_id: record for record in records}
+        self.certified_batch_number = int(host.read(_BATCH_NUMBER_KEY) or -1)
+        """The highest one with a certified instance."""
         self.forked_ids = [bytes.fromhex(key.rpartition("/")[2]) for key in host.list_keys("forked/")]
         # One request both parses and submits a file, and each step needs the decoded lane names.
         self._get_spec_by_key = lru_cache(maxsize=1)(self._read_spec)
@@ -184,12 +187,19 @@ class Registry:
     def save_progress(self, progress: SessionProgress) -> None:
         self._host.write(f"progress/{progress.session_id.hex()}", encode(progress))
 
-    def read_batch(self, organizer: int, number: int) -> BatchRecord:
-        stored = self._host.read(f"batch/{organizer}/{number}")
-        return msgspec.msgpack.decode(stored, type=BatchRecord) if stored else BatchRecord(organizer, number)
+    def read_batch(self, number: int) -> BatchRecord:
+        stored = self._host.read(f"batch/{number}")
+        return msgspec.msgpack.decode(stored, type=BatchRecord) if stored else BatchRecord(number)
 
     def save_batch(self, batch: BatchRecord) -> None:
-        self._host.write(f"batch/{batch.organizer}/{batch.number}", encode(batch))
+        self._host.write(f"batch/{batch.number}", encode(batch))
+        if batch.instance_index and batch.number > self.certified_batch_number:
+            self.certified_batch_number = batch.number
+            self._host.write(_BATCH_NUMBER_KEY, b"%d" % batch.number)
+
+    def get_batch_limit(self) -> int:
+        """Return the first batch number that no honest organizer needs, even with one batch per session."""
+        return self.certified_batch_number + 1 + max(len(self.unfinished), 1)
 
     def save_instance_result(self, result: InstanceResult) -> None:
         """Keep `result` for members that are behind, until its batch has only outcomes to offer."""

@@ -99,7 +99,7 @@ def get_roster(member_count: int, roster_seed: int = 0) -> Roster:
 
 def get_first_leader(roster: Roster, role: str, view: int = 0) -> int:
     """Return the leader of `view` in the first session that member 0 announces."""
-    return get_leader(roster, InstanceKey(0, 0, 0).compute_rotation_seed(roster), role, view)
+    return get_leader(roster, InstanceKey(0, 0).compute_rotation_seed(roster), role, view)
 
 
 def place_coalition(

@@ -1,0 +1,100 @@
+"""Batches that several organizers close their sessions into."""
+
+import pytest
+
+from peermean.protocol.core.frames import Close, Seal, encode
+from peermean.protocol.core.timeouts import BATCH_WINDOW_SECONDS, SEAL_TIMEOUT_SECONDS
+from peermean.protocol.sessions.announcement import sign_close, sign_seal
+from peermean.testing.instance_recorder import InstanceRecorder
+from peermean.testing.scenario import FreightSession
+from peermean.testing.simulator import Simulation
+from tests.protocol.test_batches import MEMBERS, deliver_frames, drop_frames
+
+ORGANIZER_COUNT = 3
+
+
+@pytest.fixture
+def simulation():
+    return Simulation(len(MEMBERS), seed=1, organizer_count=ORGANIZER_COUNT)
+
+
+def create_sessions(simulation, count):
+    return [
+        FreightSession(simulation, number, dense=True, organizer=number % ORGANIZER_COUNT)
+        for number in range(count)
+    ]
+
+
+def list_keys(recorder, sessions):
+    return sorted({instance.key for session in sessions for instance in recorder.list_instances(session.id)})
+
+
+def assert_all_counted(sessions, members=MEMBERS):
+    for session in sessions:
+        assert session.list_counted(session.wait_for_result(members)) == list(members)
+
+
+def test_simultaneous_closes_of_three_organizers_share_one_instance(simulation):
+    sessions, recorder = create_sessions(simulation, 6), InstanceRecorder(simulation)
+    for session in sessions:
+        session.close()
+    assert_all_counted(sessions)
+    assert list_keys(recorder, sessions) == [(0, 0)]
+
+
+def test_steady_closes_start_one_instance_per_window_and_none_needs_a_second(simulation):
+    sessions, recorder = create_sessions(simulation, 30), InstanceRecorder(simulation)
+    for session in sessions:
+        session.close()
+        simulation.run_for(1.5 * BATCH_WINDOW_SECONDS / len(sessions))
+    assert_all_counted(sessions)
+    assert list_keys(recorder, sessions) == [(0, 0), (1, 0)]
+
+
+def test_second_organizer_seals_if_the_first_has_stopped(simulation):
+    *sessions, _ = create_sessions(simulation, 3)
+    for session in sessions:
+        session.close()
+    simulation.run_for(0.05)
+    simulation.crash(0)
+    simulation.run_until(lambda: simulation.nodes[5].engine.pool.instances, SEAL_TIMEOUT_SECONDS / 2)
+    assert_all_counted(sessions, MEMBERS[1:])
+
+
+def test_organizer_that_signs_two_closes_does_not_block_another_organizers_session(simulation, monkeypatch):
+    split_session, session = create_sessions(simulation, 2)
+    drop_frames(simulation, monkeypatch, Close | Seal)
+    for member in MEMBERS:
+        closes = (
+            sign_close(simulation.identities[1], Close(bytes.fromhex(session.id), 0, b"", False)),
+            sign_close(
+                simulation.identities[0], Close(bytes.fromhex(split_session.id), member % 2, b"", False)
+            ),
+        )
+        deliver_frames(simulation, member, *closes)
+    assert_all_counted([session])
+    assert simulation.get_status(5, split_session.id) != "done"
+
+
+@pytest.mark.parametrize(
+    ("signer", "batch_number", "is_closed"), [(0, 1, True), (0, 2, False), (1, 0, False)]
+)
+def test_close_needs_its_own_organizer_and_a_near_batch(simulation, signer, batch_number, is_closed):
+    session, _ = create_sessions(simulation, 2)
+    close = Close(bytes.fromhex(session.id), batch_number, b"", False)
+    deliver_frames(simulation, 5, sign_close(simulation.identities[signer], close))
+    assert (simulation.get_status(5, session.id) != "open") == is_closed
+
+
+@pytest.mark.parametrize("forgery", [None, "organizer", "signature", "length"])
+def test_seal_needs_an_organizer_with_a_session_in_the_batch(simulation, monkeypatch, forgery):
+    session, _ = create_sessions(simulation, 2)
+    drop_frames(simulation, monkeypatch, Seal)
+    session.close()
+    simulation.run_for(0.05)
+    session_ids = (bytes.fromhex(session.id),) * (129 if forgery == "length" else 1)
+    seal = sign_seal(simulation.roster, simulation.identities[forgery == "organizer"], 0, session_ids)
+    if forgery == "signature":
+        seal = Seal(seal.organizer, 0, session_ids, encode(session_ids)[:64].ljust(64))
+    deliver_frames(simulation, 5, seal)
+    assert bool(simulation.nodes[5].engine.pool.instances) == (forgery is None)
