@@ -66,7 +66,7 @@ The direct sum of a batch is 440 MB at one member.
 The first three were rejected on paper. Blame no longer has all values at the auditor, so a candidate names up to 4 positions, and members append their neighbors' elements there to their rows.
 
 With every aggregator lying, the tests need two audits of group sums, and a third of the auditor's own. On 100 processes with 50,000 lanes, 9 unknown cheaters (`drift`, `equivocate`, `withhold`) and an overloaded host,
-the mean time in mixing and audit was 0.55 and 2.1 s in the two runs with group sums, against 0.34 to 0.53 s without cheaters. Two further runs had no wrong state and took 4.2 and 4.3 s, and the old design took 2.0 and 3.8 s.
+the mean time in mixing and audit was 0.55 and 2.1 s in the two runs with group sums, against 0.34 to 0.53 s without cheaters. Two further runs had no wrong state and took 4.2 and 4.3 s, and the old design took 2.0, 3.8, 5.1 and 3.4 s.
 The likely cause is withholders: each one that is unknown, or that is asked to replace another, costs 3 to 6 ticks, and a tick under load is 0.4 s. So the fallback is cheap, and silence is not.
 
 Members store the verdicts' suspects, but not those that only missed a timeout.
