@@ -51,7 +51,7 @@ def get_dealing_digest(dealer, variant=0):
 
 def create_entry(roster, member, absent=(), is_empty=False):
     used_dealings = tuple(
-        b"" if issuer in absent else get_dealing_digest(issuer) for issuer in roster.neighbors[member]
+        b"" if issuer in absent else get_dealing_digest(issuer) for issuer in roster.mask_issuers[member]
     )
     return Entry(member, get_dealing_digest(member), b"\1" if is_empty else b"", used_dealings)
 
@@ -68,6 +68,9 @@ class TableContribution:
 
     def get_entry_certificate(self, member):
         return self.entries.get(member)
+
+    def list_guest_certificates(self):
+        return []
 
     def get_dealing_certificate(self, dealer, digest):
         return self.dealings.get((dealer, digest))
@@ -217,7 +220,7 @@ class Network:
             self.sign_receipts(dealer, compute_dealing_statement(SESSION_ID, dealer, digest, role))[role]
             for role in range(ROLE_COUNT)
         )
-        for holder in (dealer, *self.roster.neighbors[dealer]):
+        for holder in (dealer, *self.roster.mask_users[dealer]):
             self.contributions[holder].dealings[dealer, digest] = DealingCertificate(dealer, digest, receipts)
 
     def certify_entry(self, entry):

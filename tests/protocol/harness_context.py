@@ -4,6 +4,8 @@
 class HarnessContext:
     """A subclass provides `is_down` and `call_after_ticks`."""
 
+    is_retry = False
+
     def __init__(self, network, index, identity):
         self.network = network
         self.roster = network.roster

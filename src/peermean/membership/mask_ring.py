@@ -1,8 +1,8 @@
 """Who issues masks to whom: every neighbor, and along a ring of disjoint neighborhoods.
 
 The masks between neighbors alone do not prove that the honest members stay connected once more than about an
-eighth of the members are absent. So each group of the ring also issues masks to the next. A group lies in one
-neighborhood and therefore has at most F cheaters, which the privacy rule builds on.
+eighth of the members are absent. So in a retry, each group of the ring also issues masks to the next. A group
+lies in one neighborhood and therefore has at most F cheaters, which the privacy rule builds on.
 """
 
 import numpy as np

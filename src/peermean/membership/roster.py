@@ -104,13 +104,13 @@ class Roster:
 
     @cached_property
     def mask_issuers(self) -> Neighbors:
-        """Per member, who issues a mask to it. The neighbors come first, and the rows differ in length."""
-        return extend_neighbors(self.neighbors, {})
+        """Per member, who may issue it a mask. The neighbors come first, and the rows differ in length."""
+        return extend_neighbors(self.neighbors, self.ring.issuer_groups)
 
     @cached_property
     def mask_users(self) -> Neighbors:
-        """Per member, to whom it issues a mask. The neighbors come first, and the rows differ in length."""
-        return extend_neighbors(self.neighbors, {})
+        """Per member, whom it may issue a mask. The neighbors come first, and the rows differ in length."""
+        return extend_neighbors(self.neighbors, self.ring.user_groups)
 
     @cached_property
     def mask_issuer_array(self) -> NDArray[np.int32]:

@@ -7,6 +7,7 @@ import msgspec
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.signature_batches import verify_batched_signature
 from peermean.membership.roster import FAULT_BOUND, Roster
+from peermean.protocol.core.dealers import get_holders
 
 RECEIPT_THRESHOLD = 2 * FAULT_BOUND + 1
 ROLE_COUNT = RECEIPT_THRESHOLD
@@ -31,6 +32,7 @@ class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """A member's claim to be counted. The manifest determines every field."""
 
     member: int
+    """Its dealer ID: the index, or a guest ID."""
     dealing_digest: bytes
     empty_sessions: bytes
     """The bitmap of the sessions for which the member has no input; see `encode_sessions`."""
@@ -43,11 +45,6 @@ class EntryCertificate(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
     entry: Entry
     receipts: tuple[Receipt, ...]
-
-
-def get_holders(roster: Roster, dealer: int) -> tuple[int, ...]:
-    """Return the members whose receipts count for `dealer`."""
-    return roster.neighbors[dealer]
 
 
 def compute_dealing_statement(instance_id: bytes, dealer: int, dealing_digest: bytes, role: int) -> bytes:
@@ -78,7 +75,7 @@ def verify_role_receipts(
     roster: Roster, vertex: int, statements: Sequence[bytes], receipts: tuple[Receipt, ...]
 ) -> bool:
     """Return whether distinct neighbors of `vertex` signed `statements`, one each and in that order."""
-    if not 0 <= vertex < roster.member_count or len(receipts) != len(statements):
+    if len(receipts) != len(statements):
         return False
     signers = {receipt.signer for receipt in receipts}
     return (

@@ -41,9 +41,11 @@ class Context(Protocol):
     rotation_seed: bytes
     """Public randomness that the organizer cannot choose. It selects coordinators and committees."""
     memory: "PeerMemory"
+    is_retry: bool
+    """Whether an earlier instance of the batch failed. Only then are there ring masks and guests."""
 
     def send(self, peer: int, message: Message) -> None:
-        """Deliver `message` to any member, this one included, and resend it after a link loss."""
+        """Deliver `message` to any member or guest ID, this one included, and resend it after a link loss."""
 
     def multicast(self, peers: Iterable[int], message: Message) -> None:
         """Like `send` for each of `peers`, but `message` is encoded and retained only once."""

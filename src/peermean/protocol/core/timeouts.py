@@ -5,6 +5,7 @@ OFFER_TIMEOUT_TICKS = 6
 CHALLENGE_TIMEOUT_TICKS = 2 * OFFER_TIMEOUT_TICKS
 CERTIFICATE_TIMEOUT_TICKS = 3 * OFFER_TIMEOUT_TICKS
 """The timeouts grow, so that a neighbor that waited out one round is in time for the next."""
+HOST_SELECTION_TICKS = 2
 ESCALATION_TICKS = 4
 LAST_WAVE_TICKS = 2 * ESCALATION_TICKS
 """Before more than F holders are replaced at once, which can use up every spare holder."""

@@ -13,7 +13,7 @@ import numpy as np
 from peermean.crypto.expansions import add_expansions, subtract_expansions
 from peermean.crypto.field import FieldVector, add_vectors, decode_vector, encode_vector
 from peermean.protocol.dealing.headers import compute_challenge_seed, compute_issuer_commitment
-from peermean.protocol.dealing.items import derive_block_keys, derive_seeds, hash_secret
+from peermean.protocol.dealing.items import FIRST_MASK_ITEM, derive_block_keys, derive_seeds, hash_secret
 from peermean.protocol.dealing.scheme import Scheme
 from peermean.protocol.dealing.structures import Commitment, DealingHeader, ReceivedMask, Record
 
@@ -26,12 +26,20 @@ class OfferedMask(Record, frozen=True):
 class DealingBuilder:
     """Call `commit_masks`, `subtract_items`, `commit_input` and `create_header`, once each, in that order."""
 
-    def __init__(self, scheme: Scheme, dealer: int, master_seed: bytes, has_lane_mask: bool) -> None:
+    def __init__(
+        self,
+        scheme: Scheme,
+        dealer: int,
+        master_seed: bytes,
+        has_lane_mask: bool,
+        extra_users: tuple[int, ...] = (),
+    ) -> None:
         self.scheme = scheme
         self.dealer = dealer
         self.master_seed = master_seed
         self.has_lane_mask = has_lane_mask
-        item_count = scheme.get_lane_item(dealer) + has_lane_mask
+        self.extra_users = extra_users
+        item_count = FIRST_MASK_ITEM + len(scheme.get_mask_users(dealer, extra_users)) + has_lane_mask
         self.block_seeds = [derive_seeds(key, item_count) for key in derive_block_keys(master_seed).values()]
         """By block and item."""
         self.difference = b""
@@ -79,6 +87,7 @@ class DealingBuilder:
             proof_commitment,
             empty_sessions,
             received_masks,
+            self.extra_users,
         )
 
     def create_header(self, commitment: Commitment, user_seeds: Sequence[bytes | None]) -> DealingHeader:

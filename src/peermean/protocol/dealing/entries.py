@@ -93,7 +93,10 @@ def compute_used_digest(dealing: PublicDealing, offset: int, excerpt: Excerpt) -
 def find_binding(dealing: PublicDealing, offset: int, excerpt: Excerpt) -> bytes | None:
     """Return the fingerprint of the mask at `offset`, if `excerpt` binds it to the challenge of `dealing`."""
     scheme = dealing.scheme
-    index = scheme.get_mask_users(scheme.get_mask_issuers(dealing.dealer)[offset]).index(dealing.dealer)
+    users = scheme.get_mask_users(scheme.get_mask_issuers(dealing.dealer)[offset], excerpt.extra_users)
+    if dealing.dealer not in users:
+        return None
+    index = users.index(dealing.dealer)
     seed = excerpt.binding_seeds[index * SEED_SIZE : (index + 1) * SEED_SIZE]
     fingerprint = excerpt.mask_fingerprints[index * FINGERPRINT_SIZE : (index + 1) * FINGERPRINT_SIZE]
     return fingerprint if seed == dealing.challenge_seed and len(fingerprint) == FINGERPRINT_SIZE else None

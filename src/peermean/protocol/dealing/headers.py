@@ -49,7 +49,9 @@ def create_excerpt(header: DealingHeader, challenge_seed: bytes) -> Excerpt:
     )
     bindings = decode_block_fingerprints(header)[:, FIRST_MASK_ITEM:]
     mask_fingerprints = reduce_integers(bindings.sum(axis=0, dtype=np.int64))
-    return Excerpt(body_digest, header.binding_seeds, encode_vector(mask_fingerprints))
+    return Excerpt(
+        body_digest, header.binding_seeds, encode_vector(mask_fingerprints), header.commitment.extra_users
+    )
 
 
 def compute_dealing_digest(

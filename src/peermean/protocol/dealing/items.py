@@ -3,7 +3,7 @@
 | Item                | Content                                                       |
 |---------------------|---------------------------------------------------------------|
 | 0                   | the pad, which hides the masked input inside the difference   |
-| 1 to the mask count | the masks, in the order of `Scheme.get_mask_users`            |
+| 1 to the mask count | the masks, in the order of `PublicDealing.users`              |
 | the next            | the lane mask, if any                                         |
 
 Every item is the sum of the expansions of `BLOCK_COUNT` seeds, one per block. There is a block for each set

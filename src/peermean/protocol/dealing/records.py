@@ -22,6 +22,7 @@ class OwnStart(Record, frozen=True):
     """The secret of this member's only dealing of the instance."""
 
     master_seed: bytes
+    extra_users: tuple[int, ...] = ()
 
 
 class OwnChallenge(Record, frozen=True):

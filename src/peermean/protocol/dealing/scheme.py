@@ -14,7 +14,7 @@ from peermean.crypto.fingerprint import Challenge
 from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.membership.roster import Roster
 from peermean.protocol.core.batch_layout import BatchLayout
-from peermean.protocol.core.certificates import get_holders
+from peermean.protocol.core.dealers import get_holders, get_mask_issuers, is_guest
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.dealing.headers import (
     HeaderDigests,
@@ -35,6 +35,8 @@ from peermean.protocol.dealing.items import (
 from peermean.protocol.dealing.lane_masks import LaneGeometry
 from peermean.protocol.dealing.structures import DealingHeader
 
+MAX_EXTRA_USERS = 24
+
 
 class Scheme:
     """What all dealings of one instance have in common."""
@@ -52,16 +54,12 @@ class Scheme:
         """Return the members that receive the dealing of `dealer` and verify its entry."""
         return get_holders(self.roster, dealer)
 
-    def get_mask_users(self, issuer: int) -> tuple[int, ...]:
-        """Return the members to which `issuer` offers a mask, in the order of its items."""
-        return self.roster.mask_users[issuer]
+    def get_mask_users(self, issuer: int, extra_users: tuple[int, ...] = ()) -> tuple[int, ...]:
+        """Return the users to which `issuer` offers a mask, in the order of its items. A guest has none."""
+        return () if is_guest(self.roster, issuer) else self.roster.neighbors[issuer] + extra_users
 
     def get_mask_issuers(self, user: int) -> tuple[int, ...]:
-        """Return the members that offer `user` a mask, in the order of `Entry.used_dealings`."""
-        return self.roster.mask_issuers[user]
-
-    def get_lane_item(self, dealer: int) -> int:
-        return FIRST_MASK_ITEM + len(self.get_mask_users(dealer))
+        return get_mask_issuers(self.roster, user)
 
     def create_challenge(self, challenge_seed: bytes) -> Challenge:
         return self.layout.circuit.create_challenge(challenge_seed)
@@ -84,8 +82,13 @@ class PublicDealing:
         self, scheme: Scheme, dealer: int, header: DealingHeader, digests: HeaderDigests | None = None
     ) -> None:
         """Validate `header`, unless its `digests` are known from an earlier validation."""
+        extra_users = header.commitment.extra_users
+        self.users = scheme.get_mask_users(dealer, extra_users)
         if digests is None:
-            validate_header(header, len(scheme.get_mask_users(dealer)), len(scheme.get_mask_issuers(dealer)))
+            # A user with two masks would add one, while the opening takes both as used.
+            if len(extra_users) > MAX_EXTRA_USERS or len(set(self.users)) < len(self.users):
+                raise ProtocolViolationError("the dealing has too many mask users, or one twice")
+            validate_header(header, len(self.users), len(scheme.get_mask_issuers(dealer)))
         self.digests = digests or compute_header_digests(scheme.instance_id, dealer, header)
         self.digest = self.digests.dealing_digest
         self.challenge_seed = self.digests.challenge_seed
@@ -94,7 +97,7 @@ class PublicDealing:
         self.header = header
         self.item_count = len(header.commitment.seed_hashes)
         self.has_lane_mask = bool(header.commitment.lane_roots)
-        self.lane_item = scheme.get_lane_item(dealer)
+        self.lane_item = FIRST_MASK_ITEM + len(self.users)
 
     def compute_fingerprint(self, vector: FieldVector) -> bytes:
         """Return the encoded fingerprint of `vector` under the dealer's challenge."""

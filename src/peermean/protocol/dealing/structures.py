@@ -1,6 +1,6 @@
 """The public parts of a dealing and an entry.
 
-"Per user" follows `Scheme.get_mask_users`, and "per issuer" follows `Scheme.get_mask_issuers`.
+"Per user" follows `PublicDealing.users`, and "per issuer" follows `Scheme.get_mask_issuers`.
 """
 
 import msgspec
@@ -33,6 +33,8 @@ class Commitment(Record, frozen=True):
     """The bitmap of the sessions for which the member has no input; see `encode_sessions`."""
     received_masks: tuple[ReceivedMask | None, ...]
     """Per issuer."""
+    extra_users: tuple[int, ...] = ()
+    """The users besides the neighbors: members of the next ring group, and guests."""
 
 
 class DealingHeader(Record, frozen=True):
@@ -54,6 +56,7 @@ class Excerpt(Record, frozen=True):
     binding_seeds: bytes
     mask_fingerprints: bytes
     """Per user: the sum of its bindings, which is the fingerprint of its mask under its binding seed."""
+    extra_users: tuple[int, ...] = ()
 
 
 MaskJustification = Excerpt | bytes | None

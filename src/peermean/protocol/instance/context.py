@@ -8,6 +8,7 @@ from functools import cached_property, partial
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.core.batch_layout import BatchLayout
+from peermean.protocol.core.dealers import get_member, is_guest
 from peermean.protocol.core.frames import CONSENSUS_ID_SIZE, LazyFrame, Poll, encode, encode_direct_prefix
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.job_queue import JobQueue
@@ -19,6 +20,7 @@ from peermean.protocol.instance.composition import InstanceKey
 from peermean.protocol.instance.grace_period import GracePeriod
 from peermean.protocol.liveness.clock import LogicalClock, PeerState
 from peermean.protocol.liveness.rollback_detector import RollbackDetector, SequenceSpans
+from peermean.protocol.phases.contribution.messages import GuestMessage
 from peermean.protocol.status import Observation
 
 MAX_OBSERVATIONS = 64
@@ -74,6 +76,7 @@ class InstanceContext:
         self.layout = layout
         self.rotation_seed = key.compute_rotation_seed(self.roster)
         self.memory = services.memory
+        self.is_retry = False
         self.priority = priority
         self.outbox = Outbox(services.host, services.clock)
         self.broadcaster = Broadcaster(self, self.outbox)
@@ -111,6 +114,10 @@ class InstanceContext:
 
     def multicast(self, peers: Iterable[int], message: Message) -> None:
         peers = tuple(peers)
+        if is_guest(self.roster, max(peers, default=0)):
+            for guest in filter(partial(is_guest, self.roster), peers):
+                self.send(get_member(self.roster, guest), GuestMessage(guest, encode(message)))
+            peers = tuple(peer for peer in peers if not is_guest(self.roster, peer))
         if self.own_index in peers:
             self.call_soon(partial(self._dispatch, self.own_index, message))
             peers = tuple(peer for peer in peers if peer != self.own_index)
@@ -197,12 +204,13 @@ class InstanceContext:
         self.alive_until_ticks = max(self.alive_until_ticks, self._services.clock.now_ticks + tick_count)
 
     def record_observation(self, member: int, description: str) -> None:
-        observation = Observation(self.roster.members[member].name, description)
+        observation = Observation(self.roster.members[get_member(self.roster, member)].name, description)
         observations = self.observations
         if observation not in observations and len(observations) < MAX_OBSERVATIONS:
             observations.append(observation)
 
     def _watch_peer(self, peer: int) -> PeerState:
+        peer = get_member(self.roster, peer)
         if peer not in self.neighbors:
             self.watched_peers.add(peer)
         return self._services.clock.watch_peer(peer)

@@ -131,6 +131,7 @@ class Instance:
         context = self.context = self.context_class(
             services, key, instance_id, spans, layout, priority, self.dispatch
         )
+        context.is_retry = key.instance_index > max(len(part.progress.passes) for part in parts)
         self.contribution = self.contribution_class(context, self._handle_report)
         self.agreement = self.agreement_class(context, self.contribution, self._handle_decision)
         self.opening = self.opening_class(context, self.contribution.records, self._handle_value)

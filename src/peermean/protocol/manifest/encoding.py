@@ -5,6 +5,7 @@
 - At least Q members have an entry, each member at most one, and its dealing is in V.
 - Each used mask belongs to a dealing in V, and each dealing in V belongs to an entry or has a used mask.
   An issuer that certified several dealings appears with all of them, so it cannot exclude its users.
+- Each guest satisfies `guest_rule`.
 - Exactly F + 1 lane-mask issuers are named. They have entries and a common neighbor.
 """
 
@@ -15,7 +16,9 @@ from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.decoding import decode_peer_data
 from peermean.membership.roster import Roster
 from peermean.protocol.core.batch_layout import decode_sessions
+from peermean.protocol.core.dealers import get_holders, get_member, is_guest
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.manifest.guest_rule import find_guest_violation
 from peermean.protocol.manifest.mixing_schedule import check_schedule_limits
 from peermean.protocol.manifest.model import LANE_MASK_ISSUER_COUNT, Manifest, ManifestColumns, Refusal
 
@@ -37,9 +40,13 @@ def decode_manifest(roster: Roster, data: bytes) -> Manifest:
     _require_condition(
         len(columns.extra_dealings) <= roster.neighbor_array.size, "there are more dealings than masks"
     )
+    _check_guest_columns(roster, columns)
     manifest = Manifest(roster, columns)
     _check_entries(manifest)
     _check_dealings(manifest)
+    for entry in filter(None, map(manifest.get_entry, manifest.guests)):
+        violation = find_guest_violation(manifest, entry)
+        _require_condition(violation is None, str(violation))
     _check_lane_mask_issuers(manifest)
     _check_accusations(manifest)
     _check_absences(manifest)
@@ -59,6 +66,19 @@ def _check_refusal(roster: Roster, columns: ManifestColumns, refusal: Refusal) -
         "a refusal has other columns",
     )
     _require_condition(0 <= refusal.entry_count <= roster.member_count, "impossible entry count")
+
+
+def _check_guest_columns(roster: Roster, columns: ManifestColumns) -> None:
+    members = [get_member(roster, guest.guest_id) for guest in columns.guests]
+    _require_condition(members == sorted(set(members)), "guests is unsorted, or has a member twice")
+    for guest in columns.guests:
+        holders = get_holders(roster, guest.guest_id) if is_guest(roster, guest.guest_id) else ()
+        _require_condition(bool(holders), "the host of a guest is not its neighbor")
+        _require_condition(
+            (len(guest.used_masks), len(guest.dealing_digest)) == (len(holders), DIGEST_SIZE),
+            "a field of a guest has the wrong length",
+        )
+        decode_sessions(guest.empty_sessions)
 
 
 def _check_entries(manifest: Manifest) -> None:
@@ -96,10 +116,13 @@ def _check_dealings(manifest: Manifest) -> None:
         _require_condition(len(digest) == DIGEST_SIZE, "a digest has the wrong length")
         _require_condition(digest != manifest.get_dealing_digests(issuer)[0], "a dealing is listed twice")
         dealing_counts[issuer] += 1
-    is_resolved = manifest.used_masks <= dealing_counts[roster.mask_issuer_array]
-    _require_condition(is_resolved.all(), "a used mask has no dealing")
-    is_needed = np.zeros((roster.member_count, int(manifest.used_masks.max()) + 2), dtype=np.bool_)
-    is_needed[roster.mask_issuer_array, manifest.used_masks] = True
+    guest_issuers = [issuer for guest_id in manifest.guests for issuer in get_holders(roster, guest_id)]
+    guest_ordinals = np.frombuffer(b"".join(guest.used_masks for guest in columns.guests), np.uint8)
+    issuers = np.append(roster.mask_issuer_array, np.array(guest_issuers, np.int32))
+    ordinals = np.append(manifest.used_masks, guest_ordinals)
+    _require_condition((ordinals <= dealing_counts[issuers]).all(), "a used mask has no dealing")
+    is_needed = np.zeros((roster.member_count, int(ordinals.max()) + 2), dtype=np.bool_)
+    is_needed[issuers, ordinals] = True
     is_needed[:, 1] |= manifest.entry_mask
     _require_condition(
         np.count_nonzero(is_needed[:, 1:]) == dealing_counts.sum(), "a dealing has neither entry nor user"

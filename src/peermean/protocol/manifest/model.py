@@ -16,6 +16,7 @@ from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT, InputRule
 from peermean.protocol.core.certificates import Entry, Receipt
+from peermean.protocol.core.dealers import get_holders, get_mask_issuers, get_member, get_vertex, is_guest
 from peermean.protocol.core.quorum import MemberMask, decode_bitmap, encode_bitmap, get_leader
 from peermean.protocol.manifest.mixing_schedule import Schedule
 
@@ -49,6 +50,14 @@ _ABSENCE_DESCRIPTIONS = {
 }
 
 
+class GuestEntry(msgspec.Struct, array_like=True, frozen=True):
+    guest_id: int
+    dealing_digest: bytes
+    empty_sessions: bytes
+    used_masks: bytes
+    """Per holder of the guest, as in `ManifestColumns.used_masks`."""
+
+
 class ManifestColumns(msgspec.Struct, array_like=True, frozen=True):
     """The wire form of a manifest. The defaults are those of a refusal."""
 
@@ -74,6 +83,8 @@ class ManifestColumns(msgspec.Struct, array_like=True, frozen=True):
     instance_id: bytes = b""
     root: bytes = b""
     """The bitmap of the entries from which the privacy rule starts."""
+    guests: tuple[GuestEntry, ...] = ()
+    """The entries that are not in S, because they are dealt at a host. They are ordered by member."""
 
 
 class Manifest:
@@ -89,6 +100,14 @@ class Manifest:
         self._empty_sessions = dict(columns.empty_sessions)
         self.pruned_mask = self._decode_mask(columns.pruned_members)
         self.root_mask = self._decode_mask(columns.root)
+        self.guests = {guest.guest_id: guest for guest in columns.guests}
+        self._input_mask = self.entry_mask.copy()
+        self._hosted_guests: dict[int, tuple[int, ...]] = {}
+        for guest_id, guest in self.guests.items():
+            member, host = get_member(roster, guest_id), get_vertex(roster, guest_id)
+            self._input_mask[member] = True
+            self._empty_sessions[member] = guest.empty_sessions
+            self._hosted_guests[host] = (*self._hosted_guests.get(host, ()), guest_id)
         self._dealer_ranks = np.cumsum(self.dealer_mask, dtype=np.int32) - 1
         self._extra_digests: dict[int, tuple[bytes, ...]] = {}
         for issuer, digest in columns.extra_dealings:
@@ -137,7 +156,7 @@ class Manifest:
     def get_counted_mask(self, session_index: int) -> MemberMask:
         """Return the members whose input is in the result of the session."""
         is_empty = self._empty_matrix[:, session_index // 8] >> session_index % 8 & 1
-        return self.entry_mask & ~is_empty.view(np.bool_)
+        return self._input_mask & ~is_empty.view(np.bool_)
 
     def list_counted(self, session_index: int = 0) -> list[int]:
         counted: list[int] = np.flatnonzero(self.get_counted_mask(session_index)).tolist()
@@ -166,8 +185,30 @@ class Manifest:
             reason += f"; {self._describe_absence(self.entry_count)}"
         return self._attribute_reason(reason)
 
+    def list_dealers(self, vertex: int) -> tuple[int, ...]:
+        """Return `vertex` and its guests, whose dealings make up its value."""
+        return (vertex, *self._hosted_guests.get(vertex, ()))
+
+    def has_entry(self, dealer: int) -> bool:
+        return dealer in self.guests if is_guest(self.roster, dealer) else bool(self.entry_mask[dealer])
+
+    def get_used_masks(self, dealer: int) -> bytes:
+        """Return the row of `used_masks` of a dealer with an entry."""
+        return self.guests[dealer].used_masks if dealer in self.guests else self.used_masks[dealer].tobytes()
+
+    def count_holder_masks(self, entry: Entry) -> int:
+        """Return how many masks `entry`, which may be omitted, uses from the entries of its holders."""
+        return sum(
+            self.has_entry(issuer) and self.get_dealing_digests(issuer)[0] == digest
+            for issuer, digest in zip(
+                get_holders(self.roster, entry.member), entry.used_dealings, strict=False
+            )
+        )
+
     def get_dealing_digests(self, member: int) -> tuple[bytes, ...]:
         """Return the dealings of `member` in V. If it has an entry, the entry's dealing is the first."""
+        if is_guest(self.roster, member):
+            return (self.guests[member].dealing_digest,) if member in self.guests else ()
         if not self.dealer_mask[member]:
             return ()
         offset = int(self._dealer_ranks[member]) * DIGEST_SIZE
@@ -177,24 +218,23 @@ class Manifest:
         )
 
     def get_entry(self, member: int) -> Entry | None:
-        if not self.entry_mask[member]:
+        if not self.has_entry(member):
             return None
         used_dealings = tuple(
             self.get_dealing_digests(issuer)[ordinal - 1] if ordinal else b""
             for issuer, ordinal in zip(
-                self.roster.mask_issuers[member], self.used_masks[member].tolist(), strict=False
+                get_mask_issuers(self.roster, member), self.get_used_masks(member), strict=False
             )
         )
-        return Entry(
-            member, self.get_dealing_digests(member)[0], self._empty_sessions.get(member, b""), used_dealings
-        )
+        empty_sessions = self._empty_sessions.get(get_member(self.roster, member), b"")
+        return Entry(member, self.get_dealing_digests(member)[0], empty_sessions, used_dealings)
 
     def is_mask_used(self, issuer: int, dealing_digest: bytes, user: int) -> bool:
         """Return whether the entry of `user` uses its mask from that dealing. Such a mask is never opened."""
-        issuers = self.roster.mask_issuers[user]
+        issuers = get_mask_issuers(self.roster, user) if user >= 0 and self.has_entry(user) else ()
         if issuer not in issuers:
             return False
-        ordinal = int(self.used_masks[user, issuers.index(issuer)])
+        ordinal = self.get_used_masks(user)[issuers.index(issuer)]
         return ordinal > 0 and self.get_dealing_digests(issuer)[ordinal - 1] == dealing_digest
 
     def get_exclusions(self, session_index: int = 0) -> dict[int, str]:
@@ -208,7 +248,7 @@ class Manifest:
         accusations = {accusation.accused: accusation for accusation in self.columns.accusations}
         absences = dict(self.columns.absences)
         exclusions = {}
-        for member in np.flatnonzero(~self.entry_mask).tolist():
+        for member in np.flatnonzero(~self._input_mask).tolist():
             if member in accusations:
                 signers = (
                     self.roster.members[receipt.signer].name for receipt in accusations[member].complaints
@@ -261,17 +301,15 @@ def build_manifest(
 
     Its root is all of `entries`.
     """
-    ordered_entries = sorted(entries, key=lambda entry: entry.member)
+    all_entries = sorted(entries, key=lambda entry: get_member(roster, entry.member))
+    ordered_entries = [entry for entry in all_entries if not is_guest(roster, entry.member)]
     dealings = {entry.member: [entry.dealing_digest] for entry in ordered_entries}
     width = roster.mask_issuer_array.shape[1]
-    used_masks = {
-        entry.member: bytearray(map(bool, entry.used_dealings)).ljust(width, b"\0")
-        for entry in ordered_entries
-    }
-    for (issuer, digest), users in sorted(find_dealings_without_entry(roster, ordered_entries).items()):
+    used_masks = {entry.member: bytearray(map(bool, entry.used_dealings)) for entry in all_entries}
+    for (issuer, digest), users in sorted(find_dealings_without_entry(roster, all_entries).items()):
         dealings.setdefault(issuer, []).append(digest)
         for user in users:
-            used_masks[user][roster.mask_issuers[user].index(issuer)] = len(dealings[issuer])
+            used_masks[user][get_mask_issuers(roster, user).index(issuer)] = len(dealings[issuer])
     dealers = sorted(dealings)
 
     def encode_members(members: Iterable[int]) -> bytes:
@@ -291,7 +329,14 @@ def build_manifest(
         pruned_members=encode_members(()),
         dealing_digests=b"".join(dealings[dealer][0] for dealer in dealers),
         extra_dealings=tuple((dealer, digest) for dealer in dealers for digest in dealings[dealer][1:]),
-        used_masks=b"".join(used_masks.values()),
+        used_masks=b"".join(used_masks[entry.member].ljust(width, b"\0") for entry in ordered_entries),
+        guests=tuple(
+            GuestEntry(
+                entry.member, entry.dealing_digest, entry.empty_sessions, bytes(used_masks[entry.member])
+            )
+            for entry in all_entries
+            if is_guest(roster, entry.member)
+        ),
         lane_mask_issuers=tuple(sorted(lane_mask_issuers)),
         schedule=schedule,
         accusations=tuple(sorted(accusations, key=lambda accusation: accusation.accused)),
@@ -303,12 +348,10 @@ def find_dealings_without_entry(
     roster: Roster, entries: Collection[Entry]
 ) -> dict[tuple[int, bytes], list[int]]:
     """Return the users of each dealing, as (issuer, digest), that `entries` use but do not own."""
-    entry_digests = [b""] * roster.member_count
-    for entry in entries:
-        entry_digests[entry.member] = entry.dealing_digest
+    entry_digests = {entry.member: entry.dealing_digest for entry in entries}
     users: dict[tuple[int, bytes], list[int]] = {}
     for entry in entries:
-        for issuer, digest in zip(roster.mask_issuers[entry.member], entry.used_dealings, strict=True):
-            if digest != entry_digests[issuer] and digest:
+        for issuer, digest in zip(get_mask_issuers(roster, entry.member), entry.used_dealings, strict=True):
+            if digest and digest != entry_digests.get(issuer):
                 users.setdefault((issuer, digest), []).append(entry.member)
     return users

@@ -7,8 +7,10 @@ import numpy as np
 
 from peermean.membership.roster import Roster
 from peermean.protocol.core.certificates import Entry
+from peermean.protocol.core.dealers import get_member, is_guest
 from peermean.protocol.core.quorum import MemberMask, encode_bitmap
 from peermean.protocol.manifest.closure import grow_set
+from peermean.protocol.manifest.guest_rule import find_guest_violation
 from peermean.protocol.manifest.mixing_schedule import ScheduleError, plan_schedule
 from peermean.protocol.manifest.model import (
     LANE_MASK_ISSUER_COUNT,
@@ -21,6 +23,25 @@ from peermean.protocol.manifest.model import (
     get_lane_mask_centers,
 )
 from peermean.protocol.manifest.privacy_rule import select_entries
+
+RETRY_ABSENT_SHARE = 0.1
+"""With fewer members missing, hardly any honest one lacks neighbors, and cheaters must not force retries."""
+TOLERATED_LOSS_SHARE = 0.005
+
+
+def create_refusal(roster: Roster, coordinator: int, entry_count: int) -> Manifest:
+    return Manifest(roster, ManifestColumns(coordinator, Refusal(entry_count)))
+
+
+def is_retry_worthwhile(manifest: Manifest, isolated_count: int) -> bool:
+    """Return whether the `manifest` of a first attempt loses too many live members to others' absence."""
+    member_count = manifest.roster.member_count
+    lost_count = isolated_count + int(np.count_nonzero(manifest.pruned_mask))
+    return (
+        manifest.refusal is None
+        and member_count - manifest.entry_count > RETRY_ABSENT_SHARE * member_count
+        and lost_count > TOLERATED_LOSS_SHARE * manifest.entry_count
+    )
 
 
 def plan_manifest(
@@ -36,8 +57,10 @@ def plan_manifest(
 
     It yields between expensive steps, so that the caller can run each as a separate job.
     """
-    refusal = Manifest(roster, ManifestColumns(coordinator, Refusal(len(entries))))
-    kept_entries = list(entries)
+    refusal = create_refusal(
+        roster, coordinator, len({get_member(roster, entry.member) for entry in entries})
+    )
+    home_entries = kept_entries = [entry for entry in entries if not is_guest(roster, entry.member)]
     while True:
         draft = build_manifest(roster, kept_entries, (), None)
         yield
@@ -56,12 +79,19 @@ def plan_manifest(
     issuers = select_lane_mask_issuers(roster, rotation_seed, kept)
     if issuers is None or draft.entry_count < roster.policy.minimum_inputs:
         return refusal
+    guest_entries = {
+        get_member(roster, entry.member): entry
+        for entry in entries
+        if is_guest(roster, entry.member) and find_guest_violation(draft, entry) is None
+    }
+    if guest_entries:
+        draft = build_manifest(roster, [*kept_entries, *guest_entries.values()], (), None)
     yield
     try:
         schedule = plan_schedule(roster, draft.dealer_mask, rotation_seed, length)
     except ScheduleError:
         return refusal
-    is_pruned = np.isin(range(roster.member_count), [entry.member for entry in entries]) & ~kept
+    is_pruned = np.isin(range(roster.member_count), [entry.member for entry in home_entries]) & ~kept
     columns = msgspec.structs.replace(
         draft.columns,
         coordinator=coordinator,

@@ -69,7 +69,11 @@ class _Builder(DealingBuilder):
         header, scheme = super().create_header(commitment, user_seeds), self.scheme
         table = decode_block_fingerprints(header).copy()
         offset = add_offset(np.zeros(scheme.layout.length, np.uint32))
-        users = zip(scheme.get_mask_users(self.dealer), split_seeds(header.binding_seeds), strict=True)
+        users = zip(
+            scheme.get_mask_users(self.dealer, self.extra_users),
+            split_seeds(header.binding_seeds),
+            strict=True,
+        )
         for item, (user, binding_seed) in enumerate(users, start=FIRST_MASK_ITEM):
             if _is_colluding_user(self.context, user):
                 error = scheme.create_challenge(binding_seed).compute_fingerprint(offset)

@@ -20,7 +20,13 @@ from functools import partial
 import numpy as np
 
 from peermean.membership.roster import FAULT_BOUND
-from peermean.protocol.core.certificates import Entry, Receipt, compute_complaint_statement, verify_receipts
+from peermean.protocol.core.certificates import (
+    RECEIPT_THRESHOLD,
+    Entry,
+    Receipt,
+    compute_complaint_statement,
+    verify_receipts,
+)
 from peermean.protocol.core.quorum import compute_coverage, describe_missing_quorum
 from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import (
@@ -126,6 +132,14 @@ class ReportCollector(Step):
             else:
                 absences[member] = AbsenceCause.TIMED_OUT
         return absences
+
+    def count_isolated_members(self) -> int:
+        """Return how many members have reported, but lack the neighbors for a dealing and could be guests."""
+        roster, has_reported = self.context.roster, self._has_reported
+        live_counts = has_reported[roster.neighbor_array].sum(axis=1)
+        has_host = (has_reported & (live_counts > RECEIPT_THRESHOLD))[roster.neighbor_array].any(axis=1)
+        isolated = np.flatnonzero(has_reported & (live_counts < RECEIPT_THRESHOLD) & has_host).tolist()
+        return len(set(isolated) - self._store.entries.keys())
 
     def _handle_report(self, sender: int, report: Report) -> None:
         roster = self.context.roster

@@ -33,6 +33,8 @@ class ContributionView(Protocol):
 
     def get_entry_certificate(self, member: int) -> EntryCertificate | None: ...
 
+    def list_guest_certificates(self) -> list[EntryCertificate]: ...
+
     def get_dealing_certificate(self, dealer: int, digest: bytes, /) -> DealingCertificate | None: ...
 
 
@@ -66,7 +68,12 @@ class CertificateStore(Step):
         has_entry = any(certificate.entry.dealing_digest == digest for certificate in certificates)
         return has_entry or self.get_dealing_certificate(dealer, digest) is not None
 
-    def is_vertex_certified(self, manifest: Manifest, vertex: int) -> bool:
+    def list_uncertified_dealers(self, manifest: Manifest, vertex: int) -> list[int]:
+        return [
+            dealer for dealer in manifest.list_dealers(vertex) if not self._is_certified(manifest, dealer)
+        ]
+
+    def _is_certified(self, manifest: Manifest, vertex: int) -> bool:
         """Return whether the entry and every dealing that `manifest` lists for `vertex` are certified."""
         entry = manifest.get_entry(vertex)
         certificates = self.list_entry_certificates(vertex)

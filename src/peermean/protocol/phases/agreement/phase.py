@@ -2,7 +2,8 @@
 
 Members report to the coordinator (`reporter`), which collects certified entries (`collection`) and plans a
 manifest (`planning`). If it finds no valid one, it skips its view, or proposes a refusal from
-`FIRST_REFUSAL_VIEW` on. Voters check the proposal as `validation` describes.
+`FIRST_REFUSAL_VIEW` on. It does the same if a retry, with its ring masks and guests, would count many more.
+Voters check the proposal as `validation` describes.
 """
 
 from collections.abc import Callable, Generator
@@ -18,7 +19,7 @@ from peermean.protocol.core.quorum import MemberMask, QuorumCertificate
 from peermean.protocol.core.step import Callback, Context, Step
 from peermean.protocol.manifest.encoding import decode_manifest, encode_manifest
 from peermean.protocol.manifest.model import Accusation, Manifest
-from peermean.protocol.manifest.planning import plan_manifest
+from peermean.protocol.manifest.planning import create_refusal, is_retry_worthwhile, plan_manifest
 from peermean.protocol.phases.agreement.collection import ReportCollector
 from peermean.protocol.phases.agreement.evidence import CertificateStore, ContributionView
 from peermean.protocol.phases.agreement.grace_notices import GraceNotices
@@ -88,7 +89,8 @@ class ManifestAgreement(Subject[Manifest]):
 
     def create_plan(self, entries: list[Entry], accusations: list[Accusation]) -> Plan:
         context, absences = self.context, self.collector.explain_absences(entries)
-        return plan_manifest(
+        isolated_count = self.collector.count_isolated_members()
+        manifest = yield from plan_manifest(
             context.roster,
             context.rotation_seed,
             context.own_index,
@@ -97,6 +99,9 @@ class ManifestAgreement(Subject[Manifest]):
             absences,
             context.layout.length,
         )
+        if not context.is_retry and is_retry_worthwhile(manifest, isolated_count):
+            return create_refusal(context.roster, context.own_index, manifest.entry_count)
+        return manifest
 
     def encode_proposal(self, manifest: Manifest, view: int) -> bytes | None:
         """Return the value to propose in `view`, or None to skip `view`."""

@@ -10,7 +10,7 @@ from peermean.protocol.core.step import Context, Handlers, Step
 from peermean.protocol.core.timeouts import REFRESH_INTERVAL_TICKS
 from peermean.protocol.phases.agreement.attestation import compute_attestation
 from peermean.protocol.phases.agreement.evidence import CertificateStore, ContributionView
-from peermean.protocol.phases.agreement.messages import ProgressQuery, ProgressReply, Report
+from peermean.protocol.phases.agreement.messages import CertificateSet, ProgressQuery, ProgressReply, Report
 from peermean.protocol.phases.contribution.messages import EntryCertified
 
 UNAWAITED_NEIGHBOR_COUNT = 1
@@ -72,6 +72,7 @@ class Reporter(Step):
             len(self._suspects),
             len(self._suspects & certified),
             len(contribution.complaints),
+            len(contribution.list_guest_certificates()),
         )
         if state != self._reported_state and not self._is_awaiting_neighbors:
             if not self._reported_state:
@@ -93,6 +94,9 @@ class Reporter(Step):
         certificates = map(contribution.get_entry_certificate, context.neighbors)
         attestations = tuple(map(compute_attestation, certificates))
         evidence = self._store.gather_certificates((vertex, digests.get(vertex, ())) for vertex in suspects)
+        evidence = CertificateSet(
+            (*evidence.entries, *contribution.list_guest_certificates()), evidence.dealings
+        )
         complaints = tuple(sorted(contribution.complaints.items()))
         return Report(own_certificate, attestations, evidence, suspects, complaints)
 

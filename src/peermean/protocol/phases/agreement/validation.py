@@ -52,12 +52,7 @@ def is_omitted_needlessly(manifest: Manifest, entry: Entry) -> bool:
     """Return whether `manifest` lacks `entry` although the privacy rule would accept it."""
     if manifest.refusal is not None or manifest.entry_mask[entry.member]:
         return False
-    used_dealings = zip(manifest.roster.neighbors[entry.member], entry.used_dealings, strict=False)
-    edge_count = sum(
-        bool(manifest.entry_mask[issuer]) and manifest.get_dealing_digests(issuer)[0] == digest
-        for issuer, digest in used_dealings
-    )
-    return edge_count > FAULT_BOUND
+    return manifest.count_holder_masks(entry) > FAULT_BOUND
 
 
 def verify_accusations(instance_id: bytes, manifest: Manifest) -> bool:
@@ -102,11 +97,11 @@ class ManifestValidator:
             )
 
     def list_uncertified_neighbors(self, manifest: Manifest) -> list[int]:
-        """Return the neighbors for which this member lacks a certificate of what `manifest` lists."""
+        """Return the neighbors, and their guests, for which this member lacks a listed certificate."""
         return [
-            vertex
+            dealer
             for vertex in self._context.neighbors
-            if not self._store.is_vertex_certified(manifest, vertex)
+            for dealer in self._store.list_uncertified_dealers(manifest, vertex)
         ]
 
     def find_awaited_vertices(self, manifest: Manifest, signers: MemberMask) -> list[int]:
@@ -125,7 +120,8 @@ class ManifestValidator:
 
     def build_evidence(self, manifest: Manifest, certificate: QuorumCertificate) -> bytes:
         vertices = find_uncovered_vertices(self._context.roster, certificate, manifest.dealer_mask)
-        dealings = ((vertex, manifest.get_dealing_digests(vertex)) for vertex in vertices)
+        dealers = (dealer for vertex in vertices for dealer in manifest.list_dealers(vertex))
+        dealings = ((dealer, manifest.get_dealing_digests(dealer)) for dealer in dealers)
         return msgspec.msgpack.encode(self._store.gather_certificates(dealings))
 
     def verify_evidence(self, manifest: Manifest, certificate: QuorumCertificate, data: bytes) -> bool:
@@ -138,7 +134,7 @@ class ManifestValidator:
             return True
         coverage = compute_coverage(roster, decode_bitmap(certificate.signers, roster.member_count))
         uncovered_vertices = np.flatnonzero(manifest.dealer_mask & ~coverage).tolist()
-        if not all(self._store.is_vertex_certified(manifest, vertex) for vertex in uncovered_vertices):
+        if any(self._store.list_uncertified_dealers(manifest, vertex) for vertex in uncovered_vertices):
             return False
         return bool(coverage[self._committee_centers].any()) or self._verify_global_rules(manifest)
 

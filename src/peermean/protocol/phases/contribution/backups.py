@@ -10,6 +10,7 @@ from collections import Counter
 import msgspec
 
 from peermean.membership.roster import FAULT_BOUND
+from peermean.protocol.core.dealers import remove_nonce
 from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.dealing.records import DealingStore, HeldRole, Holding
 from peermean.protocol.dealing.scheme import PublicDealing
@@ -52,7 +53,10 @@ class RoleBackups(Step):
 
     def restore_roles(self, manifest: Manifest) -> None:
         """Fetch each role that this member lacks in its neighbors' dealings in `manifest`."""
-        for dealer in self.context.neighbors:
+        dealers = (dealer for vertex in self.context.neighbors for dealer in manifest.list_dealers(vertex))
+        for dealer in dealers:
+            if self.context.own_index not in self._scheme.get_holders(dealer):
+                continue
             digests = {
                 digest
                 for digest in manifest.get_dealing_digests(dealer)
@@ -69,11 +73,11 @@ class RoleBackups(Step):
         return holders[index + 1 :] + holders[:index]
 
     def _require_holders(self, dealer: int, sender: int) -> None:
-        require_member(dealer, self.context.neighbors)
-        require_member(sender, self._scheme.get_holders(dealer))
+        for holder in (self.context.own_index, sender):
+            require_member(holder, self._scheme.get_holders(dealer))
 
     def _load_backups(self, dealer: int, holder: int) -> tuple[RoleBackup, ...]:
-        data = self.context.load(_get_key(dealer, holder))
+        data = self.context.load(self._get_key(dealer, holder))
         return () if data is None else _backups_decoder.decode(data)
 
     def _handle_backup(self, sender: int, message: RoleBackup) -> None:
@@ -88,13 +92,14 @@ class RoleBackups(Step):
             raise ProtocolViolationError(
                 f"a backup for dealer {message.dealer} exceeds the size or count limit"
             )
-        self.context.store(_get_key(message.dealer, sender), msgspec.msgpack.encode((*backups, message)))
+        self.context.store(self._get_key(message.dealer, sender), msgspec.msgpack.encode((*backups, message)))
 
     def _handle_request(self, sender: int, message: BackupRequest) -> None:
         dealer = message.dealer
         self._require_holders(dealer, sender)
-        if self._reply_counts[dealer, sender] < MAX_REPLIES_PER_ROLE:
-            self._reply_counts[dealer, sender] += 1
+        key = (remove_nonce(self.context.roster, dealer), sender)
+        if self._reply_counts[key] < MAX_REPLIES_PER_ROLE:
+            self._reply_counts[key] += 1
             dealing = self._records.load_dealing(dealer)
             header = None if dealing is None else dealing.header
             self.context.send(sender, BackupReply(dealer, header, self._load_backups(dealer, sender)))
@@ -122,6 +127,5 @@ class RoleBackups(Step):
             self._missing_digests[dealer].remove(digest)
             self._records.add_restored_holding(Holding(dealing, role.role, role.get_block_keys()))
 
-
-def _get_key(dealer: int, holder: int) -> str:
-    return f"contribution/RoleBackup/{dealer}/{holder}"
+    def _get_key(self, dealer: int, holder: int) -> str:
+        return f"contribution/RoleBackup/{remove_nonce(self.context.roster, dealer)}/{holder}"

@@ -31,6 +31,7 @@ from peermean.protocol.core.certificates import (
     EntryCertificate,
     compute_entry_statement,
 )
+from peermean.protocol.core.dealers import get_vertex, is_guest
 from peermean.protocol.core.step import Callback, Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import (
     CERTIFICATE_TIMEOUT_TICKS,
@@ -53,7 +54,7 @@ from peermean.protocol.dealing.records import (
     OwnStart,
     SignedEntry,
 )
-from peermean.protocol.dealing.scheme import PublicDealing
+from peermean.protocol.dealing.scheme import MAX_EXTRA_USERS, PublicDealing
 from peermean.protocol.dealing.structures import Commitment, EntryRequest
 from peermean.protocol.liveness.failure_detector import is_responsive
 from peermean.protocol.manifest.model import get_lane_mask_candidates
@@ -72,7 +73,7 @@ from peermean.protocol.phases.contribution.messages import (
     MaskOffer,
 )
 from peermean.protocol.phases.contribution.role_assigner import RoleAssigner
-from peermean.protocol.phases.contribution.rounds import Round, require_member
+from peermean.protocol.phases.contribution.rounds import Round, require_dealer, require_member
 from peermean.statistics.submission import Submission
 
 Submissions = Sequence[Submission | None]
@@ -95,15 +96,24 @@ class Dealer(Step):
         self.holders = scheme.get_holders(context.own_index)
         self.users = scheme.get_mask_users(context.own_index)
         self.issuers = scheme.get_mask_issuers(context.own_index)
-        self._peers = tuple(dict.fromkeys(self.holders + self.users + self.issuers))
+        self._extra_users: tuple[int, ...] = ()
+        self._active_issuers = self.issuers if context.is_retry else self.holders
+        self._receivers = self.holders
+        self._allowed_users: tuple[int, ...] = ()
+        if is_guest(context.roster, context.own_index):
+            self._receivers += (get_vertex(context.roster, context.own_index),)
+        else:
+            self._allowed_users = context.roster.mask_users[context.own_index]
         self._directory = directory
         self._on_report = on_report
         self._offers: dict[int, OfferedMask] = {}
         self._user_seeds: dict[int, bytes | None] = {}
         self._certified_masks: dict[int, DealingCertified] = {}
-        self._offer_round = Round(context, self.issuers, OFFER_TIMEOUT_TICKS)
+        self._offer_round = Round(context, self.holders, OFFER_TIMEOUT_TICKS)
         self._challenge_round = Round(context, self.users, CHALLENGE_TIMEOUT_TICKS)
-        self._certificate_round = Round(context, self.issuers, CERTIFICATE_TIMEOUT_TICKS)
+        self._certificate_round = Round(context, self.holders, CERTIFICATE_TIMEOUT_TICKS)
+        self._offer_round.add_peers(self._active_issuers)
+        self._certificate_round.add_peers(self._active_issuers)
         self._rounds = (self._offer_round, self._challenge_round, self._certificate_round)
         self._assigner: RoleAssigner | None = None
         self._entry_sender: EntrySender | None = None
@@ -139,6 +149,14 @@ class Dealer(Step):
         if self._entry_sender is not None:
             self._entry_sender.add_verifiers()
 
+    def choose_users(self, guests: tuple[int, ...]) -> None:
+        """In a retry, before `start` or `resume`: add the ring's users and `guests`, or the stored ones."""
+        start = self.records.load_record(self.context.own_index, OwnStart)
+        extra_users = (self._allowed_users[len(self.holders) :] + guests)[:MAX_EXTRA_USERS]
+        self._extra_users = extra_users if start is None else start.extra_users
+        self.users = self.scheme.get_mask_users(self.context.own_index, self._extra_users)
+        self._challenge_round.add_peers(self._extra_users)
+
     def start(self, submissions: Submissions) -> None:
         """Run the rounds, or after a restart those that remain."""
         context = self.context
@@ -150,7 +168,7 @@ class Dealer(Step):
         self._has_started = True
         start = self.records.load_record(context.own_index, OwnStart)
         if start is None:
-            start = OwnStart(context.generate_random_bytes(SEED_SIZE))
+            start = OwnStart(context.generate_random_bytes(SEED_SIZE), self._extra_users)
             self.records.store_record(context.own_index, start)
         context.call_after_ticks(ISOLATION_CHECK_TICKS, self._check_isolation)
         context.call_after_idle_ticks(ENTRY_TIMEOUT_TICKS, self._report_abstention)
@@ -166,7 +184,7 @@ class Dealer(Step):
         for certificate in own_entry.dealing_certificates:
             self._directory.add_dealing_certificate(certificate.dealer, certificate)
         self.send_dealing_certificate(dealing, own_entry.dealing_certificates[0])
-        self.context.multicast(self._peers, Abstention())
+        self._send_abstention()
         self.context.call_soon(self._guard_callback(self._announce_entry, own_entry.certificate))
 
     def stop(self) -> None:
@@ -199,17 +217,19 @@ class Dealer(Step):
     def send_dealing(self, dealing: PublicDealing) -> None:
         difference = self.records.load_blob(dealing.dealer, "difference")
         assert difference is not None
-        self.context.multicast(self.holders, Dealing(dealing.header, difference))
+        self.context.multicast(self._receivers, Dealing(dealing.header, difference))
 
     def send_dealing_certificate(self, dealing: PublicDealing, certificate: DealingCertificate) -> None:
         message = DealingCertified(certificate, create_excerpt(dealing.header, dealing.challenge_seed))
-        self.context.multicast(dict.fromkeys(self.holders + self.users), message)
+        self.context.multicast(dealing.users, message)
 
     def _offer_masks(self, master_seed: bytes, submissions: Submissions) -> None:
         """Run once `master_seed` is durable, so that the offers after a restart are the same."""
         context = self.context
         has_lane_mask = context.own_index in get_lane_mask_candidates(context.roster, context.rotation_seed)
-        builder = self.builder_class(self.scheme, context.own_index, master_seed, has_lane_mask)
+        builder = self.builder_class(
+            self.scheme, context.own_index, master_seed, has_lane_mask, self._extra_users
+        )
         issuer_commitment = builder.commit_masks()
         for item, user in enumerate(self.users, start=FIRST_MASK_ITEM):
             seeds = encrypt_payload(context, SEEDS_PURPOSE, user, builder.get_item_seeds(item))
@@ -253,7 +273,8 @@ class Dealer(Step):
 
     def _send_challenges(self, challenge: OwnChallenge) -> None:
         for issuer, offer in zip(self.issuers, challenge.offers, strict=True):
-            self.context.send(issuer, MaskChallenge(None if offer is None else challenge.challenge_seed))
+            if issuer in self._active_issuers:
+                self.context.send(issuer, MaskChallenge(None if offer is None else challenge.challenge_seed))
 
     def _prove_input(
         self, builder: DealingBuilder, prover: Prover, commitment: Commitment, challenge: OwnChallenge
@@ -352,7 +373,7 @@ class Dealer(Step):
 
     def _announce_entry(self, certificate: EntryCertificate) -> None:
         self._directory.add_entry_certificate(self.context.own_index, certificate)
-        self.context.multicast(self.holders, EntryCertified(certificate))
+        self.context.multicast(self._receivers, EntryCertified(certificate))
         self._has_reported = True
         self._on_report()
 
@@ -368,8 +389,12 @@ class Dealer(Step):
         """Stop others from waiting for this member. Rounds in progress continue and may still succeed."""
         if not self._has_reported and not self._is_stopped:
             self._has_reported = True
-            self.context.multicast(self._peers, Abstention())
+            self._send_abstention()
             self._on_report()
+
+    def _send_abstention(self) -> None:
+        peers = self._receivers + self._active_issuers + self._extra_users
+        self.context.multicast(dict.fromkeys(peers), Abstention())
 
     def _guard_callback(self, function: Callable[[*Arguments], None], *arguments: *Arguments) -> Callback:
         """Return a callback that calls `function` unless this step has been stopped by then."""
@@ -382,7 +407,7 @@ class Dealer(Step):
                     self._handle_receipt(sender, receipt)
 
     def _handle_offer(self, sender: int, message: MaskOffer) -> None:
-        require_member(sender, self.issuers)
+        require_member(sender, self._active_issuers)
         if sender in self._offers:
             return
         seeds = decrypt_payload(self.context, SEEDS_PURPOSE, sender, message.encrypted_seeds)
@@ -392,7 +417,7 @@ class Dealer(Step):
         self._offer_round.record_answer(sender)
 
     def _handle_challenge(self, sender: int, message: MaskChallenge) -> None:
-        require_member(sender, self.users)
+        require_dealer(self.context, sender, self._allowed_users)
         if message.challenge_seed is not None and len(message.challenge_seed) != DIGEST_SIZE:
             raise ProtocolViolationError("the challenge seed has the wrong size")
         self._user_seeds.setdefault(sender, message.challenge_seed)
@@ -407,7 +432,7 @@ class Dealer(Step):
             collector.add_signature(sender, message.signature)
 
     def _handle_dealing_certificate(self, sender: int, message: DealingCertified) -> None:
-        require_member(sender, self._peers)
+        require_member(sender, self._active_issuers)
         self._directory.add_dealing_certificate(sender, message.certificate)
         self.context.memory.late_members.discard(sender)
         self._certified_masks.setdefault(sender, message)
@@ -416,6 +441,6 @@ class Dealer(Step):
             self._retry_request()
 
     def _handle_abstention(self, sender: int, _message: Abstention) -> None:
-        require_member(sender, self._peers)
+        require_dealer(self.context, sender, self.issuers + self._allowed_users)
         for protocol_round in self._rounds:
             protocol_round.record_answer(sender)

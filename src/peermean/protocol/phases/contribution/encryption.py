@@ -9,6 +9,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from peermean.crypto.hashing import compute_digest
+from peermean.protocol.core.dealers import get_member
 from peermean.protocol.core.step import Context, ProtocolViolationError
 
 NONCE_SIZE = 12
@@ -46,7 +47,7 @@ def _decrypt(key: bytes, ciphertext: bytes, description: str) -> bytes:
 
 
 def _derive_link_key(context: Context, purpose: str, sender: int, receiver: int) -> bytes:
-    peer = receiver if sender == context.own_index else sender
+    peer = get_member(context.roster, receiver if sender == context.own_index else sender)
     shared_key = context.identity.get_shared_key(context.roster.members[peer].exchange_key)
     return compute_digest("payload key", shared_key, purpose, context.instance_id, sender, receiver)
 

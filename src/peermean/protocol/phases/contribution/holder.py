@@ -20,6 +20,7 @@ from peermean.protocol.core.certificates import (
     compute_dealing_statement,
     compute_entry_statement,
 )
+from peermean.protocol.core.dealers import get_member
 from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.dealing.entries import get_disclosed_seeds, verify_entry
 from peermean.protocol.dealing.items import ROLE_BLOCKS, SEED_SIZE
@@ -37,7 +38,7 @@ from peermean.protocol.phases.contribution.messages import (
     EntryReceipt,
     RoleGrant,
 )
-from peermean.protocol.phases.contribution.rounds import require_member
+from peermean.protocol.phases.contribution.rounds import require_dealer
 
 
 class Holder(Step):
@@ -85,7 +86,7 @@ class Holder(Step):
         return SignedEntry(statement, get_disclosed_seeds(request.mask_justification))
 
     def _handle_dealing(self, sender: int, message: Dealing) -> None:
-        require_member(sender, self.context.neighbors)
+        require_dealer(self.context, sender, self.context.neighbors)
         if sender in self.complaints or self.records.load_dealing(sender) is not None:
             return
         with self._complain_on_violation(sender, "dealing"):
@@ -101,7 +102,7 @@ class Holder(Step):
 
     def _handle_grant(self, sender: int, message: RoleGrant) -> None:
         context = self.context
-        require_member(sender, context.neighbors)
+        require_dealer(context, sender, context.neighbors)
         if sender in self._answered_dealers or sender in self.complaints:
             return
         dealing = self.records.load_dealing(sender)
@@ -127,7 +128,7 @@ class Holder(Step):
         return HeldRole(message.role, keys, message.needs_receipt)
 
     def _handle_entry_request(self, sender: int, message: EntryRequest) -> None:
-        require_member(sender, self.context.neighbors)
+        require_dealer(self.context, sender, self.context.neighbors)
         if self._is_stopped or sender in self._answered_entrants or sender in self.complaints:
             return
         signed_entry = self.records.load_record(sender, SignedEntry)
@@ -143,7 +144,7 @@ class Holder(Step):
         self._sign_when_durable(sender, EntryReceipt, signed_entry.statement)
 
     def _handle_entry_certificate(self, sender: int, message: EntryCertified) -> None:
-        require_member(sender, self.context.neighbors)
+        require_dealer(self.context, sender, self.context.neighbors)
         self._directory.add_entry_certificate(sender, message.certificate)
 
     def _sign_when_durable(
@@ -151,10 +152,11 @@ class Holder(Step):
     ) -> None:
         """Batch the receipts for `neighbor` across sessions, because the same members verify all of them."""
         context, batches = self.context, self.context.memory.receipt_batches
-        if neighbor not in batches or not batches[neighbor].is_open:
-            batches[neighbor] = SignatureBatch(context.identity.sign)
+        member = get_member(context.roster, neighbor)
+        if member not in batches or not batches[member].is_open:
+            batches[member] = SignatureBatch(context.identity.sign)
         salt = compute_digest("receipt salt", context.identity.signing_seed, statement)
-        get_signature = batches[neighbor].add_digest(statement, salt)
+        get_signature = batches[member].add_digest(statement, salt)
         context.call_when_durable(lambda: context.send(neighbor, receipt_type(get_signature())))
 
     @contextmanager

@@ -76,6 +76,27 @@ class BackupReply(Message, frozen=True, tag=29):
     backups: tuple[RoleBackup, ...]
 
 
+class LiveNeighbors(Message, frozen=True, tag=110):
+    members: tuple[int, ...]
+
+
+class HostChoice(Message, frozen=True, tag=111):
+    """`guest_id` is None if the sender deals at its own vertex."""
+
+    guest_id: int | None
+
+
+class GuestList(Message, frozen=True, tag=112):
+    guest_ids: tuple[int, ...]
+
+
+class GuestMessage(Message, frozen=True, tag=113):
+    """An encoded message of the four rounds, from or to a guest."""
+
+    guest_id: int
+    body: bytes
+
+
 MESSAGE_TYPES: tuple[type[Message], ...] = (
     MaskOffer,
     MaskChallenge,
@@ -90,4 +111,8 @@ MESSAGE_TYPES: tuple[type[Message], ...] = (
     RoleBackup,
     BackupRequest,
     BackupReply,
+    LiveNeighbors,
+    HostChoice,
+    GuestList,
+    GuestMessage,
 )

@@ -9,6 +9,7 @@ neighbor that had to wait out one round's timeout is still in time for the next.
 from collections.abc import Collection
 
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
+from peermean.protocol.core.dealers import is_guest
 from peermean.protocol.core.step import Callback, Context, ProtocolViolationError
 from peermean.protocol.liveness.failure_detector import is_responsive
 
@@ -16,6 +17,12 @@ from peermean.protocol.liveness.failure_detector import is_responsive
 def require_member(member: int, allowed_members: Collection[int]) -> None:
     if member not in allowed_members:
         raise ProtocolViolationError(f"member {member} is not a neighbor that takes part in this exchange")
+
+
+def require_dealer(context: Context, sender: int, allowed_members: Collection[int]) -> None:
+    """Like `require_member`, but also allow the guest IDs, which `GuestRouter` has checked."""
+    if not is_guest(context.roster, sender):
+        require_member(sender, allowed_members)
 
 
 def require_neighborhood(context: Context, vertex: int, sender: int) -> None:
@@ -33,9 +40,14 @@ class Round:
         self._context = context
         self._timeout_ticks = timeout_ticks
         self._on_end: Callback | None = None
-        self._peer_count = len(peers)
-        self._missing = set(peers)
+        self._neighbors = frozenset(peers)
+        self._peers = set(peers)
+        self._answered: set[int] = set()
         self._has_timer = False
+
+    def add_peers(self, peers: Collection[int]) -> None:
+        """Also wait for `peers`, whose answers do not count toward the 2F + 1."""
+        self._peers.update(peers)
 
     def begin(self, on_end: Callback) -> None:
         self._on_end = on_end
@@ -45,25 +57,27 @@ class Round:
         self._on_end = None
 
     def record_answer(self, neighbor: int) -> None:
-        self._missing.discard(neighbor)
+        self._answered.add(neighbor)
         self.check_progress()
 
     def check_progress(self) -> None:
-        if self._on_end is None or self._peer_count - len(self._missing) < RECEIPT_THRESHOLD:
+        required_count = min(RECEIPT_THRESHOLD, len(self._neighbors))
+        if self._on_end is None or len(self._answered & self._neighbors) < required_count:
             return
         awaited = self._get_awaited()
         if not awaited:
             self._context.call_soon(self._end_round)
-        elif not self._has_timer and 2 * len(awaited) < self._peer_count:
+        elif not self._has_timer and 2 * len(awaited) < len(self._peers):
             self._has_timer = True
             self._context.call_after_idle_ticks(self._timeout_ticks, self._handle_timeout)
 
     def _get_awaited(self) -> list[int]:
-        return [neighbor for neighbor in self._missing if is_responsive(self._context, neighbor)]
+        return [peer for peer in self._peers - self._answered if is_responsive(self._context, peer)]
 
     def _handle_timeout(self) -> None:
         if self._on_end is not None:
-            self._context.memory.late_members.update(self._get_awaited())
+            late_members = (peer for peer in self._get_awaited() if not is_guest(self._context.roster, peer))
+            self._context.memory.late_members.update(late_members)
             self._end_round()
 
     def _end_round(self) -> None:

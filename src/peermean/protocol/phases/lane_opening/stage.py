@@ -12,7 +12,7 @@ from peermean.crypto.fingerprint import FINGERPRINT_LENGTH, Challenge
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.signatures import verify_signature
 from peermean.membership.roster import FAULT_BOUND
-from peermean.protocol.core.certificates import get_holders
+from peermean.protocol.core.dealers import get_holders
 from peermean.protocol.core.step import Context, ProtocolViolationError
 from peermean.protocol.dealing.items import BLOCK_COUNT, ROLE_BLOCKS, decode_peer_vector
 from peermean.protocol.dealing.lane_masks import GroupMask, get_group_positions

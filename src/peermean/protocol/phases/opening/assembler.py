@@ -2,6 +2,7 @@
 
     entry's dealing:    + difference + pad + (unused masks) + (lane mask, unless chosen) - (disclosed masks)
     any other dealing:  - (used masks)
+    a guest's dealing:  + difference + pad - (disclosed masks)
 
 Over all vertices this adds up to the inputs of the entries minus the chosen lane masks. The pad of a dealing
 without an entry, and the used masks of a dealing with one, are never opened.
@@ -9,16 +10,20 @@ without an entry, and the used masks of a dealing with one, are never opened.
 
 from collections.abc import Callable
 from contextlib import suppress
+from functools import cached_property, reduce
 
 import msgspec
 import numpy as np
 
 from peermean.crypto.expansions import add_expansions, subtract_expansions
-from peermean.crypto.field import FieldVector, decode_vector
+from peermean.crypto.field import FieldVector, add_vectors, decode_vector, encode_vector, reduce_integers
 from peermean.decoding import decode_peer_data
 from peermean.membership.roster import Roster
 from peermean.protocol.core.batch_layout import BatchLayout
+from peermean.protocol.core.dealers import is_guest
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.dealing.entries import compute_seeds_fingerprint
+from peermean.protocol.dealing.headers import decode_block_fingerprints
 from peermean.protocol.dealing.items import BLOCK_COUNT, FIRST_MASK_ITEM, PAD_ITEM, derive_seeds
 from peermean.protocol.dealing.records import Holding
 from peermean.protocol.dealing.scheme import PublicDealing, Scheme
@@ -26,10 +31,11 @@ from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.opening.messages import DealingShares, Share, VertexShares
 
 _evidence_decoder = msgspec.msgpack.Decoder(VertexShares)
+_proofs_decoder = msgspec.msgpack.Decoder(list[bytes])
 
 
 def is_entry_dealing(manifest: Manifest, dealer: int, digest: bytes) -> bool:
-    return bool(manifest.entry_mask[dealer]) and manifest.get_dealing_digests(dealer)[0] == digest
+    return manifest.has_entry(dealer) and manifest.get_dealing_digests(dealer)[0] == digest
 
 
 def list_opened_items(manifest: Manifest, dealing: PublicDealing) -> list[int]:
@@ -38,7 +44,7 @@ def list_opened_items(manifest: Manifest, dealing: PublicDealing) -> list[int]:
     has_entry = is_entry_dealing(manifest, dealer, digest)
     masks = [
         item
-        for item, user in enumerate(dealing.scheme.get_mask_users(dealer), start=FIRST_MASK_ITEM)
+        for item, user in enumerate(dealing.users, start=FIRST_MASK_ITEM)
         if manifest.is_mask_used(dealer, digest, user) != has_entry
     ]
     if not has_entry:
@@ -84,7 +90,7 @@ class VertexAssembler:
         self._scheme = scheme
         self._manifest = manifest
         self._digests = manifest.get_dealing_digests(vertex)
-        self._entry_digest = self._digests[0] if manifest.entry_mask[vertex] else None
+        self._entry_digest = self._digests[0] if manifest.has_entry(vertex) else None
         self._dealings: dict[bytes, _DealingAssembler] = {}
         self._load_difference: Callable[[], bytes | None] | None = None
         self._disclosed_seeds: tuple[bytes, ...] | None = () if self._entry_digest is None else None
@@ -100,6 +106,19 @@ class VertexAssembler:
             and not self.needs_difference
             and len(self._dealings) == len(self._digests)
             and all(assembler.is_complete for assembler in self._dealings.values())
+            and (not is_guest(self._scheme.roster, self.vertex) or self._has_valid_pad)
+        )
+
+    @cached_property
+    def _has_valid_pad(self) -> bool:
+        """A guest chooses its holders, so its only secret is checked again. Accomplices gain no shift."""
+        (assembler,) = self._dealings.values()
+        seeds = b"".join(share.seed for share in assembler.shares.values())
+        block_sum = decode_block_fingerprints(assembler.dealing.header)[:, PAD_ITEM].sum(
+            axis=0, dtype=np.int64
+        )
+        return compute_seeds_fingerprint(assembler.dealing, seeds) == encode_vector(
+            reduce_integers(block_sum)
         )
 
     def add_shares(self, message: VertexShares) -> None:
@@ -120,7 +139,7 @@ class VertexAssembler:
         if self._disclosed_seeds is not None or self._entry_digest not in self._dealings:
             return
         dealing = self._dealings[self._entry_digest].dealing
-        used_masks = self._manifest.used_masks[self.vertex].tolist()
+        used_masks = self._manifest.get_used_masks(self.vertex)
         offsets = [
             offset
             for offset, mask in enumerate(dealing.header.commitment.received_masks)
@@ -200,7 +219,27 @@ def verify_value_proof(
     """
     if not 0 <= vertex < roster.member_count:
         return None
-    assembler = VertexAssembler(Scheme(roster, instance_id, layout), manifest, vertex)
+    scheme, dealers = Scheme(roster, instance_id, layout), manifest.list_dealers(vertex)
+    try:
+        proofs = [evidence] if len(dealers) == 1 else decode_peer_data(evidence, _proofs_decoder, "shares")
+    except ProtocolViolationError:
+        return None
+    if len(proofs) != len(dealers) or join_value_proofs(proofs) != evidence:
+        return None
+    parts = []
+    for dealer, proof in zip(dealers, proofs, strict=True):
+        if (part := _verify_dealer_proof(VertexAssembler(scheme, manifest, dealer), proof)) is None:
+            return None
+        parts.append(part)
+    return reduce(add_vectors, parts)
+
+
+def join_value_proofs(proofs: list[bytes]) -> bytes:
+    """Return the evidence for a vertex, given that of each of its dealers."""
+    return proofs[0] if len(proofs) == 1 else msgspec.msgpack.encode(proofs)
+
+
+def _verify_dealer_proof(assembler: VertexAssembler, evidence: bytes) -> FieldVector | None:
     try:
         assembler.add_shares(decode_peer_data(evidence, _evidence_decoder, "shares"))
     except ProtocolViolationError:

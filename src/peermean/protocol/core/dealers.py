@@ -1,0 +1,50 @@
+"""Dealer IDs, and the members that take part in the dealing of each.
+
+A member deals at its own vertex under its index. One with too few live neighbors deals as a *guest* at the
+vertex of a neighbor, its host. A guest ID exceeds every index, and encodes the member, the host and a nonce.
+Every hash, key and signature of a dealing covers the ID. A restarted guest has another nonce, so it shares no
+secret with its earlier process, and needs no witness against a rollback.
+"""
+
+from peermean.membership.roster import Roster
+
+GUEST_ID_LIMIT = 2**63
+
+
+def create_guest_id(roster: Roster, member: int, host: int, random_bytes: bytes) -> int:
+    count = roster.member_count
+    nonce = int.from_bytes(random_bytes) % (GUEST_ID_LIMIT // count**2 - 1)
+    return member + count * (1 + host + count * nonce)
+
+
+def remove_nonce(roster: Roster, dealer: int) -> int:
+    """Return the smallest ID with the member and vertex of `dealer`."""
+    if not is_guest(roster, dealer):
+        return dealer
+    return create_guest_id(roster, get_member(roster, dealer), get_vertex(roster, dealer), b"")
+
+
+def is_guest(roster: Roster, dealer: int) -> bool:
+    return dealer >= roster.member_count
+
+
+def get_member(roster: Roster, dealer: int) -> int:
+    return dealer % roster.member_count
+
+
+def get_vertex(roster: Roster, dealer: int) -> int:
+    """Return the vertex whose value includes the dealing: the host of a guest, or else the dealer itself."""
+    return (dealer // roster.member_count - 1) % roster.member_count if is_guest(roster, dealer) else dealer
+
+
+def get_holders(roster: Roster, dealer: int) -> tuple[int, ...]:
+    """Return the members whose receipts count for `dealer`. They share a neighbor. An invalid ID has none."""
+    if not is_guest(roster, dealer):
+        return roster.neighbors[dealer] if dealer >= 0 else ()
+    member, neighbors = get_member(roster, dealer), roster.neighbors[get_vertex(roster, dealer)]
+    return tuple(holder for holder in neighbors if holder != member) if member in neighbors else ()
+
+
+def get_mask_issuers(roster: Roster, dealer: int) -> tuple[int, ...]:
+    """Return the members that may offer `dealer` a mask, in the order of `Entry.used_dealings`."""
+    return get_holders(roster, dealer) if is_guest(roster, dealer) else roster.mask_issuers[dealer]
