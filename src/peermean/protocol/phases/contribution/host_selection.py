@@ -15,7 +15,7 @@ from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.dealers import create_guest_id, get_holders, get_member, get_vertex, is_guest
 from peermean.protocol.core.step import Callback, Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import HOST_SELECTION_TICKS
-from peermean.protocol.liveness.failure_detector import is_responsive
+from peermean.protocol.liveness.failure_detector import HOST_RULE
 from peermean.protocol.phases.contribution.messages import Abstention, GuestList, HostChoice, LiveNeighbors
 from peermean.protocol.phases.contribution.rounds import require_member
 
@@ -54,7 +54,7 @@ class HostSelection(Step):
 
     def start(self, may_be_guest: bool, on_placement: Callable[[Placement], None]) -> None:
         context, self._on_placement = self.context, on_placement
-        live_neighbors = tuple(peer for peer in context.neighbors if is_responsive(context, peer))
+        live_neighbors = tuple(peer for peer in context.neighbors if not HOST_RULE.is_failed(context, peer))
         context.multicast(context.neighbors, LiveNeighbors(live_neighbors))
         needs_host = may_be_guest and len(live_neighbors) < RECEIPT_THRESHOLD
         self._begin_round(self._live_neighbors, partial(self._choose_host, needs_host))
@@ -63,8 +63,8 @@ class HostSelection(Step):
         self._round = None
 
     def handle_peer_change(self) -> None:
-        if self._round is not None and not any(
-            is_responsive(self.context, peer) for peer in self._awaited - self._round[0].keys()
+        if self._round is not None and all(
+            HOST_RULE.is_failed(self.context, peer) for peer in self._awaited - self._round[0].keys()
         ):
             self._end_round(self._round_count)
 
