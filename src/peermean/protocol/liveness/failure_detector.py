@@ -45,8 +45,6 @@ COVERAGE_RULE = FailureRule(counts_distrust=True)
 """Whose vote is unlikely to come."""
 ISSUER_RULE = FailureRule(counts_suspicion=True)
 """Whose lane mask its holders open."""
-HOST_RULE = FailureRule(counts_suspicion=True)
-"""Who is left out of the choice of hosts. A member that lacks neighbors is slow to mark them as down."""
 RELAY_RULE = FailureRule(counts_suspicion=True, counts_distrust=True)
 """Who gets no frames to forward."""
 SOURCE_REPLACEMENT_RULE = FailureRule(counts_suspicion=True, counts_late_opening=True)

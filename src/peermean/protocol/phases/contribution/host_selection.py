@@ -4,7 +4,9 @@
 2. One with fewer than 2F + 1 chooses the neighbor with the most, and tells its neighbors its guest ID.
 3. Every member tells its neighbors its guests, to which they then issue masks.
 
-Nothing here affects safety: a false message costs an unused mask, or a guest its entry.
+Nothing here affects safety: a false message costs an unused mask, or a guest its entry. Only suspicion
+ends a wait, because a member that lacks neighbors has a slow clock: it is late in marking them as down, and
+its live neighbors remember it as late.
 """
 
 from collections.abc import Callable
@@ -15,7 +17,6 @@ from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.dealers import create_guest_id, get_holders, get_member, get_vertex, is_guest
 from peermean.protocol.core.step import Callback, Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import HOST_SELECTION_TICKS
-from peermean.protocol.liveness.failure_detector import HOST_RULE
 from peermean.protocol.phases.contribution.messages import Abstention, GuestList, HostChoice, LiveNeighbors
 from peermean.protocol.phases.contribution.rounds import require_member
 
@@ -54,7 +55,7 @@ class HostSelection(Step):
 
     def start(self, may_be_guest: bool, on_placement: Callable[[Placement], None]) -> None:
         context, self._on_placement = self.context, on_placement
-        live_neighbors = tuple(peer for peer in context.neighbors if not HOST_RULE.is_failed(context, peer))
+        live_neighbors = tuple(peer for peer in context.neighbors if not context.is_suspected(peer))
         context.multicast(context.neighbors, LiveNeighbors(live_neighbors))
         needs_host = may_be_guest and len(live_neighbors) < RECEIPT_THRESHOLD
         self._begin_round(self._live_neighbors, partial(self._choose_host, needs_host))
@@ -64,7 +65,7 @@ class HostSelection(Step):
 
     def handle_peer_change(self) -> None:
         if self._round is not None and all(
-            HOST_RULE.is_failed(self.context, peer) for peer in self._awaited - self._round[0].keys()
+            self.context.is_suspected(peer) for peer in self._awaited - self._round[0].keys()
         ):
             self._end_round(self._round_count)
 
