@@ -9,7 +9,8 @@ import msgspec
 
 from peermean.crypto.expansions import expand_shared_seed
 from peermean.crypto.field import decode_vector, sum_vectors
-from peermean.protocol.core.frames import Direct, Gossip, Relayed, decode_frame
+from peermean.protocol.core.dealers import get_member
+from peermean.protocol.core.frames import Direct, Gossip, Relayed, decode_frame, encode_direct_prefix
 from peermean.protocol.dealing.items import (
     BLOCK_COUNT,
     FIRST_MASK_ITEM,
@@ -27,7 +28,13 @@ from peermean.protocol.phases.contribution.encryption import (
     decrypt_backup,
     decrypt_payload,
 )
-from peermean.protocol.phases.contribution.messages import Dealing, MaskOffer, RoleBackup, RoleGrant
+from peermean.protocol.phases.contribution.messages import (
+    Dealing,
+    GuestMessage,
+    MaskOffer,
+    RoleBackup,
+    RoleGrant,
+)
 from peermean.statistics.layout import build_layout
 from peermean.testing.instance_recorder import InstanceRecorder
 
@@ -76,14 +83,22 @@ class Recording:
         self.simulation = session.simulation
         self.roster = self.simulation.roster
         self.frames = defaultdict(list)
-        self.simulation.frame_listeners.append(
-            lambda source, destination, data: self.frames[source, destination].append(data)
-        )
+        self.simulation.frame_listeners.append(self._record_frame)
         self.layout = build_layout(
             session.spec, self.roster.member_count, self.roster.policy.contributor_threshold
         )
         self._found_shares = {}
         self._recorder = InstanceRecorder(self.simulation)
+
+    def _record_frame(self, source, destination, data):
+        """Record the messages of a guest without their envelope, on a link of its guest ID."""
+        if isinstance(message := decode_session_message(data), GuestMessage):
+            is_from_guest = get_member(self.roster, message.guest_id) == source
+            source, destination = (
+                (message.guest_id, destination) if is_from_guest else (source, message.guest_id)
+            )
+            data = encode_direct_prefix(decode_frame(data).instance_id) + message.body
+        self.frames[source, destination].append(data)
 
     @cached_property
     def instance(self):
@@ -128,7 +143,7 @@ class Recording:
         return sharings
 
     def get_mask_item(self, issuer, user):
-        return FIRST_MASK_ITEM + self.scheme.get_mask_users(issuer).index(user)
+        return FIRST_MASK_ITEM + self.dealings[issuer].users.index(user)
 
     def list_input_terms(self, member):
         """Return the signs by (dealer, item) of the secrets that add up to the input minus the difference."""
@@ -167,7 +182,9 @@ class Recording:
 
     def get_input_vector(self, member):
         """Return the encoded submission of `member`, with zeros at the blinding positions."""
-        witness = self.layout.build_witness(self.session.market.get_submission(member), b"")
+        witness = self.layout.build_witness(
+            self.session.market.get_submission(get_member(self.roster, member)), b""
+        )
         return self.layout.circuit.compute_output(witness)
 
     def list_links(self, member):
@@ -192,7 +209,7 @@ class Recording:
     def _create_context(self, member):
         return SimpleNamespace(
             roster=self.roster,
-            identity=self.simulation.identities[member],
+            identity=self.simulation.identities[get_member(self.roster, member)],
             own_index=member,
             instance_id=self.scheme.instance_id,
         )

@@ -147,7 +147,7 @@ def test_excluded_member_may_have_any_input_although_its_masks_are_opened(record
     member, spec = recording.excluded_member, recording.session.spec
     view = recording.create_view(recording.coalition)
     unknown = [key for key in recording.list_input_terms(member) if view.find_secret(*key) is None]
-    assert set(unknown) - {(member, recording.scheme.get_lane_item(member))} == {(member, PAD_ITEM)}
+    assert set(unknown) - {(member, recording.dealings[member].lane_item)} == {(member, PAD_ITEM)}
     alternative = encode_submission(recording, np.ones(spec.lane_count, np.bool_), spec.maximums)
     difference = subtract_vectors(alternative, recording.get_input_vector(member))
     sharings = shift_secret(recording, view, member, PAD_ITEM, add_blinding(recording, difference, [member]))

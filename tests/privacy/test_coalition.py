@@ -43,7 +43,7 @@ def find_secrets(recording, coalition, position):
     """
     view, issuers = recording.create_view(coalition), recording.manifest.lane_mask_issuers
     elements = collect_elements(recording, view)
-    lane_keys = [(issuer, recording.scheme.get_lane_item(issuer)) for issuer in issuers]
+    lane_keys = [(issuer, recording.dealings[issuer].lane_item) for issuer in issuers]
     sums = {}
     for keys in (keys for count in (1, 2, 3) for keys in combinations(lane_keys, count)):
         total = sum(int(vector[position]) for key in keys for vector in recording.sharings[key].values())
@@ -67,7 +67,7 @@ def compute_revealed_functions(recording, coalition, position):
     sums = find_secrets(recording, coalition, position)
     secrets = {keys[0]: value for keys, value in sums.items() if len(keys) == 1}
     joint_sums = [(keys, value) for keys, value in sums.items() if len(keys) > 1]
-    members = range(recording.roster.member_count)
+    members = sorted(recording.dealings)
     terms = {member: recording.list_input_terms(member) for member in members}
     unknowns = sorted({key for member in members for key in terms[member]} - secrets.keys())
     columns = {key: index for index, key in enumerate(unknowns)}
@@ -76,17 +76,17 @@ def compute_revealed_functions(recording, coalition, position):
     for row, (keys, value) in zip(matrix[len(members) :], joint_sums, strict=True):
         row[[columns[key] for key in keys if key in columns]] = 1
         row[-1] = value - sum(secrets.get(key, 0) for key in keys)
-    for member in members:
-        matrix[member, -1] = recording.differences[member][position]
+    for row, member in zip(matrix, members, strict=False):
+        row[-1] = recording.differences[member][position]
         for key, sign in terms[member].items():
             if key in secrets:
-                matrix[member, -1] += sign * secrets[key]
+                row[-1] += sign * secrets[key]
             else:
-                matrix[member, columns[key]] = -sign
+                row[columns[key]] = -sign
         if member in coalition:
-            matrix[member, -1] -= int(recording.get_input_vector(member)[position])
+            row[-1] -= int(recording.get_input_vector(member)[position])
         else:
-            matrix[member, len(columns) + honest_members.index(member)] = 1
+            row[len(columns) + honest_members.index(member)] = 1
     rows, pivots = reduce_rows(matrix)
     assert matrix.shape[1] - 1 not in pivots, "the equations contradict the recorded shares"
     return [

@@ -1,0 +1,201 @@
+"""Sessions finish with a quarter of the members absent, and count the live ones as guests if necessary."""
+
+import msgspec
+import pytest
+
+from peermean.protocol.core.dealers import create_guest_id, get_holders, get_member, get_vertex, is_guest
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.dealing.builder import DealingBuilder
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.phases.contribution.dealer import Dealer
+from peermean.protocol.phases.contribution.messages import (
+    Abstention,
+    GuestList,
+    GuestMessage,
+    HostChoice,
+    MaskOffer,
+)
+from peermean.protocol.phases.opening.assembler import verify_value_proof
+from peermean.testing.cheaters import get_engine_class
+from peermean.testing.instance_recorder import InstanceRecorder
+from peermean.testing.placement import place_cheaters
+from peermean.testing.scenario import FreightSession
+from peermean.testing.simulator import Simulation
+from tests.privacy.test_beyond_fault_bound import RosterOrderAssigner, ShiftingBuilder, UncheckingHolder
+from tests.protocol.absence_support import (
+    ABSENT,
+    ISOLATED,
+    LIVE,
+    MEMBER_COUNT,
+    ROSTER,
+    create_retry_engine,
+    create_session,
+)
+
+GUEST = ISOLATED[0]
+
+
+def get_instance(simulation, member):
+    (instance,) = simulation.nodes[member].engine.pool.instances.values()
+    return instance
+
+
+def get_guest_id(simulation):
+    return get_instance(simulation, GUEST).contribution.guests.dealer.context.own_index
+
+
+def list_observations(session, members):
+    nodes = session.simulation.nodes
+    return [
+        item for member in members for item in nodes[member].engine.owner.get_status(session.id).observations
+    ]
+
+
+def test_retry_counts_every_live_member_when_a_quarter_stops_at_the_close():
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    session, recorder = FreightSession(simulation), InstanceRecorder(simulation)
+    for member in ABSENT:
+        (simulation.pause if member % 2 else simulation.crash)(member)
+    session.close()
+    assert session.list_counted(session.wait_for_result(LIVE)) == LIVE
+    first, retry = (instance.agreement.manifest for instance in recorder.list_instances(session.id))
+    assert first.refusal is not None
+    assert [get_member(ROSTER, guest) for guest in retry.guests] == ISOLATED
+    assert not list_observations(session, LIVE)
+
+
+@pytest.mark.parametrize(("extra_absent_count", "is_counted"), [(0, False), (3, True)])
+def test_isolated_member_causes_a_retry_only_if_many_are_missing(extra_absent_count, is_counted):
+    simulation, member = Simulation(MEMBER_COUNT, seed=1), 9
+    session = FreightSession(simulation)
+    distant_members = (ROSTER.get_distances(member) > 2).nonzero()[0].tolist()
+    for absentee in [*ROSTER.neighbors[member][-4:], *distant_members[::-1][:extra_absent_count]]:
+        simulation.pause(absentee)
+    session.close()
+    assert (member in session.list_counted(session.wait_for_result([0]))) == is_counted
+
+
+def test_maximal_silent_coalition_excludes_nobody():
+    member_count = 200
+    neighbors = Simulation(member_count, seed=1).roster.neighbors
+    coalition = set(place_cheaters(neighbors, None, seed=1)) - {0}
+    simulation = Simulation(
+        member_count, seed=1, cheaters=dict.fromkeys(coalition, get_engine_class("silent"))
+    )
+    honest_members = sorted(set(range(member_count)) - coalition)
+    session = FreightSession(simulation, submitters=honest_members, grace_seconds=0)
+    session.close()
+    assert session.list_counted(session.wait_for_result(honest_members[::20])) == honest_members
+
+
+def test_guest_that_crashes_after_its_entry_is_opened_by_its_holders_and_proven():
+    session = create_session()
+    simulation = session.simulation
+    session.close()
+    simulation.run_for(0.03)
+    contribution, guest_id = get_instance(simulation, GUEST).contribution, get_guest_id(simulation)
+    simulation.run_until(contribution.list_guest_certificates, step_seconds=0.0005)
+    simulation.run_for(0.006)
+    simulation.crash(GUEST)
+    host = get_vertex(ROSTER, guest_id)
+    instance = get_instance(simulation, host)
+    simulation.run_until(lambda: instance.opening.get_value(host) is not None)
+
+    def verify_proof(evidence):
+        context = instance.context
+        manifest = instance.agreement.manifest
+        return verify_value_proof(ROSTER, context.instance_id, context.layout, manifest, host, evidence)
+
+    evidence = instance.opening.get_value_proof(host)
+    assert (verify_proof(evidence) == instance.opening.get_value(host)).all()
+    proofs = msgspec.msgpack.decode(evidence)
+    for forged_proofs in (proofs[0], proofs[:1], proofs[::-1], [*proofs, b""]):
+        assert verify_proof(msgspec.msgpack.encode(forged_proofs)) is None
+    assert verify_proof(proofs[0]) is None
+    assert session.list_counted(session.wait_for_result([host])) == LIVE
+
+
+def test_restarted_guest_takes_no_mask_of_its_earlier_process():
+    session = create_session()
+    simulation = session.simulation
+    session.close()
+    simulation.run_for(0.03)
+    old_id, sent_messages = get_guest_id(simulation), []
+    instance = get_instance(simulation, GUEST)
+    dealer = instance.contribution.guests.dealer
+    dealer.context.own_index = create_guest_id(ROSTER, GUEST, get_vertex(ROSTER, old_id), b"\1")
+    dealer.get_handlers = lambda: {MaskOffer: lambda *arguments: sent_messages.append(arguments)}
+    issuer, offer = get_holders(ROSTER, old_id)[0], msgspec.msgpack.encode(MaskOffer(b"", b""))
+    instance.dispatch(issuer, GuestMessage(old_id, offer))
+    assert not sent_messages
+    instance.dispatch(issuer, GuestMessage(dealer.context.own_index, offer))
+    assert sent_messages
+
+
+class ShiftingGuestBuilder(ShiftingBuilder):
+    def get_shift(self):
+        return super().get_shift() * is_guest(ROSTER, self.dealer)
+
+
+class ShiftingGuestDealer(Dealer):
+    builder_class = ShiftingGuestBuilder
+    assigner_class = RosterOrderAssigner
+
+
+def test_guest_with_three_accomplices_delays_the_session_instead_of_shifting_it():
+    accomplice = create_retry_engine(holder_class=UncheckingHolder)
+    engine_classes = dict.fromkeys(LIVE, accomplice) | {
+        GUEST: create_retry_engine(dealer_class=ShiftingGuestDealer)
+    }
+    session = create_session(engine_classes)
+    simulation = session.simulation
+    session.close()
+    simulation.run_for(4)
+    instance = get_instance(simulation, get_vertex(ROSTER, get_guest_id(simulation)))
+    assert GUEST in instance.agreement.manifest.list_counted()
+    assert instance.opening.get_value(instance.context.own_index) is None
+    assert simulation.get_status(0, session.id) != "done"
+
+
+class DoubleMaskBuilder(DealingBuilder):
+    def __init__(self, scheme, dealer, master_seed, has_lane_mask, _extra_users):
+        super().__init__(scheme, dealer, master_seed, has_lane_mask, scheme.get_holders(dealer)[:1])
+
+    def create_header(self, commitment, user_seeds):
+        return super().create_header(commitment, [*user_seeds, user_seeds[0]])
+
+
+def test_dealer_with_two_masks_for_one_user_is_excluded():
+    dealer_class = type("DoubleMaskDealer", (Dealer,), {"builder_class": DoubleMaskBuilder})
+    engine_class = create_retry_engine(
+        {"context_class": Engine.instance_class.context_class}, dealer_class=dealer_class
+    )
+    session = FreightSession(Simulation(16, seed=1, cheaters={5: engine_class}))
+    session.close()
+    (reason,) = session.wait_for_result(range(5)).excluded.values()
+    assert reason.startswith("invalid contribution")
+
+
+def test_invalid_guest_messages_are_rejected():
+    session = create_session()
+    simulation = session.simulation
+    session.close()
+    simulation.run_for(0.03)
+    guest_id = get_guest_id(simulation)
+    host = get_vertex(ROSTER, guest_id)
+    holder = next(peer for peer in get_holders(ROSTER, guest_id) if peer in LIVE)
+    stranger = next(peer for peer in LIVE if peer != host and peer not in ROSTER.neighbors[host])
+    abstention = msgspec.msgpack.encode(Abstention())
+    for receiver, sender, message, violation in [
+        (host, holder, HostChoice(guest_id), "does not belong"),
+        (holder, host, GuestList((guest_id, guest_id)), "not distinct neighbors"),
+        (holder, host, GuestList((GUEST,)), "not distinct neighbors"),
+        (stranger, GUEST, GuestMessage(guest_id, abstention), "no part"),
+        (host, GUEST, GuestMessage(GUEST, abstention), "no part"),
+    ]:
+        with pytest.raises(ProtocolViolationError, match=violation):
+            get_instance(simulation, receiver).dispatch(sender, message)
+    simulation.run_for(0.03)
+    second_id, instance = create_guest_id(ROSTER, GUEST, host, b"\1"), get_instance(simulation, holder)
+    instance.dispatch(GUEST, GuestMessage(second_id, abstention))
+    assert second_id not in instance.contribution.guests.finished_guests
