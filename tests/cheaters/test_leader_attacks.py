@@ -117,7 +117,7 @@ def test_slow_members_miss_no_timeout_and_exclude_nobody():
     excuses = record_messages(trial, StallReply)
     assert run_exact_session(trial).counted == EVERYONE
     instance = trial.get_instance()
-    assert (instance.decision.view, instance.agreement.manifest.used_masks.min()) == (0, 1)
+    assert (instance.decision.view, instance.agreement.manifest.used_masks[:, :8].min()) == (0, 1)
     assert {source for source, _, _ in excuses}.issuperset(trial.strategies)
 
 

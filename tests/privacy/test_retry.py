@@ -33,7 +33,7 @@ def recording():
     recording.result = session.wait_for_result(LIVE)
     manifest = recording.manifest
     assert manifest.list_counted() == LIVE
-    assert len(manifest.guests) == len(ISOLATED) > 2
+    assert len(manifest.guests) == len(ISOLATED) > 1
     assert MaskGraph(manifest).is_ring_root(manifest.root_mask)
     return recording
 

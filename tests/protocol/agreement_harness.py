@@ -181,7 +181,9 @@ class MemoryContext(HarnessContext):
 class Network:
     """Members in `absent` never start, and those in `empty` have no input."""
 
-    def __init__(self, member_count=24, seed=0, absent=(), empty=(), max_delay_ticks=0.3):
+    def __init__(
+        self, member_count=24, seed=0, absent=(), empty=(), max_delay_ticks=0.3, has_ring_masks=True
+    ):
         self.identities, self.roster = create_members(member_count)
         self.members = range(member_count)
         self.rotation_seed = compute_digest("test rotation", seed)
@@ -206,7 +208,8 @@ class Network:
         self._event_order = itertools.count()
         for member in set(self.members) - self.absent:
             self.certify_dealing(member, get_dealing_digest(member))
-            self.certify_entry(create_entry(self.roster, member, self.absent, member in empty))
+            unused = self.absent.union(() if has_ring_masks else self.roster.mask_issuers[member][8:])
+            self.certify_entry(create_entry(self.roster, member, unused, member in empty))
 
     def get_leader(self, view, role="manifest"):
         return get_leader(self.roster, self.rotation_seed, role, view)

@@ -1,12 +1,13 @@
 """Sessions finish with a quarter of the members absent, and count the live ones as guests if necessary."""
 
 import msgspec
+import numpy as np
 import pytest
 
 from peermean.protocol.core.dealers import create_guest_id, get_holders, get_member, get_vertex, is_guest
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.dealing.builder import DealingBuilder
-from peermean.protocol.engine.engine import Engine
+from peermean.protocol.dealing.scheme import MAX_EXTRA_USERS, PublicDealing
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.messages import (
     Abstention,
@@ -157,23 +158,25 @@ def test_guest_with_three_accomplices_delays_the_session_instead_of_shifting_it(
     assert simulation.get_status(0, session.id) != "done"
 
 
-class DoubleMaskBuilder(DealingBuilder):
-    def __init__(self, scheme, dealer, master_seed, has_lane_mask, _extra_users):
-        super().__init__(scheme, dealer, master_seed, has_lane_mask, scheme.get_holders(dealer)[:1])
-
-    def create_header(self, commitment, user_seeds):
-        return super().create_header(commitment, [*user_seeds, user_seeds[0]])
-
-
-def test_dealer_with_two_masks_for_one_user_is_excluded():
-    dealer_class = type("DoubleMaskDealer", (Dealer,), {"builder_class": DoubleMaskBuilder})
-    engine_class = create_retry_engine(
-        {"context_class": Engine.instance_class.context_class}, dealer_class=dealer_class
-    )
-    session = FreightSession(Simulation(16, seed=1, cheaters={5: engine_class}))
+def test_dealing_with_two_masks_for_one_user_or_too_many_users_is_invalid():
+    session = create_session()
     session.close()
-    (reason,) = session.wait_for_result(range(5)).excluded.values()
-    assert reason.startswith("invalid contribution")
+    session.simulation.run_for(0.03)
+    scheme = get_instance(session.simulation, 0).contribution.records.scheme
+
+    def create_dealing(extra_users):
+        builder = DealingBuilder(scheme, 0, bytes(32), False, extra_users)
+        builder.commit_masks()
+        builder.subtract_items()
+        offers = [None] * len(ROSTER.mask_issuers[0])
+        commitment = builder.commit_input(np.zeros(scheme.layout.length, np.uint32), bytes(32), b"", offers)
+        return PublicDealing(scheme, 0, builder.create_header(commitment, [None] * (8 + len(extra_users))))
+
+    strangers = tuple(member for member in LIVE if member not in ROSTER.neighbors[0])
+    assert create_dealing(strangers[:2]).users == ROSTER.neighbors[0] + strangers[:2]
+    for extra_users in (strangers[:1] * 2, ROSTER.neighbors[0][:1], strangers[: MAX_EXTRA_USERS + 1]):
+        with pytest.raises(ProtocolViolationError, match="too many mask users, or one twice"):
+            create_dealing(extra_users)
 
 
 def test_invalid_guest_messages_are_rejected():

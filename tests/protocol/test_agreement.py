@@ -234,7 +234,7 @@ def test_manifest_shows_that_a_session_has_too_few_inputs():
 
 
 def test_too_many_absent_members_are_refused():
-    network = Network(120, absent=range(0, 120, 3)).start()
+    network = Network(120, absent=range(0, 120, 3), has_ring_masks=False).start()
     assert "private: 40 of 120 members were absent" in network.run_to_decision().refusal
     assert network.get_decision().view >= FIRST_REFUSAL_VIEW
 

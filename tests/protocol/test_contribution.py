@@ -168,8 +168,8 @@ class WrongLaneRootBuilder(DealingBuilder):
 
 
 class NoLaneMaskBuilder(DealingBuilder):
-    def __init__(self, scheme, dealer, master_seed, has_lane_mask):
-        super().__init__(scheme, dealer, master_seed, False)
+    def __init__(self, scheme, dealer, master_seed, has_lane_mask, extra_users):
+        super().__init__(scheme, dealer, master_seed, False, extra_users)
 
 
 class WrongHashBuilder(DealingBuilder):

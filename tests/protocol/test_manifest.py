@@ -53,7 +53,7 @@ def test_decoded_manifest_reproduces_random_entries(roster, manifest, seed):
     for member in {*manifest.lane_mask_issuers, *generator.sample(range(MEMBER_COUNT), 30)}:
         used_dealings = tuple(
             generator.choice([b"", *(get_dealing_digest(issuer, variant) for variant in (0, 0, 0, 1, 2))])
-            for issuer in roster.neighbors[member]
+            for issuer in roster.mask_issuers[member]
         )
         entry = create_entry(roster, member, is_empty=generator.random() < 0.2)
         entries[member] = msgspec.structs.replace(entry, used_dealings=used_dealings)
@@ -62,7 +62,7 @@ def test_decoded_manifest_reproduces_random_entries(roster, manifest, seed):
     assert decoded.digest == built.digest
     for user in range(MEMBER_COUNT):
         assert decoded.get_entry(user) == entries.get(user)
-        for slot, issuer in enumerate(roster.neighbors[user]):
+        for slot, issuer in enumerate(roster.mask_issuers[user]):
             for digest in (get_dealing_digest(issuer, variant) for variant in range(3)):
                 is_used = user in entries and entries[user].used_dealings[slot] == digest
                 assert decoded.is_mask_used(issuer, digest, user) == is_used
@@ -88,8 +88,8 @@ def test_dealers_are_the_entries_and_the_issuers_of_used_masks(manifest):
         ({"pruned_members": encode_members([5])}, "omitted member has an entry"),
         ({"dealing_digests": b""}, "dealing_digests"),
         ({"used_masks": b"\1"}, "used_masks"),
-        ({"used_masks": b"\1" * 38 * 8}, "used mask has no dealing"),
-        ({"used_masks": bytes(38 * 8)}, "neither entry nor user"),
+        ({"used_masks": (b"\1" * 8 + bytes(8)) * 38}, "used mask has no dealing"),
+        ({"used_masks": bytes(38 * 16)}, "neither entry nor user"),
         ({"extra_dealings": ((5, bytes(32)),)}, "neither entry nor user"),
         ({"extra_dealings": ((5, get_dealing_digest(5)),)}, "listed twice"),
         ({"extra_dealings": ((-1, bytes(32)),)}, "not a dealer"),

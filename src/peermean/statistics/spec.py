@@ -23,7 +23,7 @@ ENCODING_VERSION = 2
 # Has no `mode`, so its sessions are exact. Stored announcements keep it, because session IDs cover it.
 LEGACY_ENCODING_VERSION = 1
 DEFAULT_MODE: "Mode" = "protected"
-DEFAULT_GRACE_SECONDS = 1.5
+DEFAULT_GRACE_SECONDS = 1.2
 STATISTIC_NAMES = ("mean", "weighted_mean", "trimmed_mean", "median", "quartiles")
 RANK_STATISTIC_NAMES = frozenset({"trimmed_mean", "median", "quartiles"})
 

@@ -89,6 +89,9 @@ class Context(Protocol):
         They start when the grace period has ended.
         """
 
+    def call_after_grace_period(self, callback: Callback) -> None:
+        """Call `callback` once the grace period has ended."""
+
     def end_grace_period(self) -> None:
         """End the grace period now, if it is still running."""
 

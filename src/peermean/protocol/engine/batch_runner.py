@@ -61,6 +61,8 @@ class BatchRunner:
         self._loads: dict[bytes, SessionLoad] = {}
         self._start_times: dict[int, float] = {}
         """When each batch without a running instance starts one, in monotonic seconds."""
+        self._close_times: dict[int, float] = {}
+        """When this process learned of each batch's latest close, in monotonic seconds."""
         self._awaiting_storage_check: list[Callable[[], None]] = []
 
     def get_batch(self, record: SessionRecord) -> BatchRecord | None:
@@ -106,6 +108,7 @@ class BatchRunner:
             self.batches[number] = self._registry.read_batch(number)
             self._start_times[number] = 0.0
         batch = self.batches[number]
+        self._close_times[number] = self._services.host.get_monotonic_seconds()
         if not self._histories.has_history(record.topic, close.history_id):
             self._histories.request_history(record.topic, close.history_id)
         if number in self._start_times:
@@ -191,6 +194,7 @@ class BatchRunner:
         self._registry.delete_instance_results(batch)
         self.batches.pop(batch.number, None)
         self._start_times.pop(batch.number, None)
+        self._close_times.pop(batch.number, None)
         self._loads = {key: load for key, load in self._loads.items() if key in self._registry.unfinished}
         self.start_due_instances()
 
@@ -255,7 +259,9 @@ class BatchRunner:
             spans[record.organizer] = range(
                 min(span.start, record.sequence), max(span.stop, record.sequence + 1)
             )
-        instance = self._pool.start_instance(batch.key, parts, spans, partial(self.apply_result, batch))
+        instance = self._pool.start_instance(
+            batch.key, parts, spans, self._close_times[batch.number], partial(self.apply_result, batch)
+        )
         contribute = partial(instance.context.call_soon, partial(self._contribute, batch, instance, records))
         if instance.contribution.has_stored_entry:
             instance.context.call_soon(instance.resume_without_contributing)

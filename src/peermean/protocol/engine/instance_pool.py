@@ -71,14 +71,15 @@ class InstancePool:
         key: InstanceKey,
         parts: Sequence[SessionPart],
         spans: SequenceSpans,
+        closed_at_seconds: float,
         on_result: Callable[[InstanceResult], None],
     ) -> Instance:
         instance = self._instance_class(self._services, key, parts, spans, next(self._priorities), on_result)
         self.instances[instance.context.consensus_id] = instance
         self._services.clock.set_active(True)
-        if grace_seconds := max(part.plan.spec.grace_seconds for part in parts):
-            on_end = partial(instance.handle_peer_change, self._services.own_index)
-            instance.context.start_grace_period(grace_seconds, on_end)
+        grace_seconds = max(part.plan.spec.grace_seconds for part in parts)
+        on_end = partial(instance.handle_peer_change, self._services.own_index)
+        instance.context.start_grace_period(closed_at_seconds, grace_seconds, on_end)
         instance.context.call_soon(instance.start)
         self._request_resends()
         return instance

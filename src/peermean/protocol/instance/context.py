@@ -170,10 +170,14 @@ class InstanceContext:
         start_timer = self._services.clock.call_after_idle_ticks
         self.grace_period.call_after_end(partial(start_timer, tick_count, self._defer_callback(callback)))
 
-    def start_grace_period(self, duration_seconds: float, on_end: Callback) -> None:
+    def start_grace_period(self, closed_at_seconds: float, duration_seconds: float, on_end: Callback) -> None:
         host = self._services.host
-        self.grace_period.start(host.get_monotonic_seconds(), duration_seconds, self._defer_callback(on_end))
-        host.call_later(duration_seconds, self.grace_period.end)
+        if (remaining_seconds := closed_at_seconds + duration_seconds - host.get_monotonic_seconds()) > 0:
+            self.grace_period.start(closed_at_seconds, duration_seconds, self._defer_callback(on_end))
+            host.call_later(remaining_seconds, self.grace_period.end)
+
+    def call_after_grace_period(self, callback: Callback) -> None:
+        self.grace_period.call_after_end(self._defer_callback(callback))
 
     def end_grace_period(self) -> None:
         self.grace_period.end()

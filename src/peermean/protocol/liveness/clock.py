@@ -28,6 +28,8 @@ LOADED_INTERVAL_SECONDS = 0.2
 IDLE_INTERVAL_SECONDS = 2.0
 STALLED_ROUND_SECONDS = 3.0
 """After this long, F + 1 answers complete a round, and after five times as long, none is needed."""
+SUSPECTED_ROUND_SECONDS = 0.25
+"""After this long, a round does not wait for suspected neighbors, of which an isolated member has many."""
 REPROBE_SECONDS = 1.0
 BACKLOG_SECONDS = 0.06
 MAX_LOAD_LEVEL = 3
@@ -288,13 +290,18 @@ class LogicalClock:
             if is_due and not state.was_heard:
                 self._send_probe(peer, state)
         if not self._try_complete_round():
-            self._schedule_check(REPROBE_SECONDS)
+            is_early = self._is_active and self._get_wait_seconds() < REPROBE_SECONDS
+            self._schedule_check(SUSPECTED_ROUND_SECONDS if is_early else REPROBE_SECONDS)
 
     def _try_complete_round(self) -> bool:
         states = self._neighbor_states.values()
         wait_seconds = self._get_wait_seconds()
         if wait_seconds < STALLED_ROUND_SECONDS:
-            up_count = sum(not state.is_down and not state.has_stalled_round for state in states)
+            skips_suspects = wait_seconds >= SUSPECTED_ROUND_SECONDS
+            up_count = sum(
+                not (state.is_down or state.has_stalled_round or (skips_suspects and state.is_suspected))
+                for state in states
+            )
             required_count = max(FAULT_BOUND + 1, min(RECEIPT_THRESHOLD, up_count - 1))
         else:
             required_count = FAULT_BOUND + 1 if wait_seconds < 5 * STALLED_ROUND_SECONDS else 0

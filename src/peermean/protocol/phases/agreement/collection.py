@@ -134,13 +134,14 @@ class ReportCollector(Step):
         return absences
 
     def count_isolated_members(self) -> int:
-        """Return how many members seem live, but lack the neighbors for a dealing and could be guests."""
-        roster, is_live = self.context.roster, np.ones_like(self._has_reported)
-        is_live[list(self._suspicions)] = False
-        is_live |= self._has_reported
+        """Return how many members lack the neighbors for a dealing but could be guests.
+
+        Some may be absent themselves. The reports do not tell, because a live one is often suspected as late.
+        """
+        roster, is_live = self.context.roster, self._has_reported
         live_counts = is_live[roster.neighbor_array].sum(axis=1)
         has_host = (is_live & (live_counts > RECEIPT_THRESHOLD))[roster.neighbor_array].any(axis=1)
-        isolated = np.flatnonzero(is_live & (live_counts < RECEIPT_THRESHOLD) & has_host).tolist()
+        isolated = np.flatnonzero((live_counts < RECEIPT_THRESHOLD) & has_host).tolist()
         return len(set(isolated) - self._store.entries.keys())
 
     def _handle_report(self, sender: int, report: Report) -> None:

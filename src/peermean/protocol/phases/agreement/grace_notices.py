@@ -18,7 +18,7 @@ class GraceNotices(Step):
         return {GraceNotice: self._handle_notice}
 
     def start(self) -> None:
-        self.context.call_after_idle_ticks(0, self._send_notice)
+        self.context.call_after_grace_period(self._send_notice)
 
     def stop(self) -> None:
         self._is_stopped = True
