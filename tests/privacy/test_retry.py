@@ -53,7 +53,7 @@ def test_control_the_holders_of_a_guest_learn_its_input(recording):
 
 
 def list_hidden_links(recording, kind):
-    """Yield (victim, issuer, the victim's other peers), where those hold too little of the issuer's dealing."""
+    """Yield (victim, issuer, the victim's other peers), of whom at most F hold the issuer's dealing."""
     victims = recording.manifest.guests if kind == "guest" else recording.dealings.keys() & LIVE
     for victim in victims:
         issuers = get_mask_issuers(ROSTER, victim)

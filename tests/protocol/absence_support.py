@@ -1,4 +1,4 @@
-"""A simulation in which a quarter of the members are absent, so that the session needs the ring and guests."""
+"""A simulation with a quarter of the members absent, so that the session needs the ring and guests."""
 
 import random
 

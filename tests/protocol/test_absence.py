@@ -14,6 +14,7 @@ from peermean.protocol.phases.contribution.messages import (
     GuestList,
     GuestMessage,
     HostChoice,
+    LiveNeighbors,
     MaskOffer,
 )
 from peermean.protocol.phases.opening.assembler import verify_value_proof
@@ -55,6 +56,7 @@ def list_observations(session, members):
 def test_retry_counts_every_live_member_when_a_quarter_stops_at_the_close():
     simulation = Simulation(MEMBER_COUNT, seed=1)
     session, recorder = FreightSession(simulation), InstanceRecorder(simulation)
+    simulation.run_for(5)
     for member in ABSENT:
         (simulation.pause if member % 2 else simulation.crash)(member)
     session.close()
@@ -190,6 +192,9 @@ def test_invalid_guest_messages_are_rejected():
     stranger = next(peer for peer in LIVE if peer != host and peer not in ROSTER.neighbors[host])
     abstention = msgspec.msgpack.encode(Abstention())
     for receiver, sender, message, violation in [
+        (host, stranger, LiveNeighbors(()), "takes part"),
+        (host, stranger, HostChoice(None), "takes part"),
+        (host, stranger, GuestList(()), "takes part"),
         (host, holder, HostChoice(guest_id), "does not belong"),
         (holder, host, GuestList((guest_id, guest_id)), "not distinct neighbors"),
         (holder, host, GuestList((GUEST,)), "not distinct neighbors"),

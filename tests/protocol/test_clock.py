@@ -15,6 +15,7 @@ from peermean.protocol.liveness.clock import (
 from peermean.testing.simulator import Simulation
 
 NEIGHBORS = tuple(range(1, 9))
+NEIGHBORHOODS = {peer: range(10 * peer, 10 * peer + 7) for peer in NEIGHBORS}
 
 
 class ScriptedHost:
@@ -27,7 +28,9 @@ class ScriptedHost:
         self.call_later, self.run_for = self.simulation.call_later, self.simulation.run_for
         self.generate_random_bytes = bytes
         self.load_levels = dict.fromkeys(NEIGHBORS, 0)
-        self.clock = LogicalClock(self, NEIGHBORS, set(), lambda: 0.0, lambda: None, lambda peer: None)
+        self.clock = LogicalClock(
+            self, NEIGHBORS, set(), lambda: 0.0, lambda: None, lambda peer: None, NEIGHBORHOODS
+        )
         self.clock.set_active(True)
         self.run_for(1)
 
@@ -65,10 +68,19 @@ def test_two_silent_neighbors_are_marked_down_and_do_not_slow_the_clock(host):
     assert [peer for peer in NEIGHBORS if host.clock.is_unreachable(peer)] == [2]
 
 
-def test_four_neighbors_that_fall_silent_together_stall_only_one_round(host):
+def test_four_neighbors_that_fall_silent_together_do_not_stall_the_clock(host):
     host.load_levels = dict.fromkeys(NEIGHBORS[4:], 0)
-    host.run_for(1.5 * STALLED_ROUND_SECONDS)
+    host.run_for(STALLED_ROUND_SECONDS / 2)
     assert [peer for peer in NEIGHBORS if host.clock.peers[peer].is_down] == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize(("substitutes", "is_advancing"), [((10, 11, 12), True), ((10, 11, 20, 21), False)])
+def test_member_with_two_live_neighbors_follows_three_members_of_one_neighborhood(
+    host, substitutes, is_advancing
+):
+    host.load_levels = dict.fromkeys((1, 2, *substitutes), 0)
+    host.run_for(2)
+    assert host.clock.peers[3].is_down == is_advancing
 
 
 def test_two_neighbors_cannot_advance_the_clock(host):

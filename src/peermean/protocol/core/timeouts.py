@@ -66,11 +66,11 @@ BLAME_LIFETIME_TICKS = 4 * ACCUSATION_TICKS
 PARTNER_TIMEOUT_TICKS = 3
 """How long an issuer waits for the values of the other issuers."""
 ISSUER_TIMEOUT_TICKS = 5
-"""How long a holder waits for its issuer's table."""
+"""How long a holder waits for its issuer's first message."""
 JOINT_RELEASE_TIMEOUT_TICKS = 5
 """From an issuer's joint attempt until it releases its own mask alone."""
 RELEASE_TIMEOUT_TICKS = 12
-"""How long a holder that has signed a table waits for the release."""
+"""How long a holder waits for the table after the issuer's notice, and for the release after the table."""
 ROLE_TIMEOUT_TICKS = 1
 BLOCK_TIMEOUT_TICKS = 3
 SHARE_FLOOD_TICKS = 20

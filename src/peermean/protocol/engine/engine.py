@@ -31,7 +31,8 @@ class Engine:
 
     def __init__(self, roster: Roster, identity: Identity, host: Host) -> None:
         self.counters: Counter[str] = Counter()
-        self._neighbors = roster.neighbors[roster.get_index(identity.name)]
+        own_index = roster.get_index(identity.name)
+        self._neighbors = roster.neighbors[own_index]
         self._unsynchronized_neighbors = set(self._neighbors)
         reset_unrepairable_store(host)
         memory = PeerMemory()
@@ -44,6 +45,7 @@ class Engine:
             job_queue.get_backlog_seconds,
             self._handle_round,
             self._handle_peer_change,
+            {peer: set(roster.neighbors[peer]) - {own_index} for peer in self._neighbors},
         )
         relay = self._relay = Relay(roster, identity, host, clock, memory)
         witness = self._witness = RollbackDetector(

@@ -4,6 +4,7 @@ Steps count timeouts in ticks. The clock advances in probe rounds: after an inte
 that have been silent, and the round ends once most neighbors have been heard. So it follows the round-trip
 time, and stands still while this member is paused or cut off. F neighbors can neither stop it nor speed it
 up. A link that carries other frames needs no probes. `probe_deadlines` suspects a peer before it is down.
+A member with at most F live neighbors follows F + 1 members of a live neighbor's neighborhood instead.
 
 Overload is not failure. A member with a backlog reports the highest load level, and each hop reduces the
 level by one. While any level reaches this member, its rounds are longer and count for less. Timeouts
@@ -13,7 +14,7 @@ therefore expire quickly when the network is idle, which is when waiting costs m
 import heapq
 import itertools
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
 
 from peermean.membership.roster import FAULT_BOUND
@@ -127,7 +128,10 @@ class LogicalClock:
         get_backlog_seconds: Callable[[], float],
         on_round: Callback,
         on_peer_change: Callable[[int], None],
+        neighborhoods: Mapping[int, Collection[int]],
     ) -> None:
+        """`neighborhoods` has the other neighbors of each of `neighbors`."""
+        self._neighborhoods = neighborhoods
         self.round_count = 0
         self.peers = {neighbor: PeerState() for neighbor in neighbors}
         self._late_members = late_members
@@ -290,8 +294,17 @@ class LogicalClock:
             if is_due and not state.was_heard:
                 self._send_probe(peer, state)
         if not self._try_complete_round():
+            for peer in itertools.chain.from_iterable(self._list_substitutes()):
+                self.watch_peer(peer)
             is_early = self._is_active and self._get_wait_seconds() < REPROBE_SECONDS
             self._schedule_check(SUSPECTED_ROUND_SECONDS if is_early else REPROBE_SECONDS)
+
+    def _list_substitutes(self) -> list[Collection[int]]:
+        """Return the neighborhoods that may end the round, if it has waited in vain for F + 1 neighbors."""
+        if not self._is_active or self._get_wait_seconds() < SUSPECTED_ROUND_SECONDS:
+            return []
+        heard = [peer for peer, state in self._neighbor_states.items() if state.was_heard]
+        return [self._neighborhoods[peer] for peer in heard] if len(heard) <= FAULT_BOUND else []
 
     def _try_complete_round(self) -> bool:
         states = self._neighbor_states.values()
@@ -305,7 +318,10 @@ class LogicalClock:
             required_count = max(FAULT_BOUND + 1, min(RECEIPT_THRESHOLD, up_count - 1))
         else:
             required_count = FAULT_BOUND + 1 if wait_seconds < 5 * STALLED_ROUND_SECONDS else 0
-        if sum(state.was_heard for state in states) < required_count:
+        if sum(state.was_heard for state in states) < required_count and not any(
+            sum(peer in self.peers and self.peers[peer].was_heard for peer in substitutes) > FAULT_BOUND
+            for substitutes in self._list_substitutes()
+        ):
             return False
         self._last_wait_seconds, self._probed_at_seconds = wait_seconds, None
         self._complete_round()

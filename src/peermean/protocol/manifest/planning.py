@@ -52,6 +52,7 @@ def plan_manifest(
     accusations: Collection[Accusation],
     absences: Mapping[int, AbsenceCause],
     length: int = 0,
+    distrusted_members: Collection[int] = (),
 ) -> Generator[None, None, Manifest]:
     """Return a valid manifest with as many of `entries` as possible, or a refusal.
 
@@ -87,8 +88,9 @@ def plan_manifest(
     if guest_entries:
         draft = build_manifest(roster, [*kept_entries, *guest_entries.values()], (), None)
     yield
+    avoided = {*distrusted_members, *np.flatnonzero(draft.dealer_mask & ~draft.entry_mask).tolist()}
     try:
-        schedule = plan_schedule(roster, draft.dealer_mask, rotation_seed, length)
+        schedule = plan_schedule(roster, draft.dealer_mask, rotation_seed, length, avoided)
     except ScheduleError:
         return refusal
     is_pruned = np.isin(range(roster.member_count), [entry.member for entry in home_entries]) & ~kept
