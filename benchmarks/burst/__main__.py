@@ -29,7 +29,7 @@ from peermean.testing.cluster import Cluster, create_cluster
 from peermean.testing.cluster_nodes import save_nodes
 from peermean.testing.cluster_plan import ClusterPlan, create_plan
 
-STRATEGIES = "silent,out-of-range,max-input,drift,equivocate,withhold"
+STRATEGIES = "silent,out-of-range,max-input,drift,equivocate,withhold,slow,false-load"
 
 
 def parse_options(
