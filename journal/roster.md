@@ -27,6 +27,27 @@ The remaining bias: whoever sees the approvals first can discard the draft. Each
 honest member. A member refuses a second draft of one version unless its operator overrides that, but a drafter can ask other
 neighborhoods, so the number of tries is bounded by the operators' attention and not by cryptography.
 
+## Founding without every approval
+
+With 900 members, waiting for everyone or drafting again without the silent ones never ends: if each answers with probability 0.99,
+a round succeeds about once in 8,000. The options were compared by argument and calculation, not by measurement.
+
+| Option | Verdict |
+|---|---|
+| Seed from whichever approvals arrive | The assembler tries their subsets offline |
+| The draft names a few seed signers, as later versions do | Version 1 has no earlier graph, so the drafter names its own colluders |
+| The draft names more than `2n / degree` signers | One is honest, but 226 of 900 must all answer. The drafter also gets a try per honest member by varying that one signer, and nobody sees two drafts |
+| A threshold signature | Unique for any subset, but it needs a distributed key generation by mail |
+| A second round by a committee | Chosen. Signers are picked among those that have just answered, and sign only a draft that 75% approved, so the draft is unique before any seed exists |
+
+The seed's statement includes the set of signers, so choosing the set tells the assembler nothing. Two sets of 43 in a committee of 64 share 22
+members, so a second graph needs an honest member's `--replace` unless 22 of the committee collude. With 5% colluding, a drafter who
+varies the draft offline finds such a committee about once in 2^42 drafts, and gains a second try. Free grinding needs 43.
+
+A draft is either unanimous or has a committee. If one draft allowed both, an assembler with all approvals could look at one graph and take the other.
+
+A roster can now list a member that never signed it, so anybody could build one around a public join request. `install` therefore needs the member's own approval.
+
 ## The graph
 
 One procedure generates and repairs: pair random stubs, and split a random edge where a pair would make a loop, a double edge

@@ -58,7 +58,8 @@ def install_package(directory, requirement):
 
 
 @pytest.fixture
-def search_path(tmp_path):
+def search_path(tmp_path, monkeypatch):
+    monkeypatch.delenv("PYTHONPATH", raising=False)  # It would shadow both installations.
     source, launcher = tmp_path / "source", tmp_path / "bin" / "peermean"
     commit_sources(source)
     run_program(sys.executable, "-m", "hatchling", "build", "--target", "wheel", cwd=source)

@@ -47,15 +47,17 @@ def assemble_roster(
     review_draft(draft, previous)
     voters = _get_voters(draft, previous)
     approvals = list(approvals)
-    signatures = _select_valid_signatures(draft, voters, approvals)
+    signatures = select_valid_signatures(draft.compute_statement(), voters, approvals)
     ignored_names = sorted({approval.name for approval in approvals} - signatures.keys())
     voter_names = [member.name for member in voters]
     seed_signers = voter_names if previous is None else draft.seed_signers
     try:
-        _require_approvals(signatures, voter_names, previous.quorum if previous else len(voters), "members")
-        _require_approvals(signatures, seed_signers, len(seed_signers), "seed signers")
+        require_approvals(signatures, voter_names, previous.quorum if previous else len(voters), "members")
+        require_approvals(signatures, seed_signers, len(seed_signers), "seed signers")
     except InvalidInputError as error:
         note = f"; invalid or for another draft: {_join_names(ignored_names)}" if ignored_names else ""
+        if previous is None:
+            note += "; to proceed without some approvals, draft again with --allow-absent"
         raise InvalidInputError(f"{error}{note}") from None
     seed_signature = aggregate_signatures(signatures[name] for name in seed_signers)
     roster = verify_document(
@@ -76,11 +78,10 @@ def _get_voters(draft: RosterDraft, previous: Roster | None) -> tuple[Member, ..
     return draft.members if previous is None else previous.members
 
 
-def _select_valid_signatures(
-    draft: RosterDraft, voters: Sequence[Member], approvals: Iterable[Approval]
+def select_valid_signatures(
+    digest: bytes, voters: Sequence[Member], approvals: Iterable[Approval]
 ) -> dict[str, bytes]:
     """Verify each approval alone, since the seed signature aggregates a subset of them."""
-    digest = draft.compute_statement()
     vote_keys = VoteKeys([member.vote_key for member in voters])
     indexes = {member.name: index for index, member in enumerate(voters)}
     signatures = {}
@@ -92,7 +93,7 @@ def _select_valid_signatures(
     return dict(sorted(signatures.items()))
 
 
-def _require_approvals(
+def require_approvals(
     signatures: Mapping[str, bytes], names: Sequence[str], threshold: int, role: str
 ) -> None:
     missing_names = [name for name in names if name not in signatures]

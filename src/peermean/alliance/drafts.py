@@ -29,10 +29,14 @@ class RosterChanges:
     """New values of `Policy` fields."""
 
 
-def create_first_draft(alliance: str, requests: Iterable[Member], policy: Policy) -> RosterDraft:
+def create_first_draft(
+    alliance: str, requests: Iterable[Member], policy: Policy, allows_absent: bool = False
+) -> RosterDraft:
     if policy.sessions is msgspec.UNSET:
         policy = msgspec.structs.replace(policy, sessions=SessionPolicy())
     draft = RosterDraft(alliance, 1, b"", policy, _sort_members(requests))
+    if allows_absent:
+        draft = msgspec.structs.replace(draft, seed_signers=draft.select_seed_committee())
     review_draft(draft, None)
     return draft
 

@@ -3,7 +3,7 @@
 peermean.toml        the node's configuration
 member.key           the private keys
 member.key.next      new keys, from `rotate_key` until a roster that lists them is installed
-approvals/           this member's approval for each roster version, which prevents a second one
+approvals/           this member's approval for each roster version and seed, which prevents a second one
 rosters/, state/     the roster directory and the node's store
 """
 
@@ -13,6 +13,7 @@ from pathlib import Path
 from peermean.addresses import parse_address
 from peermean.alliance.approvals import Approval, approve_draft
 from peermean.alliance.drafts import validate_public_address
+from peermean.alliance.seeding import SeedRequest, sign_seed
 from peermean.api.config import CONFIG_FILE_NAME, NodeConfig, generate_token, load_config, save_config
 from peermean.documents import create_directory, load_document, save_document
 from peermean.errors import ConflictError, ForbiddenError, InvalidInputError
@@ -104,17 +105,16 @@ class MemberDirectory:
     def approve_draft(self, draft: RosterDraft, replaces_earlier: bool = False) -> Approval:
         """Sign `draft`. Two quorums intersect in an honest member, so one approval each prevents a fork."""
         approval = approve_draft(self.identity, draft, self.load_latest_roster())
-        path = self._approval_directory / f"version-{draft.version:06d}.json"
-        if path.exists() and not replaces_earlier:
-            earlier_digest = load_document(path, Approval, "approval").draft_digest
-            if earlier_digest != approval.draft_digest:
-                raise ConflictError(
-                    f"{self.identity.name} has approved another draft of version {draft.version} "
-                    f"({earlier_digest.hex()[:16]}); pass --replace only if the alliance abandoned that draft"
-                )
-        create_directory(self._approval_directory)
-        save_document(approval, path)
+        description = f"draft of version {draft.version}"
+        self._record_approval(approval, f"version-{draft.version:06d}", description, replaces_earlier)
         return approval
+
+    def sign_seed(self, request: SeedRequest, replaces_earlier: bool = False) -> Approval:
+        """Sign the graph seed of `request`. A second signature would give the assembler a second graph."""
+        seed = sign_seed(self.identity, request)
+        self._check_founding_approved(request.draft, request.approvers)
+        self._record_approval(seed, "seed", "seed request", replaces_earlier)
+        return seed
 
     def install_roster(self, roster: Roster) -> Installation:
         """Add `roster` to the roster directory, and switch to the pending keys if it lists them."""
@@ -124,6 +124,8 @@ class MemberDirectory:
                 f"roster version {roster.version} does not list {self.identity.name} with this key; "
                 "the first installed version must"
             )
+        if roster.draft.has_seed_committee and is_listed(roster, self.identity):
+            self._check_founding_approved(roster.draft, roster.document.approvers)
         is_new = install_roster(self.config.roster_directory, roster)
         latest = self.load_latest_roster() or roster
         if next_identity is not None and is_listed(latest, next_identity):
@@ -131,6 +133,31 @@ class MemberDirectory:
             self._next_key_file.unlink()
             self.identity = next_identity
         return Installation(is_new, is_listed(latest, self.identity), self.identity is next_identity)
+
+    def _read_approved_digest(self, name: str) -> bytes | None:
+        path = self._approval_directory / f"{name}.json"
+        return load_document(path, Approval, "approval").draft_digest if path.exists() else None
+
+    def _record_approval(
+        self, approval: Approval, name: str, description: str, replaces_earlier: bool
+    ) -> None:
+        earlier_digest = None if replaces_earlier else self._read_approved_digest(name)
+        if earlier_digest is not None and earlier_digest != approval.draft_digest:
+            raise ConflictError(
+                f"{self.identity.name} has approved another {description} "
+                f"({earlier_digest.hex()[:16]}); pass --replace only if the alliance abandoned that one"
+            )
+        create_directory(self._approval_directory)
+        save_document(approval, self._approval_directory / f"{name}.json")
+
+    def _check_founding_approved(self, draft: RosterDraft, approvers: tuple[str, ...]) -> None:
+        """Anybody can put this member's public request in a roster whose other members it controls."""
+        is_approved = self._read_approved_digest("version-000001") == draft.compute_statement()
+        if not is_approved and self.identity.name not in approvers:
+            raise ForbiddenError(
+                f"{self.identity.name} has not approved draft {draft.compute_statement().hex()[:32]}; "
+                "review it with `peermean roster approve` first"
+            )
 
     def _load_next_identity(self) -> Identity | None:
         return Identity.load(self._next_key_file) if self._next_key_file.exists() else None

@@ -1,6 +1,6 @@
 """`peermean roster`: draft, approve, assemble and install roster versions.
 
-Only `approve` and `install` need a member's keys. Anyone can run the others.
+Only `approve`, `seed` and `install` need a member's keys. Anyone can run the others.
 """
 
 import sys
@@ -19,10 +19,12 @@ from peermean.alliance.drafts import (
     review_draft,
 )
 from peermean.alliance.member_directory import MemberDirectory
+from peermean.alliance.seeding import create_seed_request
 from peermean.api.config import load_config
 from peermean.cli.common import DEFAULT_CONFIG_FILE, ConfigOption, JsonOption, print_json, print_table
 from peermean.documents import load_document, save_document
 from peermean.errors import NotFoundError
+from peermean.membership.founding import get_approval_threshold
 from peermean.membership.member import Member
 from peermean.membership.policy import SessionPolicy, update_session_policy
 from peermean.membership.roster import Policy, Roster, RosterDraft, load_roster, save_roster
@@ -68,12 +70,15 @@ def draft_first_roster(
     contributor_threshold: ThresholdOption = None,
     minimum_inputs: MinimumInputsOption = None,
     assignments: SessionPolicyOption = None,
+    allows_absent: Annotated[
+        bool, typer.Option("--allow-absent", help="Need only 75% of the approvals, and a second round.")
+    ] = False,
     output_file: DraftFileOption = DEFAULT_DRAFT_FILE,
 ) -> None:
-    """Draft roster version 1. Every member must approve it."""
+    """Draft roster version 1. Without --allow-absent, every member must approve it."""
     settings = _collect_policy(organizers, degree, contributor_threshold, minimum_inputs)
     settings["sessions"] = update_session_policy(SessionPolicy(), assignments or [])
-    draft = create_first_draft(alliance, _load_requests(request_files), Policy(**settings))
+    draft = create_first_draft(alliance, _load_requests(request_files), Policy(**settings), allows_absent)
     save_document(draft, output_file)
     _print_draft(draft, None)
     print(f"Send {output_file} to every member for `peermean roster approve`.")
@@ -162,16 +167,32 @@ def assemble_approved_roster(
     output_file: Annotated[
         Path | None, typer.Option("--output", "-o", help="Default: roster-VERSION.json beside the draft.")
     ] = None,
+    skipped_names: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--skip-signer", metavar="NAME", help="With --allow-absent: not a seed signer. Repeatable."
+        ),
+    ] = None,
     config_file: ConfigOption = DEFAULT_CONFIG_FILE,
 ) -> None:
     """Combine a draft and its approvals into a roster, and derive the graph from them."""
     draft = load_document(draft_file, RosterDraft, "roster draft")
     previous = None if draft.version == 1 else _load_current_roster(previous_file, config_file)
     approvals = [load_document(path, Approval, "approval") for path in approval_files]
+    if draft.has_seed_committee:
+        request = create_seed_request(draft, approvals, skipped_names or ())
+        path = output_file or draft_file.with_name("seed-request.json")
+        save_document(request, path)
+        print(f"{len(request.approvers)} of {len(draft.members)} members have approved.")
+        print(f"Send {path} for `peermean roster seed` to: {' '.join(request.seed_signers)}")
+        return
     roster, ignored_names = assemble_roster(draft, approvals, previous)
     for name in ignored_names:
         print(f"warning: ignored the approval of {name!r}: invalid or for another draft", file=sys.stderr)
-    path = output_file or get_roster_path(draft_file.parent, roster.version)
+    write_roster(roster, output_file or get_roster_path(draft_file.parent, roster.version))
+
+
+def write_roster(roster: Roster, path: Path) -> None:
     save_roster(roster, path)
     print(_describe_roster(roster))
     print(f"Send {path} to every member for `peermean roster install`.")
@@ -277,5 +298,7 @@ def _print_draft(draft: RosterDraft, previous: Roster | None) -> None:
     print(f"Draft {draft.compute_statement().hex()[:32]} for version {draft.version} of {draft.alliance}:")
     for line in describe_changes(previous, draft):
         print(f"  {line}")
-    if previous is not None:
+    if draft.has_seed_committee:
+        print(f"It needs {get_approval_threshold(len(draft.members))} approvals, then seed signatures.")
+    elif previous is not None:
         print(f"It needs {previous.quorum} approvals, including those of {', '.join(draft.seed_signers)}.")

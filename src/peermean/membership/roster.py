@@ -5,6 +5,7 @@ a quorum of the previous one. The graph seed is the hash of the aggregate approv
 signers. BLS signatures are unique and the draft fixes these signers, so nobody can choose the seed, and
 nobody can predict it before an honest member has approved the draft, keys included. In version 1 every
 member is a seed signer; later they are F + 1 members with a common neighbor, of whom one is honest.
+A draft of version 1 can instead name a seed committee, and then follows the rules of `founding`.
 
 `load_roster` checks everything that one file can prove; `verify_succession` checks a version against its
 predecessor.
@@ -23,6 +24,7 @@ from peermean.crypto.hashing import compute_digest
 from peermean.crypto.multisignatures import VoteKeys, aggregate_signatures
 from peermean.documents import load_document, save_document
 from peermean.errors import InvalidInputError, NotFoundError
+from peermean.membership import founding
 from peermean.membership.graph import FAULT_BOUND as FAULT_BOUND
 from peermean.membership.graph import (
     Neighbors,
@@ -55,10 +57,18 @@ class RosterDraft(
     suspended: tuple[Member, ...] = ()
     """Members outside the graph whose records are kept for reinstatement."""
     seed_signers: tuple[str, ...] = ()
-    """Empty in version 1, where every member is a seed signer."""
+    """In version 1, empty if every member is a seed signer, and otherwise the seed committee."""
 
     def compute_statement(self) -> bytes:
         return compute_digest("roster draft", self)
+
+    @property
+    def has_seed_committee(self) -> bool:
+        return self.version == 1 and bool(self.seed_signers)
+
+    def select_seed_committee(self) -> tuple[str, ...]:
+        digest = msgspec.structs.replace(self, seed_signers=()).compute_statement()
+        return founding.select_committee([member.name for member in self.members], digest)
 
 
 class RosterDocument(
@@ -71,6 +81,8 @@ class RosterDocument(
     approval_signature: bytes
     seed_signature: bytes
     neighbors: Neighbors
+    founding_seed_signers: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    """The members of the draft's seed committee that signed the seed, if it has one."""
 
 
 class Roster:
@@ -146,6 +158,8 @@ def validate_draft(draft: RosterDraft) -> None:
     if not 1 <= draft.version < 2**32 or is_first == bool(draft.previous_id):
         raise InvalidInputError(f"version {draft.version} is out of range or contradicts previous_id")
     _validate_policy(draft.policy, {member.name for member in draft.members}, len(draft.members))
+    if draft.has_seed_committee and draft.seed_signers != draft.select_seed_committee():
+        raise InvalidInputError("seed_signers is not the committee that the rest of the draft determines")
     records = draft.members + draft.suspended
     for field in ("name", "signing_key", "exchange_key", "vote_key"):
         counts = Counter(getattr(member, field) for member in records)
@@ -232,6 +246,38 @@ def _verify_authorization(
         raise InvalidInputError(f"the graph of roster version {roster.version} does not derive from its seed")
 
 
+def verify_founding_approvals(
+    draft: RosterDraft, approvers: Sequence[str], approval_signature: bytes, seed_signers: Sequence[str]
+) -> None:
+    """Check the first round of a draft with a seed committee, and the choice of `seed_signers`."""
+    threshold = founding.get_approval_threshold(len(draft.members))
+    if not draft.has_seed_committee or len(approvers) < threshold:
+        raise InvalidInputError(
+            f"the draft has no seed committee, or {len(approvers)} approvals instead of {threshold}"
+        )
+    if not _verify_aggregate(draft, draft.compute_statement(), approvers, approval_signature):
+        raise InvalidInputError("roster version 1 has an invalid approval_signature")
+    signer_count = founding.get_seed_signer_count(draft.seed_signers)
+    if not len(seed_signers) == len(set(seed_signers).intersection(draft.seed_signers)) == signer_count:
+        raise InvalidInputError(f"the seed signers must be {signer_count} members of the seed committee")
+
+
+def _verify_aggregate(draft: RosterDraft, statement: bytes, names: Sequence[str], signature: bytes) -> bool:
+    signers = np.isin([member.name for member in draft.members], names)
+    vote_keys = VoteKeys([member.vote_key for member in draft.members])
+    return np.count_nonzero(signers) == len(names) and vote_keys.verify(statement, signers, signature)
+
+
+def _verify_committee_founding(document: RosterDocument) -> None:
+    draft, names = document.draft, document.founding_seed_signers or ()
+    verify_founding_approvals(draft, document.approvers, document.approval_signature, names)
+    statement = founding.compute_seed_statement(draft.compute_statement(), names)
+    if not _verify_aggregate(draft, statement, names, document.seed_signature):
+        raise InvalidInputError("roster version 1 has an invalid seed_signature")
+    if document.neighbors != derive_graph(draft, document.seed_signature, None):
+        raise InvalidInputError("the graph of roster version 1 does not derive from its seed")
+
+
 @lru_cache(maxsize=16)
 def verify_document(document: RosterDocument) -> Roster:
     """Return the roster after all checks that need no predecessor. Cached, also across a fork."""
@@ -242,7 +288,9 @@ def verify_document(document: RosterDocument) -> Roster:
     ):
         raise InvalidInputError(f"neighbors is not a regular graph of degree {draft.policy.degree}")
     roster = Roster(document)
-    if roster.version == 1:
+    if draft.has_seed_committee:
+        _verify_committee_founding(document)
+    elif roster.version == 1:
         _verify_authorization(roster, roster, roster.member_count, document.approvers)
     return roster
 
