@@ -29,14 +29,18 @@ from peermean.api.documents import (
     AnnouncementQuery,
     ComparisonQuery,
     CreatedSession,
+    EarlierResults,
     ErrorDocument,
     Health,
     NodeInfo,
     ParticipationReport,
+    Schedule,
+    ScheduleList,
     SessionInfo,
     SessionList,
     StoredInput,
     SubmissionReceipt,
+    Turnout,
 )
 from peermean.errors import ForbiddenError, InvalidInputError, NotFoundError, PeermeanError, UnavailableError
 from peermean.files.comparisons import Comparison
@@ -179,6 +183,37 @@ class Client:
         return msgspec.json.decode(
             self._request_bytes("POST", f"/v1/sessions/{session_id}/close"), type=SessionInfo
         )
+
+    def cancel_session(self, session_id: str) -> SessionInfo:
+        """Ask the members to refuse the session. After a close it may be too late: see `wait_until_final`."""
+        body = self._request_bytes("POST", f"/v1/sessions/{session_id}/cancel")
+        return msgspec.json.decode(body, type=SessionInfo)
+
+    def get_turnout(self, session_id: str) -> Turnout:
+        """Return roughly how many members have submitted. Only the node that announced the session can."""
+        return self._get_document(f"/v1/sessions/{session_id}/turnout", Turnout)
+
+    def schedule_topic(
+        self, session_id: str, every: Literal["day", "week", "month", "quarter"], open_hours: float
+    ) -> Schedule:
+        """Announce the session's specification again in every period. It replaces the topic's schedule."""
+        query = {"every": every, "open_hours": open_hours}
+        body = self._request_bytes("PUT", f"/v1/sessions/{session_id}/schedule", query=query)
+        return msgspec.json.decode(body, type=Schedule)
+
+    def unschedule_topic(self, topic: str) -> None:
+        self._request_bytes("DELETE", "/v1/schedules", query={"topic": topic})
+
+    def list_schedules(self) -> list[Schedule]:
+        return self._get_document("/v1/schedules", ScheduleList).schedules
+
+    def fetch_earlier_results(self) -> EarlierResults:
+        """Fetch and verify the results from before this member joined. They then read like any others."""
+        return msgspec.json.decode(self._request_bytes("POST", "/v1/earlier-results"), type=EarlierResults)
+
+    def get_roster(self, version: int) -> bytes:
+        """Return the file of an installed or fetched roster version, for `peermean verify`."""
+        return self._request_bytes("GET", "/v1/roster", query={"version": version})
 
     def get_session(self, session_id: str, wait_seconds: float = 0.0) -> SessionInfo:
         """Return the session's state, as soon as it is final or after `wait_seconds`."""

@@ -209,6 +209,11 @@ def test_every_operation_answers_as_the_openapi_description_says(clients, http, 
         "preview_input": (open_id, file),
         "submit_input": (open_id, file),
         "withdraw_input": (clients[0].create_session(create_spec("openapi-3")), {}),
+        "cancel_session": (clients[0].create_session(create_spec("openapi-4")), {}),
+        "get_turnout": (open_id, {}),
+        "schedule_topic": (open_id, {"params": {"every": "quarter", "open_hours": 0.001}}),
+        "unschedule_topic": (None, {"params": {"topic": "openapi"}}),
+        "get_roster": (None, {"params": {"version": 1}}),
     }
 
     def validate(document, content):

@@ -6,6 +6,7 @@ Relative paths are relative to the file's directory. The file holds the API toke
 import secrets
 from pathlib import Path
 from typing import Annotated, Any, Literal
+from urllib.parse import urlsplit
 
 import msgspec
 
@@ -23,7 +24,7 @@ class RecurringSession(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     """A session that this organizer's node announces once in every period."""
 
     spec_file: Path
-    """A session document. The node sets its `period` and `closes_at`."""
+    """A session document, in which the node sets `period` and `closes_at`."""
     every: Literal["day", "week", "month", "quarter"]
     open_hours: Annotated[float, msgspec.Meta(gt=0)]
     """Time from the start of the period, in UTC, to `closes_at`."""
@@ -37,6 +38,20 @@ class StandingSubmission(msgspec.Struct, frozen=True, forbid_unknown_fields=True
     """`{period}` in the file name stands for the session's period."""
     read_options: dict[str, Any] = {}
     """The query parameters of `PUT /v1/sessions/ID/input` that describe the file's columns."""
+
+
+class Webhook(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """A server of the owner that is told of open and finished sessions."""
+
+    url: str
+    secret: Annotated[str, msgspec.Meta(min_length=MINIMUM_TOKEN_LENGTH)] | None = None
+    """The HMAC-SHA256 key that signs each request body."""
+    events: tuple[Literal["open", "done", "refused"], ...] = ("open", "done", "refused")
+
+    def __post_init__(self) -> None:
+        parts = urlsplit(self.url)
+        if parts.scheme not in ("http", "https") or not parts.hostname or parts.port == 0:
+            raise InvalidInputError("the url of a webhook must start with http:// or https:// and a host")
 
 
 class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -54,6 +69,7 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
     log_level: Literal["debug", "info", "warning", "error"] = "info"
     recurring_sessions: tuple[RecurringSession, ...] = ()
     standing_submissions: tuple[StandingSubmission, ...] = ()
+    webhooks: tuple[Webhook, ...] = ()
 
     def __post_init__(self) -> None:
         for address in (self.listen_address, self.api_address):
@@ -93,5 +109,10 @@ def load_config(path: Path) -> NodeConfig:
 def save_config(config: NodeConfig, path: Path) -> None:
     """Write `config` to `path`, readable only by its owner."""
     fields = msgspec.to_builtins(config, enc_hook=str)
-    document = {name: value for name, value in fields.items() if value not in (None, (), [])}
+    fields["webhooks"] = [_omit_empty_values(webhook) for webhook in fields["webhooks"]]
+    document = _omit_empty_values(fields)
     write_file_atomically(path, msgspec.toml.encode(document), 0o600)
+
+
+def _omit_empty_values(fields: dict[str, Any]) -> dict[str, Any]:
+    return {name: value for name, value in fields.items() if value not in (None, (), [])}

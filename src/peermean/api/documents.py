@@ -8,7 +8,7 @@ from msgspec import Meta
 
 from peermean import errors
 from peermean.files.previews import ReadReport, SubmittedLane
-from peermean.protocol.status import SessionStatus
+from peermean.protocol.status import SessionStatus, Status
 
 MAX_WAIT_SECONDS = 300.0
 DEFAULT_PERIOD_COUNT = 12
@@ -47,6 +47,52 @@ class SessionList(msgspec.Struct, frozen=True):
     """Every session that the node knows."""
 
     sessions: list[SessionInfo]
+
+
+class Turnout(msgspec.Struct, frozen=True):
+    """Unverified estimates for all `member_count` members, from the answers of `sample_size` of them."""
+
+    member_count: int
+    sample_size: int
+    submitted_count: int
+    unreachable_count: int
+
+
+class Schedule(msgspec.Struct, frozen=True):
+    """The node announces the specification of `session` again in every period."""
+
+    topic: str
+    session: str
+    every: Literal["day", "week", "month", "quarter"]
+    open_hours: float
+
+
+class ScheduleList(msgspec.Struct, frozen=True):
+    """The schedules that were set through the API."""
+
+    schedules: list[Schedule]
+
+
+class EarlierResults(msgspec.Struct, frozen=True):
+    """All stored results from before this member joined, and the counts of this request."""
+
+    sessions: list[SessionInfo]
+    fetched_count: int
+    unavailable_count: int
+    """Results that a neighbor listed, and that none sent with a valid certificate."""
+
+
+class WebhookEvent(msgspec.Struct, frozen=True, kw_only=True):
+    """The body of a webhook request. A repeated delivery has the same `id`."""
+
+    id: str
+    event: Status
+    member: str
+    session: str
+    topic: str
+    period: str
+    closes_at: float | None
+    reason: str | None
 
 
 class SubmissionReceipt(ReadReport, frozen=True):
@@ -124,6 +170,19 @@ class AnnouncementQuery(msgspec.Struct, frozen=True, omit_defaults=True):
     attributes: Annotated[str | None, Meta(description="Comma-separated columns to publish.")] = None
     sheet: Annotated[str | None, Meta(description="Worksheet of an xlsx file.")] = None
     decimal_separator: Annotated[Literal[".", ","] | None, Meta(description="By default inferred.")] = None
+
+
+class ScheduleQuery(msgspec.Struct, frozen=True):
+    every: Annotated[Literal["day", "week", "month", "quarter"], Meta(description="The period.")]
+    open_hours: Annotated[float, Meta(gt=0, description="From the period's start, in UTC, to the close.")]
+
+
+class TopicQuery(msgspec.Struct, frozen=True):
+    topic: Annotated[str, Meta(description="The topic.")]
+
+
+class RosterQuery(msgspec.Struct, frozen=True):
+    version: Annotated[int, Meta(ge=1, description="An installed or fetched roster version.")]
 
 
 class StatusQuery(msgspec.Struct, frozen=True):

@@ -9,7 +9,7 @@ from typing import Annotated
 import typer
 
 from peermean import errors
-from peermean.cli import announcements, comparisons, contributions, results, sessions
+from peermean.cli import announcements, comparisons, contributions, organizing, results, sessions
 from peermean.cli.common import ExitCode, escape_text
 from peermean.client import SessionRefusedError, WaitTimeoutError
 
@@ -25,6 +25,11 @@ EXIT_CODES: dict[type[errors.PeermeanError], ExitCode] = {
 }
 
 sessions.app.command("create")(announcements.create_session)
+sessions.app.command("turnout")(organizing.show_turnout)
+sessions.app.command("schedule")(organizing.schedule_topic)
+sessions.app.command("unschedule")(organizing.unschedule_topic)
+sessions.app.command("schedules")(organizing.list_schedules)
+sessions.app.command("fetch-earlier")(organizing.fetch_earlier_results)
 sessions.app.command("result")(results.show_result)
 sessions.app.command("contribution")(contributions.show_contribution)
 sessions.app.command("compare")(comparisons.compare_session)
@@ -53,10 +58,12 @@ def create_application(command_name: str | None) -> typer.Typer:
     app.add_typer(sessions.app, name="session")
     if command_name == "session":
         return app
-    from peermean.cli import cluster, demo, doctor, member_setup, node, roster
+    from peermean.cli import cluster, demo, doctor, member_setup, node, roster, seeding
 
     app.add_typer(node.app, name="node")
     app.add_typer(cluster.app, name="cluster")
+    roster.app.command("seed")(seeding.sign_graph_seed)
+    roster.app.command("finish")(seeding.finish_first_roster)
     app.add_typer(roster.app, name="roster")
     app.add_typer(member_setup.app, name="member")
     app.command("init")(member_setup.initialize_member)

@@ -22,7 +22,7 @@ from peermean.cli.common import (
 )
 from peermean.cli.progress import describe_state, watch_session
 from peermean.client import Client, check_not_refused
-from peermean.errors import InvalidInputError, NotFoundError
+from peermean.errors import ConflictError, InvalidInputError, NotFoundError
 from peermean.files.options import ReadOptions, get_option_descriptions, parse_option_pairs
 from peermean.files.previews import ReadReport, SubmissionPreview
 from peermean.statistics.contribution import Limit
@@ -153,6 +153,22 @@ def close_session(
     """End the submission window now. Only the session's organizer can."""
     with Client.from_config(config_file) as client:
         _print_session(client.close_session(resolve_session_id(client, session)), as_json)
+
+
+@app.command("cancel")
+def cancel_session(
+    session: SessionArgument,
+    timeout_seconds: TimeoutOption = 60.0,
+    config_file: ConfigOption = DEFAULT_CONFIG_FILE,
+    as_json: JsonOption = False,
+) -> None:
+    """End a session without a result, and wait until the members agree. Only its organizer can."""
+    with Client.from_config(config_file) as client:
+        session_id = client.cancel_session(resolve_session_id(client, session)).id
+        final_session = watch_session(client, session_id, timeout_seconds)
+    if final_session.status == "done":
+        raise ConflictError(f"the cancellation came too late, and session {session_id} has a result")
+    _print_session(final_session, as_json)
 
 
 @app.command("status")

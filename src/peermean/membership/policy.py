@@ -28,6 +28,8 @@ class SessionPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     max_grid_size: int = 16
     max_linked_grid_size: int = 0
     """Applies if constraints or couplings link lanes, because the whole slope table is then opened."""
+    share_earlier_results: bool = True
+    """Whether nodes give a member the results of roster versions that did not list it."""
 
 
 IMPLIED_SESSION_POLICY = SessionPolicy(
@@ -40,6 +42,7 @@ IMPLIED_SESSION_POLICY = SessionPolicy(
     max_bucket_count=64,
     max_grid_size=64,
     max_linked_grid_size=12,
+    share_earlier_results=False,
 )
 """Applies to a roster without `sessions`: a local cluster's, or one that version 0.1.0 wrote."""
 

@@ -20,11 +20,15 @@ from peermean.api.documents import (
     HistoryQuery,
     ReportQuery,
     ResultQuery,
+    RosterQuery,
+    ScheduleList,
+    ScheduleQuery,
     SessionList,
     StatusQuery,
     StoredInput,
     SubmissionQuery,
     TemplateQuery,
+    TopicQuery,
 )
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError, LimitExceededError
@@ -164,6 +168,31 @@ class _Handlers:
     async def close_session(self, request: web.Request) -> web.Response:
         await self._sessions.close_session(request.match_info["id"])
         return _encode_response(self._sessions.get_session(request.match_info["id"]))
+
+    async def cancel_session(self, request: web.Request) -> web.Response:
+        await self._sessions.cancel_session(request.match_info["id"])
+        return _encode_response(self._sessions.get_session(request.match_info["id"]))
+
+    async def get_turnout(self, request: web.Request) -> web.Response:
+        return _encode_response(await self._node.turnout.estimate_turnout(request.match_info["id"]))
+
+    async def schedule_topic(self, request: web.Request) -> web.Response:
+        query = _parse_query(request, ScheduleQuery)
+        return _encode_response(await self._node.schedules.save_schedule(request.match_info["id"], query))
+
+    async def list_schedules(self, request: web.Request) -> web.Response:
+        return _encode_response(ScheduleList(self._node.schedules.list_schedules()))
+
+    async def unschedule_topic(self, request: web.Request) -> web.Response:
+        await self._node.schedules.delete_schedule(_parse_query(request, TopicQuery).topic)
+        return await self.list_schedules(request)
+
+    async def fetch_earlier_results(self, request: web.Request) -> web.Response:
+        return _encode_response(await self._node.earlier_results.fetch_results())
+
+    async def get_roster(self, request: web.Request) -> web.Response:
+        version = _parse_query(request, RosterQuery).version
+        return _encode_response(self._node.earlier_results.get_roster(version).document)
 
     async def get_result(self, request: web.Request) -> web.Response:
         file_format = _parse_query(request, ResultQuery).format

@@ -1,4 +1,4 @@
-"""Recurring sessions and standing submissions, which the owner enables in the configuration file.
+"""Recurring sessions and standing submissions, which the owner enables.
 
 Both are derived from the node's sessions on every run, so a restart neither repeats nor skips an action. A
 standing submission never replaces an input, undoes a withdrawal or overrides a differencing lock.
@@ -7,18 +7,21 @@ standing submission never replaces an input, undoes a withdrawal or overrides a 
 import logging
 import re
 import time
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from datetime import UTC, datetime, timedelta
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
 from peermean.api.config import NodeConfig, RecurringSession, StandingSubmission
-from peermean.api.documents import SessionInfo, SubmissionReceipt
+from peermean.api.documents import Schedule, SessionInfo, SubmissionReceipt
 from peermean.errors import InvalidInputError, PeermeanError
 from peermean.files.options import parse_read_options
+from peermean.node.schedules import ScheduleStore, check_period
 from peermean.node.sessions import SessionService
-from peermean.statistics.spec import decode_spec
+from peermean.statistics.names import normalize_name
+from peermean.statistics.spec import SessionSpec, decode_spec
 
 MIN_FILE_AGE_SECONDS = 2.0
 """A file that changed more recently may be incomplete."""
@@ -53,23 +56,29 @@ def get_source_file(source: StandingSubmission, period: str) -> Path:
 class Automation:
     """`errors` describes each action that is due and has failed, or that did not submit a file as it is."""
 
-    def __init__(self, config: NodeConfig, sessions: SessionService) -> None:
+    def __init__(self, config: NodeConfig, sessions: SessionService, schedules: ScheduleStore) -> None:
         self.errors: dict[str, str] = {}
         self._config = config
         self._sessions = sessions
+        self._schedules = schedules
         self._previous_errors: dict[str, str] = {}
         self._notices: dict[str, str] = {}
         """Per topic, how its latest standing submission differs from the file."""
 
     async def run_due_actions(self) -> None:
-        if not self._config.recurring_sessions and not self._config.standing_submissions:
-            return
         self._previous_errors, self.errors = self.errors, {}
+        schedules = self._schedules.list_schedules()
+        if not (schedules or self._config.recurring_sessions or self._config.standing_submissions):
+            return
         sessions = self._sessions.list_sessions()
         for rule in self._config.recurring_sessions:
-            await self._run_action(
-                f"recurring session {rule.spec_file}", self._announce_period(rule, sessions)
+            action = self._announce_period(rule, partial(_read_spec_file, rule.spec_file), sessions)
+            await self._run_action(f"recurring session {rule.spec_file}", action)
+        for schedule in schedules:
+            action = self._announce_period(
+                schedule, partial(self._sessions.get_spec, schedule.session), sessions
             )
+            await self._run_action(f"schedule of topic {schedule.topic!r}", action)
         sources = {source.topic: source for source in self._config.standing_submissions}
         for session in sessions:
             if session.status == "open" and not session.has_input and session.topic in sources:
@@ -86,16 +95,24 @@ class Automation:
                 # The message can quote a cost, so it goes to the API and not to the log.
                 logger.warning("automatic action failed; see `peermean node status`", extra={"action": name})
 
-    async def _announce_period(self, rule: RecurringSession, sessions: list[SessionInfo]) -> None:
+    async def _announce_period(
+        self,
+        rule: RecurringSession | Schedule,
+        read_spec: Callable[[], SessionSpec],
+        sessions: list[SessionInfo],
+    ) -> None:
+        """A period gets one session, also if that one is refused or cancelled."""
+        check_period(rule.every, self._sessions.get_session_policy().min_period_hours)
+        spec = read_spec()
         now = datetime.now(UTC)
         period, start = get_period(rule.every, now)
         closes_at = start + timedelta(hours=rule.open_hours)
-        if now >= closes_at:
-            return
-        spec = decode_spec(rule.spec_file.read_bytes())
-        if not any((session.topic, session.period) == (spec.topic, period) for session in sessions):
+        name = (normalize_name(spec.topic), normalize_name(period))
+        if now < closes_at and not any(
+            (normalize_name(session.topic), normalize_name(session.period)) == name for session in sessions
+        ):
             spec = msgspec.structs.replace(spec, period=period, closes_at=closes_at.timestamp())
-            await self._sessions.announce_session(spec)
+            sessions.append(self._sessions.get_session(await self._sessions.announce_session(spec)))
 
     async def _submit_file(self, source: StandingSubmission, session: SessionInfo) -> None:
         if self._sessions.is_withdrawn(session.id):
@@ -109,6 +126,10 @@ class Automation:
         self._notices.pop(source.topic, None)
         if changes := describe_changes(receipt):
             self._notices[source.topic] = f"standing submission to session {session.id}: {changes}"
+
+
+def _read_spec_file(path: Path) -> SessionSpec:
+    return decode_spec(path.read_bytes(), {"period": "", "closes_at": None})
 
 
 def describe_changes(receipt: SubmissionReceipt) -> str:

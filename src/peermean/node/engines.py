@@ -19,6 +19,7 @@ from peermean.membership.roster import Roster
 from peermean.network.transport import Transport
 from peermean.node.batches import Batch, Batcher, decode_batch, get_roster_tag
 from peermean.node.host import NodeHost
+from peermean.node.peer_requests import PEER_REQUEST_TAG, PeerRequests
 from peermean.node.scheduler import Scheduler
 from peermean.protocol.core.frames import encode
 from peermean.protocol.engine.engine import Engine
@@ -31,6 +32,8 @@ DRAINED_KEY = "node/drained"
 
 VIOLATION_FRAME_COUNT = 20
 """An invalid frame can cost a signature check, so it is charged to its sender like this many frames."""
+PEER_REQUEST_FRAME_COUNT = 200
+"""The charge for a peer request, whose answer can list every stored session."""
 STORAGE_CHECK_TIMEOUT_SECONDS = 20.0
 _POLL_INTERVAL_SECONDS = 0.1
 
@@ -66,6 +69,7 @@ class EngineGroup:
             self._handle_link_loss,
             on_progress=self._handle_progress,
         )
+        self.peer_requests = PeerRequests(self.transport, self._is_current_member)
         self.scheduler = Scheduler(self._flush_batches)
         self._identity = identity
         self._store = store
@@ -119,6 +123,9 @@ class EngineGroup:
         self.scheduler.stop()
         self._flush_batches()
         await self.transport.close()
+
+    def _is_current_member(self, name: str) -> bool:
+        return self.latest_roster is not None and self.latest_roster.find_index(name) is not None
 
     def _find_identity(self, roster: Roster) -> Identity | None:
         """Return the current or retired keys with which `roster` lists this member."""
@@ -195,6 +202,10 @@ class EngineGroup:
     def _receive_batch(self, name: str, data: bytes) -> None:
         try:
             batch = decode_batch(data)
+            if batch.roster_tag == PEER_REQUEST_TAG:
+                self.transport.charge_work(name, PEER_REQUEST_FRAME_COUNT, 0)
+                self.peer_requests.handle_frame(name, b"".join(batch.frames))
+                return
         except ProtocolViolationError:
             logger.debug("dropped a malformed batch from %s", name)
             self.transport.charge_work(name, VIOLATION_FRAME_COUNT, 0)

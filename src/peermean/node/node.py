@@ -12,11 +12,15 @@ from peermean.api.documents import Health, NodeInfo, RosterInfo
 from peermean.membership.identity import Identity
 from peermean.network.tls import VERSION_MISMATCH_MESSAGE
 from peermean.node.automation import Automation
+from peermean.node.earlier_results import EarlierResultExchange
 from peermean.node.engines import EngineGroup
 from peermean.node.memory import InstanceReclaimer
 from peermean.node.roster_watcher import RosterWatcher
+from peermean.node.schedules import ScheduleStore
 from peermean.node.sessions import SessionService
 from peermean.node.store_warnings import list_store_warnings
+from peermean.node.turnout import TurnoutPoll
+from peermean.node.webhooks import WebhookSender
 from peermean.protocol.engine.engine import Engine
 from peermean.storage.database import Database
 from peermean.storage.store import Store
@@ -45,9 +49,18 @@ class Node:
         self.store = Store(database, on_corruption)
         self.engines = EngineGroup(identity, config.listen_address, self.store, engine_class)
         self.sessions = SessionService(self.engines, self.store)
+        self.turnout = TurnoutPoll(self.engines, self.sessions, identity.name)
+        self.schedules = ScheduleStore(self.store, self.sessions, identity.name)
+        self.earlier_results = EarlierResultExchange(
+            self.engines, self.sessions, identity.name, lambda: roster_watcher.rosters
+        )
+        self.webhooks = [
+            WebhookSender(webhook, identity.name, self.sessions, self.store, self.engines.status_listeners)
+            for webhook in config.webhooks
+        ]
         self._database = database
         self._roster_watcher = roster_watcher
-        self._automation = Automation(config, self.sessions)
+        self._automation = Automation(config, self.sessions, self.schedules)
         self._reclaimer = InstanceReclaimer()
 
     async def start(self) -> None:
@@ -97,13 +110,14 @@ class Node:
         damage = list_store_warnings(self.config.state_directory, self._database, self.store)
         incompatible_names = self.engines.transport.list_incompatible_members()
         refusals = [f"refused {name}: {VERSION_MISMATCH_MESSAGE}" for name in incompatible_names]
+        failures = [*self._automation.errors.values(), *filter(None, (item.error for item in self.webhooks))]
         return NodeInfo(
             name=self.identity.name,
             version=SOFTWARE_VERSION,
             ready=self.get_health().status == "ready",
             is_organizer=current is not None and self.identity.name in current.roster.policy.organizers,
             storage_error=self.store.error,
-            warnings=damage + refusals + rejections + list(self._automation.errors.values()),
+            warnings=damage + refusals + rejections + failures,
             rosters=[
                 RosterInfo(roster.version, roster.roster_id.hex(), roster.member_count)
                 for roster in self._roster_watcher.rosters

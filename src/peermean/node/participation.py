@@ -25,7 +25,7 @@ class Participation(msgspec.Struct, frozen=True):
 async def build_participation_report(sessions: SessionService, session_count: int) -> ParticipationReport:
     """Cover the `session_count` sessions that finished last."""
     finished = sorted(
-        (session for session in sessions.list_sessions() if session.is_final),
+        (session for session in sessions.list_sessions(includes_archive=False) if session.is_final),
         key=lambda session: session.finished_at or 0,
     )[-session_count:]
     results = [

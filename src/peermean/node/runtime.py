@@ -117,6 +117,7 @@ class _Supervisor:
             logger.info("node started", extra={"member": self._identity.name, "api_url": config.api_url})
             tasks = [
                 asyncio.create_task(node.run_maintenance()),
+                *(asyncio.create_task(webhook.run()) for webhook in node.webhooks),
                 asyncio.create_task(self._wait_until_interrupted(node)),
             ]
             finished, pending = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)

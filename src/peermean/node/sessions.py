@@ -14,7 +14,9 @@ from peermean.errors import ConflictError, ForbiddenError, InvalidInputError, No
 from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
 from peermean.files.submissions import ParsedFile, build_preview
-from peermean.membership.roster import FAULT_BOUND
+from peermean.membership.policy import SessionPolicy
+from peermean.membership.roster import FAULT_BOUND, Roster
+from peermean.node.archive import Archive
 from peermean.node.consent import ConsentStore
 from peermean.node.engines import EngineGroup, RosterEngine
 from peermean.node.uploads import UploadParser
@@ -22,7 +24,7 @@ from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.sessions.outcome import render_result
 from peermean.protocol.status import SessionStatus
 from peermean.statistics.contribution_report import ContributionReport
-from peermean.statistics.spec import SessionSpec
+from peermean.statistics.spec import SessionSpec, decode_encoded_spec
 from peermean.statistics.submission import Submission, remove_limits, validate_submission
 from peermean.storage.store import Store
 
@@ -41,6 +43,7 @@ class SessionService:
         self._engines = engines
         self._store = store
         self._consent = ConsentStore(store)
+        self.archive = Archive(store)
         self.uploads = UploadParser(store)
         self._status_events: dict[str, asyncio.Event] = {}
         self._applied_request_numbers: dict[bytes, int] = {}
@@ -101,7 +104,7 @@ class SessionService:
     async def withdraw_input(self, session_id: str, request_number: int) -> None:
         self._check_request_order(session_id, request_number).withdraw_input(session_id)
         self._applied_request_numbers[bytes.fromhex(session_id)] = request_number
-        await self._wait_until_durable()
+        await self.wait_until_durable()
 
     def is_withdrawn(self, session_id: str) -> bool:
         return self._find_version(session_id).engine.owner.is_withdrawn(session_id)
@@ -110,10 +113,33 @@ class SessionService:
         """End the submission window, and wait until the close has left for an honest neighbor."""
         self._check_storage()
         self._find_version(session_id).engine.owner.close_session(session_id)
-        await self._wait_until_durable()
+        await self.wait_until_durable()
         await self._engines.transport.wait_until_flushed(FAULT_BOUND + 1, CLOSE_FLUSH_TIMEOUT_SECONDS)
 
+    async def cancel_session(self, session_id: str) -> None:
+        self._check_storage()
+        self._find_version(session_id).engine.owner.cancel_session(session_id)
+        await self.wait_until_durable()
+        await self._engines.transport.wait_until_flushed(FAULT_BOUND + 1, CLOSE_FLUSH_TIMEOUT_SECONDS)
+
+    def get_session_policy(self) -> SessionPolicy:
+        if self._engines.latest_roster is None:
+            raise UnavailableError("the node has no roster yet")
+        return self._engines.latest_roster.policy.session_policy
+
+    def get_roster(self, session_id: str) -> Roster:
+        archived = self.archive.find_session(session_id)
+        roster = self.archive.find_roster(archived.info.roster_version) if archived else None
+        return roster or self._find_version(session_id).roster
+
+    def get_organizer(self, session_id: str) -> str:
+        if archived := self.archive.find_session(session_id):
+            return archived.organizer
+        return self._find_version(session_id).engine.owner.get_organizer(session_id)
+
     def get_spec(self, session_id: str) -> SessionSpec:
+        if encoded_spec := self.archive.read_encoded_spec(session_id):
+            return decode_encoded_spec(encoded_spec)
         return self._find_version(session_id).engine.owner.get_spec(session_id)
 
     def get_submission(self, session_id: str) -> Submission:
@@ -123,12 +149,14 @@ class SessionService:
         return submission
 
     def get_session(self, session_id: str) -> SessionInfo:
+        if archived := self.archive.find_session(session_id):
+            return archived.info
         version = self._find_version(session_id)
         return _describe_session(version, version.engine.owner.get_status(session_id))
 
-    def list_sessions(self) -> list[SessionInfo]:
+    def list_sessions(self, includes_archive: bool = True) -> list[SessionInfo]:
         self._check_loaded()
-        return [
+        return (self.archive.list_sessions() if includes_archive else []) + [
             _describe_session(version, status)
             for version in self._engines.versions
             for status in version.engine.owner.list_sessions()
@@ -144,16 +172,23 @@ class SessionService:
 
     def get_outcome(self, session_id: str) -> bytes:
         """Return the certified outcome, which anyone with the roster can verify."""
-        return self._find_version(session_id).engine.owner.get_outcome(session_id)
+        outcome = self.archive.read_outcome(session_id)
+        return outcome or self._find_version(session_id).engine.owner.get_outcome(session_id)
 
     async def render_result(self, session_id: str) -> bytes:
         """Return the result as JSON."""
-        roster = self._find_version(session_id).roster
+        roster = self.get_roster(session_id)
         return await asyncio.to_thread(render_result, roster, self.get_outcome(session_id))
 
     async def compute_contribution(self, session_id: str) -> ContributionReport:
         owner = self._find_version(session_id).engine.owner
         return await asyncio.to_thread(owner.prepare_contribution_report(session_id))
+
+    async def wait_until_durable(self) -> None:
+        future: asyncio.Future[None] = asyncio.Future()
+        self._engines.scheduler.wake()
+        self._store.call_when_durable(lambda: future.set_result(None))
+        await self._wait_for_acknowledgement(future)
 
     async def _submit_parsed(
         self, session_id: str, parsed: ParsedFile, allow_repeat: bool, request_number: int
@@ -166,7 +201,7 @@ class SessionService:
             self.uploads.save_options(spec.topic, parsed.options_to_save)
         self._applied_request_numbers[bytes.fromhex(session_id)] = request_number
         report = self._report_limits(session_id, parsed).report
-        await self._wait_until_durable()
+        await self.wait_until_durable()
         return SubmissionReceipt(
             session_id, int(parsed.submission.present.sum()), **msgspec.structs.asdict(report)
         )
@@ -193,6 +228,8 @@ class SessionService:
                 version.engine.owner.get_status(session_id)
                 return version
         self._check_loaded()
+        if self.archive.find_session(session_id):
+            raise NotFoundError(f"this node took no part in session {session_id}, and has only its result")
         raise NotFoundError(f"this node does not know session {session_id}")
 
     def _handle_status_change(self, session_id: str) -> None:
@@ -220,12 +257,6 @@ class SessionService:
     def _check_storage(self) -> None:
         if self._store.error is not None:
             raise UnavailableError(f"the node cannot write to its disk: {self._store.error}")
-
-    async def _wait_until_durable(self) -> None:
-        future: asyncio.Future[None] = asyncio.Future()
-        self._engines.scheduler.wake()
-        self._store.call_when_durable(lambda: future.set_result(None))
-        await self._wait_for_acknowledgement(future)
 
     async def _wait_for_acknowledgement(self, future: asyncio.Future[T]) -> T:
         for _ in range(ACKNOWLEDGEMENT_TIMEOUT_SECONDS // _STORAGE_POLL_SECONDS):

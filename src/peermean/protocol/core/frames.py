@@ -2,6 +2,7 @@
 
 import msgspec
 
+from peermean.crypto.hashing import compute_digest
 from peermean.decoding import decode_peer_data
 
 CONSENSUS_ID_SIZE = 24
@@ -95,6 +96,11 @@ class Close(_Frame, tag=9, frozen=True):
     is_first_session: bool
     """Whether the alliance has opened no sum before."""
     signature: bytes = b""
+    is_cancellation: bool = False
+    """Asks for a refusal. It may follow an ordinary close, whose batch and history then stay in effect."""
+
+    def compute_statement(self) -> bytes:
+        return compute_digest("close", msgspec.structs.replace(self, signature=b""))
 
 
 class Seal(_Frame, tag=22, frozen=True):

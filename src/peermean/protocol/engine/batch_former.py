@@ -12,6 +12,8 @@ import itertools
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from peermean.protocol.core.frames import Close, Seal
 from peermean.protocol.core.timeouts import (
     BATCH_IDLE_SECONDS,
@@ -69,6 +71,11 @@ class BatchFormer:
         history_id = self._histories.get_latest_id(record.topic)
         unsigned = Close(record.session_id, self._choose_batch(record), history_id, is_first_session)
         self._on_close(record, sign_close(self._services.identity, unsigned))
+
+    def cancel_session(self, record: SessionRecord) -> None:
+        """An open session is closed as well, because an instance must decide its refusal."""
+        close = record.close or Close(record.session_id, self._choose_batch(record), b"", False)
+        self._on_close(record, sign_close(self._services.identity, replace(close, is_cancellation=True)))
 
     def handle_close(self, close: Close) -> None:
         """Note a close of any organizer."""

@@ -14,6 +14,7 @@ from peermean.protocol.instance.results import InstanceResult
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.instance.transitions import Phase
 from peermean.protocol.liveness.rollback_detector import SequenceSpans
+from peermean.protocol.phases.agreement.cancellations import Cancellations
 from peermean.protocol.sessions.registry import Registry
 
 MAX_RUNNING_INSTANCES = 64
@@ -76,6 +77,7 @@ class InstancePool:
     ) -> Instance:
         instance = self._instance_class(self._services, key, parts, spans, next(self._priorities), on_result)
         self.instances[instance.context.consensus_id] = instance
+        instance.agreement.cancellations = self._read_cancellations(parts)
         self._services.clock.set_active(True)
         grace_seconds = max(part.plan.spec.grace_seconds for part in parts)
         on_end = partial(instance.handle_peer_change, self._services.own_index)
@@ -134,6 +136,17 @@ class InstancePool:
                 context.outbox.flush(peer)
         self._watch_mask_peers()
         self._request_resends()
+
+    def _read_cancellations(self, parts: Sequence[SessionPart]) -> Cancellations:
+        members = self._services.roster.members
+        unopened_ids = [part.progress.session_id for part in parts if not part.progress.passes]
+        records = list(map(self._registry.read_required_record, unopened_ids))
+        cancellations = Cancellations(
+            {record.session_id: members[record.organizer].signing_key for record in records}
+        )
+        for cancellation in filter(None, (record.cancellation for record in records)):
+            cancellations.add_cancellation(cancellation)
+        return cancellations
 
     def _watch_mask_peers(self) -> None:
         """Know at the start of an instance which are down. In short rounds, spare the others the probes."""

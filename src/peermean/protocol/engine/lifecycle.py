@@ -82,7 +82,9 @@ class SessionLifecycle:
     def handle_close(self, peer: int, close: Close) -> None:
         """A close that precedes its announcement is dropped. The next inventory asks for it again."""
         record = self.registry.unfinished.get(close.session_id)
-        if record is not None and record.close is None and not self.registry.has_version1_lock(record):
+        if record is None or (record.cancellation if close.is_cancellation else record.close) is not None:
+            return
+        if not self.registry.has_version1_lock(record):
             verify_close(self._services.roster, record.organizer, self.registry.get_batch_limit(), close)
             self._apply_close(record, close, sender=peer)
 
@@ -153,10 +155,16 @@ class SessionLifecycle:
             self.submissions.restore_lock(record)
 
     def _apply_close(self, record: SessionRecord, close: Close, sender: int | None = None) -> None:
-        record.close = close
+        is_first_close = record.close is None
+        record.close = record.close or close
+        if close.is_cancellation:
+            record.cancellation = close
         self.registry.save_record(record)
         self._flood_frame(close, sender)
-        self._add_closed_session(record, close)
+        if is_first_close:
+            self._add_closed_session(record, close)
+        elif instance := self.runner.get_instance(record):
+            instance.context.call_soon(partial(instance.agreement.add_cancellation, close))
         self._notify_listeners(record)
 
     def _add_closed_session(self, record: SessionRecord, close: Close) -> None:

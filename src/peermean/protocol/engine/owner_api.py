@@ -130,12 +130,29 @@ class OwnerApi:
         return self._submissions.is_withdrawn(self._find_record(session_id))
 
     def close_session(self, session_id: str) -> None:
-        record = self._find_record(session_id)
-        if record.organizer != self._own_index:
-            organizer_name = self._roster.members[record.organizer].name
-            raise ForbiddenError(f"only the organizer {organizer_name} can close session {session_id}")
+        record = self._find_own_record(session_id, "close")
         if record.is_open:
             self._lifecycle.former.close_session(record)
+
+    def cancel_session(self, session_id: str) -> None:
+        """Ask for a refusal. Members that have already voted for a manifest may still open the session."""
+        record = self._find_own_record(session_id, "cancel")
+        if record.refusal is not None:
+            return
+        instance = self._lifecycle.runner.get_instance(record)
+        manifest = instance.agreement.manifest if instance else None
+        if (
+            record.finished_at is not None
+            or self._registry.read_progress(record.session_id) is not None
+            or self._registry.has_version1_lock(record)
+            or (instance and manifest and manifest.refusal is None and not instance.failure_reason)
+        ):
+            raise ConflictError(f"session {session_id} has begun to open its sums, so it cannot be cancelled")
+        if record.cancellation is None:
+            self._lifecycle.former.cancel_session(record)
+
+    def get_organizer(self, session_id: str) -> str:
+        return self._roster.members[self._find_record(session_id).organizer].name
 
     def get_spec(self, session_id: str) -> SessionSpec:
         return self._registry.get_spec(self._find_record(session_id))
@@ -183,6 +200,13 @@ class OwnerApi:
             record = None
         if record is None:
             raise NotFoundError(f"session {session_id[:80]!r} is not known to this node")
+        return record
+
+    def _find_own_record(self, session_id: str, action: str) -> SessionRecord:
+        record = self._find_record(session_id)
+        if record.organizer != self._own_index:
+            organizer_name = self._roster.members[record.organizer].name
+            raise ForbiddenError(f"only the organizer {organizer_name} can {action} session {session_id}")
         return record
 
     def _describe_record(self, record: SessionRecord) -> SessionStatus:

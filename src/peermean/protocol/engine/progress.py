@@ -25,6 +25,8 @@ def describe_session(
     elif not record.is_open:
         reason = _describe_failure(runner.get_batch(record), instance)
         reason = reason or (_describe_delay(services, instance) if instance else None)
+        if reason and record.cancellation is not None:
+            reason += "; the organizer's cancellation takes effect when a quorum agrees before any opening"
         status, phase = "delayed" if reason else "running", instance.phase.value if instance else "queued"
     else:
         status, phase = "open", "submission"

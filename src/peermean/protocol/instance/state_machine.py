@@ -28,10 +28,10 @@ from peermean.protocol.core.step import Message, Step
 from peermean.protocol.delivery.early_messages import EarlyMessageBuffer
 from peermean.protocol.instance.composition import InstanceKey, SessionPart, compute_instance_id
 from peermean.protocol.instance.context import InstanceContext, Services
-from peermean.protocol.instance.results import InstanceResult, PassResult
+from peermean.protocol.instance.results import InstanceResult, PassResult, SessionProgress
 from peermean.protocol.instance.transitions import Event, Phase, get_next_phase
 from peermean.protocol.liveness.rollback_detector import SequenceSpans
-from peermean.protocol.manifest.model import Manifest
+from peermean.protocol.manifest.model import CANCELLATION_REASON, Manifest
 from peermean.protocol.phases.agreement import messages as agreement_messages
 from peermean.protocol.phases.agreement.messages import CertificateSet, Report
 from peermean.protocol.phases.agreement.phase import ManifestAgreement
@@ -154,7 +154,7 @@ class Instance:
         self._early_messages: EarlyMessageBuffer[Message] = EarlyMessageBuffer(MAX_EARLY_MESSAGES_PER_PEER)
         self._resend_counts: Counter[int] = Counter()
         self._is_peer_change_queued = False
-        self._advanced_parts: list[SessionPart] = []
+        self._advanced_sessions: list[SessionProgress] = []
         self._manifest: Manifest
         self._totals: PassTotals
 
@@ -260,6 +260,13 @@ class Instance:
         self.context.layout.circuit.release_constraints()
         if manifest.refusal is not None:
             self.failure_reason = manifest.refusal
+            # These depend on the decision alone, so members with different compositions certify the same.
+            self._advanced_sessions = [
+                SessionProgress(
+                    item.session_id, b"", b"", 0, False, refusal=CANCELLATION_REASON, is_final=True
+                )
+                for item in manifest.cancellations
+            ]
             self._certify_parts(Event.NOTHING_OPENED)
         elif manifest.columns.instance_id != self.context.instance_id:
             self._apply_event(Event.NOTHING_OPENED)
@@ -329,7 +336,7 @@ class Instance:
             else:
                 self.failure_reason = manifest.describe_shortfall(index, minimum)
                 continue
-            self._advanced_parts.append(part)
+            self._advanced_sessions.append(part.progress)
         self._certify_parts(event)
 
     def _add_pass(self, session_index: int, part: SessionPart) -> None:
@@ -350,7 +357,7 @@ class Instance:
 
     def _certify_parts(self, event: Event) -> None:
         if self._apply_event(event):
-            digests = tuple(part.progress.compute_digest() for part in self._advanced_parts)
+            digests = tuple(progress.compute_digest() for progress in self._advanced_sessions)
             self.certification.start(digests, self._manifest.coordinator, self._manifest.entry_mask)
             self._finish_if_certified()
 
@@ -358,6 +365,6 @@ class Instance:
         """A member whose results differ from the certified ones, or come later, fetches them instead."""
         certificate = self.certification.certificate
         if certificate is not None and self.phase is not Phase.FINISHED:
-            sessions = tuple(part.progress for part in self._advanced_parts)
+            sessions = tuple(self._advanced_sessions)
             if certificate.digests == tuple(progress.compute_digest() for progress in sessions):
                 self._on_result(InstanceResult(certificate, sessions))

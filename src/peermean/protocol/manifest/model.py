@@ -17,17 +17,21 @@ from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT, InputRule
 from peermean.protocol.core.certificates import Entry, Receipt
 from peermean.protocol.core.dealers import get_holders, get_mask_issuers, get_member, get_vertex, is_guest
+from peermean.protocol.core.frames import Close
 from peermean.protocol.core.quorum import MemberMask, decode_bitmap, encode_bitmap, get_leader
 from peermean.protocol.manifest.mixing_schedule import Schedule
 
 LANE_MASK_ISSUER_COUNT = FAULT_BOUND + 1
 LANE_MASK_NEIGHBORHOOD_COUNT = 3
+CANCELLATION_REASON = "cancelled by its organizer"
 
 
 class Refusal(msgspec.Struct, array_like=True, frozen=True):
     """No valid manifest was found, so the next instance retries. A Byzantine coordinator can add no text."""
 
     entry_count: int
+    cancellations: tuple[Close, ...] = ()
+    """The sessions that end here instead."""
 
 
 class Accusation(msgspec.Struct, array_like=True, frozen=True):
@@ -137,8 +141,14 @@ class Manifest:
         refusal = self.columns.refusal
         if refusal is None:
             return None
+        if refusal.cancellations:
+            return f"a session of the batch was {CANCELLATION_REASON}"
         absence = self._describe_absence(refusal.entry_count)
         return self._attribute_reason(f"too many members absent to keep the inputs private: {absence}")
+
+    @property
+    def cancellations(self) -> tuple[Close, ...]:
+        return self.columns.refusal.cancellations if self.columns.refusal else ()
 
     @cached_property
     def entry_count(self) -> int:

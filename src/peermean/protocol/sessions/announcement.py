@@ -60,12 +60,12 @@ def verify_announcement(roster: Roster, announcement: Announcement) -> SessionSp
 
 
 def sign_close(identity: Identity, unsigned: Close) -> Close:
-    return replace(unsigned, signature=identity.sign(compute_digest("close", unsigned)))
+    return replace(unsigned, signature=identity.sign(unsigned.compute_statement()))
 
 
 def verify_close(roster: Roster, organizer: int, batch_limit: int, close: Close) -> None:
     """`batch_limit` leaves the organizer few batch numbers, and so few coordinators, to choose from."""
-    statement = compute_digest("close", replace(close, signature=b""))
+    statement = close.compute_statement()
     if not verify_signature(roster.members[organizer].signing_key, statement, close.signature):
         raise ProtocolViolationError("the close is not signed by the organizer")
     if not 0 <= close.batch_number < batch_limit or len(close.history_id) > DIGEST_SIZE:

@@ -181,13 +181,14 @@ class CatchUp:
         self._fetch_outcomes()
 
     def _send_closes(self, peer: int, inventory: Inventory) -> None:
-        """Send the closes that `peer` lacks, and then the seals of its batches, once they are durable."""
+        """Send the closes that `peer` lacks, then its cancellations and seals, once they are durable."""
         registry, open_ids = self._registry, set(inventory.open_ids)
-        records = filter(None, map(registry.unfinished.get, inventory.open_ids + inventory.closed_ids))
+        records = list(filter(None, map(registry.unfinished.get, inventory.open_ids + inventory.closed_ids)))
         closes = [record.close for record in records if record.close is not None]
         numbers = dict.fromkeys(close.batch_number for close in closes)
         seals = filter(None, (registry.read_batch(number).seal for number in numbers))
-        for frame in (*(close for close in closes if close.session_id in open_ids), *seals):
+        cancellations = filter(None, (record.cancellation for record in records))
+        for frame in (*(close for close in closes if close.session_id in open_ids), *cancellations, *seals):
             self._host.call_when_durable(partial(self._host.send_frame, peer, encode(frame)))
 
     def count_request(self, peer: int) -> None:

@@ -62,6 +62,16 @@ def decode_outcome(data: bytes) -> Outcome | None:
     )
 
 
+class _AnnouncedSession(msgspec.Struct):
+    announcement: Announcement
+
+
+def read_announcement(data: bytes) -> tuple[int, bytes]:
+    """Return the organizer and the encoded specification of a verified outcome of either format version."""
+    announcement = msgspec.msgpack.decode(data, type=_AnnouncedSession).announcement
+    return announcement.organizer, announcement.encoded_spec
+
+
 def verify_outcome(roster: Roster, data: bytes) -> VerifiedOutcome:
     """Check the certificate in `data` against `roster`, or raise ProtocolViolationError."""
     outcome = decode_outcome(data)

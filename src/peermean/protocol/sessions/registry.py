@@ -45,6 +45,7 @@ class SessionRecord(msgspec.Struct):
     finished_at: float | None = None
     refusal: str | None = None
     observations: list[Observation] = []
+    cancellation: Close | None = None
 
     @property
     def is_open(self) -> bool:

@@ -10,6 +10,7 @@ const EXCLUSIONS = [
   [/^invalid/, `Other nodes rejected the data that your node sent. ${DOCTOR_ADVICE}`],
 ];
 const REFUSALS = [
+  [/^cancelled by its organizer$/, "The organizer cancelled the session."],
   [/^too few inputs: (\d+) of the required (\d+).*/s, "Only $1 of the required $2 members submitted costs."],
   [/^too many members absent.*/s, "Too many nodes were offline to keep the members' costs private."],
 ];

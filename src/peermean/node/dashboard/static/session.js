@@ -67,6 +67,17 @@ function createStepAfterRefusal(session, { node, sessions }) {
   ];
 }
 
+function createCancelButton(session) {
+  const output = createElement("div");
+  const button = createActionButton("Cancel the session", output, async () => {
+    if (confirm("End this session without a result for all members? This cannot be undone.")) {
+      await requestJson(`/sessions/${session.id}/cancel`, { method: "POST" });
+      output.replaceChildren(createNote("The session ends when enough nodes have agreed."));
+    }
+  });
+  return createElement("div", {}, button, output);
+}
+
 function createHeader(session, state) {
   const isFinal = session.finished_at !== null;
   return [
@@ -87,8 +98,11 @@ async function createBody(session, node, onSubmit) {
   if (session.status === "refused") return createEvidenceCard(session, {});
   const spec = await getSpec(session);
   if (session.status === "done") return createResultCards(session, spec, node.name);
-  if (session.status !== "open") return createNote("Submissions are closed. The result will appear here.");
-  return [await createUploadCard(session, spec, node.is_organizer, onSubmit), createCatalogCard(spec)];
+  const cancelButton = node.is_organizer && createCancelButton(session);
+  if (session.status !== "open")
+    return [createNote("Submissions are closed. The result will appear here."), cancelButton];
+  const uploadCard = await createUploadCard(session, spec, node.is_organizer, onSubmit);
+  return [uploadCard, createCatalogCard(spec), cancelButton];
 }
 
 function createRejection({ fileName, error }, session) {

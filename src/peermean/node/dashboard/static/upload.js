@@ -87,6 +87,16 @@ function createReadReport(spec, report) {
   ].flat();
 }
 
+function createTurnoutButton(session, output) {
+  return createActionButton("Count submissions", output, async () => {
+    const turnout = await requestJson(`/sessions/${session.id}/turnout`);
+    const text =
+      `About ${turnout.submitted_count} of ${turnout.member_count} members have submitted, and about ` +
+      `${turnout.unreachable_count} did not answer.`;
+    output.replaceChildren(createNote(text));
+  });
+}
+
 function createCloseButton(session, output) {
   return createActionButton("Close the session", output, async () => {
     if (confirm("End the submission window for all members? This cannot be undone.")) {
@@ -169,6 +179,7 @@ export async function createUploadCard(session, spec, isOrganizer, onSubmit) {
       createActionButton("Submit", output, submitFile, { class: "primary" }),
       createElement("span", { class: "spacer" }, repeatLabel),
       ["xlsx", "csv"].map(createTemplateButton),
+      isOrganizer && createTurnoutButton(session, output),
       isOrganizer && createCloseButton(session, output),
     ),
     output,

@@ -3,7 +3,7 @@
 Members report to the coordinator (`reporter`), which collects certified entries (`collection`) and plans a
 manifest (`planning`). If it finds no valid one, it skips its view, or proposes a refusal from
 `FIRST_REFUSAL_VIEW` on. It does the same if a retry, with its ring masks and guests, would count many more.
-Voters check the proposal as `validation` describes.
+Voters check the proposal as `validation` describes. Known `cancellations` take precedence over a manifest.
 """
 
 from collections.abc import Callable, Generator
@@ -15,11 +15,13 @@ from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.consensus.replica import Consensus
 from peermean.protocol.consensus.subject import Subject
 from peermean.protocol.core.certificates import Entry
+from peermean.protocol.core.frames import Close
 from peermean.protocol.core.quorum import MemberMask, QuorumCertificate
 from peermean.protocol.core.step import Callback, Context, Step
 from peermean.protocol.manifest.encoding import decode_manifest, encode_manifest
-from peermean.protocol.manifest.model import Accusation, Manifest
+from peermean.protocol.manifest.model import Accusation, Manifest, ManifestColumns, Refusal
 from peermean.protocol.manifest.planning import create_refusal, is_retry_worthwhile, plan_manifest
+from peermean.protocol.phases.agreement.cancellations import Cancellations
 from peermean.protocol.phases.agreement.collection import ReportCollector
 from peermean.protocol.phases.agreement.evidence import CertificateStore, ContributionView
 from peermean.protocol.phases.agreement.grace_notices import GraceNotices
@@ -51,12 +53,14 @@ class ManifestAgreement(Subject[Manifest]):
         self.reporter = Reporter(context, contribution, self.store)
         self.collector = ReportCollector(context, self.store)
         self.validator = ManifestValidator(context, self.store)
+        self.cancellations = Cancellations({})
         self.consensus = self.create_consensus()
         self._grace_notices = GraceNotices(context)
         own_steps = (self.store, self.reporter, self.collector, self._grace_notices)
         self.steps: tuple[Step, ...] = (*own_steps, *self.consensus.steps)
         self._on_decision = on_decision
         self._plan: Plan | None = None
+        self._propose: Callable[[bytes | None], None] | None = None
         self._pending_vote: tuple[Manifest, Callback] | None = None
 
     def create_consensus(self) -> Consensus[Manifest]:
@@ -73,6 +77,10 @@ class ManifestAgreement(Subject[Manifest]):
             self.reporter.set_ready()
             self.consensus.set_ready()
 
+    def add_cancellation(self, cancellation: Close) -> None:
+        self.cancellations.add_cancellation(cancellation)
+        self._propose_cancellations()
+
     def decode_value(self, data: bytes) -> Manifest:
         return decode_manifest(self.context.roster, data)
 
@@ -85,7 +93,9 @@ class ManifestAgreement(Subject[Manifest]):
             self._plan = self.create_plan(entries, accusations)
             self.context.call_soon(partial(self._advance_plan, self._plan, view, propose))
 
+        self._propose = propose
         self.collector.collect_reports(start_planning)
+        self._propose_cancellations()
 
     def create_plan(self, entries: list[Entry], accusations: list[Accusation]) -> Plan:
         context, absences = self.context, self.collector.explain_absences(entries)
@@ -113,7 +123,13 @@ class ManifestAgreement(Subject[Manifest]):
     def validate_value(self, value: Manifest, view: int, leader: int, on_valid: Callback) -> None:
         attested_entries = self.reporter.attested_entries
         self.reporter.set_leader(None)
-        if value.refusal is None and value.columns.instance_id != self.context.instance_id:
+        if value.cancellations:
+            if value.coordinator == leader and self.cancellations.check_proposed(value.cancellations):
+                on_valid()
+            return
+        if value.refusal is None and (
+            value.columns.instance_id != self.context.instance_id or self.cancellations.list_known()
+        ):
             return
         self.validator.check_proposal(value, view, leader)
         if view < FIRST_OMISSION_VIEW and any(
@@ -149,7 +165,13 @@ class ManifestAgreement(Subject[Manifest]):
 
     def _cancel_work(self) -> None:
         self.collector.cancel()
-        self._plan = self._pending_vote = None
+        self._plan = self._pending_vote = self._propose = None
+
+    def _propose_cancellations(self) -> None:
+        """`_propose` does nothing if this view already has a proposal."""
+        if self._propose is not None and (cancellations := self.cancellations.list_known()):
+            columns = ManifestColumns(self.context.own_index, Refusal(0, cancellations))
+            self._propose(encode_manifest(Manifest(self.context.roster, columns)))
 
     def _advance_plan(self, plan: Plan, view: int, propose: Callable[[bytes | None], None]) -> None:
         if plan is not self._plan:

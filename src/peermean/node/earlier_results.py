@@ -1,0 +1,184 @@
+"""Fetches and serves the results of roster versions that did not list the requesting member.
+
+No neighbor is trusted. Each roster is pinned by its successor's `previous_id`, and each outcome is verified
+against its roster. The lists of all neighbors are merged, so one honest neighbor with a result suffices.
+"""
+
+import asyncio
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Annotated
+
+import msgspec
+
+from peermean.api.documents import EarlierResults, SessionInfo
+from peermean.decoding import ProtocolViolationError, decode_peer_data
+from peermean.errors import ForbiddenError, NotFoundError, PeermeanError, UnavailableError
+from peermean.membership.roster import Roster, RosterDocument, verify_document
+from peermean.node.archive import ArchivedSession
+from peermean.node.engines import EngineGroup
+from peermean.node.peer_requests import Request, ResultListRequest, ResultRequest, RosterRequest
+from peermean.node.sessions import SessionService
+from peermean.protocol.core.frames import encode
+from peermean.protocol.sessions.outcome import read_announcement, verify_outcome
+from peermean.statistics.spec import decode_encoded_spec
+
+REQUEST_TIMEOUT_SECONDS = 10.0
+MAX_LISTED_RESULTS = 100_000
+"""Per roster version."""
+
+_list_decoder = msgspec.msgpack.Decoder(
+    Annotated[dict[str, Annotated[float, msgspec.Meta(ge=0)]], msgspec.Meta(max_length=MAX_LISTED_RESULTS)]
+)
+_roster_decoder = msgspec.msgpack.Decoder(RosterDocument)
+
+
+class EarlierResultExchange:
+    def __init__(
+        self,
+        engines: EngineGroup,
+        sessions: SessionService,
+        own_name: str,
+        list_installed_rosters: Callable[[], list[Roster]],
+    ) -> None:
+        self._engines = engines
+        self._sessions = sessions
+        self._archive = sessions.archive
+        self._own_name = own_name
+        self._list_installed_rosters = list_installed_rosters
+        self._fetch_lock = asyncio.Lock()
+        for request_type in (RosterRequest, ResultListRequest, ResultRequest):
+            engines.peer_requests.handlers[request_type] = self._answer_request
+
+    def get_roster(self, version: int) -> Roster:
+        installed = (roster for roster in self._list_installed_rosters() if roster.version == version)
+        roster = next(installed, None) or self._archive.find_roster(version)
+        if roster is None:
+            raise NotFoundError(f"this node has neither installed nor fetched roster version {version}")
+        return roster
+
+    async def fetch_results(self) -> EarlierResults:
+        """Fetch what is missing. A call that fails keeps what it has verified."""
+        if self._engines.current is None:
+            raise ForbiddenError("the newest roster does not list this member")
+        roster = self._engines.current.roster
+        if roster.version > 1 and not roster.policy.session_policy.share_earlier_results:
+            raise ForbiddenError(
+                f"the policy of roster version {roster.version} sets share_earlier_results to false"
+            )
+        neighbors = [
+            roster.members[index].name for index in roster.neighbors[roster.get_index(self._own_name)]
+        ]
+        own_versions = {version.roster.version for version in self._engines.versions}
+        fetched_count = unavailable_count = 0
+        async with self._fetch_lock:
+            while roster.version > 1:
+                roster = await self._fetch_predecessor(roster, neighbors)
+                if roster.version not in own_versions:
+                    outcomes = await self._fetch_version(roster, neighbors)
+                    fetched_count += outcomes.count(True)
+                    unavailable_count += outcomes.count(False)
+            await self._sessions.wait_until_durable()
+        return EarlierResults(self._archive.list_sessions(), fetched_count, unavailable_count)
+
+    async def _send_request(self, name: str, request: Request) -> bytes | None:
+        return await self._engines.peer_requests.send_request(name, request, REQUEST_TIMEOUT_SECONDS)
+
+    async def _fetch_predecessor(self, successor: Roster, neighbors: list[str]) -> Roster:
+        version = successor.version - 1
+        with suppress(NotFoundError):
+            return self.get_roster(version)
+        for name in neighbors:
+            reply = await self._send_request(name, RosterRequest(version))
+            with suppress(ProtocolViolationError, PeermeanError):
+                document = decode_peer_data(reply or b"", _roster_decoder, "roster")
+                roster = await asyncio.to_thread(verify_document, document)
+                if roster.roster_id == successor.draft.previous_id:
+                    self._archive.add_roster(roster)
+                    return roster
+        raise UnavailableError(
+            f"no neighbor sent roster version {version}; retry when they are online and have fetched it"
+        )
+
+    async def _fetch_version(self, roster: Roster, neighbors: list[str]) -> list[bool]:
+        """Return, for each listed result that was missing, whether it is stored now."""
+        self._archive.add_roster(roster)
+        request = ResultListRequest(roster.version)
+        replies = await asyncio.gather(*(self._send_request(name, request) for name in neighbors))
+        if not any(replies):
+            raise UnavailableError(
+                f"no neighbor listed the results of roster version {roster.version}; retry"
+            )
+        finish_times: defaultdict[str, dict[str, float]] = defaultdict(dict)
+        for name, reply in zip(neighbors, replies, strict=True):
+            with suppress(ProtocolViolationError):
+                for session_id, finished_at in decode_peer_data(reply or b"", _list_decoder, "list").items():
+                    finish_times[session_id][name] = min(finished_at, time.time())
+        failed_names: set[str] = set()
+        return [
+            await self._fetch_result(roster, session_id, sources, failed_names)
+            for session_id, sources in finish_times.items()
+            if not self._is_stored(session_id)
+        ]
+
+    def _is_stored(self, session_id: str) -> bool:
+        archive = self._archive
+        readers = (archive.find_session, archive.read_encoded_spec, archive.read_outcome)
+        return all(read(session_id) for read in readers)
+
+    async def _fetch_result(
+        self, roster: Roster, session_id: str, finish_times: dict[str, float], failed_names: set[str]
+    ) -> bool:
+        """A neighbor that fails once is not asked again, so a false list costs one timeout."""
+        for name in sorted(finish_times.keys() - failed_names):
+            reply = await self._send_request(name, ResultRequest(session_id))
+            with suppress(ProtocolViolationError):
+                verified = await asyncio.to_thread(verify_outcome, roster, reply or b"")
+                if verified.session_id.hex() == session_id and verified.refusal is None:
+                    median_time = sorted(finish_times.values())[len(finish_times) // 2]
+                    self._store_result(roster, session_id, verified.encoded, median_time)
+                    return True
+            failed_names.add(name)
+        return False
+
+    def _store_result(self, roster: Roster, session_id: str, outcome: bytes, finished_at: float) -> None:
+        organizer, encoded_spec = read_announcement(outcome)
+        spec = decode_encoded_spec(encoded_spec)
+        info = SessionInfo(
+            id=session_id,
+            topic=spec.topic,
+            period=spec.period,
+            status="done",
+            reason=None,
+            phase="finished",
+            has_input=False,
+            finished_at=finished_at,
+            observations=[],
+            roster_version=roster.version,
+        )
+        self._archive.add_session(
+            ArchivedSession(info, roster.members[organizer].name), encoded_spec, outcome
+        )
+
+    def _answer_request(
+        self, name: str, request: RosterRequest | ResultListRequest | ResultRequest
+    ) -> bytes | None:
+        roster = self._engines.latest_roster
+        if roster is None or not roster.policy.session_policy.share_earlier_results:
+            return None
+        try:
+            if isinstance(request, RosterRequest):
+                return encode(self.get_roster(request.version).document)
+            if isinstance(request, ResultRequest):
+                return self._sessions.get_outcome(request.session_id)
+            return encode(
+                {
+                    session.id: session.finished_at
+                    for session in self._sessions.list_sessions()
+                    if session.roster_version == request.roster_version and session.status == "done"
+                }
+            )
+        except PeermeanError:
+            return None

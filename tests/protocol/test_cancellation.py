@@ -1,0 +1,120 @@
+"""A session is either cancelled everywhere with nothing opened, or done everywhere."""
+
+import pytest
+from msgspec.structs import replace
+
+from peermean.errors import ConflictError, ForbiddenError
+from peermean.protocol.core.frames import Close
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.manifest.model import CANCELLATION_REASON
+from peermean.protocol.phases.agreement.cancellations import Cancellations
+from peermean.protocol.phases.opening.phase import Opening
+from peermean.protocol.sessions.announcement import sign_close
+from peermean.protocol.sessions.outcome import verify_outcome
+from peermean.testing.scenario import FreightSession
+from peermean.testing.simulator import Simulation
+from tests.protocol.test_batches import deliver_frames
+
+MEMBERS = range(12)
+
+
+@pytest.fixture
+def openings(monkeypatch):
+    """The members that have started to release shares."""
+    members, start = [], Opening.start
+
+    def record_start(self, manifest):
+        members.append(self.context.own_index)
+        start(self, manifest)
+
+    monkeypatch.setattr(Opening, "start", record_start)
+    return members
+
+
+def cancel_session(simulation, session):
+    node = simulation.nodes[0]
+    node.execute(node.host, lambda: node.engine.owner.cancel_session(session.id))
+
+
+def wait_for_refusal(simulation, session):
+    """Return the certified reason, or None for a result, after checking that all members have the same."""
+    simulation.wait_until_final(session.id, MEMBERS)
+    outcomes = [node.engine.owner.get_outcome(session.id) for node in simulation.nodes]
+    first, *others = (verify_outcome(simulation.roster, data).outcome.progress for data in outcomes)
+    assert others == [first] * len(others)
+    return first.refusal
+
+
+def sign_cancellation(simulation, session, signer=0, batch_number=0):
+    unsigned = Close(bytes.fromhex(session.id), batch_number, b"", False, is_cancellation=True)
+    return sign_close(simulation.nodes[signer].engine.services.identity, unsigned)
+
+
+def test_cancelled_session_opens_nothing_and_releases_its_locks(openings):
+    simulation = Simulation(len(MEMBERS), seed=1)
+    session = FreightSession(simulation)
+    with pytest.raises(ForbiddenError, match="can cancel"):
+        simulation.nodes[1].engine.owner.cancel_session(session.id)
+    simulation.crash(7)
+    cancel_session(simulation, session)
+    simulation.run_for(5.0)
+    simulation.restart(7)
+    assert wait_for_refusal(simulation, session) == CANCELLATION_REASON
+    assert not openings
+
+    cancelled_id, session.id = session.id, simulation.announce(session.spec)
+    assert session.id != cancelled_id
+    simulation.run_for(5.0)
+    for member in MEMBERS:
+        simulation.submit(member, session.id, session.market.get_submission(member))
+    session.close()
+    assert len(session.wait_for_result(MEMBERS).counted) == len(MEMBERS)
+    with pytest.raises(ConflictError, match="cannot be cancelled"):
+        simulation.nodes[0].engine.owner.cancel_session(session.id)
+
+
+def test_delayed_session_is_cancelled_and_the_rest_of_its_batch_finishes():
+    simulation = Simulation(len(MEMBERS), seed=2)
+    cancelled, kept = (FreightSession(simulation, number) for number in range(2))
+    for member in MEMBERS[6:]:
+        simulation.crash(member)
+    cancelled.close()
+    kept.close()
+    simulation.run_until(lambda: simulation.get_status(0, cancelled.id) == "delayed", timeout_seconds=200)
+    cancel_session(simulation, cancelled)
+    simulation.run_for(5.0)
+    for member in MEMBERS[6:]:
+        simulation.restart(member)
+    assert wait_for_refusal(simulation, cancelled) == CANCELLATION_REASON
+    assert len(kept.wait_for_result(MEMBERS).counted) == len(MEMBERS)
+
+
+def test_cancellation_that_races_a_close_gives_one_answer(openings):
+    """The organizer ignores its own state, and sends the cancellation to a single member."""
+    refusals = set()
+    for step in range(12):
+        openings.clear()
+        simulation = Simulation(len(MEMBERS), seed=step)
+        session = FreightSession(simulation)
+        session.close()
+        simulation.run_for(2 * step * simulation.max_delay_seconds)
+        deliver_frames(simulation, 1 + step % 11, sign_cancellation(simulation, session))
+        refusals.add(refusal := wait_for_refusal(simulation, session))
+        assert bool(openings) == (refusal is None)
+    assert refusals == {None, CANCELLATION_REASON}
+
+
+def test_only_the_organizer_can_cancel():
+    simulation = Simulation(len(MEMBERS), seed=1)
+    session = FreightSession(simulation)
+    valid, forged = (sign_cancellation(simulation, session, signer) for signer in (0, 3))
+    close = sign_close(simulation.nodes[0].engine.services.identity, replace(valid, is_cancellation=False))
+    cancellations = Cancellations({valid.session_id: simulation.roster.members[0].signing_key})
+    assert cancellations.check_proposed((valid,))
+    assert not Cancellations({}).check_proposed((valid,))
+    for proposed in ((forged,), (close,), (replace(close, is_cancellation=True),), (valid, valid)):
+        with pytest.raises(ProtocolViolationError):
+            cancellations.check_proposed(proposed)
+    deliver_frames(simulation, 5, forged)
+    session.close()
+    assert wait_for_refusal(simulation, session) is None
