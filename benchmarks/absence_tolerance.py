@@ -1,74 +1,122 @@
-"""Measure the share of absent members that the privacy rule tolerates, per degree.
+"""Run sessions in which random members pause at the close, and report how many of the live ones are counted.
 
-Usage: python benchmarks/absence_tolerance.py [--members 1000] [--trials 20] [--degrees 8 9 10]
+    python -m benchmarks.absence_tolerance --members 1000 --absent 0.05 0.25 --seeds 3
+    python -m benchmarks.absence_tolerance --members 120 --processes --brief-pause 1 --grace 0 1 1.2 2
+
+The sessions run in the simulator, where seconds are virtual, or with --processes on a local cluster. Every
+result is checked against the direct computation. With --brief-pause one more member pauses for that long.
 """
 
 import argparse
+import itertools
+import random
+import signal
+import tempfile
+import threading
 import time
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
 
 import numpy as np
 
-from peermean.membership.graph import generate_graph
-from peermean.protocol.manifest.privacy_rule import REQUIRED_CONNECTIVITY, prune_entries
-from peermean.protocol.manifest.spectrum import compute_spectrum
-from peermean.testing.placement import place_cheaters
+from benchmarks.cheater_sweep import finish_sessions, open_session
+from peermean.statistics.spec import DEFAULT_GRACE_SECONDS
+from peermean.testing.cluster import create_cluster
+from peermean.testing.cluster_plan import create_plan
+from peermean.testing.scenario import FreightSession
+from peermean.testing.simulator import Simulation, SimulationTimeoutError
 
-ABSENT_SHARES = (0.05, 0.08, 0.10, 0.12, 0.14, 0.16, 0.18, 0.20, 0.22, 0.24, 0.26, 0.28, 0.30, 0.32, 0.34)
-
-
-def run_trial(neighbor_array, is_present):
-    """Return whether the rule holds as is, the number of pruned members or None, and the CPU seconds."""
-    edge_mask = np.ones(neighbor_array.shape, dtype=np.bool_)
-    holds_unpruned = compute_spectrum(neighbor_array, is_present).second_smallest > REQUIRED_CONNECTIVITY
-    started_at = time.process_time()
-    pruning = prune_entries(neighbor_array, is_present, edge_mask)
-    while True:
-        try:
-            next(pruning)
-        except StopIteration as completion:
-            kept = completion.value
-            pruned_count = None if kept is None else int(is_present.sum() - kept.sum())
-            return holds_unpruned, pruned_count, time.process_time() - started_at
+SETTLE_SECONDS = 5
+TIMEOUT_SECONDS = 30
+CHECKED_MEMBER_COUNT = 50
 
 
-def print_row(degree, label, trials):
-    """Print the summary of `trials` and return whether any of them gave a manifest."""
-    pruned_counts = [count for _, count, _ in trials if count is not None]
-    pruned = f"{np.mean(pruned_counts):.1f} / {max(pruned_counts)}" if pruned_counts else "-"
-    print(
-        f"| {degree} | {label} | {sum(holds for holds, _, _ in trials)} | {len(pruned_counts)} | {pruned} "
-        f"| {1000 * np.mean([seconds for _, _, seconds in trials]):.0f} |"
+def choose_members(options, share, seed):
+    """Return the member with the brief pause, the absent members, and the live ones."""
+    brief, *absent = random.Random(seed).sample(range(1, options.members), round(share * options.members) + 1)
+    return brief, absent, sorted(set(range(options.members)).difference(absent))
+
+
+def run_in_simulator(options, case):
+    """Return the share of the live members that is counted, whether the brief one is, and the seconds."""
+    share, grace_seconds, seed = case
+    simulation = Simulation(options.members, seed, options.degree, roster_seed=seed)
+    session = FreightSession(simulation, grace_seconds=grace_seconds)
+    brief, absent, live = choose_members(options, share, seed)
+    simulation.run_for(SETTLE_SECONDS)
+    for member in (brief, *absent):
+        simulation.pause(member)
+    simulation.call_later(options.brief_pause, partial(simulation.resume, brief))
+    started_at = simulation.now_seconds
+    session.close()
+    try:
+        counted = session.list_counted(session.wait_for_result(live[:CHECKED_MEMBER_COUNT], TIMEOUT_SECONDS))
+    except SimulationTimeoutError:
+        return None
+    return (
+        len(set(live).intersection(counted)) / len(live),
+        brief in counted,
+        simulation.now_seconds - started_at,
     )
-    return bool(pruned_counts)
 
 
-def measure_degree(member_count, degree, trial_count):
-    graphs = [generate_graph(member_count, degree, seed) for seed in range(trial_count)]
-    arrays = [np.array(graph, dtype=np.int32) for graph in graphs]
-    generator = np.random.default_rng(degree)
-    for share in ABSENT_SHARES:
-        absent_count = round(share * member_count)
-        trials = [run_trial(array, generator.permutation(member_count) >= absent_count) for array in arrays]
-        if not print_row(degree, f"{share:.0%}", trials):
-            break
-    coalitions = [np.isin(range(member_count), place_cheaters(graph, None, 0)) for graph in graphs]
-    for paused_share in (0.0, 0.05):
-        masks = [~coalition & (generator.random(member_count) >= paused_share) for coalition in coalitions]
-        label = f"maximal coalition ({np.mean(coalitions):.0%}) and {paused_share:.0%}"
-        print_row(degree, label, [run_trial(array, mask) for array, mask in zip(arrays, masks, strict=True)])
+def run_on_processes(options, cases):
+    plan = create_plan(options.members, options.degree)
+    with tempfile.TemporaryDirectory(prefix="peermean-absence-") as directory, ExitStack() as resources:
+        cluster = create_cluster(Path(directory), plan)
+        resources.callback(cluster.stop)
+        cluster.start()
+        nodes = cluster.nodes
+        clients = {index: resources.enter_context(node.create_client()) for index, node in enumerate(nodes)}
+        for number, (share, grace_seconds, seed) in enumerate(cases):
+            session = open_session(clients, plan, number, grace_seconds=grace_seconds)
+            brief, absent, live = choose_members(options, share, seed)
+            time.sleep(SETTLE_SECONDS)
+            for member in (brief, *absent):
+                nodes[member].send_signal(signal.SIGSTOP)
+            threading.Timer(options.brief_pause, nodes[brief].send_signal, [signal.SIGCONT]).start()
+            (report,) = finish_sessions({member: clients[member] for member in live}, plan, [session])
+            for member in absent:
+                nodes[member].send_signal(signal.SIGCONT)
+            assert report.status in ("exact", "delayed"), report
+            counted_share = len(set(live).intersection(report.counted)) / len(live)
+            is_done = report.status == "exact"
+            yield (counted_share, brief in report.counted, report.duration_seconds) if is_done else None
+
+
+def print_row(share, grace_seconds, runs):
+    finished = np.array([run for run in runs if run is not None]).reshape(-1, 3)
+    row = f"| {share:.0%} | {grace_seconds:g} | {len(finished)} of {len(runs)} |"
+    if len(finished):
+        shares, is_brief_counted, seconds = finished.T
+        row += f" {shares.mean():.2%}, {shares.min():.2%} | {is_brief_counted.sum():.0f} |"
+        row += f" {np.median(seconds):.1f}, {seconds.max():.1f} |"
+    print(row, flush=True)
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--members", type=int, default=1000)
-    parser.add_argument("--trials", type=int, default=20)
-    parser.add_argument("--degrees", type=int, nargs="+", default=[8, 9, 10])
-    arguments = parser.parse_args()
-    print(f"{arguments.members} members; the counts are out of {arguments.trials} graphs\n")
-    print("| Degree | Absent | Valid as is | Valid after pruning | Pruned, mean / max | CPU ms |")
-    print("|---|---|---|---|---|---|")
-    for degree in arguments.degrees:
-        measure_degree(arguments.members, degree, arguments.trials)
+    parser.add_argument("--degree", type=int, default=8)
+    parser.add_argument("--absent", type=float, nargs="+", default=[0.05, 0.15, 0.25], help="shares")
+    parser.add_argument("--grace", type=float, nargs="+", default=[DEFAULT_GRACE_SECONDS], help="seconds")
+    parser.add_argument("--brief-pause", type=float, default=0.0, help="seconds")
+    parser.add_argument("--seeds", type=int, default=3, help="sessions per row")
+    parser.add_argument("--jobs", type=int, default=4, help="parallel simulations")
+    parser.add_argument("--processes", action="store_true", help="run one node process per member")
+    options = parser.parse_args()
+    cases = list(itertools.product(options.absent, options.grace, range(options.seeds)))
+    print("| Absent | Grace | Finished | Live members counted: mean, least | Brief pause counted ", end="")
+    print("| Seconds to the last result: median, most |")
+    with ProcessPoolExecutor(options.jobs) as executor:
+        if options.processes:
+            runs = run_on_processes(options, cases)
+        else:
+            runs = executor.map(partial(run_in_simulator, options), cases)
+        for key, group in itertools.groupby(zip(cases, runs, strict=True), lambda pair: pair[0][:2]):
+            print_row(*key, [run for _, run in group])
 
 
 if __name__ == "__main__":

@@ -137,9 +137,9 @@ def run_on_processes(case, seed):
         return reports
 
 
-def open_session(clients, plan, number):
+def open_session(clients, plan, number, **fields):
     market = generate_market(plan.node_count, PROCESS_LANE_COUNT, number, dense=True)
-    session_id = clients[0].create_session(market.get_spec_document("freight", str(number)))
+    session_id = clients[0].create_session(market.get_spec_document("freight", str(number), **fields))
     for index, client in clients.items():
         client.wait_for_announcement(session_id, trials.TIMEOUT_SECONDS)
         client.submit_file(session_id, market.get_csv(index))

@@ -96,7 +96,7 @@ def verify_result(
     as_json: JsonOption = False,
 ) -> None:
     """Check an outcome's certificates offline. It needs no node and no key."""
-    from peermean.protocol.sessions.outcome import render_result
+    from peermean.protocol.sessions.outcome import describe_omissions, render_result
 
     outcome = read_file(outcome_file)
     roster, verified = _verify_outcome(outcome, roster_path)
@@ -115,6 +115,8 @@ def verify_result(
         if name != "protections":
             print(escape_text(f"{name}: {len(value) if isinstance(value, list | dict) else value}"))
     _print_protections(document)
+    for name, reason in describe_omissions(roster, outcome).items():
+        print(escape_text(f"Proven: {name} had a certified input, but the result says: {reason}"))
     if previous_file is not None:
         print(escape_text(f"Valid: the session's history is the summary of {previous_file}"))
     elif document.get("history_session") and document["protections"]["has_bands"]:

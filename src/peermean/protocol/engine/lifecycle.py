@@ -191,7 +191,11 @@ class SessionLifecycle:
     def _finish_part(self, record: SessionRecord, part: SessionPart, result: InstanceResult) -> None:
         roster = self._services.roster
         announcement = self.registry.read_announcement(record)
-        outcome = Outcome(roster.roster_id, announcement, part.progress, result.certificate)
+        instance = self.runner.get_instance(record)
+        proofs = tuple(map(encode, instance.agreement.omitted_entries)) if instance else ()
+        outcome = Outcome(
+            roster.roster_id, announcement, part.progress, result.certificate, omission_proofs=proofs
+        )
         self._finish_session(record, describe_outcome(roster, outcome), part)
 
     def _finish_session(

@@ -105,11 +105,12 @@ class Manifest:
         self.pruned_mask = self._decode_mask(columns.pruned_members)
         self.root_mask = self._decode_mask(columns.root)
         self.guests = {guest.guest_id: guest for guest in columns.guests}
-        self._input_mask = self.entry_mask.copy()
+        self.input_mask = self.entry_mask.copy()
+        """S and the members that are guests."""
         self._hosted_guests: dict[int, tuple[int, ...]] = {}
         for guest_id, guest in self.guests.items():
             member, host = get_member(roster, guest_id), get_vertex(roster, guest_id)
-            self._input_mask[member] = True
+            self.input_mask[member] = True
             self._empty_sessions[member] = guest.empty_sessions
             self._hosted_guests[host] = (*self._hosted_guests.get(host, ()), guest_id)
         self._dealer_ranks = np.cumsum(self.dealer_mask, dtype=np.int32) - 1
@@ -166,7 +167,7 @@ class Manifest:
     def get_counted_mask(self, session_index: int) -> MemberMask:
         """Return the members whose input is in the result of the session."""
         is_empty = self._empty_matrix[:, session_index // 8] >> session_index % 8 & 1
-        return self._input_mask & ~is_empty.view(np.bool_)
+        return self.input_mask & ~is_empty.view(np.bool_)
 
     def list_counted(self, session_index: int = 0) -> list[int]:
         counted: list[int] = np.flatnonzero(self.get_counted_mask(session_index)).tolist()
@@ -258,7 +259,7 @@ class Manifest:
         accusations = {accusation.accused: accusation for accusation in self.columns.accusations}
         absences = dict(self.columns.absences)
         exclusions = {}
-        for member in np.flatnonzero(~self._input_mask).tolist():
+        for member in np.flatnonzero(~self.input_mask).tolist():
             if member in accusations:
                 signers = (
                     self.roster.members[receipt.signer].name for receipt in accusations[member].complaints

@@ -15,6 +15,7 @@ from peermean.protocol.instance.composition import SessionPart
 from peermean.protocol.instance.results import PassResult, SessionProgress
 from peermean.protocol.phases.certification.messages import ResultCertificate
 from peermean.protocol.sessions.announcement import Announcement, verify_announcement
+from peermean.protocol.sessions.omissions import list_proven_omissions
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import decode_encoded_spec
 
@@ -32,6 +33,8 @@ class Outcome(msgspec.Struct):
     progress: SessionProgress
     certificate: ResultCertificate
     format_version: int = OUTCOME_FORMAT_VERSION
+    omission_proofs: tuple[bytes, ...] = ()
+    """For the last pass; see `omissions`. Verification drops them, so a member stores only its own."""
 
     def create_part(self, roster: Roster) -> SessionPart:
         return SessionPart(roster, decode_encoded_spec(self.announcement.encoded_spec), self.progress)
@@ -87,7 +90,7 @@ def verify_outcome(roster: Roster, data: bytes) -> VerifiedOutcome:
     if progress.compute_digest() not in outcome.certificate.digests:
         raise ProtocolViolationError("the outcome does not match its certificate")
     outcome.certificate.verify(roster)
-    return describe_outcome(roster, outcome)
+    return describe_outcome(roster, msgspec.structs.replace(outcome, omission_proofs=()))
 
 
 def describe_outcome(roster: Roster, outcome: Outcome) -> VerifiedOutcome:
@@ -126,6 +129,15 @@ def compute_result(roster: Roster, data: bytes) -> SessionResult:
         history_session=progress.history_id.hex() or None,
         counted_in_earlier_passes=earlier_counted,
     )
+
+
+def describe_omissions(roster: Roster, data: bytes) -> dict[str, str]:
+    """Return the members whose omission a verified outcome proves, with the reason that the result gives."""
+    outcome = decode_outcome(data)
+    if outcome is None or not outcome.progress.passes:
+        return {}
+    omissions = list_proven_omissions(roster, outcome.progress.passes[-1], outcome.omission_proofs)
+    return {roster.members[member].name: reason for member, reason in omissions.items()}
 
 
 def render_result(roster: Roster, data: bytes) -> bytes:

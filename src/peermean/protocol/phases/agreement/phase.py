@@ -14,7 +14,8 @@ from msgspec.structs import replace
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.consensus.replica import Consensus
 from peermean.protocol.consensus.subject import Subject
-from peermean.protocol.core.certificates import Entry
+from peermean.protocol.core.certificates import Entry, EntryCertificate
+from peermean.protocol.core.dealers import get_member
 from peermean.protocol.core.frames import Close
 from peermean.protocol.core.quorum import MemberMask, QuorumCertificate
 from peermean.protocol.core.step import Callback, Context, Step
@@ -49,6 +50,9 @@ class ManifestAgreement(Subject[Manifest]):
     ) -> None:
         self.context = context
         self.manifest: Manifest | None = None
+        self.omitted_entries: list[EntryCertificate] = []
+        """The entries of this member, its neighbors and its guests that `manifest` lacks."""
+        self._contribution = contribution
         self.store = CertificateStore(context, contribution, self._handle_evidence)
         self.reporter = Reporter(context, contribution, self.store)
         self.collector = ReportCollector(context, self.store)
@@ -192,11 +196,14 @@ class ManifestAgreement(Subject[Manifest]):
                 on_valid()
 
     def _record_omissions(self, manifest: Manifest) -> None:
-        context = self.context
+        context, roster = self.context, self.context.roster
+        certificates = self._contribution.list_guest_certificates()
         for member in (context.own_index, *context.neighbors):
-            if not manifest.entry_mask[member] and self.store.list_entry_certificates(member):
+            certificates += self.store.list_entry_certificates(member)[:1]
+        for certificate in certificates:
+            member = get_member(roster, certificate.entry.member)
+            if not manifest.input_mask[member]:
+                self.omitted_entries.append(certificate)
                 cause = " for the privacy rule" if manifest.pruned_mask[member] else ""
-                name = context.roster.members[member].name
-                context.record_observation(
-                    manifest.coordinator, f"omitted the certified entry of {name}{cause}"
-                )
+                description = f"omitted the certified entry of {roster.members[member].name}{cause}"
+                context.record_observation(manifest.coordinator, description)
