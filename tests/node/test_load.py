@@ -14,10 +14,10 @@ def test_neighbors_throttle_a_flooding_member_and_finish_their_session(tmp_path)
     with run_cluster(tmp_path, cheaters={"flood": 1}) as cluster:
         (flooder,) = (node for node in cluster.nodes if node.cheater)
         clients = {node.name: node.create_client() for node in cluster.nodes if not node.cheater}
-        wait_until(lambda: all(clients[name].get_metrics()[THROTTLE_METRIC] for name in flooder.neighbors))
         honest_clients = list(clients.values())
         result = finish_session(honest_clients, *open_session(honest_clients, seed=1))
         assert set(result.counted) >= clients.keys()
+        wait_until(lambda: all(clients[name].get_metrics()[THROTTLE_METRIC] for name in flooder.neighbors))
 
 
 def test_acknowledged_closes_finish_without_their_organizer_and_throttle_nobody(tmp_path):

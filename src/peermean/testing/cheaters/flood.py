@@ -1,7 +1,9 @@
-"""Sends its neighbors tiny, large and invalid frames as fast as it can, and is otherwise honest.
+"""Sends its neighbors tiny, large and invalid frames while a session runs, and is otherwise honest.
 
 Defense: the transport's rate limit per peer. The simulator has none, so this strategy needs node processes.
 """
+
+from functools import partial
 
 import msgspec
 
@@ -9,6 +11,8 @@ from peermean.protocol.core.frames import Direct, Finished, OutcomeReply, encode
 from peermean.protocol.engine.engine import Engine
 
 INTERVAL_SECONDS = 0.02
+LINGER_INTERVAL_COUNT = 100
+"""The flood outlasts the last running instance by this many intervals."""
 INVALID_MESSAGE_COUNT = 100
 """Per interval and running instance."""
 FRAMES = (
@@ -22,15 +26,16 @@ FRAMES = (
 class CheatingEngine(Engine):
     def start(self) -> None:
         super().start()
-        self._flood_neighbors()
+        self._flood_neighbors(0)
 
-    def _flood_neighbors(self) -> None:
+    def _flood_neighbors(self, remaining_count: int) -> None:
         host = self.services.host
-        for neighbor in self._neighbors:
+        remaining_count = LINGER_INTERVAL_COUNT if self.pool.is_busy() else max(remaining_count - 1, 0)
+        for neighbor in self._neighbors if remaining_count else ():
             for frame in FRAMES:
                 host.send_frame(neighbor, frame)
             for instance in self.pool.instances.values():
                 invalid = encode(Direct(instance.context.instance_id, msgspec.Raw(encode("invalid"))))
                 for _ in range(INVALID_MESSAGE_COUNT):
                     host.send_frame(neighbor, invalid)
-        host.call_later(INTERVAL_SECONDS, self._flood_neighbors)
+        host.call_later(INTERVAL_SECONDS, partial(self._flood_neighbors, remaining_count))
