@@ -81,6 +81,7 @@ class SessionLifecycle:
 
     def handle_close(self, peer: int, close: Close) -> None:
         """A close that precedes its announcement is dropped. The next inventory asks for it again."""
+        self.catch_up.interrupt_grouping()
         record = self.registry.unfinished.get(close.session_id)
         if record is None or (record.cancellation if close.is_cancellation else record.close) is not None:
             return
@@ -161,6 +162,7 @@ class SessionLifecycle:
             record.cancellation = close
         self.registry.save_record(record)
         self._flood_frame(close, sender)
+        self.catch_up.interrupt_grouping()
         if is_first_close:
             self._add_closed_session(record, close)
         elif instance := self.runner.get_instance(record):

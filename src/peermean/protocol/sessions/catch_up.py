@@ -37,8 +37,9 @@ from peermean.statistics.spec import SessionSpec
 ANNOUNCEMENT_BATCH_BYTES = 262_144
 MAX_OUTCOME_FETCHES = 8
 INVENTORY_INTERVAL_SECONDS = 15.0
-MIN_INVENTORY_INTERVAL_SECONDS = 0.2
-"""The first of a series of announcements spreads at once, and the others share messages and commits."""
+INVENTORY_BURST_COUNT = 4
+GROUPED_INVENTORY_INTERVAL_SECONDS = 0.2
+"""After INVENTORY_BURST_COUNT of a long series, announcements share their messages and commits."""
 MAX_REQUESTS_PER_ROUND = 512
 
 
@@ -68,6 +69,10 @@ class CatchUp:
         self._request_counts: Counter[int] = Counter()
         self._is_inventory_scheduled = False
         self._inventory_sent_at_seconds = host.get_monotonic_seconds()
+        self._inventory_refill_time = -math.inf
+        """The monotonic time from which INVENTORY_BURST_COUNT inventories may follow each other at once."""
+        self._last_grouped_inventory: bytes | None = None
+        """The sent inventory, while the next one waits for GROUPED_INVENTORY_INTERVAL_SECONDS."""
 
     @property
     def is_fetching(self) -> bool:
@@ -95,6 +100,11 @@ class CatchUp:
             self._is_inventory_scheduled = True
             self._host.call_when_durable(partial(self._send_inventories, self._encode_inventory()))
 
+    def interrupt_grouping(self) -> None:
+        """Let announcements spread at once, because a close is waiting for one."""
+        self._inventory_refill_time = -math.inf
+        self._end_inventory_delay(self._last_grouped_inventory)
+
     def send_inventory(self, peer: int) -> None:
         self._host.call_when_durable(partial(self._host.send_frame, peer, self._encode_inventory()))
 
@@ -113,6 +123,8 @@ class CatchUp:
         for result_id in filter(self._registry.has_result, (*other_ids, *frame.consensus_ids)):
             self._host.send_frame(peer, encode(Finished(result_id)))
         self._send_closes(peer, frame)
+        if not all(map(self._registry.get_record, set(other_ids).intersection(frame.closed_ids))):
+            self.interrupt_grouping()
         for organizer in frame.announcement_counts:
             self._fetch_announcements(organizer)
         self._fetch_forks(peer, [*other_ids, *frame.forked_ids])
@@ -206,11 +218,23 @@ class CatchUp:
         )
 
     def _send_inventories(self, frame: bytes) -> None:
-        self._inventory_sent_at_seconds = self._host.get_monotonic_seconds()
+        now_seconds = self._inventory_sent_at_seconds = self._host.get_monotonic_seconds()
         for neighbor in self._neighbors:
             if not self._clock.peers[neighbor].is_down:
                 self._host.send_frame(neighbor, frame)
-        self._host.call_later(MIN_INVENTORY_INTERVAL_SECONDS, partial(self._publish_if_changed, frame))
+        interval_seconds = GROUPED_INVENTORY_INTERVAL_SECONDS
+        self._inventory_refill_time = max(self._inventory_refill_time, now_seconds) + interval_seconds
+        delay_seconds = self._inventory_refill_time - now_seconds - INVENTORY_BURST_COUNT * interval_seconds
+        if delay_seconds > 0:
+            self._last_grouped_inventory = frame
+            self._host.call_later(delay_seconds, partial(self._end_inventory_delay, frame))
+        else:
+            self._publish_if_changed(frame)
+
+    def _end_inventory_delay(self, sent_frame: bytes | None) -> None:
+        if sent_frame is not None and sent_frame is self._last_grouped_inventory:
+            self._last_grouped_inventory = None
+            self._publish_if_changed(sent_frame)
 
     def _publish_if_changed(self, sent_frame: bytes) -> None:
         self._is_inventory_scheduled = False

@@ -30,7 +30,7 @@ class CheatingEngine(Engine):
 
     def _flood_neighbors(self, remaining_count: int) -> None:
         host = self.services.host
-        remaining_count = LINGER_INTERVAL_COUNT if self.pool.is_busy() else max(remaining_count - 1, 0)
+        remaining_count = LINGER_INTERVAL_COUNT if self.pool.instances else max(remaining_count - 1, 0)
         for neighbor in self._neighbors if remaining_count else ():
             for frame in FRAMES:
                 host.send_frame(neighbor, frame)
