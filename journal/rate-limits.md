@@ -1,0 +1,29 @@
+# A rate limit per peer
+
+Quotas bounded what a peer could queue, but not how fast it sent. Two flooding members of 16 made the later bursts take twice as long.
+
+## Design
+
+- **Backpressure, not dropping.** A peer above its rate is not read, so TCP makes it wait. The protocol resends only after a link loss, so a dropped frame of an honest peer would need one.
+- **One token bucket per member**, which survives its links. It is charged for frames, TLS records, bytes, handshakes, immediate replies (a small request can fetch a large outcome), and invalid frames.
+- **The rates** are 5,000 frames or 16 MiB a second, for bursts of 8 s, and a quarter of that for a member that is no neighbor. A burst of 40 sessions sends under 5 MB per neighbor.
+  No honest member was throttled in any benchmark run without cheaters.
+- **Invalid session messages** are handled later than they are read, and one can cost a pairing. After 32 of them, each further one makes its sender's frames wait for 50 ms.
+
+Charging measured CPU time was considered and not built: an honest neighbor that serves a catch-up causes long verifications, and the limit would depend on the machine.
+
+## Measured
+
+`python -m benchmarks.burst --nodes 16 --runs 40,40 --lead 1 --paused-share 0 --cheater-share 0.125 --strategies flood`, on 4 cores of a busy machine with Python 3.14, three rounds.
+CPU is in ms per node and session after the close, and includes the flooders' own.
+
+| | First burst, p99 s | CPU | Second burst, p99 s | CPU |
+|---|---|---|---|---|
+| No flooders | 7.0, 8.6, 8.0 | 38, 38, 37 | 3.2, 3.4, 2.3 | 14, 15, 13 |
+| Two flooders, no limit | 12.1, 14.6, 12.0 | 66, 72, 64 | 7.4, 6.2, 3.7 | 31, 30, 22 |
+| Two flooders, limit | 10.5, 17.2, 14.2 | 49, 55, 45 | 3.2, 3.8, 2.5 | 17, 17, 14 |
+
+The limit restores the second burst, but not the latency of the first. The extra time is in the contribution phase. The likely cause is that a throttled flooder's protocol messages wait behind its own flood,
+so that it acts like a [slow member](cheaters.md) until its neighbors remember it as late. Marking a throttled peer as late at once is untried.
+
+Handshakes are charged only after they have been computed, and those of strangers not at all; `max_inbound_handshakes` bounds only their number at a time.
