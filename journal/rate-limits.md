@@ -23,7 +23,8 @@ CPU is in ms per node and session after the close, and includes the flooders' ow
 | Two flooders, no limit | 12.1, 14.6, 12.0 | 66, 72, 64 | 7.4, 6.2, 3.7 | 31, 30, 22 |
 | Two flooders, limit | 10.5, 17.2, 14.2 | 49, 55, 45 | 3.2, 3.8, 2.5 | 17, 17, 14 |
 
-The limit restores the second burst, but not the latency of the first. The extra time is in the contribution phase. The likely cause is that a throttled flooder's protocol messages wait behind its own flood,
-so that it acts like a [slow member](cheaters.md) until its neighbors remember it as late. Marking a throttled peer as late at once is untried.
+The limit restores the second burst, but not the latency of the first. The extra time is in the contribution phase: a throttled flooder's protocol messages wait behind its own flood,
+so it acts like a [slow member](cheaters.md) until its neighbors remember it as late. They now do so as soon as they throttle it.
+That takes the first burst from 14.7, 16.7 and 11.9 s to 11.3, 10.3 and 11.2 s, against 6.5 s without flooders (all run at the same time).
 
 Handshakes are charged only after they have been computed, and those of strangers not at all; `max_inbound_handshakes` bounds only their number at a time.

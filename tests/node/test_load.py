@@ -18,6 +18,8 @@ def test_neighbors_throttle_a_flooding_member_and_finish_their_session(tmp_path)
         result = finish_session(honest_clients, *open_session(honest_clients, seed=1))
         assert set(result.counted) >= clients.keys()
         wait_until(lambda: all(clients[name].get_metrics()[THROTTLE_METRIC] for name in flooder.neighbors))
+        observer = clients[flooder.neighbors[0]]
+        wait_until(lambda: observer.get_node().neighbors[flooder.name] in ("late", "distrusted"))
 
 
 def test_acknowledged_closes_finish_without_their_organizer_and_throttle_nobody(tmp_path):

@@ -90,6 +90,10 @@ class Peer:
         return not (self.is_persistent or self._queue)
 
     @property
+    def is_throttled(self) -> bool:
+        return self._throttle_timer is not None
+
+    @property
     def is_flushed(self) -> bool:
         return bool(self.links) and self.links[0].is_flushed and not self._queue
 

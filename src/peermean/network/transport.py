@@ -81,6 +81,9 @@ class Transport:
     def is_connected(self, name: str) -> bool:
         return name in self._peers and bool(self._peers[name].links)
 
+    def is_throttled(self, name: str) -> bool:
+        return name in self._peers and self._peers[name].is_throttled
+
     def list_incompatible_members(self) -> list[str]:
         """Return the admitted members whose latest handshake showed another protocol version."""
         return sorted(self._environment.incompatible_names & self._members.keys())

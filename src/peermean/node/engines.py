@@ -227,9 +227,11 @@ class EngineGroup:
             self.scheduler.run_callback(engine.handle_link_loss, peer)
         violation_count = engine.counters["protocol_violations"] - violation_count
         sent_byte_count = sent_byte_counts[peer] - sent_byte_count
+        name = version.roster.members[peer].name
         if violation_count or sent_byte_count:
-            name = version.roster.members[peer].name
             self.transport.charge_work(name, VIOLATION_FRAME_COUNT * violation_count, sent_byte_count)
+        if self.transport.is_throttled(name):
+            engine.handle_throttled_peer(peer)
 
     def _handle_progress(self, name: str) -> None:
         for version in self.versions:

@@ -114,6 +114,10 @@ class Engine:
         if peer in self._neighbors:
             self._unsynchronized_neighbors.add(peer)
 
+    def handle_throttled_peer(self, peer: int) -> None:
+        """The messages of a peer above its rate limit wait behind its flood, so it counts as late."""
+        self.services.memory.late_members.add(peer)
+
     def run_job(self) -> bool:
         """Run the next job, and return whether there was one."""
         job = self._job_queue.pop_job()
