@@ -7,7 +7,7 @@ from peermean.protocol.consensus.messages import Certificate, Phase, Proposal
 from peermean.protocol.core.frames import Direct, Gossip, ProbeFrame, Relayed, decode_frame
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.instance.state_machine import decode_message
-from peermean.protocol.liveness.clock import MAX_LOAD_LEVEL
+from peermean.protocol.liveness.failure_detector import MAX_LOAD_LEVEL
 from peermean.protocol.phases.audit.messages import Candidate, Table
 from peermean.protocol.phases.blame.messages import Accusation
 from peermean.protocol.phases.contribution.messages import Dealing

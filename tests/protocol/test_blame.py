@@ -3,7 +3,7 @@ import pytest
 
 from peermean.crypto.field import encode_vector
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.liveness.failure_detector import (
+from peermean.protocol.liveness.failure_rules import (
     LIAR_SESSION_COUNT,
     add_distrusted_members,
     age_distrusted_members,

@@ -5,12 +5,11 @@ from functools import partial
 import pytest
 
 from peermean.protocol.core.frames import Probe, ProbeReply, decode_frame
-from peermean.protocol.liveness.clock import (
-    ACTIVE_INTERVAL_SECONDS,
+from peermean.protocol.liveness.clock import ACTIVE_INTERVAL_SECONDS, LogicalClock
+from peermean.protocol.liveness.failure_detector import (
     DOWN_AFTER_ROUNDS,
     MAX_LOAD_LEVEL,
     STALLED_ROUND_SECONDS,
-    LogicalClock,
 )
 from peermean.testing.simulator import Simulation
 
@@ -28,9 +27,8 @@ class ScriptedHost:
         self.call_later, self.run_for = self.simulation.call_later, self.simulation.run_for
         self.generate_random_bytes = bytes
         self.load_levels = dict.fromkeys(NEIGHBORS, 0)
-        self.clock = LogicalClock(
-            self, NEIGHBORS, set(), lambda: 0.0, lambda: None, lambda peer: None, NEIGHBORHOODS
-        )
+        self.clock = LogicalClock(self, NEIGHBORHOODS, set(), lambda: 0.0, lambda: None, lambda peer: None)
+        self.detector = self.clock.failure_detector
         self.clock.set_active(True)
         self.run_for(1)
 
@@ -44,8 +42,8 @@ class ScriptedHost:
             self.call_later(0.002, partial(self.deliver_reply, peer, self.load_levels[peer]))
 
     def deliver_reply(self, peer, load_level):
-        self.clock.record_frame(peer)
-        self.clock.handle_probe(peer, ProbeReply(b"first", load_level))
+        self.detector.record_frame(peer)
+        self.detector.handle_probe(peer, ProbeReply(b"first", load_level))
 
     def measure_ticks(self, duration_seconds):
         start_ticks = self.clock.now_ticks
@@ -62,16 +60,16 @@ def test_two_silent_neighbors_are_marked_down_and_do_not_slow_the_clock(host):
     expected_ticks = host.measure_ticks(2)
     del host.load_levels[1], host.load_levels[2]
     assert host.measure_ticks(2) == pytest.approx(expected_ticks, abs=2)
-    assert [peer for peer in NEIGHBORS if host.clock.is_unreachable(peer)] == [1, 2]
+    assert [peer for peer in NEIGHBORS if host.detector.is_unreachable(peer)] == [1, 2]
     host.load_levels[1] = 0
     host.run_for(2)
-    assert [peer for peer in NEIGHBORS if host.clock.is_unreachable(peer)] == [2]
+    assert [peer for peer in NEIGHBORS if host.detector.is_unreachable(peer)] == [2]
 
 
 def test_four_neighbors_that_fall_silent_together_do_not_stall_the_clock(host):
     host.load_levels = dict.fromkeys(NEIGHBORS[4:], 0)
     host.run_for(STALLED_ROUND_SECONDS / 2)
-    assert [peer for peer in NEIGHBORS if host.clock.peers[peer].is_down] == [1, 2, 3, 4]
+    assert [peer for peer in NEIGHBORS if host.detector.peers[peer].is_down] == [1, 2, 3, 4]
 
 
 @pytest.mark.parametrize(("substitutes", "is_advancing"), [((10, 11, 12), True), ((10, 11, 20, 21), False)])
@@ -80,7 +78,7 @@ def test_member_with_two_live_neighbors_follows_three_members_of_one_neighborhoo
 ):
     host.load_levels = dict.fromkeys((1, 2, *substitutes), 0)
     host.run_for(2)
-    assert host.clock.peers[3].is_down == is_advancing
+    assert host.detector.peers[3].is_down == is_advancing
 
 
 def test_two_neighbors_cannot_advance_the_clock(host):
@@ -89,7 +87,7 @@ def test_two_neighbors_cannot_advance_the_clock(host):
     for index in range(100):
         host.call_later(index / 100, partial(host.deliver_reply, 1, 0))
     assert host.measure_ticks(2 * STALLED_ROUND_SECONDS) == 0
-    assert not any(state.is_down for state in host.clock.peers.values())
+    assert not any(state.is_down for state in host.detector.peers.values())
 
 
 @pytest.mark.parametrize(
@@ -112,8 +110,8 @@ def test_load_report_delays_an_idle_timeout_only_until_the_credit_is_spent(
 
 def test_stalled_clock_stops_passing_on_a_load_level(host):
     def query_level():
-        host.clock.handle_probe(1, Probe(b"first", 0))
-        return host.clock.peers[1].reported_load_level
+        host.detector.handle_probe(1, Probe(b"first", 0))
+        return host.detector.peers[1].reported_load_level
 
     host.load_levels[2] = MAX_LOAD_LEVEL
     host.run_for(1)
@@ -140,8 +138,8 @@ def measure_seconds_until_suspected(host):
     """Neighbor 1 falls silent while frames are expected, and answers right after it is suspected."""
     started_at = host.simulation.now_seconds
     del host.load_levels[1]
-    host.clock.deadlines.expect_frames(2)
-    host.simulation.run_until(lambda: host.clock.peers[1].is_suspected, step_seconds=0.002)
+    host.detector.expect_frames(2)
+    host.simulation.run_until(lambda: host.detector.peers[1].is_suspected, step_seconds=0.002)
     host.load_levels[1] = 0
     host.deliver_reply(1, 0)
     return host.simulation.now_seconds - started_at
@@ -149,48 +147,48 @@ def measure_seconds_until_suspected(host):
 
 def test_silent_neighbor_is_suspected_within_one_round_while_frames_are_expected(host):
     assert measure_seconds_until_suspected(host) < ACTIVE_INTERVAL_SECONDS
-    assert not any(state.is_suspected for state in host.clock.peers.values())
+    assert not any(state.is_suspected for state in host.detector.peers.values())
 
 
 @pytest.mark.parametrize("peer", [1, 20])
 def test_peer_is_suspected_within_one_round_of_the_last_expected_frame(host, peer):
     host.load_levels[peer] = 0
-    host.clock.watch_peer(peer)
-    host.clock.deadlines.expect_frames(2)
+    host.detector.watch_peer(peer)
+    host.detector.expect_frames(2)
     host.run_for(0.01)
-    host.clock.record_frame(peer)
-    host.clock.deadlines.expect_frames(peer)
+    host.detector.record_frame(peer)
+    host.detector.expect_frames(peer)
     del host.load_levels[peer]
     host.run_for(ACTIVE_INTERVAL_SECONDS)
-    assert host.clock.peers[peer].is_suspected
+    assert host.detector.peers[peer].is_suspected
 
 
 def test_false_suspicions_raise_the_threshold_of_suspicion_for_a_while(host):
     durations = [measure_seconds_until_suspected(host) for _ in range(12)]
     assert durations[3] > 3 * durations[0]
-    queue_seconds = 2 * host.clock.deadlines.get_mean_round_trip_seconds(1)
+    queue_seconds = 2 * host.detector.get_mean_round_trip_seconds(1)
     assert max(durations) < (DOWN_AFTER_ROUNDS + 1) * ACTIVE_INTERVAL_SECONDS + queue_seconds
     host.run_for(30)
     assert measure_seconds_until_suspected(host) == pytest.approx(durations[0], abs=0.025)
 
 
 def test_repeatedly_silent_neighbor_is_suspected_within_three_rounds(host):
-    state = host.clock.peers[1]
+    state = host.detector.peers[1]
     for _ in range(12):
         del host.load_levels[1]
         host.simulation.run_until(lambda: state.is_suspected, step_seconds=0.01)
         assert state.silent_rounds <= 3  # Without load, each round has weight 1.
         host.load_levels[1] = 0
-        host.clock.record_frame(1)
+        host.detector.record_frame(1)
 
 
 def test_member_that_is_cut_off_suspects_nobody(host):
     host.load_levels = {1: 0, 2: 0}
-    host.clock.deadlines.expect_frames(2)
+    host.detector.expect_frames(2)
     host.run_for(2)
-    assert not any(state.is_suspected for state in host.clock.peers.values())
+    assert not any(state.is_suspected for state in host.detector.peers.values())
 
 
 def test_changed_incarnation_reveals_a_restart(host):
-    assert not host.clock.handle_probe(1, Probe(b"first", 0))
-    assert host.clock.handle_probe(1, Probe(b"second", 0))
+    assert not host.detector.handle_probe(1, Probe(b"first", 0))
+    assert host.detector.handle_probe(1, Probe(b"second", 0))

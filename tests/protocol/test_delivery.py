@@ -21,7 +21,7 @@ from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
 from peermean.protocol.delivery import gossip
 from peermean.protocol.delivery.outbox import Outbox
 from peermean.protocol.delivery.relay import MAX_HOPS, MAX_RELAYED_BYTES, RETENTION_ROUNDS, Relay
-from peermean.protocol.liveness.clock import PeerState
+from peermean.protocol.liveness.failure_detector import PeerState
 from peermean.protocol.phases.lane_opening.messages import LaneStripe
 from peermean.testing.simulator import create_members
 
@@ -44,9 +44,9 @@ class RecordingMember:
         self.peers = {neighbor: PeerState(is_connected=True) for neighbor in self.neighbors}
         self.sent, self.timers = [], []
         self.memory = PeerMemory()
-        clock = self.clock = SimpleNamespace(peers=self.peers, round_count=0)
-        self.outbox = Outbox(self, clock)
-        self.relay = Relay(ROSTER, IDENTITIES[index], self, clock, self.memory)
+        detector = self.failure_detector = SimpleNamespace(peers=self.peers, round_count=0)
+        self.outbox = Outbox(self, detector)
+        self.relay = Relay(ROSTER, IDENTITIES[index], self, detector, self.memory)
         self.broadcaster = gossip.Broadcaster(self, self.outbox)
 
     def send_frame(self, peer, frame):
@@ -148,7 +148,7 @@ def test_relay_routes_around_an_unusable_neighbor_and_advises_the_others(member,
 def test_relay_routes_recent_frames_again_once_on_advice(member, round_count, resend_count):
     member.relay.send(SESSION_ID, DISTANT_MEMBER, encode("vote"))
     [(first_hop, _)] = member.pop_frames()
-    member.clock.round_count = round_count
+    member.failure_detector.round_count = round_count
     member.relay.handle_round()
     for unusable_members in [(first_hop,), (), (first_hop,)]:
         for neighbor in NEIGHBORS:

@@ -3,7 +3,7 @@ from functools import partial
 import pytest
 
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.liveness.failure_detector import SILENT_SESSION_COUNT, STALLED_SESSION_COUNT
+from peermean.protocol.liveness.failure_rules import SILENT_SESSION_COUNT, STALLED_SESSION_COUNT
 from peermean.protocol.manifest.mixing_schedule import MAX_ROUND_COUNT
 from peermean.protocol.phases.mixing.messages import MixingState, StallQuery, StreamRequest
 from peermean.protocol.phases.mixing.phase import MAX_EARLY_QUERIES

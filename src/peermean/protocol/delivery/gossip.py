@@ -23,7 +23,7 @@ from peermean.protocol.core.frames import (
 from peermean.protocol.core.step import Context, ProtocolViolationError
 from peermean.protocol.core.timeouts import GOSSIP_REQUEST_TICKS
 from peermean.protocol.delivery.outbox import Outbox
-from peermean.protocol.liveness.failure_detector import SOURCE_RULE
+from peermean.protocol.liveness.failure_rules import SOURCE_RULE
 
 MAX_FLOODED_BYTES = 1024
 MAX_SHORTCUT_BYTES = 2**20

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from typing import SupportsBytes
 
 from peermean.protocol.core.host import Host
-from peermean.protocol.liveness.clock import LogicalClock
+from peermean.protocol.liveness.failure_detector import FailureDetector
 
 MAX_ENCODED_BYTES = 1024
 """Up to this size, a `LazyFrame` is retained in encoded form, which is smaller than its objects."""
@@ -14,9 +14,9 @@ MAX_ENCODED_BYTES = 1024
 class Outbox:
     """Frames for a peer that is down or disconnected wait here instead of filling its link."""
 
-    def __init__(self, host: Host, clock: LogicalClock) -> None:
+    def __init__(self, host: Host, failure_detector: FailureDetector) -> None:
         self._host = host
-        self._clock = clock
+        self._failure_detector = failure_detector
         self._retained: defaultdict[type, list[tuple[SupportsBytes, tuple[int, ...]]]] = defaultdict(list)
         """Per kind, each frame with its recipients."""
         self._unsent: dict[int, list[tuple[type, SupportsBytes]]] = {}
@@ -71,7 +71,7 @@ class Outbox:
         return list(self._unsent)
 
     def _is_reachable(self, peer: int) -> bool:
-        state = self._clock.peers.get(peer)
+        state = self._failure_detector.peers.get(peer)
         return state is None or (state.is_connected and not state.is_down)
 
     def _set_unsent(self, peer: int, items: Iterable[tuple[type, SupportsBytes]]) -> None:

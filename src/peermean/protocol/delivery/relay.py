@@ -20,8 +20,8 @@ from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import Relayed, RouteUpdate, encode
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
-from peermean.protocol.liveness.clock import LogicalClock
-from peermean.protocol.liveness.failure_detector import RELAY_RULE
+from peermean.protocol.liveness.failure_detector import FailureDetector
+from peermean.protocol.liveness.failure_rules import RELAY_RULE
 
 MAX_HOPS = 8
 MAX_RELAYED_BYTES = 65_536
@@ -42,13 +42,18 @@ class _SentFrame(msgspec.Struct, gc=False):
 
 class Relay:
     def __init__(
-        self, roster: Roster, identity: Identity, host: Host, clock: LogicalClock, memory: PeerMemory
+        self,
+        roster: Roster,
+        identity: Identity,
+        host: Host,
+        failure_detector: FailureDetector,
+        memory: PeerMemory,
     ) -> None:
         self._roster = roster
         self._identity = identity
         self._own_index = roster.get_index(identity.name)
         self._host = host
-        self._clock = clock
+        self._failure_detector = failure_detector
         self._memory = memory
         self._neighbors = roster.neighbors[self._own_index]
         self._route_reporters = dict.fromkeys(self._neighbors, self._own_index)
@@ -95,13 +100,13 @@ class Relay:
 
     def handle_round(self) -> None:
         frames = self._recent_frames
-        while frames and frames[0].round_count < self._clock.round_count - RETENTION_ROUNDS:
+        while frames and frames[0].round_count < self._failure_detector.round_count - RETENTION_ROUNDS:
             frames.popleft()
         update = RouteUpdate(tuple(itertools.filterfalse(self._is_usable, self._neighbors)))
         if update != self._route_updates[self._own_index]:
             self._apply_route_update(self._own_index, update)
             for neighbor in self._neighbors:
-                if not self._clock.peers[neighbor].is_down:
+                if not self._failure_detector.peers[neighbor].is_down:
                     self.send_route_update(neighbor)
 
     def derive_keys(self) -> None:
@@ -127,7 +132,7 @@ class Relay:
             self._relay_frame(frame, failed_hop)
 
     def _is_usable(self, member: int) -> bool:
-        reporter, peers = self._route_reporters[member], self._clock.peers
+        reporter, peers = self._route_reporters[member], self._failure_detector.peers
         if reporter == self._own_index:
             return not peers[member].is_suspected and not RELAY_RULE.is_remembered(self._memory, member)
         return not peers[reporter].is_down and member not in self._route_updates[reporter].unusable_members
@@ -146,6 +151,6 @@ class Relay:
         for hop in self._linked_members[hop_counts.argsort(kind="stable")].tolist():
             if hop != excluded_hop and self._is_usable(hop):
                 if len(data) <= MAX_RETAINED_FRAME_BYTES:
-                    self._recent_frames.append(_SentFrame(self._clock.round_count, hop, data))
+                    self._recent_frames.append(_SentFrame(self._failure_detector.round_count, hop, data))
                 self._host.send_frame(hop, data)
                 return

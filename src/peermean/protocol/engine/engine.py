@@ -40,19 +40,19 @@ class Engine:
         job_queue = self._job_queue = JobQueue(host)
         clock = self._clock = LogicalClock(
             host,
-            self._neighbors,
+            {peer: set(roster.neighbors[peer]) - {own_index} for peer in self._neighbors},
             memory.late_members,
             job_queue.get_backlog_seconds,
             self._handle_round,
             self._handle_peer_change,
-            {peer: set(roster.neighbors[peer]) - {own_index} for peer in self._neighbors},
         )
-        relay = self._relay = Relay(roster, identity, host, clock, memory)
+        detector = self._failure_detector = clock.failure_detector
+        relay = self._relay = Relay(roster, identity, host, detector, memory)
         witness = self._witness = RollbackDetector(
             roster, identity, host, job_queue, self._handle_storage_checked
         )
         self.services = Services(
-            roster, identity, host, clock, job_queue, relay, witness, memory, self.counters
+            roster, identity, host, clock, detector, job_queue, relay, witness, memory, self.counters
         )
         lifecycle = self.lifecycle = self.lifecycle_class(self.services, self.instance_class)
         self.owner = self.owner_class(self.services, lifecycle)
@@ -89,7 +89,7 @@ class Engine:
 
     def receive_frames(self, peer: int, encoded_frames: Iterable[bytes]) -> None:
         """Handle every frame, even if an earlier one raises an exception: none would be resent."""
-        self._clock.record_frame(peer)
+        self._failure_detector.record_frame(peer)
         failure = None
         for data in encoded_frames:
             try:
@@ -109,7 +109,7 @@ class Engine:
             raise failure
 
     def handle_link_loss(self, peer: int) -> None:
-        self._clock.record_link_loss(peer)
+        self._failure_detector.record_link_loss(peer)
         self.pool.handle_link_loss(peer)
         if peer in self._neighbors:
             self._unsynchronized_neighbors.add(peer)
@@ -130,12 +130,12 @@ class Engine:
         return True
 
     def _handle_probe(self, peer: int, frame: frames.ProbeFrame) -> None:
-        if self._clock.handle_probe(peer, frame):
+        if self._failure_detector.handle_probe(peer, frame):
             self.handle_link_loss(peer)
-            self._clock.record_frame(peer)
+            self._failure_detector.record_frame(peer)
 
     def _handle_peer_change(self, peer: int) -> None:
-        state = self._clock.peers[peer]
+        state = self._failure_detector.peers[peer]
         if state.is_suspected:
             self.counters["peers_marked_down" if state.is_down else "peers_suspected"] += 1
             if state.is_down and peer in self._neighbors:
@@ -152,7 +152,7 @@ class Engine:
 
     def _handle_round(self) -> None:
         self._liar_store.save_changes()
-        lifecycle, has_settled = self.lifecycle, self._clock.round_count > STORAGE_CHECK_ROUNDS
+        lifecycle, has_settled = self.lifecycle, self._failure_detector.round_count > STORAGE_CHECK_ROUNDS
         if not self._witness.is_ready and has_settled and lifecycle.has_all_announcements():
             counts = lifecycle.registry.announcement_counts
             batch_number = max([lifecycle.registry.certified_batch_number, *lifecycle.runner.batches])

@@ -123,16 +123,16 @@ class InstancePool:
             instance.handle_peer_change(peer)
 
     def handle_round(self) -> None:
-        clock = self._services.clock
+        clock, detector = self._services.clock, self._services.failure_detector
         for instance in list(self.instances.values()):
             context = instance.context
             if instance.phase is Phase.FINISHED and context.alive_until_ticks < clock.now_ticks:
                 self._end_instance(instance)
                 continue
             for peer in context.watched_peers:
-                clock.watch_peer(peer)
+                detector.watch_peer(peer)
             for peer in context.outbox.list_waiting_peers():
-                clock.watch_peer(peer)
+                detector.watch_peer(peer)
                 context.outbox.flush(peer)
         self._watch_mask_peers()
         self._request_resends()
@@ -150,10 +150,11 @@ class InstancePool:
 
     def _watch_mask_peers(self) -> None:
         """Know at the start of an instance which are down. In short rounds, spare the others the probes."""
-        clock, roster, own_index = self._services.clock, self._services.roster, self._services.own_index
+        roster, own_index = self._services.roster, self._services.own_index
+        detector = self._services.failure_detector
         for peer in (*roster.mask_issuers[own_index], *roster.mask_users[own_index]):
-            if not self.instances or (peer in clock.peers and clock.peers[peer].is_down):
-                clock.watch_peer(peer)
+            if not self.instances or (peer in detector.peers and detector.peers[peer].is_down):
+                detector.watch_peer(peer)
 
     def _record_dropped_frame(self, peer: int, consensus_id: bytes) -> None:
         """Arrange to ask for a resend once the instance runs. If it is past, offer its result."""

@@ -181,7 +181,7 @@ class OwnerApi:
         memory, neighbors = self._services.memory, self._services.neighbors
         health = dict.fromkeys(neighbors, "up")
         for neighbor in neighbors:
-            if self._services.clock.is_unreachable(neighbor):
+            if self._services.failure_detector.is_unreachable(neighbor):
                 health[neighbor] = "down"
             elif neighbor in memory.distrusted_members:
                 health[neighbor] = "distrusted"

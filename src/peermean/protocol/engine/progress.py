@@ -60,7 +60,7 @@ def _describe_delay(services: Services, instance: Instance) -> str | None:
     if elapsed_seconds < DELAYED_AFTER_SECONDS:
         return None
     neighbors = instance.context.neighbors
-    absent = [peer for peer in neighbors if services.clock.is_unreachable(peer)]
+    absent = [peer for peer in neighbors if services.failure_detector.is_unreachable(peer)]
     reasons = [instance.describe_delay()]
     if len(absent) > FAULT_BOUND:
         names = format_member_names(services.roster, absent)

@@ -18,7 +18,8 @@ from peermean.protocol.delivery.outbox import Outbox
 from peermean.protocol.delivery.relay import MAX_RELAYED_BYTES, Relay
 from peermean.protocol.instance.composition import InstanceKey
 from peermean.protocol.instance.grace_period import GracePeriod
-from peermean.protocol.liveness.clock import LogicalClock, PeerState
+from peermean.protocol.liveness.clock import LogicalClock
+from peermean.protocol.liveness.failure_detector import FailureDetector, PeerState
 from peermean.protocol.liveness.rollback_detector import RollbackDetector, SequenceSpans
 from peermean.protocol.phases.contribution.messages import GuestMessage
 from peermean.protocol.status import Observation
@@ -34,6 +35,7 @@ class Services:
     identity: Identity
     host: Host
     clock: LogicalClock
+    failure_detector: FailureDetector
     job_queue: JobQueue
     relay: Relay
     witness: RollbackDetector
@@ -78,7 +80,7 @@ class InstanceContext:
         self.memory = services.memory
         self.is_retry = False
         self.priority = priority
-        self.outbox = Outbox(services.host, services.clock)
+        self.outbox = Outbox(services.host, services.failure_detector)
         self.broadcaster = Broadcaster(self, self.outbox)
         self.grace_period = GracePeriod()
         self.alive_until_ticks = 0.0
@@ -217,7 +219,7 @@ class InstanceContext:
         peer = get_member(self.roster, peer)
         if peer not in self.neighbors:
             self.watched_peers.add(peer)
-        return self._services.clock.watch_peer(peer)
+        return self._services.failure_detector.watch_peer(peer)
 
     def _defer_callback(self, callback: Callback) -> Callback:
         """Return a trigger that queues `callback` as a job, and does not keep it alive after `end`."""

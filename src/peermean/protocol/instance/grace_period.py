@@ -7,7 +7,7 @@ A neighbor that was down for longer than the period before the close is not awai
 """
 
 from peermean.protocol.core.step import Callback
-from peermean.protocol.liveness.clock import PeerState
+from peermean.protocol.liveness.failure_detector import PeerState
 
 
 class GracePeriod:

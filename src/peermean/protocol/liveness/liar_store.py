@@ -5,7 +5,7 @@ import msgspec
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.step import PeerMemory
-from peermean.protocol.liveness.failure_detector import SILENT_SESSION_COUNT, STALLED_SESSION_COUNT
+from peermean.protocol.liveness.failure_rules import SILENT_SESSION_COUNT, STALLED_SESSION_COUNT
 
 LIARS_KEY = "liars"
 _MAX_UNSAVED_SESSION_COUNT = max(SILENT_SESSION_COUNT, STALLED_SESSION_COUNT)

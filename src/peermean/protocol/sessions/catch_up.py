@@ -58,6 +58,7 @@ class CatchUp:
         self._neighbors = neighbors
         self._host = host
         self._clock = clock
+        self._failure_detector = clock.failure_detector
         self._registry = registry
         self._on_announcement = on_announcement
         self._list_consensus_ids = list_consensus_ids
@@ -220,7 +221,7 @@ class CatchUp:
     def _send_inventories(self, frame: bytes) -> None:
         now_seconds = self._inventory_sent_at_seconds = self._host.get_monotonic_seconds()
         for neighbor in self._neighbors:
-            if not self._clock.peers[neighbor].is_down:
+            if not self._failure_detector.peers[neighbor].is_down:
                 self._host.send_frame(neighbor, frame)
         interval_seconds = GROUPED_INVENTORY_INTERVAL_SECONDS
         self._inventory_refill_time = max(self._inventory_refill_time, now_seconds) + interval_seconds
@@ -265,7 +266,7 @@ class CatchUp:
         sources = [
             peer
             for peer, counts in self._peer_counts.items()
-            if counts.get(organizer, 0) > own_count and not self._clock.peers[peer].is_down
+            if counts.get(organizer, 0) > own_count and not self._failure_detector.peers[peer].is_down
         ]
         if not sources or not self._registry.has_room(organizer):
             self._announcement_fetches.pop(organizer).stop()
@@ -287,7 +288,9 @@ class CatchUp:
                 return
             if session_id in self._outcome_fetches:
                 continue
-            source = next((peer for peer in sources if not self._clock.watch_peer(peer).is_down), None)
+            source = next(
+                (peer for peer in sources if not self._failure_detector.watch_peer(peer).is_down), None
+            )
             if source is not None:
                 sources.append(sources.pop(sources.index(source)))
                 self._host.send_frame(source, encode(OutcomeRequest(session_id)))

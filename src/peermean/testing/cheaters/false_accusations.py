@@ -7,7 +7,7 @@ Defense: both parties to an unproven dispute are distrusted, and distrust only c
 
 from peermean.crypto.field import FieldVector
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.liveness.failure_detector import get_distrust_limit
+from peermean.protocol.liveness.failure_rules import get_distrust_limit
 from peermean.protocol.phases.blame.messages import StateOrigin
 from peermean.protocol.phases.blame.phase import Blame
 from peermean.testing.cheaters._collusion import ColludingInstance, get_accomplices

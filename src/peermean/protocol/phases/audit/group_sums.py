@@ -19,7 +19,7 @@ from peermean.membership.roster import Roster
 from peermean.protocol.core.quorum import decode_bitmap, encode_bitmap
 from peermean.protocol.core.step import Context, ProtocolViolationError
 from peermean.protocol.core.timeouts import GROUP_SUM_TIMEOUT_TICKS
-from peermean.protocol.liveness.failure_detector import SOURCE_RULE
+from peermean.protocol.liveness.failure_rules import SOURCE_RULE
 from peermean.protocol.manifest.mixing_graph import PROMPT_VIEW_COUNT
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.audit.checks import CandidateCheck, Rows, decode_elements, get_auditor

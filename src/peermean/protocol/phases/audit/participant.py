@@ -13,7 +13,7 @@ from peermean.crypto.signatures import verify_signature
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.quorum import send_vote
 from peermean.protocol.core.step import Callback, Context, Handlers, Message, ProtocolViolationError, Step
-from peermean.protocol.liveness.failure_detector import COVERAGE_RULE
+from peermean.protocol.liveness.failure_rules import COVERAGE_RULE
 from peermean.protocol.manifest.mixing_graph import AUDIT_ROLE, PROMPT_VIEW_COUNT
 from peermean.protocol.manifest.mixing_schedule import MIN_CLUSTERED_LENGTH
 from peermean.protocol.manifest.model import Manifest

@@ -23,7 +23,7 @@ from peermean.crypto.signatures import verify_signature
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import ACCUSATION_TICKS, BLAME_LIFETIME_TICKS
-from peermean.protocol.liveness.failure_detector import (
+from peermean.protocol.liveness.failure_rules import (
     LIAR_SESSION_COUNT,
     add_distrusted_members,
     age_distrusted_members,

@@ -56,7 +56,7 @@ from peermean.protocol.dealing.records import (
 )
 from peermean.protocol.dealing.scheme import MAX_EXTRA_USERS, PublicDealing
 from peermean.protocol.dealing.structures import Commitment, EntryRequest
-from peermean.protocol.liveness.failure_detector import is_responsive
+from peermean.protocol.liveness.failure_rules import is_responsive
 from peermean.protocol.manifest.model import get_lane_mask_candidates
 from peermean.protocol.phases.contribution.directory import CertificateDirectory
 from peermean.protocol.phases.contribution.encryption import SEEDS_PURPOSE, decrypt_payload, encrypt_payload

@@ -16,7 +16,7 @@ from peermean.protocol.core.step import Context
 from peermean.protocol.core.timeouts import ESCALATION_TICKS
 from peermean.protocol.dealing.structures import EntryRequest
 from peermean.protocol.delivery.fetcher import Fetcher
-from peermean.protocol.liveness.failure_detector import is_responsive
+from peermean.protocol.liveness.failure_rules import is_responsive
 from peermean.protocol.phases.contribution.receipts import ReceiptCollector
 
 

@@ -24,7 +24,7 @@ from peermean.protocol.core.step import Context
 from peermean.protocol.core.timeouts import ESCALATION_TICKS, LAST_WAVE_TICKS
 from peermean.protocol.dealing.items import ROLE_BLOCKS
 from peermean.protocol.dealing.records import DealingStore, Holding, OwnRoles
-from peermean.protocol.liveness.failure_detector import is_responsive
+from peermean.protocol.liveness.failure_rules import is_responsive
 from peermean.protocol.manifest.model import get_lane_mask_centers
 from peermean.protocol.phases.contribution.encryption import KEYS_PURPOSE, encrypt_payload
 from peermean.protocol.phases.contribution.messages import Dealing, RoleGrant

@@ -11,7 +11,7 @@ from collections.abc import Collection
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.dealers import is_guest
 from peermean.protocol.core.step import Callback, Context, ProtocolViolationError
-from peermean.protocol.liveness.failure_detector import is_responsive
+from peermean.protocol.liveness.failure_rules import is_responsive
 
 
 def require_member(member: int, allowed_members: Collection[int]) -> None:

@@ -17,7 +17,7 @@ from peermean.protocol.core.timeouts import DELAY_REPORT_TICKS
 from peermean.protocol.dealing.lane_masks import GroupMask
 from peermean.protocol.dealing.records import DealingStore
 from peermean.protocol.delivery.early_messages import MAX_BYTES_PER_SENDER, EarlyMessageBuffer
-from peermean.protocol.liveness.failure_detector import ISSUER_RULE
+from peermean.protocol.liveness.failure_rules import ISSUER_RULE
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.lane_opening import messages
 from peermean.protocol.phases.lane_opening.messages import StageMessage

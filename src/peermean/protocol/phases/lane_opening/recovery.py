@@ -12,7 +12,7 @@ from peermean.protocol.core.certificates import Receipt
 from peermean.protocol.core.step import Callback, ProtocolViolationError
 from peermean.protocol.core.timeouts import BLOCK_TIMEOUT_TICKS, ROLE_TIMEOUT_TICKS, TURN_TICKS
 from peermean.protocol.delivery.early_messages import EarlyMessageBuffer
-from peermean.protocol.liveness.failure_detector import ISSUER_RULE
+from peermean.protocol.liveness.failure_rules import ISSUER_RULE
 from peermean.protocol.phases.contribution.receipts import ReceiptCollector
 from peermean.protocol.phases.lane_opening.block_shares import MaskAssembler
 from peermean.protocol.phases.lane_opening.messages import BlockRequest, BlockShare, ValuesReceipt

@@ -37,7 +37,7 @@ from peermean.protocol.core.timeouts import (
     ROUND_DEADLINE_BASE_TICKS,
     ROUND_DEADLINE_STEP_TICKS,
 )
-from peermean.protocol.liveness.failure_detector import (
+from peermean.protocol.liveness.failure_rules import (
     SILENT_SESSION_COUNT,
     SOURCE_REPLACEMENT_RULE,
     SOURCE_RULE,

@@ -26,7 +26,7 @@ from typing import TYPE_CHECKING
 from peermean.crypto.field import FieldVector, sum_vectors
 from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
 from peermean.protocol.delivery.early_messages import EarlyMessageBuffer, dispatch_message
-from peermean.protocol.liveness.failure_detector import SOURCE_RULE
+from peermean.protocol.liveness.failure_rules import SOURCE_RULE
 from peermean.protocol.manifest.mixing_graph import MixingGraph, build_mixing_graph
 from peermean.protocol.manifest.mixing_schedule import MAX_ROUND_COUNT
 from peermean.protocol.phases.mixing.codec import get_payload_limit

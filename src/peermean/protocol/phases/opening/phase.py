@@ -24,7 +24,7 @@ from peermean.protocol.delivery.early_messages import (
     dispatch_message,
 )
 from peermean.protocol.delivery.fetcher import MessageFetcher, create_message_fetcher
-from peermean.protocol.liveness.failure_detector import SOURCE_RULE, is_responsive
+from peermean.protocol.liveness.failure_rules import SOURCE_RULE, is_responsive
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.contribution.rounds import require_neighborhood
 from peermean.protocol.phases.opening.assembler import (

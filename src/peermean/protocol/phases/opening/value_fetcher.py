@@ -13,7 +13,7 @@ from peermean.protocol.core.quorum import format_member_names
 from peermean.protocol.core.step import Callback, Context, Message, ProtocolViolationError
 from peermean.protocol.core.timeouts import VALUE_RETRY_TICKS
 from peermean.protocol.delivery.fetcher import MessageFetcher, create_message_fetcher
-from peermean.protocol.liveness.failure_detector import SOURCE_RULE
+from peermean.protocol.liveness.failure_rules import SOURCE_RULE
 from peermean.protocol.manifest.mixing_schedule import MIN_CLUSTERED_LENGTH
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.opening.assembler import verify_value_proof
