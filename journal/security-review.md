@@ -76,7 +76,7 @@ neighborhood alter a sum or learn an input. The SIMD transforms were again left 
 
 | | Severity | Finding | Fix | Test in `tests/protocol/` |
 |---|---|---|---|---|
-| 10 | Medium | Each start raises the disk's counter before it is witnessed. A node crashed in two starts, dealt from a restored backup, and returned to the first disk, which passed the check. It dealt twice in the simulator, and votes rest on the same check | The check also compares the counter of the last action | `test_witness.py` |
+| 10 | Medium | Each start raises the disk's counter before it is witnessed. A node crashed in two starts, dealt from a restored backup, and returned to the first disk, which passed the check. It dealt twice in the simulator, and votes rest on the same check | The check also compares the counter of the last action | `test_rollback_detector.py` |
 | 11 | Medium | Every gossip offer queued one request of a tick, also a repeated offer or one from a non-neighbor. A cheating parent could withhold a broadcast for as long as it liked | One queued offer per neighbor | `test_delivery.py` |
 | 12 | Medium | Opening evidence could be padded, and an auditor copies volunteered evidence into its certificate. Uncovered cheaters could push that past the frame limit under every auditor. Only the acceptance of padding is tested | Evidence must equal its re-encoding | `test_opening.py` |
 | 13 | Low | A header's proof commitment had no size limit, which allowed the same padding | It must be one digest | `test_contribution.py` |

@@ -31,7 +31,7 @@ class SqliteStore:
         )
         self.close = self._connection.close
 
-    def stage(self, values: Values, is_checkpoint: bool = False) -> None:
+    def stage_transaction(self, values: Values, is_checkpoint: bool = False) -> None:
         self._is_checkpoint = is_checkpoint
         self._connection.execute("BEGIN")
         self._connection.executemany("DELETE FROM records WHERE key = ?", zip(values))
@@ -67,9 +67,9 @@ class MirroredSqliteStore:
             with suppress(sqlite3.Error, UnicodeError):
                 self._copies.append(SqliteStore(directory, f"copy-{index}.sqlite"))
 
-    def stage(self, values: Values, is_checkpoint: bool = False) -> None:
+    def stage_transaction(self, values: Values, is_checkpoint: bool = False) -> None:
         for copy in self._copies:
-            copy.stage(values, is_checkpoint)
+            copy.stage_transaction(values, is_checkpoint)
 
     def commit(self) -> None:
         for copy in self._copies:
@@ -90,7 +90,7 @@ class SqliteIndexStore(MirroredSqliteStore):
         super().__init__(directory)
         self._directory = directory
 
-    def stage(self, values: Values, is_checkpoint: bool = False) -> None:
+    def stage_transaction(self, values: Values, is_checkpoint: bool = False) -> None:
         self._deleted_paths = [self._get_path(key) for key, value in values.items() if value is None]
         records = {key: value and b"v" + value for key, value in values.items() if not is_large(value)}
         for key, value in values.items():
@@ -102,7 +102,7 @@ class SqliteIndexStore(MirroredSqliteStore):
                     os.fsync(file.fileno())
         if any(map(is_large, values.values())):
             sync_directory(self._directory)
-        super().stage(records, is_checkpoint)
+        super().stage_transaction(records, is_checkpoint)
 
     def commit(self) -> None:
         super().commit()

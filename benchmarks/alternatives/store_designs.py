@@ -35,7 +35,7 @@ DATA = memoryview(os.urandom(3_400_000))
 
 
 def commit_values(database: Any, values: dict[str, Any], is_checkpoint: bool = False) -> None:
-    database.stage(values, is_checkpoint)
+    database.stage_transaction(values, is_checkpoint)
     database.commit()
 
 

@@ -76,7 +76,7 @@ def test_double_vote_is_detected(monkeypatch, has_bug):
 @pytest.mark.parametrize("has_bug", [False, True])
 def test_second_dealing_after_a_rollback_is_detected(monkeypatch, has_bug):
     if has_bug:
-        monkeypatch.setattr(RollbackDetector, "may_have_forgotten", lambda *_: False)
+        monkeypatch.setattr(RollbackDetector, "is_state_lost", lambda *_: False)
     simulation = Simulation(MEMBER_COUNT, seed=1)
     history = create_history(simulation, {})
     session = FreightSession(simulation, dense=True)

@@ -16,7 +16,7 @@ SECTOR_SIZE = 512
 
 
 def commit_values(database, values, is_checkpoint=False):
-    database.stage(values, is_checkpoint)
+    database.stage_transaction(values, is_checkpoint)
     database.commit()
 
 

@@ -100,7 +100,7 @@ class Workload:
         self._allowed_states.append(state)
         self._secrets.update(value[:16] for value in values.values() if value)
         is_checkpoint = generator.random() < 0.1
-        database.stage(values, is_checkpoint)
+        database.stage_transaction(values, is_checkpoint)
         self._retry_operation(database.commit)
         self._allowed_states = [state]
         self.commit_count += 1

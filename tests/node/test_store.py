@@ -52,7 +52,7 @@ def limit_file_size(size):
 
 def write_values(directory, values):
     with contextlib.closing(Database(directory)) as database:
-        database.stage(values)
+        database.stage_transaction(values)
         database.commit()
 
 

@@ -31,7 +31,7 @@ from peermean.testing.freight import MAX_VOLUME, generate_market
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
-NODE_COUNT = 12
+MEMBER_COUNT = 12
 FIRST_PORT = 9410
 """Below the range from which other clusters take their ports. The roster fixes the addresses."""
 LINKS = [{"terms": {"CHI-ATL": 1, "ATL-CHI": -1}, "min": 10, "max": 10}]
@@ -71,9 +71,9 @@ def withhold_messages(vertex):
 def run_sessions(cluster, exports):
     clients, sessions = [node.create_client() for node in cluster.nodes], {}
     for seed, (topic, fields) in enumerate(SESSION_FIELDS.items()):
-        market = generate_market(NODE_COUNT, 3, seed, dense=True)
+        market = generate_market(MEMBER_COUNT, 3, seed, dense=True)
         session_id = clients[0].create_session(market.get_spec_document(topic, "2027-01", **fields))
-        submitter_count = {"refused": 2, "mean": NODE_COUNT - 1}.get(topic, NODE_COUNT)
+        submitter_count = {"refused": 2, "mean": MEMBER_COUNT - 1}.get(topic, MEMBER_COUNT)
         files = [market.get_csv(index) for index in range(submitter_count)]
         sessions[topic] = {"id": session_id, "files": [file.decode() for file in files]}
         for client, file in zip(clients, files, strict=False):
@@ -107,7 +107,7 @@ def write_cluster(directory):
         )
         os.environ["PYTHONPATH"] += f":{site_directory}:{Path(__file__).parent.absolute()}"
         cluster = create_cluster(
-            directory / "cluster", create_plan(NODE_COUNT, seed=1, first_port=FIRST_PORT)
+            directory / "cluster", create_plan(MEMBER_COUNT, seed=1, first_port=FIRST_PORT)
         )
         try:
             cluster.start()

@@ -69,11 +69,11 @@ class _Copier:
             self._copied_entries[key] = entry
             size += len(value) if isinstance(value, bytes) else 0
             if size > MAX_TRANSACTION_BYTES:
-                self._copy.stage(values)
+                self._copy.stage_transaction(values)
                 self._copy.commit()
                 values, size = {}, 0
         deleted_keys = self._copied_entries.keys() - index.keys()
-        self._copy.stage(values | dict.fromkeys(deleted_keys), is_checkpoint=True)
+        self._copy.stage_transaction(values | dict.fromkeys(deleted_keys), is_checkpoint=True)
         self._copy.commit()
         for key in deleted_keys:
             del self._copied_entries[key]

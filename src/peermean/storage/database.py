@@ -146,7 +146,7 @@ class Database:
     def list_keys(self) -> list[str]:
         return sorted(self._index)
 
-    def stage(self, values: Mapping[str, Entry | None], is_checkpoint: bool = False) -> None:
+    def stage_transaction(self, values: Mapping[str, Entry | None], is_checkpoint: bool = False) -> None:
         """Prepare a transaction in memory. A value is bytes, LOST_VALUE, or None to delete its key."""
         changes, writes = self._encode_values(values)
         replaced_entries = [self._index.pop(key, None) for key in changes]

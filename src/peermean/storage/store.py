@@ -39,7 +39,7 @@ def initialize_state_directory(directory: Path) -> None:
     if (directory / DATABASE_FILE_NAME).exists():
         raise ConflictError(f"state directory {directory} already holds a store")
     with contextlib.closing(Database(directory)) as database:
-        database.stage({NEW_MEMBER_KEY: b""})
+        database.stage_transaction({NEW_MEMBER_KEY: b""})
         database.commit()
 
 
@@ -159,7 +159,7 @@ class Store:
             return
         self._committing, self._queued = batch, _Batch()
         if batch.needs_commit:
-            self._database.stage(batch.values, batch.is_checkpoint)
+            self._database.stage_transaction(batch.values, batch.is_checkpoint)
             self._commit_requests.put(True)
         else:
             self._finish_commit()

@@ -110,7 +110,7 @@ class Context(Protocol):
     def call_when_witnessed(self, callback: Callback) -> None:
         """Call `callback` once everything stored so far is durable and a rollback of it is detectable.
 
-        It is never called in a session that this member may have joined and then forgotten. Every action
+        It is never called in a session that this member may have joined before losing its state. Every action
         that is unsafe to repeat with different content, such as a vote, is released through it.
         """
 

@@ -265,7 +265,7 @@ class BatchRunner:
         contribute = partial(instance.context.call_soon, partial(self._contribute, batch, instance, records))
         if instance.contribution.has_stored_entry:
             instance.context.call_soon(instance.resume_without_contributing)
-        elif services.witness.is_ready:
+        elif services.rollback_detector.is_ready:
             contribute()
         else:
             self._awaiting_storage_check.append(contribute)
@@ -286,7 +286,7 @@ class BatchRunner:
     def _contribute(self, batch: BatchRecord, instance: Instance, records: list[SessionRecord]) -> None:
         if batch.key != instance.key:
             return
-        if instance.context.is_forgotten:
+        if instance.context.is_state_lost:
             instance.resume_without_contributing()
         else:
             instance.contribute([self._read_submission(instance, record) for record in records])

@@ -48,11 +48,20 @@ class Engine:
         )
         detector = self._failure_detector = clock.failure_detector
         relay = self._relay = Relay(roster, identity, host, detector, memory)
-        witness = self._witness = RollbackDetector(
+        rollback_detector = self._rollback_detector = RollbackDetector(
             roster, identity, host, job_queue, self._handle_storage_checked
         )
         self.services = Services(
-            roster, identity, host, clock, detector, job_queue, relay, witness, memory, self.counters
+            roster,
+            identity,
+            host,
+            clock,
+            detector,
+            job_queue,
+            relay,
+            rollback_detector,
+            memory,
+            self.counters,
         )
         lifecycle = self.lifecycle = self.lifecycle_class(self.services, self.instance_class)
         self.owner = self.owner_class(self.services, lifecycle)
@@ -73,10 +82,10 @@ class Engine:
             frames.AnnouncementReply: lifecycle.catch_up.handle_announcement_reply,
             frames.ForkRequest: lifecycle.catch_up.handle_fork_request,
             frames.RouteUpdate: relay.handle_route_update,
-            frames.WitnessStore: witness.handle_store,
-            frames.WitnessAcknowledgement: witness.handle_acknowledgement,
-            frames.WitnessQuery: witness.handle_query,
-            frames.WitnessAnswer: witness.handle_answer,
+            frames.WitnessStore: rollback_detector.handle_store,
+            frames.WitnessAcknowledgement: rollback_detector.handle_acknowledgement,
+            frames.WitnessQuery: rollback_detector.handle_query,
+            frames.WitnessAnswer: rollback_detector.handle_answer,
         }
 
     @property
@@ -142,7 +151,7 @@ class Engine:
                 self._unsynchronized_neighbors.add(peer)  # It gets no inventories until it returns.
         elif peer in self._unsynchronized_neighbors:
             self._unsynchronized_neighbors.remove(peer)
-            self._witness.handle_link_restored(peer)
+            self._rollback_detector.handle_link_restored(peer)
             self._relay.send_route_update(peer)
             self.lifecycle.catch_up.send_inventory(peer)
         self.pool.handle_peer_change(peer)
@@ -153,11 +162,11 @@ class Engine:
     def _handle_round(self) -> None:
         self._liar_store.save_changes()
         lifecycle, has_settled = self.lifecycle, self._failure_detector.round_count > STORAGE_CHECK_ROUNDS
-        if not self._witness.is_ready and has_settled and lifecycle.has_all_announcements():
+        if not self._rollback_detector.is_ready and has_settled and lifecycle.has_all_announcements():
             counts = lifecycle.registry.announcement_counts
             batch_number = max([lifecycle.registry.certified_batch_number, *lifecycle.runner.batches])
             sequences = {organizer: count - 1 for organizer, count in counts.items()}
-            self._witness.abandon_check(sequences | {BATCH_COUNTER: batch_number})
+            self._rollback_detector.abandon_check(sequences | {BATCH_COUNTER: batch_number})
         self._relay.handle_round()
         if not self.pool.instances and has_settled:
             self._relay.derive_keys()

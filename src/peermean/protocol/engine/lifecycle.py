@@ -32,7 +32,7 @@ class SessionLifecycle:
         """Sessions whose outcome is not durable yet."""
         self.submissions = SubmissionStore(host, roster)
         self.submissions.migrate_locks(registry)
-        self.repair = StoreRepair(roster, neighbors, host, registry, services.witness)
+        self.repair = StoreRepair(roster, neighbors, host, registry, services.rollback_detector)
         self.histories = HistoryStore(host, neighbors, lambda: self.runner.start_due_instances())
         self.pool = InstancePool(services, registry, instance_class)
         self.runner: BatchRunner = BatchRunner(
@@ -74,7 +74,7 @@ class SessionLifecycle:
         if not history_id and services.roster.version > 1:
             self.histories.request_history(spec.topic, b"")
         self.unreported_ids.add(record.session_id)
-        self._lock_if_forgotten(record)
+        self._lock_if_state_lost(record)
         self.catch_up.publish_inventory()
         self._notify_listeners(record)
         return record
@@ -126,7 +126,7 @@ class SessionLifecycle:
 
     def handle_storage_checked(self) -> None:
         for record in self.registry.unfinished.values():
-            self._lock_if_forgotten(record)
+            self._lock_if_state_lost(record)
         self.runner.handle_storage_checked()
 
     def handle_round(self) -> None:
@@ -151,8 +151,8 @@ class SessionLifecycle:
         for listener in self.status_listeners:
             listener(record.session_id.hex())
 
-    def _lock_if_forgotten(self, record: SessionRecord) -> None:
-        if self._services.witness.may_have_forgotten(record.organizer, record.sequence):
+    def _lock_if_state_lost(self, record: SessionRecord) -> None:
+        if self._services.rollback_detector.is_state_lost(record.organizer, record.sequence):
             self.submissions.restore_lock(record)
 
     def _apply_close(self, record: SessionRecord, close: Close, sender: int | None = None) -> None:

@@ -44,16 +44,16 @@ class OwnerApi:
     def is_ready(self) -> bool:
         """Whether the disk has been checked against the neighbors, and the announcements are current."""
         self._is_caught_up = self._is_caught_up or self._lifecycle.has_all_announcements()
-        return self._services.witness.is_ready and self._is_caught_up
+        return self._services.rollback_detector.is_ready and self._is_caught_up
 
     @property
     def accepts_submissions(self) -> bool:
         """It also holds while the check of the disk waits for one neighbor to return."""
-        return self.is_ready or (self._is_caught_up and self._services.witness.is_probably_current)
+        return self.is_ready or (self._is_caught_up and self._services.rollback_detector.is_probably_current)
 
     @property
     def is_storage_intact(self) -> bool:
-        return self._services.witness.is_storage_intact
+        return self._services.rollback_detector.is_storage_intact
 
     def add_status_listener(self, listener: Callable[[str], None]) -> None:
         """Call `listener` with a session's ID when it is announced, closed or finished."""
@@ -109,7 +109,7 @@ class OwnerApi:
     def prepare_contribution_report(self, session_id: str) -> Callable[[], ContributionReport]:
         """Return a function that computes this member's contribution. It may run on another thread."""
         record, outcome = self._find_record(session_id), self.get_outcome(session_id)
-        may_be_stale = self._services.witness.may_have_forgotten(record.organizer, record.sequence)
+        may_be_stale = self._services.rollback_detector.is_state_lost(record.organizer, record.sequence)
         if not self.is_ready:
             raise UnavailableError(_NOT_READY_MESSAGE)
         submission = None if may_be_stale else self._submissions.read_submission(record)
@@ -224,7 +224,7 @@ class OwnerApi:
                 f"session {record.session_id.hex()} was announced in the format of version 0.1.0, which "
                 "lacks later protections; ask its organizer to announce it again"
             )
-        if self._services.witness.may_have_forgotten(record.organizer, record.sequence):
+        if self._services.rollback_detector.is_state_lost(record.organizer, record.sequence):
             raise ConflictError(
                 f"this node lost data after it may have joined session {record.session_id.hex()}, "
                 "so it accepts no input for it"
@@ -234,7 +234,7 @@ class OwnerApi:
         if not self.accepts_announcements:
             raise ConflictError(f"roster version {self._roster.version} is superseded")
         is_caught_up = self._lifecycle.catch_up.has_all_announcements(self._own_index)
-        if not self._services.witness.is_ready or not is_caught_up:
+        if not self._services.rollback_detector.is_ready or not is_caught_up:
             raise UnavailableError(_NOT_READY_MESSAGE)
         if not self._registry.has_room(self._own_index):
             raise LimitExceededError(

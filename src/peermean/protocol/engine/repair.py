@@ -49,13 +49,13 @@ class StoreRepair:
         neighbors: tuple[int, ...],
         host: Host,
         registry: Registry,
-        witness: RollbackDetector,
+        rollback_detector: RollbackDetector,
     ) -> None:
         self._roster = roster
         self._neighbors = neighbors
         self._host = host
         self._registry = registry
-        self._witness = witness
+        self._rollback_detector = rollback_detector
         self._round_count = 0
         self._pending_requests: set[tuple[int, bytes]] = set()
         """Neighbor and session. Each request admits one reply."""
@@ -63,7 +63,7 @@ class StoreRepair:
     def start(self) -> None:
         """Call it before any session runs."""
         if lost_ids := self._list_lost_ids(_SCRATCH_PREFIX):
-            self._witness.forget_joined_sessions(self._find_unstarted_sequences(lost_ids))
+            self._rollback_detector.mark_joined_sessions_lost(self._find_unstarted_sequences(lost_ids))
             for lost_id in lost_ids:
                 self._host.delete_prefix(f"{_SCRATCH_PREFIX}{lost_id.hex()}/")
         for session_id in self._list_lost_ids(_SUBMISSION_PREFIX):
@@ -102,7 +102,7 @@ class StoreRepair:
         """Return `status`, with any data loss that affects the unfinished session in its reason."""
         if status.is_final:
             return status
-        if self._witness.may_have_forgotten(record.organizer, record.sequence):
+        if self._rollback_detector.is_state_lost(record.organizer, record.sequence):
             reason = _ABSTENTION_REASON
         elif self._host.list_lost_keys(_SUBMISSION_PREFIX + status.id):
             reason = _LOST_SUBMISSION_REASON

@@ -38,7 +38,7 @@ class Services:
     failure_detector: FailureDetector
     job_queue: JobQueue
     relay: Relay
-    witness: RollbackDetector
+    rollback_detector: RollbackDetector
     memory: PeerMemory
     counters: Counter[str]
 
@@ -101,9 +101,9 @@ class InstanceContext:
         self._has_ended = False
 
     @property
-    def is_forgotten(self) -> bool:
+    def is_state_lost(self) -> bool:
         """Whether this member may have acted in the batch, or on one of its sessions, and lost the record."""
-        return self._services.witness.may_have_forgotten_any(self._spans)
+        return self._services.rollback_detector.is_any_state_lost(self._spans)
 
     def end(self) -> None:
         """Cancel every callback and erase what the instance stored."""
@@ -201,7 +201,7 @@ class InstanceContext:
 
     def call_when_witnessed(self, callback: Callback) -> None:
         trigger = self._defer_callback(callback)
-        self._services.witness.call_when_witnessed(self._spans, trigger)
+        self._services.rollback_detector.call_when_witnessed(self._spans, trigger)
 
     def generate_random_bytes(self, size: int) -> bytes:
         return self._services.host.generate_random_bytes(size)

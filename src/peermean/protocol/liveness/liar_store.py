@@ -1,4 +1,4 @@
-"""Keeps the distrust of liars across restarts. Each one that is forgotten can make mixing fail again."""
+"""Keeps the distrust of liars across restarts. Each one that is lost can make mixing fail again."""
 
 import msgspec
 

@@ -54,7 +54,7 @@ LAST_ANSWER_SECONDS = 3.0
 class Progress(msgspec.Struct, array_like=True):
     counter: int = 0
     joined_sequences: dict[int, int] = {}
-    forgotten_sequences: dict[int, int] = {}
+    lost_sequences: dict[int, int] = {}
     action_counter: int = 0
     """`counter` at the last action. Unwitnessed starts can raise `counter` on a disk that lacks actions."""
 
@@ -129,31 +129,32 @@ class RollbackDetector:
         is_nearly_complete = len(reported) >= self._get_required_answer_count() - 1
         return elapsed_seconds > LAST_ANSWER_SECONDS and is_nearly_complete and not self._is_behind(reported)
 
-    def may_have_forgotten(self, organizer: int, sequence: int) -> bool:
-        is_rolled_back = sequence <= self._progress.forgotten_sequences.get(organizer, -1)
+    def is_state_lost(self, organizer: int, sequence: int) -> bool:
+        """Return whether the disk may lack an action that this member took in that session."""
+        is_rolled_back = sequence <= self._progress.lost_sequences.get(organizer, -1)
         return is_rolled_back or self._damage.covers(organizer, sequence)
 
-    def forget_joined_sessions(self, unstarted_sequences: set[tuple[int, int]]) -> None:
+    def mark_joined_sessions_lost(self, unstarted_sequences: set[tuple[int, int]]) -> None:
         """Abstain as after a rollback, except in `unstarted_sequences`, given as (organizer, sequence)."""
         exempt_sequences = {pair for pair in unstarted_sequences if not self._damage.covers(*pair)}
         self._damage = _Damage(dict(self._progress.joined_sequences), exempt_sequences)
         self._host.write(_DAMAGE_KEY, encode(self._damage))
 
-    def may_have_forgotten_any(self, spans: SequenceSpans) -> bool:
-        return any(self.may_have_forgotten(organizer, span.start) for organizer, span in spans.items())
+    def is_any_state_lost(self, spans: SequenceSpans) -> bool:
+        return any(self.is_state_lost(organizer, span.start) for organizer, span in spans.items())
 
     def call_when_witnessed(self, spans: SequenceSpans, callback: Callback) -> None:
-        def call_unless_forgotten() -> None:
-            if not self.may_have_forgotten_any(spans):
+        def call_unless_lost() -> None:
+            if not self.is_any_state_lost(spans):
                 callback()
 
         _merge_sequences(
             self._progress.joined_sequences, {organizer: span[-1] for organizer, span in spans.items()}
         )
         if self._startup_actions is None:
-            self._record_action(call_unless_forgotten)
+            self._record_action(call_unless_lost)
         else:
-            self._startup_actions.append(call_unless_forgotten)
+            self._startup_actions.append(call_unless_lost)
 
     def handle_link_restored(self, peer: int) -> None:
         if not self.is_ready:
@@ -239,7 +240,7 @@ class RollbackDetector:
         is_behind = self._is_behind(reported)
         if is_behind or unverified_sequences is not None:
             for sequences in [unverified_sequences or {}, *(answer.joined_sequences for answer in reported)]:
-                _merge_sequences(progress.forgotten_sequences, sequences)
+                _merge_sequences(progress.lost_sequences, sequences)
                 _merge_sequences(progress.joined_sequences, sequences)
         progress.counter = max(progress.counter, highest_counter) + RESTART_COUNTER_STEP
         progress.action_counter = max(progress.action_counter, highest_action_counter)

@@ -78,7 +78,7 @@ def remove_restart_checks(monkeypatch):
         voter._spent_view = -1
 
     monkeypatch.setattr(Voter, "__init__", ignore_reservation)
-    monkeypatch.setattr(RollbackDetector, "may_have_forgotten", lambda *_: False)
+    monkeypatch.setattr(RollbackDetector, "is_state_lost", lambda *_: False)
 
 
 @pytest.mark.parametrize("has_bug", [False, True])
