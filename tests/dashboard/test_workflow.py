@@ -226,6 +226,18 @@ def test_refused_session_shows_its_cause_and_can_be_announced_again(page, client
     expect(page.get_by_role("link", name="Go to this period's new session")).to_be_visible()
 
 
+def test_organizer_counts_submissions_and_cancels(page, clients):
+    session_id = clients[0].create_session(create_spec("cancelled", "2027-01"))
+    submit_peer_costs(clients, session_id, 1777)
+    show_session(page, session_id)
+    click_button(page, "Count submissions")
+    expect(page.locator("main")).to_contain_text("About 7 of 10 members have submitted")
+    page.once("dialog", lambda dialog: dialog.accept())
+    click_button(page, "Cancel the session")
+    expect(page.locator("main")).to_contain_text("The organizer cancelled the session.")
+    expect(page.get_by_role("button", name="Announce this period again")).to_be_visible()
+
+
 def test_large_result_renders_one_page_and_can_be_searched_and_sorted(page, clients):
     market = generate_market(MEMBER_COUNT, 20_000, seed=1)
     session_id = clients[0].create_session(market.get_spec_document("large", "2027-01"))

@@ -159,6 +159,7 @@ def test_new_member_fetches_earlier_results_once_the_policy_allows_it(tmp_path, 
         wait_for_version([newcomer], 3)
         assert client.get_result(result.id) == result
         assert client.fetch_earlier_results().fetched_count == 0
+        assert "Counted: 10" in run_session_command(newcomer, "result", result.id)
         assert "2027-01" in run_session_command(newcomer, "history", "topic-4")
         (tmp_path / "outcome").write_bytes(client.get_outcome(result.id))
     assert "Valid" in run_command("verify", tmp_path / "outcome", "--roster", tmp_path / "roster-000001.json")

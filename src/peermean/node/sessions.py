@@ -181,6 +181,8 @@ class SessionService:
         return await asyncio.to_thread(render_result, roster, self.get_outcome(session_id))
 
     async def compute_contribution(self, session_id: str) -> ContributionReport:
+        if self.archive.find_session(session_id):
+            raise ConflictError(f"session {session_id} ran before this member joined")
         owner = self._find_version(session_id).engine.owner
         return await asyncio.to_thread(owner.prepare_contribution_report(session_id))
 

@@ -93,6 +93,8 @@ export function createParticipationGuidance(result, memberName, hasOwnCosts) {
     return hasOwnCosts ? null : createGuidance("warning", title, text);
   }
   const reason = result.excluded[memberName];
+  if (reason === undefined)
+    return createGuidance("info", "You were not a member then.", "Your node has verified this result.");
   const advice = EXCLUSIONS.find(([pattern]) => pattern.test(reason))?.[1] ?? "";
   return createGuidance("warning", "Your costs are not in this result.", advice, reason);
 }
