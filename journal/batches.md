@@ -1,0 +1,62 @@
+# Batches
+
+Forty sessions of 2,000 lanes took 21 s and 87 ms of CPU per node and session. One session with the data of 25 took 6.8 s and 30 ms per 2,000 lanes.
+So sessions that close together should share one run of the protocol, an *instance*. The vector is the easy part ([batch-vector.md](batch-vector.md)).
+This entry is about who decides which sessions those are, since any organizer may cheat, and since two overlapping instances would give a session two results,
+whose difference reveals an input.
+
+## Who fixes the batch
+
+| Option | Safety | Why not |
+|---|---|---|
+| The organizer signs the batch. Members bind each session to it, and vote to abort if they see two | Needs a second kind of certificate that releases bindings | An abort races with the manifest, so it needs consensus anyway. Organizers cannot share a batch |
+| One replicated log of closes, cut into batches | Simple | One more agreement, about 0.4 s, before any work starts; and one global sequence that every restart must catch up on |
+| Each close names a batch number. A batch runs as numbered instances, and each instance has one consensus | A member keeps the first close that it sees, and leaves an instance only with its certified result | Chosen |
+
+The third needs no agreement on the composition before the work. The *consensus ID* is the batch number and the instance's index. The *instance ID* adds a digest of
+what the member thinks is in it. Dealings and manifests name the instance ID, so a manifest needs a quorum with the same view. Members with different views still share the
+consensus, and decide there to open nothing. That decision is also the retry for absent members, and the next index is also the second pass of a first period. One mechanism
+replaced four: abort, refusal, retry and passes.
+
+The *seal* is only a hint that says when to start and with which sessions. Losing or forging it costs a timeout, never safety. Leaders derive from the batch number and
+the index, and not from the composition, which an organizer could vary.
+
+Wrong guesses:
+
+- I took a session's history for a local fact. It is not: a member may have fetched last month's result or not, and two bands give two layouts. Now the close names the history,
+  a member uses a newer one only if it had that at the announcement, and the digest covers the choice.
+- Two organizers both claimed the alliance's first session, which has no noise. Members disagreed on which one it was, and every retry repeated the disagreement.
+  Now at most one session of an instance has the flag, chosen in the batch's order.
+- An outcome first carried the manifest's certificate, which lists the whole batch. Members now sign one digest per session after the sum, which costs 0.15 s,
+  and made the second consensus for solver prices unnecessary.
+
+## One batch per organizer was not enough
+
+The first version numbered batches per organizer. It met the burst and lost the realistic case. 1,000 nodes on 256 cores, 5% paused, 2% cheating, one run per cell:
+
+| 40 closes by 3 organizers over 10 s | Instances | p99, s | CPU per node and session, ms |
+|---|---|---|---|
+| A batch per organizer | 16 | 22.8 and 23.5 | 85 and 89 |
+| Shared batches | 4 | 11.0 | 45 |
+
+An instance costs about 240 ms of machine CPU per node before its first lane, as much as 9 sessions. So the number of instances decides everything else.
+Sharing brought one new race: a close that names a batch just after another organizer has sealed it waits for the batch's next instance. An empty seal therefore goes out 0.3 s ahead as a notice.
+
+## What each change gained
+
+The same set-up, without timing cheaters. Bursts of 40 protected sessions with history, two runs each; the first row has exact sessions, whose vectors are shorter.
+
+| Change, cumulative | p99, s | CPU, ms | MB sent | Peak MB |
+|---|---|---|---|---|
+| Release 0.1.0 | 20.4 to 22.2 | 87 | 1.64 | 90 |
+| Batches with one merged proof | 14.2 and 12.0 | 45 and 38 | 1.19 and 1.13 | 150 |
+| [Mixing among cluster heads](mixing.md) | 14.0 and 13.6 | | 0.76 and 0.84 | |
+| [Seeds instead of share vectors](seed-dealing.md) | 7.7 and 8.3 | 28 and 30 | 0.35 | 113 |
+
+I expected the cluster heads to shorten the burst. They did not until the dealing was cheap, because the machines were saturated by shares, not by mixing.
+
+## Work before the close
+
+The plan was to deal masks and a pad ahead. With seeds, the part of a dealing that does not depend on the input is an estimated 12 ms per batch, under 3% of the batch's CPU.
+What remains needs the input or the composition: the difference, the proof and the fingerprints. Doing less than that early would have added a witnessed send and a
+pool of single-use pads, so it was not built.
