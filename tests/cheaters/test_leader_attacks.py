@@ -1,5 +1,7 @@
 """Attacks by coordinators, auditors and reporters, and attacks on the timeouts."""
 
+import numpy as np
+
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.consensus.messages import Certificate, Phase, Proposal
 from peermean.protocol.core.frames import Probe, ProbeReply, decode_frame
@@ -117,7 +119,10 @@ def test_slow_members_miss_no_timeout_and_exclude_nobody():
     excuses = record_messages(trial, StallReply)
     assert run_exact_session(trial).counted == EVERYONE
     instance = trial.get_instance()
-    assert (instance.decision.view, instance.agreement.manifest.used_masks[:, :8].min()) == (0, 1)
+    assert instance.decision.view == 0
+    is_used = np.zeros((MEMBER_COUNT, MEMBER_COUNT), np.bool_)
+    np.put_along_axis(is_used, ROSTER.neighbor_array, instance.agreement.manifest.used_masks[:, :8], axis=1)
+    assert ((is_used | is_used.T).sum(axis=1) == 8).all()
     assert {source for source, _, _ in excuses}.issuperset(trial.strategies)
 
 

@@ -6,6 +6,8 @@ CHALLENGE_TIMEOUT_TICKS = 2 * OFFER_TIMEOUT_TICKS
 CERTIFICATE_TIMEOUT_TICKS = 3 * OFFER_TIMEOUT_TICKS
 """The timeouts grow, so that a neighbor that waited out one round is in time for the next."""
 HOST_SELECTION_TICKS = 2
+CERTIFICATE_WAIT_TICKS = OFFER_TIMEOUT_TICKS
+"""Then a user discloses the issuer's mask. Their edge remains, because the issuer uses the user's mask."""
 ESCALATION_TICKS = 4
 LAST_WAVE_TICKS = 2 * ESCALATION_TICKS
 """Before more than F holders are replaced at once, which can use up every spare holder."""

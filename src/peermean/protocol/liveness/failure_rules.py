@@ -18,6 +18,7 @@ LIAR_SESSION_COUNT = 10_000
 STALLED_SESSION_COUNT = 50
 SILENT_SESSION_COUNT = 50
 """Short, because an honest member under overload can be silent too."""
+MAX_TIMEOUT_SESSION_COUNT = max(SILENT_SESSION_COUNT, STALLED_SESSION_COUNT)
 
 
 @dataclass(frozen=True, slots=True)
@@ -87,3 +88,9 @@ def age_distrusted_members(context: Context) -> None:
         distrusted[member] -= 1
         if distrusted[member] <= 0:
             del distrusted[member]
+
+
+def list_stalled_members(memory: PeerMemory) -> tuple[int, ...]:
+    """Return the members that are distrusted for a timeout, which unlike a lie is not public."""
+    distrusted = memory.distrusted_members
+    return tuple(member for member in distrusted if distrusted[member] <= MAX_TIMEOUT_SESSION_COUNT)

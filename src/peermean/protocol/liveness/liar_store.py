@@ -5,10 +5,9 @@ import msgspec
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.step import PeerMemory
-from peermean.protocol.liveness.failure_rules import SILENT_SESSION_COUNT, STALLED_SESSION_COUNT
+from peermean.protocol.liveness.failure_rules import MAX_TIMEOUT_SESSION_COUNT
 
 LIARS_KEY = "liars"
-_MAX_UNSAVED_SESSION_COUNT = max(SILENT_SESSION_COUNT, STALLED_SESSION_COUNT)
 
 
 class LiarStore:
@@ -26,7 +25,7 @@ class LiarStore:
         liars = {
             member: session_count
             for member, session_count in self._distrusted_members.items()
-            if session_count > _MAX_UNSAVED_SESSION_COUNT
+            if session_count > MAX_TIMEOUT_SESSION_COUNT
         }
         if liars.keys() != self._saved_liars.keys():
             self._saved_liars = liars

@@ -12,7 +12,7 @@
    that it lacks, because the attesters would not vote for a manifest without that entry.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
@@ -85,6 +85,7 @@ class ReportCollector(Step):
         self._dealing_members: set[int] = set()
         self._is_dealing_overdue = False
         self._suspicions: defaultdict[int, set[int]] = defaultdict(set)
+        self._stalled_sources: dict[int, set[int]] = {}
         self._complaints: defaultdict[int, dict[int, Receipt]] = defaultdict(dict)
 
     def get_handlers(self) -> Handlers:
@@ -144,6 +145,11 @@ class ReportCollector(Step):
         isolated = np.flatnonzero((live_counts < RECEIPT_THRESHOLD) & has_host).tolist()
         return len(set(isolated) - self._store.entries.keys())
 
+    def list_stalled_members(self) -> list[int]:
+        """Return the members that have stalled the mixing of more than F others."""
+        counts = Counter(member for sources in self._stalled_sources.values() for member in sources)
+        return [member for member in range(self.context.roster.member_count) if counts[member] > FAULT_BOUND]
+
     def _handle_report(self, sender: int, report: Report) -> None:
         roster = self.context.roster
         neighbors = roster.neighbors[sender]
@@ -163,6 +169,7 @@ class ReportCollector(Step):
         for suspect in report.suspects:
             self._suspicions[suspect].add(sender)
             self._is_suspected[suspect] = len(self._suspicions[suspect]) > FAULT_BOUND
+        self._stalled_sources[sender] = set(report.stalled_sources[: len(neighbors)])
         self._reports.record_answer(sender)
         self.queue_evaluation()
 

@@ -32,6 +32,8 @@ class Report(Message, tag=49, frozen=True):
     """The neighbors that it has seen as down, late or cheating."""
     complaints: tuple[tuple[int, Receipt], ...]
     """Its signed complaints, each with the accused neighbor."""
+    stalled_sources: tuple[int, ...] = ()
+    """Members that have recently stalled its mixing, which the coordinator should not make heads."""
 
 
 class ProgressQuery(Message, tag=50, frozen=True):

@@ -112,7 +112,7 @@ class ManifestAgreement(Subject[Manifest]):
             accusations,
             absences,
             context.layout.length,
-            context.memory.distrusted_members,
+            [*context.memory.distrusted_members, *self.collector.list_stalled_members()],
         )
         if not context.is_retry and is_retry_worthwhile(manifest, isolated_count):
             return create_refusal(context.roster, context.own_index, manifest.entry_count)

@@ -8,6 +8,7 @@ each member that resumes and starts dealing, and in a large roster there is alwa
 from peermean.protocol.core.certificates import Entry
 from peermean.protocol.core.step import Context, Handlers, Step
 from peermean.protocol.core.timeouts import REFRESH_INTERVAL_TICKS
+from peermean.protocol.liveness.failure_rules import list_stalled_members
 from peermean.protocol.phases.agreement.attestation import compute_attestation
 from peermean.protocol.phases.agreement.evidence import CertificateStore, ContributionView
 from peermean.protocol.phases.agreement.messages import CertificateSet, ProgressQuery, ProgressReply, Report
@@ -98,7 +99,8 @@ class Reporter(Step):
             (*evidence.entries, *contribution.list_guest_certificates()), evidence.dealings
         )
         complaints = tuple(sorted(contribution.complaints.items()))
-        return Report(own_certificate, attestations, evidence, suspects, complaints)
+        stalled_sources = list_stalled_members(context.memory)[: len(context.neighbors)]
+        return Report(own_certificate, attestations, evidence, suspects, complaints, stalled_sources)
 
     def _handle_progress_query(self, sender: int, _query: ProgressQuery) -> None:
         if self._contribution.is_in_progress and sender not in self._answered_peers:

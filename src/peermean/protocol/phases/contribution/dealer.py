@@ -35,6 +35,7 @@ from peermean.protocol.core.dealers import get_vertex, is_guest
 from peermean.protocol.core.step import Callback, Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import (
     CERTIFICATE_TIMEOUT_TICKS,
+    CERTIFICATE_WAIT_TICKS,
     CHALLENGE_TIMEOUT_TICKS,
     ENTRY_TIMEOUT_TICKS,
     ISOLATION_CHECK_TICKS,
@@ -111,7 +112,9 @@ class Dealer(Step):
         self._certified_masks: dict[int, DealingCertified] = {}
         self._offer_round = Round(context, self.holders, OFFER_TIMEOUT_TICKS)
         self._challenge_round = Round(context, self.users, CHALLENGE_TIMEOUT_TICKS)
-        self._certificate_round = Round(context, self.holders, CERTIFICATE_TIMEOUT_TICKS)
+        self._certificate_round = Round(
+            context, self.holders, CERTIFICATE_TIMEOUT_TICKS, CERTIFICATE_WAIT_TICKS
+        )
         self._offer_round.add_peers(self._active_issuers)
         self._certificate_round.add_peers(self._active_issuers)
         self._rounds = (self._offer_round, self._challenge_round, self._certificate_round)
@@ -434,7 +437,8 @@ class Dealer(Step):
     def _handle_dealing_certificate(self, sender: int, message: DealingCertified) -> None:
         require_member(sender, self._active_issuers)
         self._directory.add_dealing_certificate(sender, message.certificate)
-        self.context.memory.late_members.discard(sender)
+        if sender in self._offers:
+            self.context.memory.late_members.discard(sender)
         self._certified_masks.setdefault(sender, message)
         self._certificate_round.record_answer(sender)
         if self._retry_request is not None:

@@ -36,7 +36,12 @@ def require_neighborhood(context: Context, vertex: int, sender: int) -> None:
 class Round:
     """Collects answers from its creation on, and runs `on_end` once after `begin`, as a separate job."""
 
-    def __init__(self, context: Context, peers: Collection[int], timeout_ticks: float) -> None:
+    def __init__(
+        self, context: Context, peers: Collection[int], timeout_ticks: float, wait_ticks: float | None = None
+    ) -> None:
+        """A peer is late after `timeout_ticks`. The round ends then, or after `wait_ticks` if given."""
+        self._wait_ticks = wait_ticks
+        self._is_cancelled = False
         self._context = context
         self._timeout_ticks = timeout_ticks
         self._on_end: Callback | None = None
@@ -54,6 +59,7 @@ class Round:
         self.check_progress()
 
     def cancel(self) -> None:
+        self._is_cancelled = True
         self._on_end = None
 
     def record_answer(self, neighbor: int) -> None:
@@ -70,12 +76,14 @@ class Round:
         elif not self._has_timer and 2 * len(awaited) < len(self._peers):
             self._has_timer = True
             self._context.call_after_idle_ticks(self._timeout_ticks, self._handle_timeout)
+            if self._wait_ticks is not None:
+                self._context.call_after_idle_ticks(self._wait_ticks, self._end_round)
 
     def _get_awaited(self) -> list[int]:
         return [peer for peer in self._peers - self._answered if is_responsive(self._context, peer)]
 
     def _handle_timeout(self) -> None:
-        if self._on_end is not None:
+        if not self._is_cancelled and (self._on_end is not None or self._wait_ticks is not None):
             late_members = (peer for peer in self._get_awaited() if not is_guest(self._context.roster, peer))
             self._context.memory.late_members.update(late_members)
             self._end_round()

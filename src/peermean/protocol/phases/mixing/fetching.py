@@ -13,6 +13,8 @@ make all members recompute all neighbors. Two timeouts keep the reaction local:
 - A reply extends the wait until a deadline that grows with the round. The neighbors of a stalled vertex
   wait for the earliest round, so their deadline comes first, and their recomputation unblocks the others.
   Such replacements happen one at a time, at growing intervals.
+- A source that had to be queried in `MAX_STALLED_ROUNDS` rounds counts as past the deadline. It may only be
+  passing on another's delay, but then its replacement is no faster, and it stays trusted.
 
 A member learns that a non-neighbor has failed only by asking it and waiting. Every state therefore names the
 sources that its sender has bypassed. Whoever bypasses that sender in turn subscribes to them too, since the
@@ -51,6 +53,7 @@ from peermean.protocol.phases.mixing.streams import Stream
 
 NONCE_SIZE = 8
 DISTRUSTED_LAG_ROUNDS = 3
+MAX_STALLED_ROUNDS = 4
 
 
 @dataclass(slots=True)
@@ -74,6 +77,8 @@ class _Fetch:
     """None when this member recomputes the stream, or has subscribed to every source."""
     overdue_sources: dict[int, _Wait] = field(default_factory=dict)
     """The sources that timed out and have sent nothing since."""
+    stalled_round_count: int = 0
+    """The rounds in which the current source has answered a query instead of sending its state."""
 
     def is_pending(self, wait: _Wait) -> bool:
         return self.wait is wait and wait.round_index == self.stream.next_round
@@ -168,6 +173,7 @@ class StreamFetcher:
             return
         wait = fetch.wait
         if wait is not None and (sender, reply.round_index) == (wait.source, wait.round_index):
+            fetch.stalled_round_count += not wait.has_replied
             wait.has_replied = True
         elif sender in fetch.overdue_sources and not fetch.overdue_sources[sender].has_replied:
             del fetch.overdue_sources[sender]
@@ -231,6 +237,7 @@ class StreamFetcher:
         if fetch.wait is not None:
             self._bypassed_sources.add(fetch.wait.source)
             fetch.wait = None
+        fetch.stalled_round_count = 0
         while fetch.candidates:
             source = self._choose_source(fetch.candidates)
             fetch.candidates.remove(source)
@@ -309,13 +316,16 @@ class StreamFetcher:
         self._replace_expired_source()
 
     def _replace_expired_source(self) -> None:
-        """Replace one source that owes the earliest missing round, if that round's deadline has passed."""
+        """Replace one source that owes the earliest missing round, if it is past that round's deadline."""
+        if self._is_expiry_suspended:
+            return
         waits = self._list_waits()
         earliest_round = min((fetch.stream.next_round for fetch, _ in waits), default=0)
-        if self._is_expiry_suspended or earliest_round > self._last_expired_round:
-            return
         for fetch, wait in sorted(waits, key=lambda item: len(item[0].accepted_sources)):
-            if wait.can_expire and wait.round_index == earliest_round and fetch.is_pending(wait):
+            is_expired = fetch.stalled_round_count >= MAX_STALLED_ROUNDS or (
+                wait.can_expire and earliest_round <= self._last_expired_round
+            )
+            if is_expired and wait.round_index == earliest_round and fetch.is_pending(wait):
                 self._replace_overdue_source(fetch, wait)
                 self._expired_wait_count += 1
                 self._is_expiry_suspended = True
