@@ -14,6 +14,7 @@ from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 import numpy as np
+from numba import njit, types
 from numpy.typing import NDArray
 
 from peermean.crypto.field import MODULUS, FieldMatrix, expand_seed
@@ -31,6 +32,21 @@ _EDGE_PASSES = (
     (OVERLAY_DEGREE - 1, OVERLAY_DEGREE + 1, True),
 )
 """Per pass: the bounds on the smaller and larger degree of an edge's ends, and if it may close a triangle."""
+_NEIGHBOR_ARRAY = types.Array(types.int32, 2, "C", readonly=True)
+_MASK = types.Array(types.boolean, 1, "C", readonly=True)
+
+
+class _NeighborRows(Sequence[tuple[int, ...]]):
+    """The rows of a padded neighbor array, converted on demand because a member reads only a few."""
+
+    def __init__(self, neighbor_array: NDArray[np.int32]) -> None:
+        self._neighbor_array = neighbor_array
+
+    def __len__(self) -> int:
+        return len(self._neighbor_array)
+
+    def __getitem__(self, member: int) -> tuple[int, ...]:  # type: ignore[override]
+        return tuple(other for other in self._neighbor_array[member].tolist() if other != member)
 
 
 @dataclass(frozen=True, eq=False)
@@ -96,66 +112,104 @@ def build_mixing_graph(
         np.uint64
     )
     auditors = [get_leader(roster, rotation_seed, AUDIT_ROLE, view) for view in range(PROMPT_VIEW_COUNT)]
-    heads = _assign_heads(
-        roster, dealer_mask, auditors, np.argsort(keys, kind="stable").tolist(), set(avoided_members)
-    )
+    is_avoided = np.zeros(roster.member_count, np.bool_)
+    is_avoided[[member for member in avoided_members if 0 <= member < roster.member_count]] = True
+    order = np.argsort(keys, kind="stable")
+    heads = _assign_heads(roster.neighbor_array, dealer_mask, np.array(auditors), order, is_avoided)
     vertex_mask = heads == np.arange(roster.member_count)
-    neighbors = _join_heads(roster, vertex_mask, keys)
-    rows = [
-        others + (member,) * (OVERLAY_DEGREE + 1 - len(others)) for member, others in enumerate(neighbors)
-    ]
-    return MixingGraph(vertex_mask, neighbors, np.array(rows, np.int32), heads)
+    neighbor_array = _select_edges(_list_candidate_edges(roster, vertex_mask, keys), roster.member_count)
+    return MixingGraph(vertex_mask, _NeighborRows(neighbor_array), neighbor_array, heads)
 
 
+@njit(  # type: ignore[untyped-decorator]
+    types.void(types.intp[::1], _NEIGHBOR_ARRAY, _MASK, types.intp), cache=True
+)
+def _add_cluster(
+    heads: NDArray[np.intp], neighbors: NDArray[np.int32], is_dealer: MemberMask, head: int
+) -> None:
+    heads[head] = head
+    for member in neighbors[head]:
+        if is_dealer[member] and heads[member] == -1:
+            heads[member] = head
+
+
+@njit(  # type: ignore[untyped-decorator]
+    types.intp[::1](_NEIGHBOR_ARRAY, _MASK, types.intp[::1], types.intp[::1], _MASK), cache=True
+)
 def _assign_heads(
-    roster: Roster, dealer_mask: MemberMask, auditors: list[int], order: list[int], avoided: set[int]
+    neighbors: NDArray[np.int32],
+    is_dealer: MemberMask,
+    auditors: NDArray[np.intp],
+    order: NDArray[np.intp],
+    is_avoided: MemberMask,
 ) -> NDArray[np.intp]:
     """Make a head of each auditor, of a maximal independent set, and of each dealer that no cluster takes."""
-    is_dealer = dealer_mask.tolist()
-    independent_members: set[int] = set()
+    is_covered = np.zeros(len(order), np.bool_)
+    first_heads = []
     for member in order:
-        if independent_members.isdisjoint(roster.neighbors[member]):
-            independent_members.add(member)
-    heads = [-1] * roster.member_count
-
-    def add_cluster(head: int) -> None:
-        heads[head] = head
-        for member in roster.neighbors[head]:
-            if is_dealer[member] and heads[member] == -1:
-                heads[member] = head
-
-    preferred_heads = [member for member in order if member in independent_members and member not in avoided]
-    first_heads = [member for member in (*preferred_heads, *auditors) if is_dealer[member]]
+        if not is_covered[member]:
+            for other in neighbors[member]:
+                is_covered[other] = True
+            if is_dealer[member] and not is_avoided[member]:
+                first_heads.append(member)
+    for auditor in auditors:
+        if is_dealer[auditor]:
+            first_heads.append(auditor)
+    heads = np.full(len(order), -1, np.intp)
     for head in first_heads:
         heads[head] = head
     for head in first_heads:
-        add_cluster(head)
+        _add_cluster(heads, neighbors, is_dealer, head)
     for member in order:
         if is_dealer[member] and heads[member] == -1:
-            candidates = (member, *roster.neighbors[member])
-            add_cluster(
-                next((other for other in candidates if is_dealer[other] and other not in avoided), member)
-            )
-    return np.array(heads, np.intp)
+            head = member
+            for other in neighbors[member]:
+                if is_avoided[head] and is_dealer[other] and not is_avoided[other]:
+                    head = other
+            _add_cluster(heads, neighbors, is_dealer, head)
+    return heads
 
 
-def _join_heads(roster: Roster, vertex_mask: MemberMask, keys: NDArray[np.uint64]) -> list[tuple[int, ...]]:
-    """Return a nearly regular graph of pseudorandom pairs of heads that are within two hops."""
+def _list_candidate_edges(
+    roster: Roster, vertex_mask: MemberMask, keys: NDArray[np.uint64]
+) -> NDArray[np.intp]:
+    """Return the pairs of heads that are within two hops, in a pseudorandom order."""
     vertices = np.flatnonzero(vertex_mask)
     adjacent = roster.neighbor_array[vertices]
     nearby = np.hstack((adjacent, roster.neighbor_array[adjacent].reshape(-1, adjacent.shape[1] ** 2)))
     rows, slots = np.nonzero(vertex_mask[nearby] & (nearby > vertices[:, None]))
     pairs: NDArray[np.intp] = np.stack((vertices[rows], nearby[rows, slots]), axis=1)
-    edges = pairs[np.argsort(keys[pairs].prod(axis=1) % MODULUS, kind="stable")].tolist()
-    neighbors: list[set[int]] = [set() for _ in range(roster.member_count)]
+    edge_keys = keys[pairs[:, 0]] * keys[pairs[:, 1]] % MODULUS
+    # The index in the low bits breaks ties, which is several times faster than a stable sort.
+    return pairs[np.sort(edge_keys << 32 | np.arange(len(pairs), dtype=np.uint64)).astype(np.uint32)]
+
+
+@njit("int32[:, ::1](intp[:, ::1], intp)", cache=True)  # type: ignore[untyped-decorator]
+def _select_edges(edges: NDArray[np.intp], member_count: int) -> NDArray[np.int32]:
+    """Return a nearly regular subgraph of `edges`, with sorted rows as in `MixingGraph.neighbor_array`."""
+    neighbors = np.empty((member_count, OVERLAY_DEGREE + 1), np.int32)
+    for member in range(member_count):
+        neighbors[member] = member
+    degrees = np.zeros(member_count, np.intp)
     for smaller_bound, larger_bound, allows_triangles in _EDGE_PASSES:
-        for first, second in edges:
-            degrees = len(neighbors[first]), len(neighbors[second])
-            if (
-                min(degrees) < smaller_bound
-                and max(degrees) < larger_bound
-                and (allows_triangles or neighbors[first].isdisjoint(neighbors[second]))
-            ):
-                neighbors[first].add(second)
-                neighbors[second].add(first)
-    return [tuple(sorted(others)) for others in neighbors]
+        for index in range(len(edges)):
+            first, second = edges[index, 0], edges[index, 1]
+            first_degree, second_degree = degrees[first], degrees[second]
+            is_allowed = (
+                min(first_degree, second_degree) < smaller_bound
+                and max(first_degree, second_degree) < larger_bound
+            )
+            for slot in range(first_degree if is_allowed else 0):
+                other = neighbors[first, slot]
+                is_allowed &= other != second
+                for second_slot in range(0 if allows_triangles else second_degree):
+                    is_allowed &= other != neighbors[second, second_slot]
+            if is_allowed:
+                for member, other in ((first, second), (second, first)):
+                    slot = degrees[member]
+                    while slot > 0 and neighbors[member, slot - 1] > other:
+                        neighbors[member, slot] = neighbors[member, slot - 1]
+                        slot -= 1
+                    neighbors[member, slot] = other
+                    degrees[member] += 1
+    return neighbors

@@ -37,16 +37,17 @@ class Certification(Step):
 
     def start(self, digests: tuple[bytes, ...], coordinator: int, live_members: MemberMask) -> None:
         """Vote for `digests`. The collectors are `coordinator`, then `live_members`, then the others."""
+        collectors = itertools.cycle(self._iterate_collectors(coordinator, live_members))
+        self._send_votes(digests, collectors, INITIAL_COLLECTOR_COUNT)
+
+    def _iterate_collectors(self, coordinator: int, live_members: MemberMask) -> Iterator[int]:
         context = self.context
-        leaders = (
-            get_leader(context.roster, context.rotation_seed, RESULT_ROLE, view)
-            for view in range(context.roster.member_count)
-        )
-        others = sorted(
-            (leader for leader in leaders if leader != coordinator),
-            key=lambda leader: not live_members[leader],
-        )
-        self._send_votes(digests, itertools.cycle([coordinator, *others]), INITIAL_COLLECTOR_COUNT)
+        yield coordinator
+        for is_live in (True, False):
+            for view in range(context.roster.member_count):
+                leader = get_leader(context.roster, context.rotation_seed, RESULT_ROLE, view)
+                if leader != coordinator and live_members[leader] == is_live:
+                    yield leader
 
     def _send_votes(self, digests: tuple[bytes, ...], collectors: Iterator[int], count: int) -> None:
         if self.certificate is not None:
