@@ -3,7 +3,8 @@
 A pack is `PACK_SIZE` unsigned 32-bit words in registers. The arithmetic functions wrap modulo 2^32 and accept
 packs and integers. An integer is truncated to a word, and broadcast if the other operand is a pack.
 
-Loads and stores take an integer or a tuple as the `index` of their first word, and do not check bounds.
+Loads and stores take an integer or a tuple as the `index` of their first word. Like numba's own
+indexing, they check bounds only with `NUMBA_BOUNDSCHECK=1`, which needs an empty `NUMBA_CACHE_DIR`.
 """
 
 from collections.abc import Callable
@@ -61,6 +62,10 @@ def _emit_pointer(context: Any, builder: Any, signature: Any, arguments: Any) ->
     if isinstance(index_type, types.BaseTuple):
         typed_indexes = list(zip(cgutils.unpack_tuple(builder, arguments[1]), index_type, strict=True))
     indexes = [context.cast(builder, *typed_index, types.intp) for typed_index in typed_indexes]
+    if context.enable_boundscheck:
+        last_indexes = [*indexes[:-1], builder.add(indexes[-1], indexes[-1].type(PACK_SIZE - 1))]
+        for checked_indexes in (indexes, last_indexes):
+            cgutils.get_item_pointer(context, builder, array_type, array, checked_indexes, boundscheck=True)
     return cgutils.get_item_pointer(context, builder, array_type, array, indexes)
 
 
