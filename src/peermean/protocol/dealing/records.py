@@ -17,6 +17,8 @@ from peermean.protocol.dealing.items import ROLE_BLOCKS, derive_block_keys, deri
 from peermean.protocol.dealing.scheme import PublicDealing, Scheme
 from peermean.protocol.dealing.structures import DealingHeader, MaskJustification, Record
 
+DEALING_KEY_PREFIX = "contribution/"
+
 
 class OwnStart(Record, frozen=True):
     """The secret of this member's only dealing of the instance."""
@@ -164,4 +166,4 @@ class DealingStore:
 
 
 def _get_key(kind: str, member: int) -> str:
-    return f"contribution/{kind}/{member}"
+    return f"{DEALING_KEY_PREFIX}{kind}/{member}"

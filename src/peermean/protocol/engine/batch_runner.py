@@ -4,6 +4,9 @@ No session gets two results. A member keeps the first close that it sees, so it 
 batch only, and it leaves an instance only with that instance's certified result. Both are stored and
 witnessed before any later vote. Two quorums share an honest member, so two manifests never cover the same
 pass of a session.
+
+An instance is *abandoned* if all its sessions have finished in other batches. Its composition can then never
+be decided, but another can. The member keeps its votes, and resumes with them if the batch gets a session.
 """
 
 from collections.abc import Callable
@@ -153,12 +156,15 @@ class BatchRunner:
         parts = {part.progress.session_id: part for part in instance.parts} if instance else {}
         for progress in result.sessions:
             record = registry.unfinished.get(progress.session_id)
-            if record is not None and progress.is_final:
+            # A session that this member has in another batch ends there, when its outcome is fetched.
+            if record is None or (record.close is not None and record.close.batch_number != batch.number):
+                continue
+            if progress.is_final:
                 part = parts.get(progress.session_id)
                 if part is None or part.progress != progress:
                     part = SessionPart(roster, registry.get_spec(record), progress)
                 self._on_final(record, part, result)
-            elif record is not None and progress.passes:
+            elif progress.passes:
                 registry.save_progress(progress)
         has_advanced = any(progress.passes or progress.is_final for progress in result.sessions)
         batch.failure_count = 0 if has_advanced else batch.failure_count + 1
@@ -176,7 +182,9 @@ class BatchRunner:
             if batch.key <= key and not is_running:
                 self._advance_batch(batch, key.instance_index + 1)
         if bound_batch is not None and not self.list_records(bound_batch):
-            self._pool.finish_instance(bound_batch.key)
+            self._pool.abandon_instance(bound_batch.key)
+            bound_batch.participants, bound_batch.seal = (), None
+            self._registry.save_batch(bound_batch)
             self._remove_batch(bound_batch)
 
     def _advance_batch(self, batch: BatchRecord, instance_index: int) -> None:

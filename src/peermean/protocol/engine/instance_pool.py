@@ -8,6 +8,7 @@ from functools import partial
 from peermean.protocol.core.frames import CONSENSUS_ID_SIZE, Finished, InstanceFrame, Relayed, Resend, encode
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import LINGER_TICKS
+from peermean.protocol.dealing.records import DEALING_KEY_PREFIX
 from peermean.protocol.instance.composition import InstanceKey, SessionPart
 from peermean.protocol.instance.context import Services, get_scratch_prefix
 from peermean.protocol.instance.results import InstanceResult
@@ -98,6 +99,14 @@ class InstancePool:
             for neighbor in services.neighbors:
                 services.host.send_frame(neighbor, encode(Finished(consensus_id)))
 
+    def abandon_instance(self, key: InstanceKey) -> None:
+        """End the instance of `key`, which has no result. Its votes and lock stay, because it may resume."""
+        consensus_id = key.compute_consensus_id(self._services.roster)
+        if instance := self.instances.get(consensus_id):
+            self._end_instance(instance, DEALING_KEY_PREFIX)
+        else:
+            self._services.host.delete_prefix(get_scratch_prefix(consensus_id) + DEALING_KEY_PREFIX)
+
     def handle_frame(self, sender: int, frame: InstanceFrame | Relayed, size: int) -> None:
         consensus_id = frame.instance_id[:CONSENSUS_ID_SIZE]
         instance = self.instances.get(consensus_id)
@@ -166,7 +175,7 @@ class InstancePool:
             if self._registry.has_result(consensus_id):
                 self._services.host.send_frame(peer, encode(Finished(consensus_id)))
 
-    def _end_instance(self, instance: Instance) -> None:
+    def _end_instance(self, instance: Instance, erased_prefix: str = "") -> None:
         context = instance.context
         del self.instances[context.consensus_id]
         for part in instance.parts if context.observations else ():
@@ -175,7 +184,7 @@ class InstancePool:
             self._registry.save_record(record)
         self._inboxes.pop(context.priority, None)
         self.violation_counts.clear()
-        context.end()
+        context.end(erased_prefix)
         self._services.counters["ended_instances"] += 1
 
     def _queue_inbox(self, priority: int, inbox: _Inbox) -> None:

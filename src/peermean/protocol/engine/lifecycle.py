@@ -62,7 +62,7 @@ class SessionLifecycle:
         for record in list(self.registry.unfinished.values()):
             if record.close is not None:
                 self._add_closed_session(record, record.close)
-        self.registry.erase_stale_scratch(self.runner.list_consensus_ids())
+        self.registry.erase_stale_scratch()
 
     def has_all_announcements(self) -> bool:
         return all(map(self.catch_up.has_all_announcements, self._services.roster.organizers))

@@ -105,11 +105,11 @@ class InstanceContext:
         """Whether this member may have acted in the batch, or on one of its sessions, and lost the record."""
         return self._services.rollback_detector.is_any_state_lost(self._spans)
 
-    def end(self) -> None:
-        """Cancel every callback and erase what the instance stored."""
+    def end(self, erased_prefix: str = "") -> None:
+        """Cancel every callback, and erase the stored keys that start with `erased_prefix`."""
         self._has_ended = True
         self._deferred_callbacks.clear()
-        self._services.host.delete_prefix(self._scratch_prefix)
+        self._services.host.delete_prefix(self._scratch_prefix + erased_prefix)
 
     def send(self, peer: int, message: Message) -> None:
         self.multicast((peer,), message)

@@ -1,6 +1,5 @@
 """The stored sessions of one member: announcements in order, their progress, and their outcomes."""
 
-from collections.abc import Collection
 from functools import lru_cache
 
 import msgspec
@@ -9,6 +8,7 @@ from peermean.crypto.hashing import compute_digest
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import CONSENSUS_ID_SIZE, Close, encode
 from peermean.protocol.core.host import Host
+from peermean.protocol.instance.composition import InstanceKey
 from peermean.protocol.instance.context import MAX_OBSERVATIONS, get_scratch_prefix
 from peermean.protocol.instance.results import InstanceResult, SessionProgress
 from peermean.protocol.sessions.announcement import Announcement, decode_announcement
@@ -234,10 +234,15 @@ class Registry:
         """Return whether a manifest of protocol version 1 may be final, which rules out a second one."""
         return self._host.read(f"{get_scratch_prefix(record.session_id)}manifest/certificate") is not None
 
-    def erase_stale_scratch(self, consensus_ids: Collection[bytes]) -> None:
+    def erase_stale_scratch(self) -> None:
         """Erase the shares of instances that finished shortly before the process ended."""
         for key_id in {bytes.fromhex(key.split("/")[1]) for key in self._host.list_keys("scratch/")}:
-            if key_id not in consensus_ids and key_id not in self.unfinished:
+            if len(key_id) == CONSENSUS_ID_SIZE:
+                key = InstanceKey.from_consensus_id(key_id)
+                is_stale = key < self.read_batch(key.batch_number).key
+            else:
+                is_stale = key_id not in self.unfinished
+            if is_stale:
                 self._host.delete_prefix(get_scratch_prefix(key_id))
 
     def _record_fork(self, record: SessionRecord) -> None:

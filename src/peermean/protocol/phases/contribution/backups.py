@@ -12,7 +12,7 @@ import msgspec
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.dealers import remove_nonce
 from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
-from peermean.protocol.dealing.records import DealingStore, HeldRole, Holding
+from peermean.protocol.dealing.records import DEALING_KEY_PREFIX, DealingStore, HeldRole, Holding
 from peermean.protocol.dealing.scheme import PublicDealing
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.contribution.encryption import decrypt_backup, encrypt_backup
@@ -128,4 +128,4 @@ class RoleBackups(Step):
             self._records.add_restored_holding(Holding(dealing, role.role, role.get_block_keys()))
 
     def _get_key(self, dealer: int, holder: int) -> str:
-        return f"contribution/RoleBackup/{remove_nonce(self.context.roster, dealer)}/{holder}"
+        return f"{DEALING_KEY_PREFIX}RoleBackup/{remove_nonce(self.context.roster, dealer)}/{holder}"
