@@ -31,3 +31,5 @@ A deadline was not built. It would matter only if the organizer itself is gone, 
 | Counts per neighborhood, or up a tree | Neighbors learn the bits too, and the counts can be solved for single members |
 | Randomized response | With a quarter of the bits flipped, the standard error for 16 members is 3.5, and a fixed flip still shows when a member submits |
 | The organizer asks up to 100 members on demand | Chosen. It reveals one bit that the result publishes anyway, but earlier |
+
+On 130 node processes of one busy host, with 78 submissions, a first request took 0.17 s and a second 0.02 s.

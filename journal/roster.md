@@ -44,6 +44,8 @@ The seed's statement includes the set of signers, so choosing the set tells the 
 members, so a second graph needs an honest member's `--replace` unless 22 of the committee collude. With 5% colluding, a drafter who
 varies the draft offline finds such a committee about once in 2^42 drafts, and gains a second try. Free grinding needs 43.
 
+With 900 members and 700 approvals, creating the seed request takes 1.5 s, once the members' records are verified.
+
 A draft is either unanimous or has a committee. If one draft allowed both, an assembler with all approvals could look at one graph and take the other.
 
 A roster can now list a member that never signed it, so anybody could build one around a public join request. `install` therefore needs the member's own approval.

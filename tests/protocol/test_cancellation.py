@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.errors import ConflictError, ForbiddenError
-from peermean.protocol.core.frames import Close
+from peermean.protocol.core.frames import Close, decode_frame
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.manifest.model import CANCELLATION_REASON
 from peermean.protocol.phases.agreement.cancellations import Cancellations
@@ -118,3 +118,41 @@ def test_only_the_organizer_can_cancel():
     deliver_frames(simulation, 5, forged)
     session.close()
     assert wait_for_refusal(simulation, session) is None
+
+
+def test_members_that_were_down_learn_the_cancellation_from_their_neighbors(openings):
+    simulation = Simulation(len(MEMBERS), seed=3)
+    session = FreightSession(simulation)
+    for member in MEMBERS[4:]:
+        simulation.crash(member)
+    session.close()
+    simulation.run_for(2.0)
+    for member in MEMBERS[1:4]:
+        simulation.crash(member)
+    simulation.run_for(60.0)
+    cancel_session(simulation, session)
+    simulation.run_for(60.0)
+    for member in MEMBERS[1:]:
+        simulation.restart(member)
+    assert wait_for_refusal(simulation, session) == CANCELLATION_REASON
+    assert not openings
+
+
+def test_coordinator_that_ignores_the_cancellation_gets_no_votes(openings, monkeypatch):
+    simulation = Simulation(len(MEMBERS), seed=1)
+    session = FreightSession(simulation)
+    session.close()
+    instances = simulation.nodes[0].engine.pool.instances
+    simulation.run_until(lambda: bool(instances), timeout_seconds=10, step_seconds=0.0002)
+    coordinator = next(iter(instances.values())).agreement.consensus.clock.leader
+    assert coordinator != 0
+    transmit = simulation.transmit
+
+    def hide_cancellation(source, destination, frame):
+        if destination != coordinator or not getattr(decode_frame(frame), "is_cancellation", False):
+            transmit(source, destination, frame)
+
+    monkeypatch.setattr(simulation, "transmit", hide_cancellation)
+    cancel_session(simulation, session)
+    assert wait_for_refusal(simulation, session) == CANCELLATION_REASON
+    assert not openings
