@@ -21,6 +21,7 @@ from pathlib import Path
 
 import msgspec
 
+from benchmarks.fault_load.availability import Partition
 from benchmarks.fault_load.check import RecordChecker
 from benchmarks.fault_load.faults import MASS_FAULT_SHARES
 from benchmarks.fault_load.host import run_host
@@ -37,6 +38,9 @@ MAX_PRINTED_CHARACTERS = 1500
 SETTING_DESCRIPTIONS = {
     "seed": "determines keys, tokens, data and faults",
     "first_port": "local: ignored, because it allocates free ports",
+    "organizers": "the honest ones",
+    "cheating_waves": "this many final waves have sessions of a cheating organizer",
+    "mass_fault_seconds": "a mass fault starts within this long after each close",
     "sessions": "per wave, all closed at once",
     "wave_seconds": "from one wave's announcements to the next one's",
     "open_seconds": "from a wave's announcements to its close",
@@ -62,10 +66,11 @@ def parse_options() -> argparse.Namespace:
     add("--lost-hosts", type=int, nargs="+", default=(), help="check: the indexes of destroyed hosts")
     add(
         "--partitions",
-        type=float,
+        type=parse_partition,
         nargs="+",
         default=(),
-        help="check: their starts, in seconds after --start-at",
+        metavar="START:END:HOSTS",
+        help="check: seconds after --start-at, and the comma-separated indexes of the isolated hosts",
     )
     settings = parser.add_argument_group("settings, for local and start")
     for name, default in msgspec.structs.asdict(Settings()).items():
@@ -77,6 +82,11 @@ def parse_options() -> argparse.Namespace:
 
 def split_list(text: str) -> tuple[str, ...]:
     return tuple(text.split(","))
+
+
+def parse_partition(text: str) -> Partition:
+    start, end, hosts = text.split(":")
+    return Partition(float(start), float(end), tuple(map(int, split_list(hosts))))
 
 
 def start_nodes(options: argparse.Namespace) -> None:
@@ -96,7 +106,7 @@ def record_run(options: argparse.Namespace) -> None:
     asyncio.run(run_host(Cluster(options.directory), start, options.record_directory, options.timeout))
 
 
-def check_records(directory: Path, lost_hosts: Collection[int], partition_seconds: Collection[float]) -> bool:
+def check_records(directory: Path, lost_hosts: Collection[int], partitions: Collection[Partition]) -> bool:
     """Print the violations and the report, and return whether every promise held."""
     records = read_records(directory)
     if not records:
@@ -109,7 +119,7 @@ def check_records(directory: Path, lost_hosts: Collection[int], partition_second
             session = checker.sessions.get(session_id)
             subject = f"session {session.number} ({session.kind}, {session_id[:12]}): " if session else ""
             print(f"{check}: {subject}{description[:MAX_PRINTED_CHARACTERS]}")
-    for name, value in (build_report(checker, partition_seconds) | {"violations": counts}).items():
+    for name, value in (build_report(checker, partitions) | {"violations": counts}).items():
         print(f"{name}: {json.dumps(value)}")
     return not counts
 

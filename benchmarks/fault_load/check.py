@@ -4,7 +4,8 @@
 |---|---|
 | `certificate` | A member's outcome does not verify, or certifies another answer than the member gave |
 | `error` | A node exits, hangs, logs an error, or answers with an undocumented HTTP status |
-| `coverage` | The record lacks a host, a session or the body of a result, or no session has a result |
+| `coverage` | The record lacks a host, a session or the body of a result, or a wave has no result |
+| `protection` | A result ignores a history that most members had before its announcement |
 """
 
 from collections import defaultdict
@@ -13,6 +14,10 @@ from collections.abc import Collection, Iterator
 from benchmarks.fault_load import record
 from benchmarks.fault_load.workload import PlannedSession, plan_sessions
 from peermean.testing.history import History, Violation
+from peermean.testing.protection_checks import is_usable_history
+
+ANNOUNCEMENT_MARGIN_SECONDS = 1.0
+"""An announcement is recorded only after its acknowledgment."""
 
 
 class RecordChecker:
@@ -44,13 +49,17 @@ class RecordChecker:
     def find_violations(self) -> list[Violation]:
         members = {member for host in self.finished_hosts for member in self.plan.get_indexes(host)}
         violations = self.history.find_violations(sorted(members.difference(self.plan.strategies)))
-        return list(dict.fromkeys([*violations, *self._violations, *self._check_coverage()]))
+        return list(
+            dict.fromkeys(
+                [*violations, *self._violations, *self._check_coverage(), *self._check_history_age()]
+            )
+        )
 
     def _index_event(self, event: record.Event) -> None:
         match event:
             case record.Announced(session_id, number):
-                self.sessions[session_id] = self._planned_sessions[number]
-                self.history.record_session(session_id, self.sessions[session_id].spec)
+                session = self.sessions[session_id] = self._planned_sessions[number]
+                self.history.record_session(session_id, session.spec, session.organizer)
             case record.ResultBody(body):
                 self._bodies[record.compute_result_digest(body.encode())] = body.encode()
 
@@ -89,6 +98,9 @@ class RecordChecker:
                 history.record_contribution(member, session_id, digest)
             case record.Closed(session_id):
                 history.record_close(session_id)
+            case record.Cancellation(session_id, is_acknowledged):
+                is_open = self.sessions[session_id].kind == "cancelled while open"
+                history.record_cancellation(session_id, is_acknowledged and is_open)
             case record.DiskLoss(member):
                 history.record_disk_loss(member)
             case record.Certificate(member, session_id, answer):
@@ -111,5 +123,39 @@ class RecordChecker:
         announced_numbers = {session.number for session in self.sessions.values()}
         if numbers := sorted(set(range(len(self._planned_sessions))) - announced_numbers):
             yield Violation("coverage", "", f"sessions {numbers} were never announced")
-        if not self._digests:
-            yield Violation("coverage", "", "no session has a result")
+        done_waves = {self.sessions[session_id].wave for session_id in self._digests}
+        if waves := sorted(set(range(self.settings.waves)) - done_waves):
+            yield Violation("coverage", "", f"no session of waves {waves} has a result")
+
+    def _check_history_age(self) -> Iterator[Violation]:
+        """Require a history at least as new as any that half of the members had before the announcement."""
+        announced_seconds: dict[str, float] = {}
+        done_seconds: defaultdict[str, dict[int, float]] = defaultdict(dict)
+        for event in sorted(self.events, key=lambda event: event.seconds):
+            if isinstance(event, record.Announced):
+                announced_seconds.setdefault(event.session_id, event.seconds)
+            elif isinstance(event, record.Status) and event.status == "done":
+                done_seconds[event.session_id].setdefault(event.member, event.seconds)
+        results = {
+            key: item for key, session in self.history.sessions.items() for item in session.list_results()
+        }
+        for session_id, result in results.items():
+            session, used = self.sessions[session_id], self.sessions.get(result["history_session"])
+            for earlier_id, earlier_result in results.items():
+                earlier = self.sessions[earlier_id]
+                if (
+                    earlier.topic != session.topic
+                    or (used and used.wave >= earlier.wave)
+                    or session.mode == "exact"
+                ):
+                    continue
+                deadline_seconds = announced_seconds[session_id] - ANNOUNCEMENT_MARGIN_SECONDS
+                holder_count = sum(
+                    seconds < deadline_seconds for seconds in done_seconds[earlier_id].values()
+                )
+                if 2 * holder_count > self.plan.node_count and is_usable_history(
+                    self.plan.roster, earlier_result
+                ):
+                    yield Violation(
+                        "protection", session_id, f"its history is older than session {earlier_id}"
+                    )

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import random
 import re
 from collections.abc import Awaitable
@@ -11,7 +12,13 @@ import aiohttp
 import msgspec
 
 from benchmarks.fault_load import record
-from benchmarks.fault_load.workload import LATE_VERSION, ORGANIZER, PlannedSession, Settings, plan_sessions
+from benchmarks.fault_load.workload import (
+    CANCELLATION_OFFSETS_SECONDS,
+    LATE_VERSION,
+    PlannedSession,
+    Settings,
+    plan_sessions,
+)
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.sessions.outcome import render_result, verify_outcome
 from peermean.protocol.status import FINAL_STATUSES
@@ -36,6 +43,7 @@ class ListedSession(msgspec.Struct, frozen=True):
     status: str | None = None
     reason: str | None = None
     has_input: bool = False
+    finished_at: float | None = None
 
 
 class SessionList(msgspec.Struct):
@@ -62,6 +70,7 @@ class HostContext:
         self._host_index = host_index
         self._sessions_by_spec = {encode_spec(session.spec): session for session in self.planned_sessions}
         self.outcome_ids: set[str] = set()
+        self.final_ids: set[str] = set()
         self._result_digests: dict[str, set[str]] = {}
 
     def add_session(self, session_id: str, document: bytes) -> None:
@@ -100,25 +109,33 @@ class Owner:
         self._states: dict[str, tuple[str | None, str | bool | None, bool]] = {}
         self._submitted_ids: set[str] = set()
         self._answered_ids: set[str] = set()
+        self._cancelled_ids: set[str] = set()
+        self._is_organizer = member < context.plan.organizer_count
 
     @property
     def has_all_answers(self) -> bool:
-        return len(self._answered_ids) >= max(
-            len(self._context.planned_sessions), len(self._context.sessions)
+        """A cheating organizer's session needs an answer only if another node on this host has one."""
+        context = self._context
+        required_ids = context.final_ids.union(
+            key
+            for key, session in context.sessions.items()
+            if session.organizer not in context.plan.strategies
         )
+        known_numbers = {session.number for session in context.sessions.values()}
+        return len(known_numbers) == len(context.planned_sessions) and required_ids <= self._answered_ids
 
     def forget_answers(self) -> None:
         self._answered_ids.clear()
 
     async def poll_continuously(self) -> None:
-        interval_seconds = ORGANIZER_POLL_SECONDS if self._member == ORGANIZER else POLL_SECONDS
+        interval_seconds = ORGANIZER_POLL_SECONDS if self._is_organizer else POLL_SECONDS
         while True:
             await asyncio.sleep(interval_seconds * random.uniform(0.5, 1.5))
             await _attempt_request(self._poll_node())
 
     async def _poll_node(self) -> None:
         listed = await self._list_sessions()
-        if self._member == ORGANIZER:
+        if self._is_organizer:
             await self._organize_sessions(listed)
         async with asyncio.TaskGroup() as tasks:
             for state in listed:
@@ -153,21 +170,30 @@ class Owner:
         return sorted(listed, key=lambda state: sessions[state.id].number)
 
     async def _organize_sessions(self, listed: list[ListedSession]) -> None:
-        """Announce and close all sessions that are due, at once."""
+        """Announce, close and cancel all own sessions that are due, at once."""
         context = self._context
         settings, now_seconds = context.settings, context.recorder.get_seconds()
         listed_numbers = {context.sessions[state.id].number for state in listed}
         async with asyncio.TaskGroup() as tasks:
             for session in context.planned_sessions:
                 if (
-                    session.number not in listed_numbers
+                    session.organizer == self._member
+                    and session.number not in listed_numbers
                     and now_seconds >= session.wave * settings.wave_seconds
                 ):
                     tasks.create_task(_attempt_request(self._announce_session(session)))
             for state in listed:
-                close_seconds = settings.get_close_seconds(context.sessions[state.id].wave)
-                if state.status == "open" and now_seconds >= close_seconds:
+                session = context.sessions[state.id]
+                if session.organizer != self._member or state.status in FINAL_STATUSES:
+                    continue
+                overdue_seconds = now_seconds - settings.get_close_seconds(session.wave)
+                offset_seconds = CANCELLATION_OFFSETS_SECONDS.get(session.kind, math.inf)
+                if state.status == "open" and overdue_seconds >= 0 and offset_seconds > 0:
                     tasks.create_task(_attempt_request(self._close_session(state.id)))
+                elif overdue_seconds >= offset_seconds and (
+                    state.status == "open" or state.id not in self._cancelled_ids
+                ):
+                    tasks.create_task(_attempt_request(self._cancel_session(state.id)))
 
     async def _announce_session(self, session: PlannedSession) -> None:
         body = await self._fetch_body("POST", "", session.document)
@@ -176,6 +202,13 @@ class Owner:
     async def _close_session(self, session_id: str) -> None:
         await self._fetch_body("POST", f"/{session_id}/close")
         self._write_event(record.Closed(session_id))
+
+    async def _cancel_session(self, session_id: str) -> None:
+        self._write_event(record.Cancellation(session_id, is_acknowledged=False))
+        status, _ = await self._send_request("POST", f"/{session_id}/cancel", None, HTTPStatus.CONFLICT)
+        self._cancelled_ids.add(session_id)
+        if status == HTTPStatus.OK:
+            self._write_event(record.Cancellation(session_id, is_acknowledged=True))
 
     async def _submit_files(self, session_id: str) -> None:
         versions = self._context.sessions[session_id].list_versions(self._member)
@@ -195,6 +228,7 @@ class Owner:
 
     async def _read_answer(self, state: ListedSession) -> None:
         context, session = self._context, self._context.sessions[state.id]
+        context.final_ids.add(state.id)
         if context.is_assigned(state.id) and state.id not in context.outcome_ids:
             outcome = await self._fetch_body("GET", f"/{state.id}/outcome")
             self._write_event(record.Outcome(state.id, outcome))

@@ -1,10 +1,11 @@
 """The faults on node processes, as a schedule that every host derives from the settings."""
 
+import math
 import random
 from typing import NamedTuple
 
 from benchmarks.burst.pauses import plan_pauses
-from benchmarks.fault_load.workload import ORGANIZER, Settings
+from benchmarks.fault_load.workload import Settings
 from peermean.membership.roster import FAULT_BOUND
 from peermean.testing.cluster_plan import ClusterPlan
 
@@ -13,6 +14,9 @@ SHARES_PER_WAVE = {"kill": 0.02, "old-disk": 0.01, "empty-disk": 0.01}
 MIN_FAULTS_PER_WAVE = 2
 MASS_FAULT_SHARES = {"none": 0.0, "pause-tenth": 0.1, "pause-half": 0.5, "kill-fifth": 0.2, "kill-all": 1.0}
 DURATION_RANGE_SECONDS = (0.5, 8.0)
+BRIEF_PAUSE_SHARE = 0.01
+BRIEF_PAUSE_SECONDS = 1.0
+"""It starts at the close, and is shorter than the default grace period."""
 
 
 class Fault(NamedTuple):
@@ -35,8 +39,8 @@ def plan_faults(settings: Settings, plan: ClusterPlan) -> list[Fault]:
     damaged_members = select_damaged_members(plan, generator)
     faults = _plan_continuous_pauses(settings, plan)
 
-    def draw_interval(close_seconds: float, lead_seconds: float) -> tuple[float, float]:
-        start_seconds = close_seconds + generator.uniform(-lead_seconds, settings.fault_seconds)
+    def draw_interval(close_seconds: float, lead_seconds: float, lag_seconds: float) -> tuple[float, float]:
+        start_seconds = close_seconds + generator.uniform(-lead_seconds, lag_seconds)
         return start_seconds, start_seconds + generator.uniform(*DURATION_RANGE_SECONDS)
 
     for wave in range(settings.waves):
@@ -45,15 +49,21 @@ def plan_faults(settings: Settings, plan: ClusterPlan) -> list[Fault]:
             candidates = members if kind == "kill" else damaged_members
             fault_count = min(max(round(share * len(members)), MIN_FAULTS_PER_WAVE), len(candidates))
             for member in generator.sample(candidates, fault_count):
-                start_seconds, end_seconds = draw_interval(close_seconds, settings.open_seconds / 2)
+                start_seconds, end_seconds = draw_interval(
+                    close_seconds, settings.open_seconds / 2, settings.fault_seconds
+                )
                 faults.append(Fault(start_seconds, end_seconds, member, kind))
                 if kind == "old-disk":
                     age_seconds = min(settings.wave_seconds, start_seconds) * generator.random() ** 2
                     faults.append(Fault(start_seconds - age_seconds, end_seconds, member, "backup"))
         kind = settings.mass_faults[wave % len(settings.mass_faults)]
-        interval = draw_interval(close_seconds, 0)
+        interval = draw_interval(close_seconds, 0, min(settings.mass_fault_seconds, settings.fault_seconds))
         affected_members = generator.sample(members, round(MASS_FAULT_SHARES[kind] * len(members)))
         faults += [Fault(*interval, member, kind) for member in affected_members]
+        for member in generator.sample(
+            members[plan.organizer_count :], math.ceil(BRIEF_PAUSE_SHARE * len(members))
+        ):
+            faults.append(Fault(close_seconds, close_seconds + BRIEF_PAUSE_SECONDS, member, "pause-brief"))
     return sorted(faults)
 
 
@@ -67,7 +77,7 @@ def select_damaged_members(plan: ClusterPlan, generator: random.Random) -> list[
 
 
 def _plan_continuous_pauses(settings: Settings, plan: ClusterPlan) -> list[Fault]:
-    candidates = set(range(plan.node_count)) - {ORGANIZER, *plan.strategies}
+    candidates = set(range(plan.node_count)) - {*range(plan.organizer_count), *plan.strategies}
     paused_count, end_seconds = round(PAUSED_SHARE * plan.node_count), get_faults_end_seconds(settings)
     pauses = plan_pauses(candidates, paused_count, 0.0, end_seconds, f"pauses {settings.seed}")
     return [Fault(pause.start, min(pause.end, end_seconds), pause.node, "pause") for pause in pauses]

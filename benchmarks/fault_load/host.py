@@ -65,7 +65,7 @@ class NodeDriver:
         """A pause ends early if another fault is due. Faults that ended before this call are skipped."""
         faults = [fault for fault in faults if fault.end_seconds > self._recorder.get_seconds()]
         if self._node.get_running_pid() is None:
-            await self._launcher.launch_node(self._node.name)
+            await self._launch_node()
         next_starts = [fault.start_seconds for fault in faults[1:]] + [math.inf]
         for fault, next_start_seconds in zip(faults, next_starts, strict=False):
             await self._sleep_until(fault.start_seconds)
@@ -109,8 +109,10 @@ class NodeDriver:
         self._node.send_signal(signal.SIGSTOP)
         await self._sleep_until(end_seconds)
         self._node.send_signal(signal.SIGCONT)
+        self._recorder.write_event(record.FaultEnd(self._member))
 
     async def _back_up_disk(self) -> None:
+        self._recorder.write_event(record.FaultStart(self._member, "backup"))
         self._node.send_signal(signal.SIGSTOP)
         await asyncio.sleep(10 * PROCESS_POLL_SECONDS)  # A write in progress ends before the copy.
         shutil.rmtree(self._backup_directory, ignore_errors=True)
@@ -119,6 +121,7 @@ class NodeDriver:
             shutil.copytree, self._node.state_directory, self._backup_directory, copy_function=_copy_durably
         )
         self._node.send_signal(signal.SIGCONT)
+        self._recorder.write_event(record.FaultEnd(self._member))
 
     async def _restart_node(self, fault: Fault) -> None:
         self._check_process()
@@ -134,7 +137,11 @@ class NodeDriver:
         if fault.kind == "old-disk":
             self._backup_directory.rename(self._node.state_directory)
         self._start_owner()
+        await self._launch_node()
+
+    async def _launch_node(self) -> None:
         await self._launcher.launch_node(self._node.name)
+        self._recorder.write_event(record.FaultEnd(self._member))
 
     async def _sleep_until(self, seconds: float) -> None:
         await asyncio.sleep(seconds - self._recorder.get_seconds())

@@ -45,6 +45,13 @@ class Closed(Event):
     session_id: str
 
 
+class Cancellation(Event):
+    """Written before the request, and again after its acknowledgment."""
+
+    session_id: str
+    is_acknowledged: bool
+
+
 class Status(Event):
     """A change in a member's list of sessions. `status` is None if the list lacks the session."""
 
@@ -53,6 +60,7 @@ class Status(Event):
     status: str | None
     reason: str | None
     has_input: bool
+    finished_at: float | None = None
 
 
 class SubmissionRequest(Event):
@@ -104,6 +112,12 @@ class FaultStart(Event):
     kind: str
 
 
+class FaultEnd(Event):
+    """The node has been resumed, or its new process exists."""
+
+    member: int
+
+
 class DiskLoss(Event):
     member: int
 
@@ -121,6 +135,7 @@ _DECODER = msgspec.json.Decoder(
     | End
     | Announced
     | Closed
+    | Cancellation
     | Status
     | SubmissionRequest
     | SubmissionReply
@@ -130,6 +145,7 @@ _DECODER = msgspec.json.Decoder(
     | Contribution
     | Certificate
     | FaultStart
+    | FaultEnd
     | DiskLoss
     | NodeError
 )

@@ -1,26 +1,30 @@
 """Counts what a run has exercised, so that a check without content is visible."""
 
-import itertools
 import math
 import re
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 from typing import Any
 
-from benchmarks.fault_load import record
-from benchmarks.fault_load.check import RecordChecker
-from benchmarks.fault_load.faults import get_faults_end_seconds, plan_faults
-from peermean.protocol.status import FINAL_STATUSES
+import numpy as np
 
-Interval = tuple[float, float]
+from benchmarks.fault_load import record
+from benchmarks.fault_load.availability import Availability, Interval, Partition
+from benchmarks.fault_load.check import RecordChecker
+from benchmarks.fault_load.faults import get_faults_end_seconds
+from peermean.protocol.sessions.outcome import decode_outcome
+from peermean.protocol.status import FINAL_STATUSES
+from peermean.statistics.submission import Submission
+
 CHECKED_FIGURES = ("mean", "weighted_mean", "trimmed_mean", "median", "price")
 
 
-def build_report(checker: RecordChecker, partition_seconds: Collection[float] = ()) -> dict[str, Any]:
-    """`partition_seconds` are the start times of the network partitions, which the records do not show."""
+def build_report(checker: RecordChecker, partitions: Collection[Partition] = ()) -> dict[str, Any]:
+    """The records do not show the `partitions`. Faults are counted per affected member."""
     intervals = _find_running_intervals(checker.events)
     faults: defaultdict[str, Counter[str]] = defaultdict(Counter)
-    for kind, seconds in [*_list_faults(checker), *(("partition", start) for start in partition_seconds)]:
+    availability = Availability(checker, partitions)
+    for seconds, _, _, kind in availability.faults:
         faults[kind]["total"] += 1
         faults[kind]["while_running"] += any(start <= seconds < end for start, end in intervals.values())
     answers = [answer for session in checker.history.sessions.values() for answer in session.answers]
@@ -31,13 +35,19 @@ def build_report(checker: RecordChecker, partition_seconds: Collection[float] = 
         "sessions": len(checker.sessions),
         "done": len(answers) - len(refusals),
         "refused": Counter(refusals),
+        "unfinished": Counter(
+            checker.sessions[key].kind
+            for key, session in checker.history.sessions.items()
+            if not session.answers
+        ),
         **{
-            f"wave_{wave}": _summarize_wave(checker, wave, intervals)
+            f"wave_{wave}": _summarize_wave(checker, wave, intervals, availability)
             for wave in range(checker.settings.waves)
         },
         "faults": faults,
         "replies": _count_replies(checker),
         "lanes": _count_figures(checker),
+        "protected_mean_error_percent": _measure_mean_errors(checker),
         "seconds_after_faults": round(last_seconds - get_faults_end_seconds(checker.settings), 1),
     }
 
@@ -54,38 +64,37 @@ def _find_running_intervals(events: list[record.Event]) -> dict[str, Interval]:
     return intervals
 
 
-def _list_faults(checker: RecordChecker) -> Iterator[tuple[str, float]]:
-    for events in checker.records.values():
-        for previous, event in itertools.pairwise(events):
-            if isinstance(event, record.FaultStart):
-                yield event.kind, event.seconds
-            elif isinstance(event, record.Start) and not isinstance(previous, record.End):
-                yield "power-loss", previous.seconds
-
-
-def _summarize_wave(checker: RecordChecker, wave: int, intervals: dict[str, Interval]) -> dict[str, Any]:
-    session_ids = [session_id for session_id in intervals if checker.sessions[session_id].wave == wave]
-    faults = [fault for fault in plan_faults(checker.settings, checker.plan) if fault.kind != "backup"]
-    done_kinds: Counter[str] = Counter()
-    counted_counts = []
-    exclusions: Counter[str] = Counter()
-    for session_id in session_ids:
-        start_seconds, end_seconds = wave * checker.settings.wave_seconds, intervals[session_id][1]
-        faulty_members = {
-            fault.member
-            for fault in faults
-            if fault.start_seconds <= end_seconds and start_seconds <= fault.end_seconds
-        }
-        exclusions += checker.history.count_exclusions(session_id, faulty_members)
-        for result in checker.history.sessions[session_id].list_results():
-            done_kinds[checker.sessions[session_id].kind] += 1
-            counted_counts.append(len(result["counted"]))
+def _summarize_wave(
+    checker: RecordChecker, wave: int, intervals: dict[str, Interval], availability: Availability
+) -> dict[str, Any]:
+    """The figures cover the honest organizers' sessions."""
+    session_ids = [
+        session_id
+        for session_id in intervals
+        if checker.sessions[session_id].wave == wave
+        and checker.sessions[session_id].organizer not in checker.plan.strategies
+    ]
+    results = {key: result for key in session_ids for result in checker.history.sessions[key].list_results()}
+    result_intervals = {key: intervals[key] for key in results}
+    instances: defaultdict[bytes, list[int]] = defaultdict(list)
+    for session_id in results:
+        session = checker.history.sessions[session_id]
+        if outcome := session.outcome and decode_outcome(session.outcome):
+            instances[outcome.progress.passes[-1].instance_id].append(session.organizer)
     return {
-        "done": done_kinds,
-        "counted": _summarize_values(counted_counts),
-        "exclusions": exclusions,
+        "done": Counter(checker.sessions[session_id].kind for session_id in results),
+        "with_history": sum(result["history_session"] is not None for result in results.values()),
+        "sessions_and_organizers_per_instance": sorted(
+            (len(item), len(set(item))) for item in instances.values()
+        ),
+        "counted": _summarize_values([len(result["counted"]) for result in results.values()]),
+        **availability.count_inputs(result_intervals),
         "close_seconds": _summarize_values([intervals[session_id][0] for session_id in session_ids]),
-        "first_answer_seconds": _summarize_values([intervals[session_id][1] for session_id in session_ids]),
+        "first_result_seconds": _summarize_values([seconds for _, seconds in result_intervals.values()]),
+        "first_refusal_seconds": _summarize_values(
+            [intervals[key][1] for key in session_ids if key not in results]
+        ),
+        "recoveries": availability.measure_recoveries(result_intervals),
     }
 
 
@@ -130,3 +139,20 @@ def _count_figures(checker: RecordChecker) -> Counter[str]:
             counters.update([name for name in CHECKED_FIGURES if lane.get(name) is not None] or ["withheld"])
             counters["linked price"] += lane["lane"] in linked_names and lane["price"] is not None
     return counters
+
+
+def _measure_mean_errors(checker: RecordChecker) -> list[float]:
+    """Return the median and 95th percentile of the distance to the counted honest members' plain mean."""
+    history, errors = checker.history, []
+    for session in history.sessions.values():
+        for result in session.list_results() if session.spec.mode == "protected" else ():
+            sums = np.zeros((2, session.spec.lane_count))
+            for member in history.list_submitters(session):
+                if checker.plan.get_name(member) not in result["excluded"]:
+                    *_, attempt = (item for item in session.attempts[member] if item.response == "accepted")
+                    submission = Submission.from_bytes(attempt.encoded_submission)
+                    sums += submission.present, submission.present * submission.costs / session.spec.scale
+            means = np.array([lane["mean"] for lane in result["lanes"]], np.float64)
+            is_compared = ~np.isnan(means) & (sums[0] > 0)
+            errors += np.abs(100 * (means * sums[0])[is_compared] / sums[1, is_compared] - 100).tolist()
+    return np.quantile(errors, [0.5, 0.95]).round(2).tolist() if errors else []

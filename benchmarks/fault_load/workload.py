@@ -13,10 +13,10 @@ import msgspec
 import numpy as np
 
 from peermean.statistics.spec import SessionSpec, decode_spec
+from peermean.testing.cheaters import ORGANIZER_STRATEGY
 from peermean.testing.cluster_plan import LOOPBACK_HOST, ClusterPlan, create_plan
 from peermean.testing.freight import CENTS_PER_DOLLAR, MAX_VOLUME, Market, generate_market
 
-ORGANIZER = 0
 SESSION_KINDS = {
     1: "linked prices",
     2: "ranks",
@@ -32,6 +32,10 @@ LATE_VERSION = 2
 """The version of a file that is submitted after the close."""
 CORRECTING_SHARE = 0.03
 INSUFFICIENT_INPUT_COUNT = 4
+CHEATING_ORGANIZER_SESSION_COUNT = 3
+"""Per wave: one for each of its lies."""
+CANCELLATION_OFFSETS_SECONDS = {"cancelled while open": -3.0, "cancelled after its close": 0.5}
+"""By kind, from the wave's close."""
 
 
 class Settings(msgspec.Struct, frozen=True, kw_only=True):
@@ -42,23 +46,28 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
     first_port: int = 12000
     cheater_share: float = 0.02
     strategies: tuple[str, ...] = ("drift", "max-input", "withhold", "equivocate", "out-of-range", "silent")
+    organizers: int = 3
+    cheating_waves: int = 1
     lanes: int = 2000
     sessions: int = 40
     waves: int = 4
     wave_seconds: float = 45.0
     open_seconds: float = 15.0
     fault_seconds: float = 20.0
+    mass_fault_seconds: float = 4.0
     mass_faults: tuple[str, ...] = ("pause-tenth", "pause-half", "kill-fifth", "kill-all")
 
     def count_cheaters(self) -> Counter[str]:
         cheater_count = math.ceil(self.cheater_share * self.nodes)
-        return Counter(itertools.islice(itertools.cycle(self.strategies), cheater_count))
+        strategies = itertools.islice(itertools.cycle(self.strategies), cheater_count)
+        return Counter([*strategies, *[ORGANIZER_STRATEGY] * bool(self.cheating_waves)])
 
     def create_plan(self) -> ClusterPlan:
         cheaters = dict(self.count_cheaters())
-        return create_plan(
+        plan = create_plan(
             self.nodes, self.degree, cheaters, self.seed, self.hosts, first_port=self.first_port
         )
+        return msgspec.structs.replace(plan, organizer_count=self.organizers + bool(self.cheating_waves))
 
     def get_close_seconds(self, wave: int) -> float:
         """Like all times of a run, it counts from the first announcement."""
@@ -70,6 +79,7 @@ class PlannedSession:
     number: int
     wave: int
     kind: str
+    organizer: int
     topic: str
     mode: str
     period: str
@@ -101,9 +111,11 @@ class PlannedSession:
 
 
 def plan_sessions(settings: Settings) -> list[PlannedSession]:
-    """Each wave has three further sessions: one with too few inputs, and two that test the locks.
+    """Each wave has four further sessions: one with too few inputs, a cancelled one, and two for the locks.
 
     The latter repeat the period or the data of a session in the previous wave; in wave 0, of one in wave 0.
+    A topic moves to the next organizer with each wave. The last `cheating_waves` also have a cheating
+    organizer's sessions, which continue the topics of the others.
     """
     generator = random.Random(f"sessions {settings.seed}")
     members = range(settings.nodes)
@@ -119,6 +131,7 @@ def plan_sessions(settings: Settings) -> list[PlannedSession]:
         market: Market | None = None,
         submitters: frozenset[int] = all_members,
         topic: str = "faults",
+        organizer: int | None = None,
     ) -> None:
         number = len(sessions)
         market = market or generate_market(settings.nodes, settings.lanes, generator.getrandbits(32))
@@ -130,25 +143,49 @@ def plan_sessions(settings: Settings) -> list[PlannedSession]:
             )
         correcting = generator.sample(members, max(round(CORRECTING_SHARE * settings.nodes), 3))
         mode = "exact" if topic == "faults" else "protected"
+        if organizer is None:
+            organizer = (wave + sum(item.wave == wave for item in sessions)) % settings.organizers
         sessions.append(
             PlannedSession(
-                number, wave, kind, topic, mode, period or str(number), market, submitters, correcting
+                number,
+                wave,
+                kind,
+                organizer,
+                topic,
+                mode,
+                period or str(number),
+                market,
+                submitters,
+                correcting,
             )
         )
+
+    def continue_topic(wave: int, kind: str, topic: str, organizer: int | None = None) -> None:
+        markets = [item.market for item in sessions if item.topic == topic]
+        market = markets[-1].advance_period() if markets else None
+        add_session(wave, kind, market=market, topic=topic, organizer=organizer)
 
     for wave in range(settings.waves):
         for index in range(settings.sessions):
             # The kinds rotate through the modes from seed to seed.
             is_exact = index == 0 or (index + settings.seed - 1) % EXACT_SESSION_INTERVAL == 0
-            topic = "faults" if is_exact else f"faults-{index}"
-            markets = [item.market for item in sessions if item.topic == topic and not is_exact]
-            market = markets[-1].advance_period() if markets else None
-            add_session(wave, SESSION_KINDS.get(index, "mean"), market=market, topic=topic)
+            if is_exact:
+                add_session(wave, SESSION_KINDS.get(index, "mean"))
+            else:
+                continue_topic(wave, SESSION_KINDS.get(index, "mean"), f"faults-{index}")
         original = next(session for session in sessions if session.wave >= wave - 1)
         add_session(wave, "repeated period", period=original.period)
         add_session(wave, "repeated data", market=original.market)
         submitters = frozenset(generator.sample(members, insufficient_count))
         add_session(wave, "too few inputs", submitters=submitters)
+        continue_topic(wave, list(CANCELLATION_OFFSETS_SECONDS)[wave % 2], "cancellations")
+        if wave >= settings.waves - settings.cheating_waves:
+            topics = dict.fromkeys(
+                item.topic for item in sessions if item.kind == "mean" and item.topic != "faults"
+            )
+            names = [*topics, *(f"cheater-{index}" for index in range(CHEATING_ORGANIZER_SESSION_COUNT))]
+            for topic in names[:CHEATING_ORGANIZER_SESSION_COUNT]:
+                continue_topic(wave, "cheating organizer", topic, settings.organizers)
     return sessions
 
 

@@ -10,6 +10,7 @@ import time
 import pytest
 
 from benchmarks.fault_load import client, faults, record
+from benchmarks.fault_load.availability import Availability, Partition
 from benchmarks.fault_load.check import RecordChecker
 from benchmarks.fault_load.host import run_host
 from benchmarks.fault_load.report import build_report
@@ -65,6 +66,8 @@ def original_records(tmp_path_factory):
         hosts=(LOOPBACK_HOST, LOOPBACK_HOST),
         first_port=allocate_ports(PORTS_PER_NODE * MEMBER_COUNT),
         strategies=("max-input",),
+        organizers=2,
+        cheating_waves=0,
         lanes=12,
         sessions=5,
         waves=1,
@@ -106,12 +109,12 @@ def test_run_passes_and_reports_what_it_exercised(records):
     checker = RecordChecker(records)
     assert checker.find_violations() == []
     close_seconds = select_events(records[0], record.Closed)[0].seconds
-    report = build_report(checker, partition_seconds=[0.0, close_seconds])
-    assert report["sessions"] == 8
+    report = build_report(checker, [Partition(0.0, 0.1, (0,)), Partition(close_seconds, close_seconds, (0,))])
+    assert report["sessions"] == 9
     assert report["done"] >= 5
     assert report["refused"]
-    assert report["faults"].keys() == {"old-disk", "kill", "power-loss", "partition"}
-    assert report["faults"]["partition"] == {"total": 2, "while_running": 1}
+    assert report["faults"].keys() == {"backup", "old-disk", "kill", "power-loss", "partition"}
+    assert report["faults"]["partition"] == {"total": MEMBER_COUNT, "while_running": MEMBER_COUNT // 2}
     for name in ("result after a restart", "certificate", "lock on repeated period", "lock on repeated data"):
         assert report["replies"][name]
     for name in ("mean", "weighted_mean", "median", "price", "linked price", "withheld"):
@@ -193,6 +196,29 @@ def test_record_without_result_bodies_is_reported(records):
     assert "coverage" in list_failed_checks(records)
 
 
+def test_healthy_member_that_is_excluded_is_counted_as_lost(records):
+    checker = RecordChecker(records)
+    session_id, session = next(
+        item for item in checker.history.sessions.items() if len(item[1].list_results())
+    )
+    members = set(checker.history.list_submitters(session)) - {fault.member for fault in FAULTS}
+    result = session.list_results()[0] | {"excluded": {checker.plan.get_name(min(members)): "absent"}}
+    session.answers = {("done", json.dumps(result).encode()): members}
+    counts = Availability(checker, []).count_inputs({session_id: (4.0, 4.5)})
+    assert counts["inputs"]["healthy"] == [len(members) - 1, len(members)]
+    assert counts["exclusion_reasons"] == {"healthy: absent": 1}
+
+
+def test_recovery_time_is_that_of_the_last_answer_after_the_fault(records):
+    start_unix_seconds = records[0][0].start_unix_seconds
+    session_id = get_organizer_result(records).session_id
+    for event in select_events(records[0] + records[1], record.Status):
+        event.finished_at = start_unix_seconds + (1020 if event.member == 0 else 1012)
+    availability = Availability(RecordChecker(records), [Partition(1000.0, 1010.0, (0,))])
+    [recovery] = availability.measure_recoveries({session_id: (999.0, 1012.0)}).values()
+    assert recovery["median_p99_max_seconds"][::2] == [2, 10]
+
+
 def test_events_are_readable_without_a_close_and_after_a_partial_write(tmp_path):
     with contextlib.closing(record.Recorder(tmp_path, record.Start(Settings(), 3, 0.0))) as recorder:
         recorder.write_event(record.DiskLoss(1))
@@ -208,7 +234,7 @@ def test_schedule_has_every_fault_kind_and_keeps_lost_disks_within_the_bound():
     settings = Settings(nodes=60)
     plan = settings.create_plan()
     schedule = faults.plan_faults(settings, plan)
-    expected_kinds = {"pause", "backup", *faults.SHARES_PER_WAVE, *settings.mass_faults}
+    expected_kinds = {"pause", "pause-brief", "backup", *faults.SHARES_PER_WAVE, *settings.mass_faults}
     assert {fault.kind for fault in schedule} == expected_kinds
     assert max(fault.end_seconds for fault in schedule) <= faults.get_faults_end_seconds(settings)
     faulty = {fault.member for fault in schedule if fault.kind.endswith("disk")}.union(plan.strategies)

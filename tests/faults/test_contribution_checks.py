@@ -83,8 +83,7 @@ def list_failed_checks(history):
 
 def change_first_lane(session, **fields):
     (result,) = session.list_results()
-    result["lanes"][0] |= fields
-    session.answers = {("done", json.dumps(result).encode()): set(range(MEMBER_COUNT))}
+    change_result(session, lanes=[result["lanes"][0] | fields, *result["lanes"][1:]])
 
 
 @pytest.mark.parametrize("kind", SESSION_FIELDS)
@@ -147,3 +146,28 @@ def test_session_without_its_outcome_does_not_pass():
     assert LastPass(history._roster, session.outcome).layout.encoding.is_noisy
     session.outcome = None
     assert list_failed_checks(history) == ["exactness"]
+
+
+def change_result(session, **fields):
+    (result,) = session.list_results()
+    session.answers = {("done", json.dumps(result | fields).encode()): set(range(MEMBER_COUNT))}
+
+
+@pytest.mark.parametrize("protection", ["has_bands", "has_random_weights"])
+def test_second_period_without_bands_or_noise_is_reported(protection):
+    history, session = copy_history("protected")
+    change_result(session, protections=session.list_results()[0]["protections"] | {protection: False})
+    assert list_failed_checks(history) == ["protection"]
+
+
+def test_history_that_is_no_recorded_result_is_reported():
+    history, session = copy_history("protected")
+    change_result(session, history_session="00" * 32)
+    assert list_failed_checks(history) == ["protection"]
+
+
+def test_band_that_is_not_centered_on_the_previous_mean_is_reported():
+    history, _ = copy_history("protected")
+    first_session = next(iter(history.sessions.values()))
+    change_first_lane(first_session, mean=1.01 * first_session.list_results()[0]["lanes"][0]["mean"])
+    assert list_failed_checks(history) == ["exactness", "protection"]

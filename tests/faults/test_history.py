@@ -260,3 +260,26 @@ def test_exclusions_count_only_members_without_faults():
     check_result(history, create_result(counted=range(6)))
     expected = {"healthy inputs": 7, "healthy inputs excluded": 2}
     assert history.count_exclusions(SESSION_ID, faulty_members={0, 8}) == expected
+
+
+@pytest.mark.parametrize(("is_requested", "expected"), [(True, []), (False, ["cancellation"])])
+def test_cancelled_status_needs_a_request(is_requested, expected):
+    history = create_history()
+    if is_requested:
+        history.record_cancellation(SESSION_ID, is_binding=False)
+    for member in MEMBERS:
+        history.record_status(member, SESSION_ID, "refused", "cancelled by its organizer")
+    assert list_failed_checks(history) == expected
+
+
+@pytest.mark.parametrize(("is_binding", "expected"), [(False, []), (True, ["cancellation"])])
+def test_result_may_follow_only_a_late_cancellation(is_binding, expected):
+    history = create_history()
+    history.record_cancellation(SESSION_ID, is_binding)
+    assert check_result(history, create_result()) == expected
+
+
+def test_session_of_a_cheating_organizer_needs_all_answers_or_none():
+    history = create_history({0: "equivocating-organizer"})
+    assert list_failed_checks(history) == []
+    assert check_result(history, create_result(), members=[1]) == ["progress"]

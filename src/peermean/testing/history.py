@@ -19,9 +19,11 @@ submissions. With bands or noise, they also need the members' keys and the outco
 | `differencing` | Without an override, a member is counted twice for one period or with the same data |
 | `release` | A lock remains after its session was refused or excluded the member |
 | `refusal` | A session is refused although enough honest members kept an acknowledged input |
+| `cancellation` | A session is cancelled without a request, or has a result after a timely cancellation |
+| `protection` | A protected result lacks bands, is a second one without noise, or misuses its history |
 | `delay` | A `delayed` or `refused` status has no reason |
 | `equivocation` | An honest member sends two values where one is allowed, such as two votes in a view |
-| `progress` | After the faults stop, an honest member has no final answer for a session |
+| `progress` | After the faults stop, an honest member has no final answer for an honest organizer's session |
 """
 
 import itertools
@@ -39,6 +41,7 @@ from blake3 import blake3
 
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
+from peermean.protocol.manifest.model import CANCELLATION_REASON
 from peermean.protocol.sessions.contributions import LastPass
 from peermean.protocol.sessions.outcome import decode_outcome, describe_outcome
 from peermean.protocol.status import FINAL_STATUSES
@@ -50,6 +53,7 @@ from peermean.statistics.submission import Submission, create_extreme_submission
 from peermean.testing.cheaters.value_without_presence import create_unclaimed_levels
 from peermean.testing.contribution_checks import check_figures, check_submission
 from peermean.testing.lane_checks import Failure, PublishedLanes, is_exact_session
+from peermean.testing.protection_checks import check_band_centers, check_protections
 from peermean.testing.reference import NO_ROWS, Rows, extract_rows
 
 Response = Literal["accepted", "rejected", "unknown"]
@@ -93,6 +97,9 @@ class SessionHistory:
     first_final_generations: dict[int, int] = field(default_factory=dict)
     close_generation: int | None = None
     """The organizer's disk generation when it last acknowledged the close."""
+    is_cancellation_requested: bool = False
+    cancellation_generation: int | None = None
+    """The organizer's disk generation when it acknowledged a cancellation without any close request."""
     locked_members: set[int] = field(default_factory=set)
     """The members that enforced this session's lock after they had reported a final status."""
     outcome: bytes | None = None
@@ -143,6 +150,13 @@ class History:
         """Note that the organizer has acknowledged the close."""
         session = self.sessions[session_id]
         session.close_generation = self._disk_generations[session.organizer]
+
+    def record_cancellation(self, session_id: str, is_binding: bool) -> None:
+        """Call this before the request, and with `is_binding` once it is acknowledged for an open session."""
+        session = self.sessions[session_id]
+        session.is_cancellation_requested = True
+        if is_binding:
+            session.cancellation_generation = self._disk_generations[session.organizer]
 
     def record_disk_loss(self, member: int) -> None:
         """Note that `member` now has an empty or old disk."""
@@ -206,6 +220,8 @@ class History:
         session = self.sessions[session_id]
         if not session.holders and not session.answers and self._disk_generations[session.organizer]:
             return []  # The only copy of the announcement was lost before it spread.
+        if session.organizer in self._strategies and not session.answers:
+            return []  # An organizer can always keep its own session from finishing.
         answered: set[int] = set().union(*session.answers.values())
         return [
             member
@@ -228,15 +244,20 @@ class History:
                 counted |= describe_outcome(self._roster, outcome).contributors  # Of every pass.
             failures += self._check_locks(session_id, counted, lock_holders)
             failures += self._check_refusal(session)
+            failures += self._check_cancellation(session)
             if pending_members := self.list_pending_members(session_id, live_members):
                 failures.append(("progress", f"members {pending_members} have no final answer"))
             violations += [Violation(check, session_id, description) for check, description in failures]
+        results = {key: result for key, session in self.sessions.items() for result in session.list_results()}
+        protected_ids = [key for key in results if self.sessions[key].spec.mode == "protected"]
+        for session_id, description in check_protections(self._roster, results, protected_ids):
+            violations.append(Violation("protection", session_id, description))
         return violations
 
     def count_exclusions(self, session_id: str, faulty_members: Collection[int]) -> Counter[str]:
         """Count the acknowledged inputs of honest members without faults, and the excluded ones."""
         session, counters = self.sessions[session_id], Counter[str]()
-        members = set(self._list_submitters(session)).difference(faulty_members)
+        members = set(self.list_submitters(session)).difference(faulty_members)
         for result in session.list_results()[:1]:
             counters["healthy inputs"] = len(members)
             counters["healthy inputs excluded"] = len(
@@ -244,7 +265,8 @@ class History:
             )
         return counters
 
-    def _list_submitters(self, session: SessionHistory) -> list[int]:
+    def list_submitters(self, session: SessionHistory) -> list[int]:
+        """Return the honest members that kept an acknowledged input until the session's end."""
         return [
             member
             for member in self.honest_members
@@ -252,14 +274,30 @@ class History:
         ]
 
     def _check_refusal(self, session: SessionHistory) -> Iterator[Failure]:
-        input_count = len(self._list_submitters(session))
+        if session.organizer in self._strategies:
+            return
+        input_count = len(self.list_submitters(session))
         policy = self._roster.policy
         # A protected session with history needs more inputs in a large alliance.
         history_input_count = policy.session_policy.min_history_share / 2 * self._roster.member_count
         required_count = max(policy.minimum_inputs, (session.spec.mode == "protected") * history_input_count)
         for status, reason in session.answers:
-            if status == "refused" and input_count >= required_count:
+            if (
+                status == "refused"
+                and input_count >= required_count
+                and reason.decode() != CANCELLATION_REASON
+            ):
                 yield "refusal", f"refused with {input_count} acknowledged inputs: {reason.decode()}"
+
+    def _check_cancellation(self, session: SessionHistory) -> Iterator[Failure]:
+        is_cancelled = ("refused", CANCELLATION_REASON.encode()) in session.answers
+        if is_cancelled and not session.is_cancellation_requested:
+            yield "cancellation", "the session is cancelled although its organizer never requested it"
+        if (
+            session.cancellation_generation == self._disk_generations[session.organizer]
+            and session.list_results()
+        ):
+            yield "cancellation", "the session has a result although it was cancelled while open"
 
     def _report_violation(self, check: str, session_id: str, description: str) -> None:
         self._violations[Violation(check, session_id, description)] = None
@@ -297,6 +335,9 @@ class History:
             yield "exactness", "the record lacks the outcome or the keys, so the figures cannot be checked"
             return
         last_pass = LastPass(self._roster, session.outcome)
+        if earlier := self.sessions.get(result["history_session"]):
+            for earlier_result in earlier.list_results():
+                yield from check_band_centers(last_pass, result, earlier_result)
         yield from self._check_reports(session, last_pass, candidates)
         yield from self._check_contributions(last_pass, result["lanes"], candidates)
 

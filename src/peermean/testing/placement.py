@@ -6,17 +6,23 @@ from peermean.membership.graph import FAULT_BOUND, RandomStream
 
 
 def place_cheaters(
-    neighbors: Sequence[Sequence[int]], count: int | None, seed: bytes | int, excluded: Iterable[int] = (0,)
+    neighbors: Sequence[Sequence[int]],
+    count: int | None,
+    seed: bytes | int,
+    excluded: Iterable[int] = (0,),
+    required: Sequence[int] = (),
 ) -> list[int]:
     """Choose `count` random vertices outside `excluded`, with at most F among the neighbors of any vertex.
 
-    `count=None` gives a maximal set. Raise ValueError if no greedy attempt finds `count` vertices.
+    They include `required`, which has at most F vertices. `count=None` gives a maximal set. Raise ValueError
+    if no greedy attempt finds `count` vertices.
     """
     random = RandomStream("cheater placement", seed)
-    candidates = sorted(set(range(len(neighbors))).difference(excluded))
+    candidates = sorted(set(range(len(neighbors))).difference(excluded, required))
     largest_count = 0
     for _ in range(50):
-        chosen = _place_greedily(neighbors, sorted(candidates, key=lambda _: random.draw_index(2**63)))
+        shuffled = sorted(candidates, key=lambda _: random.draw_index(2**63))
+        chosen = _place_greedily(neighbors, [*required, *shuffled])
         if count is None or len(chosen) >= count:
             return sorted(chosen[:count])
         largest_count = max(largest_count, len(chosen))

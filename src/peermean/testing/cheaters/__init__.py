@@ -41,8 +41,9 @@ STRATEGIES = (
     "different-tables",
     "false-prices",
 )
-CLUSTER_STRATEGIES = (*STRATEGIES, "flood")
-"""With those that attack the transport, which the simulator replaces."""
+ORGANIZER_STRATEGY = "equivocating-organizer"
+CLUSTER_STRATEGIES = (*STRATEGIES, "flood", ORGANIZER_STRATEGY)
+"""With those that attack the transport, which the simulator replaces, or that need to be an organizer."""
 
 
 def get_engine_class(strategy: str) -> type["Engine"]:

@@ -1,0 +1,53 @@
+"""Checks the protections of protected results against each other."""
+
+from collections.abc import Collection, Iterator, Mapping
+from typing import Any
+
+import numpy as np
+
+from peermean.membership.roster import Roster
+from peermean.protocol.sessions.contributions import LastPass
+from peermean.testing.lane_checks import Failure
+
+Result = dict[str, Any]
+CENTER_TOLERANCE = 0.002
+"""Relative to the previous mean. The history stores centers with less precision."""
+
+
+def is_usable_history(roster: Roster, result: Result) -> bool:
+    return len(result["counted"]) >= roster.policy.session_policy.min_history_share * roster.member_count
+
+
+def check_band_centers(last_pass: LastPass, result: Result, earlier_result: Result) -> Iterator[Failure]:
+    """Without a search pass, each lane that `earlier_result` published is centered on that mean."""
+    if result["protections"]["pass_count"] > 1:
+        return
+    means = {lane["lane"]: lane.get("mean") for lane in earlier_result["lanes"]}
+    expected = np.array(list(map(means.get, last_pass.spec.lane_names)), np.float64)
+    centers = last_pass.layout.create_extreme_contribution().centers / last_pass.spec.scale
+    for index in np.flatnonzero(np.abs(centers - expected) > CENTER_TOLERANCE * np.abs(expected))[:1]:
+        lane = last_pass.spec.lane_names[index]
+        yield "protection", f"lane {lane!r} has center {centers[index]} after a mean of {expected[index]}"
+
+
+def check_protections(
+    roster: Roster, results: Mapping[str, Result], protected_ids: Collection[str]
+) -> Iterator[tuple[str, str]]:
+    """Yield the session ID and a description for each missing protection. `results` are by session ID."""
+    noiseless_ids = []
+    for session_id in protected_ids:
+        result = results[session_id]
+        if not result["protections"]["has_bands"]:
+            yield session_id, "the result of a protected session has no bands"
+        if not result["protections"]["has_random_weights"]:
+            noiseless_ids.append(session_id)
+        if (history_id := result["history_session"]) is not None:
+            earlier = results.get(history_id)
+            if (
+                earlier is None
+                or earlier["topic"] != result["topic"]
+                or not is_usable_history(roster, earlier)
+            ):
+                yield session_id, f"history {history_id} is no result of the topic with enough members"
+    for session_id in noiseless_ids[1:]:
+        yield session_id, f"the result has no noise, like that of session {noiseless_ids[0]}"
