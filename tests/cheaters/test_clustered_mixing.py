@@ -7,7 +7,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from peermean.protocol.core.quorum import get_leader
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.instance.composition import InstanceKey
 from peermean.protocol.manifest import mixing_schedule
 from peermean.protocol.manifest.mixing_graph import PROMPT_VIEW_COUNT, build_mixing_graph
 from peermean.protocol.phases.audit import auditor
@@ -173,3 +175,20 @@ def test_invalid_group_sum_requests_are_violations():
     ]:
         with pytest.raises(ProtocolViolationError):
             aggregator.handle_request(sender, request)
+
+
+def test_slow_head_is_recomputed_and_then_avoided_by_a_coordinator_that_never_waited_for_it():
+    coordinator = get_leader(ROSTER, InstanceKey(1, 0).compute_rotation_seed(ROSTER), "manifest", 0)
+    cheater = next(
+        head
+        for head in np.flatnonzero(_GRAPH.vertex_mask).tolist()
+        if head not in (0, AUDITOR, coordinator, *_GRAPH.neighbors[coordinator])
+    )
+    trial = trials.Trial(MEMBER_COUNT, {cheater: "slow"}, seed=0)
+
+    run_exact_session(trial)
+    assert trial.get_instance().mixing.graph.vertex_mask[cheater]
+    run_exact_session(trial)
+
+    manifest = trial.get_instance().agreement.manifest
+    assert (manifest.coordinator, manifest.schedule.avoided_members) == (coordinator, (cheater,))

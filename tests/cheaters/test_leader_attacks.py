@@ -6,11 +6,13 @@ from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.consensus.messages import Certificate, Phase, Proposal
 from peermean.protocol.core.frames import Probe, ProbeReply, decode_frame
 from peermean.protocol.core.quorum import decode_bitmap
+from peermean.protocol.core.timeouts import CERTIFICATE_TIMEOUT_TICKS
 from peermean.protocol.manifest.encoding import decode_manifest
 from peermean.protocol.phases.agreement.messages import Report
 from peermean.protocol.phases.audit.messages import AuditCertificate, Candidate, Table
+from peermean.protocol.phases.contribution.messages import DealingCertified
 from peermean.protocol.phases.mixing.messages import StallReply
-from peermean.testing.cheaters import trials
+from peermean.testing.cheaters import slow, trials
 from tests.cheaters.support import (
     AUDITOR,
     COORDINATOR,
@@ -126,6 +128,21 @@ def test_slow_members_miss_no_timeout_and_exclude_nobody():
     assert {source for source, _, _ in excuses}.issuperset(trial.strategies)
 
 
+def test_late_certificate_costs_its_issuer_its_masks_but_not_its_entry(monkeypatch):
+    monkeypatch.setattr(slow, "TIMEOUT_TICKS", {DealingCertified: CERTIFICATE_TIMEOUT_TICKS - 4})
+    cheater = 5
+    trial = trials.Trial(MEMBER_COUNT, {cheater: "slow"}, seed=0)
+    trial.spec_fields = {"grace_seconds": 0}
+
+    assert run_exact_session(trial).counted == EVERYONE
+
+    used_masks = trial.get_instance().agreement.manifest.used_masks
+    assert used_masks[cheater, :8].all()
+    assert not any(
+        used_masks[user, ROSTER.neighbors[user].index(cheater)] for user in ROSTER.neighbors[cheater]
+    )
+
+
 def test_false_load_delays_a_victim_but_excludes_nobody():
     cheater = 5
     victim = ROSTER.neighbors[cheater][0]
@@ -144,3 +161,7 @@ def test_false_load_delays_a_victim_but_excludes_nobody():
         trial.get_instance().agreement.manifest.used_masks[victim, ROSTER.neighbors[victim].index(cheater)]
         == 0
     )
+
+    loaded_members.clear()
+    assert run_exact_session(trial).counted == EVERYONE
+    assert victim not in loaded_members
