@@ -221,13 +221,13 @@ class ReportCollector(Step):
         are_few = len(awaited_members) <= EARLY_POLL_SHARE * self.context.roster.member_count
         if is_overdue or are_few or self._reports.idle_ticks >= POLL_AFTER_IDLE_TICKS:
             self._reports.poll_members(awaited_members)
-        if is_overdue:
+        if is_overdue or (are_few and len(awaited_members) <= len(self.context.neighbors)):
             for member in awaited_members:
                 for holder in self._list_reported_neighbors(member)[: FAULT_BOUND + 1]:
                     if (holder, member) not in attempt.asked_holders:
                         attempt.asked_holders.add((holder, member))
                         self.context.send(holder, CertificateRequest(member, ()))
-                if member not in self._queried_members:
+                if is_overdue and member not in self._queried_members:
                     self._queried_members.add(member)
                     self.context.send(member, ProgressQuery())
 

@@ -13,8 +13,8 @@ make all members recompute all neighbors. Two timeouts keep the reaction local:
 - A reply extends the wait until a deadline that grows with the round. The neighbors of a stalled vertex
   wait for the earliest round, so their deadline comes first, and their recomputation unblocks the others.
   Such replacements happen one at a time, at growing intervals.
-- A source that had to be queried in `MAX_STALLED_ROUNDS` rounds counts as past the deadline. It may only be
-  passing on another's delay, but then its replacement is no faster, and it stays trusted.
+- A source that is found to be the only one missing in `MAX_STALLED_ROUNDS` rounds is replaced
+  before any deadline. It may only be passing on another's delay, but then its replacement is no faster.
 
 A member learns that a non-neighbor has failed only by asking it and waiting. Every state therefore names the
 sources that its sender has bypassed. Whoever bypasses that sender in turn subscribes to them too, since the
@@ -77,8 +77,10 @@ class _Fetch:
     """None when this member recomputes the stream, or has subscribed to every source."""
     overdue_sources: dict[int, _Wait] = field(default_factory=dict)
     """The sources that timed out and have sent nothing since."""
-    stalled_round_count: int = 0
-    """The rounds in which the current source has answered a query instead of sending its state."""
+    stalled_rounds: set[int] = field(default_factory=set)
+    """Those in which a check found that only the current source was missing."""
+    lagging_sources: dict[int, int] = field(default_factory=dict)
+    """The sources that were replaced for stalled rounds, each with the next round that it owes."""
 
     def is_pending(self, wait: _Wait) -> bool:
         return self.wait is wait and wait.round_index == self.stream.next_round
@@ -134,11 +136,18 @@ class StreamFetcher:
         fetch = self._fetches.get(vertex)
         return fetch is not None and source in fetch.accepted_sources
 
-    def record_state(self, stream: Stream, source: int) -> None:
+    def record_state(self, stream: Stream, source: int, round_index: int) -> None:
         """Note that `source`, which may be this member, has supplied a state of `stream`."""
         fetch = self._fetches.get(stream.vertex)
-        if fetch is None or not fetch.overdue_sources:
+        if fetch is None or not (fetch.overdue_sources or fetch.lagging_sources):
             return
+        if source in fetch.lagging_sources:
+            fetch.lagging_sources[source] = round_index + 1
+        for lagging_source, owed_round in list(fetch.lagging_sources.items()):
+            if stream.next_round >= owed_round + DISTRUSTED_LAG_ROUNDS:
+                del fetch.lagging_sources[lagging_source]
+                if not self._context.is_suspected(lagging_source):
+                    add_distrusted_members(self._context, [lagging_source], STALLED_SESSION_COUNT)
         fetch.overdue_sources.pop(source, None)
         for wait in list(fetch.overdue_sources.values()):
             if stream.is_complete or stream.next_round >= wait.round_index + DISTRUSTED_LAG_ROUNDS:
@@ -173,7 +182,6 @@ class StreamFetcher:
             return
         wait = fetch.wait
         if wait is not None and (sender, reply.round_index) == (wait.source, wait.round_index):
-            fetch.stalled_round_count += not wait.has_replied
             wait.has_replied = True
         elif sender in fetch.overdue_sources and not fetch.overdue_sources[sender].has_replied:
             del fetch.overdue_sources[sender]
@@ -237,7 +245,7 @@ class StreamFetcher:
         if fetch.wait is not None:
             self._bypassed_sources.add(fetch.wait.source)
             fetch.wait = None
-        fetch.stalled_round_count = 0
+        fetch.stalled_rounds.clear()
         while fetch.candidates:
             source = self._choose_source(fetch.candidates)
             fetch.candidates.remove(source)
@@ -282,12 +290,21 @@ class StreamFetcher:
             return
         self._schedule_check()
         earliest_round = min(fetch.stream.next_round for fetch, _ in waits)
-        for fetch, wait in waits:
+        owing_fetches = [fetch for fetch, _ in waits if fetch.stream.next_round == earliest_round]
+        if len(owing_fetches) == 1:
+            self._record_stalled_round(owing_fetches[0])
+        for fetch, wait in self._list_waits():
             if not fetch.is_pending(wait):
                 fetch.wait = _Wait(wait.source, fetch.stream.next_round)
             elif not wait.is_queried and wait.round_index == earliest_round:
                 self._query_source(fetch, wait)
         self._replace_expired_source()
+
+    def _record_stalled_round(self, fetch: _Fetch) -> None:
+        fetch.stalled_rounds.add(fetch.stream.next_round)
+        if fetch.wait is not None and len(fetch.stalled_rounds) >= MAX_STALLED_ROUNDS:
+            fetch.lagging_sources[fetch.wait.source] = fetch.stream.next_round
+            self._replace_source(fetch)
 
     def _query_source(self, fetch: _Fetch, wait: _Wait) -> None:
         context = self._context
@@ -316,16 +333,13 @@ class StreamFetcher:
         self._replace_expired_source()
 
     def _replace_expired_source(self) -> None:
-        """Replace one source that owes the earliest missing round, if it is past that round's deadline."""
-        if self._is_expiry_suspended:
-            return
+        """Replace one source that owes the earliest missing round, if that round's deadline has passed."""
         waits = self._list_waits()
         earliest_round = min((fetch.stream.next_round for fetch, _ in waits), default=0)
+        if self._is_expiry_suspended or earliest_round > self._last_expired_round:
+            return
         for fetch, wait in sorted(waits, key=lambda item: len(item[0].accepted_sources)):
-            is_expired = fetch.stalled_round_count >= MAX_STALLED_ROUNDS or (
-                wait.can_expire and earliest_round <= self._last_expired_round
-            )
-            if is_expired and wait.round_index == earliest_round and fetch.is_pending(wait):
+            if wait.can_expire and wait.round_index == earliest_round and fetch.is_pending(wait):
                 self._replace_overdue_source(fetch, wait)
                 self._expired_wait_count += 1
                 self._is_expiry_suspended = True

@@ -155,7 +155,7 @@ class Mixing(Step):
             return
         stream = self.streams[state.vertex]
         if state.round_index in stream.sources or (state.round_index == 0 and self._is_opened(state.vertex)):
-            self._fetcher.record_state(stream, sender)
+            self._fetcher.record_state(stream, sender, state.round_index)
             return
         try:
             stream.add_payload(state.round_index, state.payload, sender)
@@ -345,7 +345,7 @@ class Mixing(Step):
                 replica.missing_vertices.remove(stream.vertex)
                 if not replica.missing_vertices:
                     self._ready_replicas.append(replica)
-        self._fetcher.record_state(stream, stream.sources[round_index])
+        self._fetcher.record_state(stream, stream.sources[round_index], round_index)
         if subscribers := self._subscriptions.first_rounds.get(stream.vertex):
             peers = [peer for peer, first_round in subscribers.items() if first_round <= round_index]
             if peers:
