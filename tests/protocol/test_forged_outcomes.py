@@ -113,6 +113,10 @@ def test_result_does_not_transfer_to_another_announcement(outcome):
     assert_rejected(outcome, "not the final one", announcement=other)
 
 
+def test_announcement_without_the_organizers_signature_is_rejected(outcome):
+    assert_rejected(outcome, "not signed", announcement=replace(outcome.announcement, signature=bytes(64)))
+
+
 def test_tampered_outcome_is_rejected_or_has_the_same_result(outcome):
     generator, original = random.Random(1), encode(outcome)
     expected, fields = render_result(ROSTER, original), msgspec.msgpack.decode(original)

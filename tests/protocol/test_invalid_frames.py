@@ -8,7 +8,7 @@ from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.delivery.early_messages import MAX_BYTES_PER_SENDER, EarlyMessageBuffer
 from peermean.protocol.liveness.rollback_detector import MAX_RECORD_BYTES, Progress
 from peermean.protocol.phases.mixing.messages import MixingState
-from peermean.protocol.sessions.announcement import sign_announcement, sign_close
+from peermean.protocol.sessions.announcement import sign_announcement, sign_close, sign_seal
 from peermean.protocol.sessions.catch_up import MAX_REQUESTS_PER_ROUND
 from peermean.protocol.sessions.registry import MAX_FORKED_SESSIONS, MAX_UNFINISHED_SESSIONS
 from peermean.statistics.spec import encode_spec
@@ -43,6 +43,26 @@ def test_frame_past_a_limit_is_rejected(valid_frame, changes):
     injector = Injector()
     assert not injector.inject_frame(NEIGHBOR, valid_frame)
     assert injector.inject_frame(NEIGHBOR, replace(valid_frame, **changes))
+
+
+def test_history_is_served_to_neighbors_only():
+    assert Injector().inject_frame(NON_NEIGHBOR, frames.HistoryRequest(UNKNOWN_ID, b""))
+
+
+@pytest.mark.parametrize(("history_id", "is_rejected"), [(UNKNOWN_ID, False), (UNKNOWN_ID + b"\0", True)])
+def test_close_with_a_long_history_id_is_rejected(history_id, is_rejected):
+    injector = Injector()
+    close = sign_close(IDENTITIES[0], frames.Close(injector.session_id, 0, history_id, False))
+    assert injector.inject_frame(NEIGHBOR, close) == is_rejected
+
+
+def test_seal_with_a_malformed_session_id_is_rejected():
+    injector = Injector()
+    injector.inject_frame(
+        NEIGHBOR, sign_close(IDENTITIES[0], frames.Close(injector.session_id, 0, b"", False))
+    )
+    assert injector.inject_frame(NEIGHBOR, sign_seal(ROSTER, IDENTITIES[0], 0, (UNKNOWN_ID + b"\0",)))
+    assert not injector.inject_frame(NEIGHBOR, sign_seal(ROSTER, IDENTITIES[0], 0, (UNKNOWN_ID,)))
 
 
 def test_gossip_offer_needs_a_digest_of_the_right_size():
