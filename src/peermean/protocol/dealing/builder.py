@@ -57,7 +57,7 @@ class DealingBuilder:
         self._seed_hashes = self.hash_seeds()
         self._lane_roots = self.compute_lane_roots() if self.has_lane_mask else ()
         return compute_issuer_commitment(
-            self.scheme.instance_id, self.dealer, self._seed_hashes, self._lane_roots
+            self.scheme.instance_id, self.dealer, self._seed_hashes, self._lane_roots, self.extra_users
         )
 
     def subtract_items(self) -> None:

@@ -1,6 +1,6 @@
 """The digests that name a dealing and derive its challenge, and the structural rules of its header.
 
-    issuer commitment = H(hashes of the masks' and the lane mask's seeds, lane roots)
+    issuer commitment = H(hashes of the masks' and the lane mask's seeds, lane roots, extra users)
     challenge seed    = H(the whole commitment, including the issuer commitments of the received masks)
     dealing digest    = H(issuer commitment, excerpt), where the excerpt covers the rest of the header
 
@@ -27,9 +27,14 @@ class HeaderDigests(Record, frozen=True):
 
 
 def compute_issuer_commitment(
-    instance_id: bytes, dealer: int, seed_hashes: tuple[bytes, ...], lane_roots: tuple[bytes, ...]
+    instance_id: bytes,
+    dealer: int,
+    seed_hashes: tuple[bytes, ...],
+    lane_roots: tuple[bytes, ...],
+    extra_users: tuple[int, ...],
 ) -> bytes:
-    return compute_digest("issuer commitment", instance_id, dealer, seed_hashes[FIRST_MASK_ITEM:], lane_roots)
+    mask_hashes = seed_hashes[FIRST_MASK_ITEM:]
+    return compute_digest("issuer commitment", instance_id, dealer, mask_hashes, lane_roots, extra_users)
 
 
 def compute_challenge_seed(instance_id: bytes, dealer: int, commitment: Commitment) -> bytes:
@@ -63,7 +68,7 @@ def compute_dealing_digest(
 def compute_header_digests(instance_id: bytes, dealer: int, header: DealingHeader) -> HeaderDigests:
     commitment = header.commitment
     issuer_commitment = compute_issuer_commitment(
-        instance_id, dealer, commitment.seed_hashes, commitment.lane_roots
+        instance_id, dealer, commitment.seed_hashes, commitment.lane_roots, commitment.extra_users
     )
     challenge_seed = compute_challenge_seed(instance_id, dealer, commitment)
     excerpt = create_excerpt(header, challenge_seed)

@@ -111,4 +111,4 @@ class SessionPart:
 
 def compute_instance_id(consensus_id: bytes, parts: Sequence[SessionPart]) -> bytes:
     digests = [part.progress.compute_digest() for part in parts]
-    return consensus_id + compute_digest("composition", consensus_id, digests)[:CONSENSUS_ID_SIZE]
+    return consensus_id + compute_digest("composition", consensus_id, digests)

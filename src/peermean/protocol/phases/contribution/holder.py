@@ -38,7 +38,7 @@ from peermean.protocol.phases.contribution.messages import (
     EntryReceipt,
     RoleGrant,
 )
-from peermean.protocol.phases.contribution.rounds import require_dealer
+from peermean.protocol.phases.contribution.rounds import require_dealer, require_member
 
 
 class Holder(Step):
@@ -102,7 +102,7 @@ class Holder(Step):
 
     def _handle_grant(self, sender: int, message: RoleGrant) -> None:
         context = self.context
-        require_dealer(context, sender, context.neighbors)
+        require_member(context.own_index, self.scheme.get_holders(sender))
         if sender in self._answered_dealers or sender in self.complaints:
             return
         dealing = self.records.load_dealing(sender)
