@@ -31,6 +31,7 @@ from peermean.protocol.consensus.voter import Voter
 from peermean.protocol.core.quorum import verify_quorum
 from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import VALUE_REQUEST_TICKS
+from peermean.protocol.delivery.fetcher import Fetcher
 
 
 class Consensus(Step, Generic[Value]):
@@ -188,15 +189,21 @@ class Consensus(Step, Generic[Value]):
         elif self._pending_certificate is None or self._pending_certificate.rank < certificate.rank:
             self._verify_signers(certificate)
             self._pending_certificate = certificate
-            self._request_value(certificate.rank, (sender,))
-            ask_all = partial(self._request_value, certificate.rank, self.context.neighbors)
-            self.context.call_after_ticks(VALUE_REQUEST_TICKS, ask_all)
+            self._fetch_value(certificate.rank, sender)
 
-    def _request_value(self, rank: tuple[bool, int], peers: tuple[int, ...]) -> None:
-        if not self.voter.has_rank(rank):
-            for peer in peers:
-                if peer in self.context.neighbors:
-                    self.context.send(peer, ValueRequest(self.role, rank))
+    def _fetch_value(self, rank: tuple[bool, int], sender: int) -> None:
+        """Ask `sender` if it is a neighbor, and after a timeout all neighbors."""
+        context, request = self.context, ValueRequest(self.role, rank)
+
+        def choose_sources(attempt: int) -> list[int]:
+            if self.voter.has_rank(rank):
+                return []
+            return [peer for peer in context.neighbors if attempt or peer == sender]
+
+        send_request = partial(context.multicast, message=request)
+        Fetcher(
+            context.call_after_ticks, VALUE_REQUEST_TICKS, choose_sources, send_request, repeats_requests=True
+        ).start()
 
     def _handle_value_request(self, sender: int, request: ValueRequest) -> None:
         if request.role != self.role:
