@@ -28,8 +28,9 @@ def create_agreement_class(proposer_class: type[Proposer[Manifest]]) -> type[Man
 
 
 def choose_victim(context: Context, manifest: Manifest) -> int:
-    """Return the first counted member other than this one."""
-    return next(member for member in manifest.list_counted() if member != context.own_index)
+    """Return another member with an entry, if possible one that the batch's first session counts."""
+    members = [*manifest.list_counted(), *np.flatnonzero(manifest.entry_mask).tolist()]
+    return int(next(member for member in members if member != context.own_index))
 
 
 def omit_entries(

@@ -3,7 +3,7 @@
 import itertools
 import random
 from collections import Counter
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
@@ -22,7 +22,7 @@ from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import Constraint, Objective
 from peermean.testing.cheaters import get_engine_class
-from peermean.testing.freight import MAX_VOLUME, Market
+from peermean.testing.freight import MAX_VOLUME, Market, generate_market
 from peermean.testing.instance_recorder import InstanceRecorder
 from peermean.testing.placement import place_cheaters
 from peermean.testing.scenario import FreightSession
@@ -35,7 +35,8 @@ READY_TIMEOUT_SECONDS = 30.0
 BLAME_SECONDS = 3.0
 """The pause after a session, in which the verdict of its blame spreads."""
 MAX_PLACEMENT_ATTEMPTS = 10_000
-LINKED_OBJECTIVE = Objective("quadratic", constraints=(Constraint({"CHI-ATL": 1, "ATL-CHI": -1}, 0, 0),))
+LINKED_LANES = {"CHI-ATL": 1.0, "ATL-CHI": -1.0}
+LINKED_OBJECTIVE = Objective("quadratic", constraints=(Constraint(LINKED_LANES, 0, 0),))
 """Requires one price for two lanes, so the members must agree on a solver's result."""
 PRICE_FIELDS = {
     "objective": msgspec.to_builtins(LINKED_OBJECTIVE),
@@ -93,6 +94,15 @@ def check_results(
     return report
 
 
+def generate_price_market_seeds(member_count: int) -> Iterator[int]:
+    """Yield the seeds of the markets in which the ranges of the lanes of `LINKED_OBJECTIVE` overlap."""
+    for seed in itertools.count(1):
+        market = generate_market(member_count, LANE_COUNT, seed, dense=True)
+        lanes = [market.lane_names.index(name) for name in LINKED_LANES]
+        if market.minimum_costs[lanes].max() < market.maximum_costs[lanes].min():
+            yield seed
+
+
 def get_roster(member_count: int, roster_seed: int = 0) -> Roster:
     return create_members(member_count, DEGREE, roster_seed)[1]
 
@@ -137,6 +147,7 @@ class Trial:
         engine_classes = {member: get_engine_class(strategy) for member, strategy in strategies.items()}
         self.simulation = Simulation(member_count, seed, DEGREE, engine_classes, roster_seed)
         self.sessions: list[FreightSession] = []
+        self._price_market_seeds = generate_price_market_seeds(member_count)
         self._direct_sum_ids: set[bytes] = set()
         self._recorder = InstanceRecorder(self.simulation)
         self.simulation.frame_listeners.append(self._detect_direct_sum)
@@ -151,10 +162,7 @@ class Trial:
         simulation = self.simulation
         submitters = self._wait_for_submitters()
         numbers = range(len(self.sessions), len(self.sessions) + session_count)
-        sessions = [
-            FreightSession(simulation, number, LANE_COUNT, submitters, dense=True, **self.spec_fields)
-            for number in numbers
-        ]
+        sessions = [self._create_session(number, submitters) for number in numbers]
         self.sessions += sessions
         for member in paused:
             simulation.pause(member)
@@ -191,6 +199,13 @@ class Trial:
             .engine.owner.get_status(self.sessions[-1].id)
             .observations
         )
+
+    def _create_session(self, number: int, submitters: list[int]) -> FreightSession:
+        """Each session gets its own market, because an exact session refuses data that it has seen."""
+        fields = dict(self.spec_fields)
+        if "market_seed" in fields:
+            fields["market_seed"] = next(self._price_market_seeds)
+        return FreightSession(self.simulation, number, LANE_COUNT, submitters, dense=True, **fields)
 
     def _wait_for_submitters(self) -> list[int]:
         """Return the members that accept an input. One with more than F silent neighbors does not."""
