@@ -40,7 +40,7 @@ def main():
         for label in ("first load", "second load"):
             with measure_cpu(f"{label} of {path.stat().st_size} bytes"):
                 load_roster(path)
-    request = Identity.generate("newcomer").describe_member("newcomer.example:1")
+    request = Identity.generate("new-member").describe_member("new-member.example:1")
     for label, changes in {
         "add one": RosterChanges(added=[request]),
         "expel one": RosterChanges(expelled=["member-0500"]),

@@ -157,7 +157,7 @@ async def test_probe_tells_failures_apart_and_leaves_links_alone(network):
         await network.start_endpoint(name) for name in ("alice", "bob", "stopped")
     ]
     introduce_endpoints(endpoints)
-    stranger = await network.start_endpoint("stranger")
+    non_member = await network.start_endpoint("non-member")
     await stopped.transport.close()
     alice.transport.send_frames("bob", [b"frame"])
     await wait_until(lambda: bob.frames["alice"])
@@ -167,8 +167,8 @@ async def test_probe_tells_failures_apart_and_leaves_links_alone(network):
     cases = [
         (bob.member, ProbeStatus.REACHABLE),
         (stopped.member, ProbeStatus.UNREACHABLE),
-        (stranger.member, ProbeStatus.REJECTED),
-        (bob.identity.describe_member(stranger.member.address), ProbeStatus.WRONG_CERTIFICATE),
+        (non_member.member, ProbeStatus.REJECTED),
+        (bob.identity.describe_member(non_member.member.address), ProbeStatus.WRONG_CERTIFICATE),
         (bob.identity.describe_member(http_address), ProbeStatus.WRONG_PROTOCOL),
         (bob.identity.describe_member(None), ProbeStatus.OUTBOUND_ONLY),
     ]

@@ -137,29 +137,31 @@ def test_new_member_fetches_earlier_results_once_the_policy_allows_it(tmp_path, 
     result = finish_session(clients, *open_session(clients, seed=4))
     port, config_file = allocate_ports(2), tmp_path / "new" / "peermean.toml"
     address = f"127.0.0.1:{port}"
-    request = create_member(config_file.parent, "newcomer", address, address, f"127.0.0.1:{port + 1}")
-    newcomer = replace(cluster.nodes[0], config_file=str(config_file))
-    newcomer = replace(newcomer, api_url=f"http://127.0.0.1:{port + 1}", token=load_config(config_file).token)
+    request = create_member(config_file.parent, "new-member", address, address, f"127.0.0.1:{port + 1}")
+    new_member = replace(cluster.nodes[0], config_file=str(config_file))
+    new_member = replace(
+        new_member, api_url=f"http://127.0.0.1:{port + 1}", token=load_config(config_file).token
+    )
     roster = adopt_changes(cluster.nodes, RosterChanges(added=[request]))
-    install_roster([*cluster.nodes, newcomer], roster)
-    with run_node(newcomer), Client.from_config(config_file) as client:
-        wait_for_version([*cluster.nodes, newcomer], 2)
+    install_roster([*cluster.nodes, new_member], roster)
+    with run_node(new_member), Client.from_config(config_file) as client:
+        wait_for_version([*cluster.nodes, new_member], 2)
         with pytest.raises(ForbiddenError, match="share_earlier_results"):
             client.fetch_earlier_results()
         policy = {"sessions": replace(IMPLIED_SESSION_POLICY, share_earlier_results=True)}
-        roster = adopt_changes([*cluster.nodes, newcomer], RosterChanges(policy=policy))
+        roster = adopt_changes([*cluster.nodes, new_member], RosterChanges(policy=policy))
         MemberDirectory(config_file).install_roster(roster)
         wait_until(lambda: client.get_node().rosters[-1].version == 3)
         with pytest.raises(UnavailableError, match="no neighbor sent"):
             client.fetch_earlier_results()  # The neighbors' own policy still forbids it.
         install_roster(cluster.nodes, roster)
         wait_for_version(cluster.nodes, 3)
-        run_session_command(newcomer, "fetch-earlier", "--rosters", tmp_path)
-    with run_node(newcomer), Client.from_config(config_file) as client:
-        wait_for_version([newcomer], 3)
+        run_session_command(new_member, "fetch-earlier", "--rosters", tmp_path)
+    with run_node(new_member), Client.from_config(config_file) as client:
+        wait_for_version([new_member], 3)
         assert client.get_result(result.id) == result
         assert client.fetch_earlier_results().fetched_count == 0
-        assert "Counted: 10" in run_session_command(newcomer, "result", result.id)
-        assert "2027-01" in run_session_command(newcomer, "history", "topic-4")
+        assert "Counted: 10" in run_session_command(new_member, "result", result.id)
+        assert "2027-01" in run_session_command(new_member, "history", "topic-4")
         (tmp_path / "outcome").write_bytes(client.get_outcome(result.id))
     assert "Valid" in run_command("verify", tmp_path / "outcome", "--roster", tmp_path / "roster-000001.json")

@@ -267,7 +267,7 @@ def test_damaged_value_is_reported_and_stops_commits(tmp_path):
         assert not committing_future.done()
         assert not future.done()
 
-    async def reopen():
+    async def reopen_store():
         async with open_store(tmp_path) as store:
             assert store.list_lost_keys("") == ["outcome/key"]
             assert (store.read("outcome/key"), store.list_keys("outcome/")) == (None, [])
@@ -276,7 +276,7 @@ def test_damaged_value_is_reported_and_stops_commits(tmp_path):
 
     asyncio.run(run())
     assert len(reported) == 1
-    asyncio.run(reopen())
+    asyncio.run(reopen_store())
     with contextlib.closing(Database(tmp_path)) as database:
         assert database.lost_keys == []
 

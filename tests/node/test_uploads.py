@@ -75,12 +75,12 @@ def test_rejected_uploads_leave_the_submission_in_place(client):
     session_id = create_session(client, "rejections")
     workbook = create_workbook([["lane", "cost"], ["SEA-PDX", 711], ["Total", 711]])
     assert client.submit_file(session_id, workbook).skipped_row_count == 1
-    bloated = replace_in_workbook(
+    oversized = replace_in_workbook(
         workbook, "xl/styles.xml", b"</cellXfs>", b"<xf/>" * 300_000 + b"</cellXfs>"
     )
     for send_file in (client.preview_file, client.submit_file):
         with pytest.raises(LimitExceededError, match="XML elements"):
-            send_file(session_id, bloated)
+            send_file(session_id, oversized)
         with pytest.raises(InvalidInputError, match="no cost for any lane"):
             send_file(session_id, client.get_template(session_id))
     assert get_costs(client, session_id) == [711]

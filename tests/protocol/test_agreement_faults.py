@@ -218,14 +218,14 @@ def test_two_neighbors_cannot_advance_the_view():
     network.start()
     leader = network.get_leader(0)
     first, second, *_ = network.roster.neighbors[leader]
-    stranger = next(
+    non_neighbor = next(
         member for member in network.members if member not in (leader, *network.roster.neighbors[leader])
     )
     for cheater in (first, second):
         network.agreements[cheater].consensus.clock.request_skip(0)
         network.contexts[cheater].send(leader, ViewNotice("manifest", 50, True))
     network.contexts[first].send(leader, SkipNotice("manifest", 0, leader, bytes(64)))
-    network.contexts[first].send(leader, SkipNotice("manifest", 0, stranger, bytes(64)))
+    network.contexts[first].send(leader, SkipNotice("manifest", 0, non_neighbor, bytes(64)))
     network.run_to_decision()
     assert network.get_decision().view == 0
     assert len(network.violations) == 2

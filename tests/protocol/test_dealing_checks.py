@@ -181,14 +181,14 @@ def test_every_message_of_a_member_that_takes_no_part_is_rejected(transcript):
     """Members at distance 2 exchange only backups, and those only about a common neighbor."""
     special_messages = [messages.Abstention(), messages.BackupRequest(0), messages.BackupReply(0, None, ())]
     examples = {type(message): message for message in special_messages}
-    stranger = min(set(range(16)) - {DEALER, *ROSTER.neighbors[DEALER]})
+    non_neighbor = min(set(range(16)) - {DEALER, *ROSTER.neighbors[DEALER]})
     retry_types = {messages.LiveNeighbors, messages.HostChoice, messages.GuestList, messages.GuestMessage}
     for message_type in [kind for kind in messages.MESSAGE_TYPES if kind not in retry_types]:
         message = examples.get(message_type) or transcript.find_message(message_type)
         cases = [(OUTSIDER, message)]
         if hasattr(message, "dealer"):
             cases = [
-                (stranger, replace(message, dealer=DEALER)),
+                (non_neighbor, replace(message, dealer=DEALER)),
                 (ROSTER.neighbors[OUTSIDER][0], replace(message, dealer=OUTSIDER)),
             ]
         for sender, item in cases:

@@ -45,11 +45,11 @@ def test_member_that_is_off_at_the_close_and_restarts_in_time_is_counted():
 def test_returning_member_is_counted_although_its_neighbor_stays_away():
     simulation = Simulation(MEMBER_COUNT, seed=1)
     session = FreightSession(simulation, grace_seconds=10)
-    absentee = max(simulation.roster.neighbors[MEMBER])
+    absent_member = max(simulation.roster.neighbors[MEMBER])
     simulation.pause(MEMBER)
-    simulation.pause(absentee)
+    simulation.pause(absent_member)
     simulation.call_later(9, lambda: simulation.resume(MEMBER))
-    live_members = [member for member in EVERYONE if member != absentee]
+    live_members = [member for member in EVERYONE if member != absent_member]
     assert run_session(session, live_members)[0] == live_members
 
 

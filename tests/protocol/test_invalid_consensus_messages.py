@@ -35,7 +35,7 @@ ROLE = "manifest"
 DIGEST = bytes(32)
 PEERS = ROSTER.neighbors[NEIGHBOR]
 """The neighbors of the sender."""
-STRANGER = max(set(range(ROSTER.member_count)) - {NEIGHBOR, *PEERS})
+NON_PEER = max(set(range(ROSTER.member_count)) - {NEIGHBOR, *PEERS})
 REPORT = Report(
     certificate=None, attestations=(b"",) * len(PEERS), evidence=CertificateSet(), suspects=(), complaints=()
 )
@@ -70,7 +70,7 @@ def create_report(**changes):
         (create_report(certificate=EntryCertificate(replace(ENTRY, member=RECEIVER), ())), "malformed cert"),
         (create_report(certificate=EntryCertificate(ENTRY, (Receipt(0, bytes(10_000)),))), "malformed cert"),
         (create_report(suspects=PEERS * 3), "not its neighbors"),
-        (create_report(suspects=(STRANGER,)), "not its neighbors"),
+        (create_report(suspects=(NON_PEER,)), "not its neighbors"),
         (create_report(complaints=((PEERS[0], Receipt(NEIGHBOR, bytes(64))),)), "invalid signature"),
         (create_report(evidence=OVERSIZED_EVIDENCE), "a message has more than"),
         (OVERSIZED_EVIDENCE, "a message has more than"),
@@ -108,7 +108,7 @@ def test_complaint_of_another_member_does_not_count_for_the_sender(injector):
         (PEERS[:RECEIPT_THRESHOLD], bytes(range(32)), False),
         (PEERS[: RECEIPT_THRESHOLD - 1], DIGEST, False),
         ((*PEERS[: RECEIPT_THRESHOLD - 1], PEERS[0]), DIGEST, False),
-        ((*PEERS[: RECEIPT_THRESHOLD - 1], STRANGER), DIGEST, False),
+        ((*PEERS[: RECEIPT_THRESHOLD - 1], NON_PEER), DIGEST, False),
     ],
     ids=["valid", "another dealing", "too few signers", "repeated signer", "non-neighbor"],
 )

@@ -300,9 +300,9 @@ def test_altered_shares_are_rejected(committee):
 
 def test_messages_from_members_without_that_part_are_rejected(committee):
     issuer, holder = committee.issuer, committee.holders[0]
-    stranger = next(member for member in range(16) if member not in committee.stage.issuers)
+    non_issuer = next(member for member in range(16) if member not in committee.stage.issuers)
     for receiver, sender, message in (
-        (issuer, stranger, LaneValues(1, encode_vector(committee.values))),
+        (issuer, non_issuer, LaneValues(1, encode_vector(committee.values))),
         (holder, committee.outsider, BlockRequest(1, issuer, 0)),
         (holder, committee.holders[1], HolderRole(1, issuer, len(ROLE_BLOCKS))),
         (committee.outsider, holder, BlockRequest(1, issuer, 0)),

@@ -109,8 +109,8 @@ def test_each_structural_rule_is_enforced(roster, manifest, changes, violation):
 
 def test_lane_mask_issuers_need_a_common_neighbor(roster, manifest):
     shares_neighbor = {member for center in roster.neighbors[5] for member in roster.neighbors[center]}
-    stranger = max(set(range(MEMBER_COUNT)) - shares_neighbor)
-    columns = msgspec.structs.replace(manifest.columns, lane_mask_issuers=(5, 6, stranger))
+    distant_member = max(set(range(MEMBER_COUNT)) - shares_neighbor)
+    columns = msgspec.structs.replace(manifest.columns, lane_mask_issuers=(5, 6, distant_member))
     with pytest.raises(ProtocolViolationError, match="no common neighbor"):
         decode_manifest(roster, msgspec.msgpack.encode(columns))
 

@@ -178,11 +178,11 @@ def test_backup_restores_the_only_honest_holder_of_a_block(has_backups):
 def test_backups_are_bounded_and_never_overwritten():
     network = create_finalized_network()
     network.duplicate_probability = 0
-    holder, keeper, backup = network.get_sent_messages(RoleBackup)[0]
+    holder, backup_holder, backup = network.get_sent_messages(RoleBackup)[0]
     forgeries = [replace(backup, encrypted_role=b""), replace(backup, dealing_digest=bytes(300))]
     extra_backups = [replace(backup, dealing_digest=bytes([index])) for index in range(4)]
     for message in [*forgeries, *extra_backups, *[BackupRequest(backup.dealer)] * 9]:
-        network.deliver_frame(holder, keeper, msgspec.msgpack.encode(message))
+        network.deliver_frame(holder, backup_holder, msgspec.msgpack.encode(message))
     assert len(network.violations) == 2
     replies = [reply.backups for _, _, reply in network.get_sent_messages(BackupReply)]
     assert replies == [(backup, *extra_backups[:3])] * 8

@@ -32,17 +32,17 @@ class Batch(msgspec.Struct, array_like=True, frozen=True, gc=False):
 
 
 _batch_decoder = msgspec.msgpack.Decoder(Batch)
-_LONE_FRAME_PREFIX = struct.Struct(f">3s{ROSTER_TAG_SIZE}s2sI")
-_LONE_FRAME_MARKERS = (bytes((0x92, 0xC4, ROSTER_TAG_SIZE)), bytes((0x91, 0xC6)))
+_SINGLE_FRAME_PREFIX = struct.Struct(f">3s{ROSTER_TAG_SIZE}s2sI")
+_SINGLE_FRAME_MARKERS = (bytes((0x92, 0xC4, ROSTER_TAG_SIZE)), bytes((0x91, 0xC6)))
 """MessagePack for a pair that starts with the tag, and for an array of one string with a 32-bit length."""
 
 
 def decode_batch(data: bytes) -> Batch:
     """A large frame is returned as a view of `data`, which the frame decoder reads like bytes."""
     if len(data) > MAX_BATCH_BYTES:
-        first_marker, roster_tag, second_marker, size = _LONE_FRAME_PREFIX.unpack_from(data)
-        frame = memoryview(data)[_LONE_FRAME_PREFIX.size :]
-        if (first_marker, second_marker) == _LONE_FRAME_MARKERS and size == len(frame):
+        first_marker, roster_tag, second_marker, size = _SINGLE_FRAME_PREFIX.unpack_from(data)
+        frame = memoryview(data)[_SINGLE_FRAME_PREFIX.size :]
+        if (first_marker, second_marker) == _SINGLE_FRAME_MARKERS and size == len(frame):
             return Batch(roster_tag, [cast(bytes, frame)])
     return decode_peer_data(data, _batch_decoder, "batch")
 
@@ -89,6 +89,6 @@ class Batcher:
     def _encode_batch(self, frames: list[bytes]) -> Payload:
         if len(frames[0]) <= MAX_BATCH_BYTES:
             return encode(Batch(self._roster_tag, frames))
-        first_marker, second_marker = _LONE_FRAME_MARKERS
-        prefix = _LONE_FRAME_PREFIX.pack(first_marker, self._roster_tag, second_marker, len(frames[0]))
+        first_marker, second_marker = _SINGLE_FRAME_MARKERS
+        prefix = _SINGLE_FRAME_PREFIX.pack(first_marker, self._roster_tag, second_marker, len(frames[0]))
         return prefix, frames[0]

@@ -207,10 +207,10 @@ class LogicalClock:
         )
         self._load_credit.record_round(is_backlogged, is_active, spent_seconds)
         self._unconfirmed_credit.record_round(is_backlogged, is_active, weight * spent_seconds)
-        is_believed = self._load_credit.seconds > 0 and (is_confirmed or self._unconfirmed_credit.seconds > 0)
+        has_credit = self._load_credit.seconds > 0 and (is_confirmed or self._unconfirmed_credit.seconds > 0)
         round_ticks = TICKS_PER_LOADED_ROUND if is_loaded else TICKS_PER_ROUND
         self._ticks.end_round(round_ticks)
-        self._idle_ticks.end_round(IDLE_TICKS_PER_LOADED_ROUND if is_loaded and is_believed else round_ticks)
+        self._idle_ticks.end_round(IDLE_TICKS_PER_LOADED_ROUND if is_loaded and has_credit else round_ticks)
 
     def _begin_round(self, is_loaded: bool) -> None:
         self._round_started_at_seconds = self._host.get_monotonic_seconds()

@@ -65,7 +65,7 @@ class _Damage(msgspec.Struct, array_like=True):
     joined_sequences: dict[int, int] = {}
     exempt_sequences: set[tuple[int, int]] = set()
 
-    def covers(self, organizer: int, sequence: int) -> bool:
+    def covers_session(self, organizer: int, sequence: int) -> bool:
         is_joined = sequence <= self.joined_sequences.get(organizer, -1)
         return is_joined and (organizer, sequence) not in self.exempt_sequences
 
@@ -132,11 +132,11 @@ class RollbackDetector:
     def is_state_lost(self, organizer: int, sequence: int) -> bool:
         """Return whether the disk may lack an action that this member took in that session."""
         is_rolled_back = sequence <= self._progress.lost_sequences.get(organizer, -1)
-        return is_rolled_back or self._damage.covers(organizer, sequence)
+        return is_rolled_back or self._damage.covers_session(organizer, sequence)
 
     def mark_joined_sessions_lost(self, unstarted_sequences: set[tuple[int, int]]) -> None:
         """Abstain as after a rollback, except in `unstarted_sequences`, given as (organizer, sequence)."""
-        exempt_sequences = {pair for pair in unstarted_sequences if not self._damage.covers(*pair)}
+        exempt_sequences = {pair for pair in unstarted_sequences if not self._damage.covers_session(*pair)}
         self._damage = _Damage(dict(self._progress.joined_sequences), exempt_sequences)
         self._host.write(_DAMAGE_KEY, encode(self._damage))
 

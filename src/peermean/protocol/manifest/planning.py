@@ -33,7 +33,7 @@ def create_refusal(roster: Roster, coordinator: int, entry_count: int) -> Manife
     return Manifest(roster, ManifestColumns(coordinator, Refusal(entry_count)))
 
 
-def is_retry_worthwhile(manifest: Manifest, isolated_count: int) -> bool:
+def should_retry_attempt(manifest: Manifest, isolated_count: int) -> bool:
     """Return whether the `manifest` of a first attempt loses too many live members to others' absence."""
     member_count = manifest.roster.member_count
     lost_count = isolated_count + int(np.count_nonzero(manifest.pruned_mask))
@@ -61,7 +61,7 @@ def plan_manifest(
     refusal = create_refusal(
         roster, coordinator, len({get_member(roster, entry.member) for entry in entries})
     )
-    home_entries = kept_entries = [entry for entry in entries if not is_guest(roster, entry.member)]
+    non_guest_entries = kept_entries = [entry for entry in entries if not is_guest(roster, entry.member)]
     while True:
         draft = build_manifest(roster, kept_entries, (), None)
         yield
@@ -73,10 +73,10 @@ def plan_manifest(
         if np.count_nonzero(kept) < draft.entry_count:
             kept_entries = [entry for entry in kept_entries if kept[entry.member]]
             draft = build_manifest(roster, kept_entries, (), None)
-        is_stranded = find_stranded_entries(draft)
-        if not is_stranded.any():
+        is_disconnected = find_disconnected_entries(draft)
+        if not is_disconnected.any():
             break
-        kept_entries = [entry for entry in kept_entries if not is_stranded[entry.member]]
+        kept_entries = [entry for entry in kept_entries if not is_disconnected[entry.member]]
     issuers = select_lane_mask_issuers(roster, rotation_seed, kept)
     if issuers is None or draft.entry_count < roster.policy.minimum_inputs:
         return refusal
@@ -93,7 +93,7 @@ def plan_manifest(
         schedule = plan_schedule(roster, draft.dealer_mask, rotation_seed, length, avoided)
     except ScheduleError:
         return refusal
-    is_pruned = np.isin(range(roster.member_count), [entry.member for entry in home_entries]) & ~kept
+    is_pruned = np.isin(range(roster.member_count), [entry.member for entry in non_guest_entries]) & ~kept
     columns = msgspec.structs.replace(
         draft.columns,
         coordinator=coordinator,
@@ -107,7 +107,7 @@ def plan_manifest(
     return Manifest(roster, columns)
 
 
-def find_stranded_entries(draft: Manifest) -> MemberMask:
+def find_disconnected_entries(draft: Manifest) -> MemberMask:
     """Return the entries that own or use a dealing outside the main component of G[V], where none can mix.
 
     Ring masks can connect a member for the privacy rule although none of its neighbors has dealt.
@@ -117,8 +117,8 @@ def find_stranded_entries(draft: Manifest) -> MemberMask:
     start = np.arange(roster.member_count) == has_edge.sum(axis=1).argmax()
     is_outside = dealer_mask & ~grow_set(start, roster.neighbor_array[:, None], has_edge[:, None], 1)
     uses_outside = (is_outside[roster.mask_issuer_array] & (draft.used_masks > 0)).any(axis=1)
-    is_stranded: MemberMask = draft.entry_mask & (is_outside | uses_outside)
-    return is_stranded
+    is_disconnected: MemberMask = draft.entry_mask & (is_outside | uses_outside)
+    return is_disconnected
 
 
 def select_lane_mask_issuers(

@@ -21,7 +21,7 @@ from peermean.protocol.core.quorum import MemberMask, QuorumCertificate
 from peermean.protocol.core.step import Callback, Context, Step
 from peermean.protocol.manifest.encoding import decode_manifest, encode_manifest
 from peermean.protocol.manifest.model import Accusation, Manifest, ManifestColumns, Refusal
-from peermean.protocol.manifest.planning import create_refusal, is_retry_worthwhile, plan_manifest
+from peermean.protocol.manifest.planning import create_refusal, plan_manifest, should_retry_attempt
 from peermean.protocol.phases.agreement.cancellations import Cancellations
 from peermean.protocol.phases.agreement.collection import ReportCollector
 from peermean.protocol.phases.agreement.evidence import CertificateStore, ContributionView
@@ -114,7 +114,7 @@ class ManifestAgreement(Subject[Manifest]):
             context.layout.length,
             [*context.memory.distrusted_members, *self.collector.list_stalled_members()],
         )
-        if not context.is_retry and is_retry_worthwhile(manifest, isolated_count):
+        if not context.is_retry and should_retry_attempt(manifest, isolated_count):
             return create_refusal(context.roster, context.own_index, manifest.entry_count)
         return manifest
 

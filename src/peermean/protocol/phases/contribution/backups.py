@@ -48,8 +48,8 @@ class RoleBackups(Step):
 
     def send_backup(self, dealing: PublicDealing, role: HeldRole) -> None:
         encrypted_role = encrypt_backup(self.context, dealing.digest, msgspec.msgpack.encode(role))
-        keepers = self._list_other_holders(dealing.dealer)[:BACKUP_COPY_COUNT]
-        self.context.multicast(keepers, RoleBackup(dealing.dealer, dealing.digest, encrypted_role))
+        backup_holders = self._list_other_holders(dealing.dealer)[:BACKUP_COPY_COUNT]
+        self.context.multicast(backup_holders, RoleBackup(dealing.dealer, dealing.digest, encrypted_role))
 
     def restore_roles(self, manifest: Manifest) -> None:
         """Fetch each role that this member lacks in its neighbors' dealings in `manifest`."""

@@ -18,28 +18,28 @@ KEYS_PURPOSE = "block keys"
 
 
 def encrypt_payload(context: Context, purpose: str, receiver: int, plaintext: bytes) -> bytes:
-    return _encrypt(context, _derive_link_key(context, purpose, context.own_index, receiver), plaintext)
+    return _encrypt_bytes(context, _derive_link_key(context, purpose, context.own_index, receiver), plaintext)
 
 
 def decrypt_payload(context: Context, purpose: str, sender: int, ciphertext: bytes) -> bytes:
     key = _derive_link_key(context, purpose, sender, context.own_index)
-    return _decrypt(key, ciphertext, f"the {purpose} from member {sender}")
+    return _decrypt_bytes(key, ciphertext, f"the {purpose} from member {sender}")
 
 
 def encrypt_backup(context: Context, dealing_digest: bytes, plaintext: bytes) -> bytes:
-    return _encrypt(context, _derive_backup_key(context, dealing_digest), plaintext)
+    return _encrypt_bytes(context, _derive_backup_key(context, dealing_digest), plaintext)
 
 
 def decrypt_backup(context: Context, dealing_digest: bytes, ciphertext: bytes) -> bytes:
-    return _decrypt(_derive_backup_key(context, dealing_digest), ciphertext, "the backup of a role")
+    return _decrypt_bytes(_derive_backup_key(context, dealing_digest), ciphertext, "the backup of a role")
 
 
-def _encrypt(context: Context, key: bytes, plaintext: bytes) -> bytes:
+def _encrypt_bytes(context: Context, key: bytes, plaintext: bytes) -> bytes:
     nonce = context.generate_random_bytes(NONCE_SIZE)
     return nonce + AESGCM(key).encrypt(nonce, plaintext, None)
 
 
-def _decrypt(key: bytes, ciphertext: bytes, description: str) -> bytes:
+def _decrypt_bytes(key: bytes, ciphertext: bytes, description: str) -> bytes:
     try:
         return AESGCM(key).decrypt(ciphertext[:NONCE_SIZE], ciphertext[NONCE_SIZE:], None)
     except (InvalidTag, ValueError) as error:
