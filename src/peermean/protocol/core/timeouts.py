@@ -54,6 +54,8 @@ REPLACEMENT_INTERVAL_TICKS = 8
 
 # Audit and blame
 MIXING_TIMEOUT_TICKS = 140
+MIXING_SLACK_TICKS = 16
+"""Beyond one tick per round. Then the auditor adds the values without mixing, which bounds any stalling."""
 TAKEOVER_TICKS = 16
 """Per earlier auditor, counted from this member's own mixing result."""
 CANDIDATE_TIMEOUT_TICKS = 3

@@ -18,6 +18,7 @@ from peermean.protocol.core.quorum import (
 from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import (
     CANDIDATE_TIMEOUT_TICKS,
+    MIXING_SLACK_TICKS,
     MIXING_TIMEOUT_TICKS,
     ROW_CHECK_TICKS,
     TAKEOVER_TICKS,
@@ -54,8 +55,6 @@ from peermean.protocol.phases.audit.messages import (
 from peermean.protocol.phases.opening.value_fetcher import ValueFetch, ValueFetcher, ValueReply
 
 WATCHING_RANK_COUNT = 4
-MIXING_SLACK_TICKS = 16
-"""Beyond one tick per round. Then the auditor adds the values without mixing, which bounds any stalling."""
 MAX_ROW_CHECKS = 8
 MAX_UNAWAITED_VERTICES = 3
 MAX_FETCHED_ROW_SHARE = 0.02
