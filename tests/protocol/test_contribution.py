@@ -24,7 +24,7 @@ from peermean.protocol.phases.contribution.encryption import (
     decrypt_payload,
     encrypt_payload,
 )
-from peermean.protocol.phases.contribution.mask_evidence import MaskEvidence
+from peermean.protocol.phases.contribution.mask_justifier import MaskJustifier
 from peermean.protocol.phases.contribution.messages import (
     Dealing,
     DealingCertified,
@@ -189,16 +189,16 @@ class FalseEmptyFlagBuilder(DealingBuilder):
         return super().commit_input(input_vector, proof_commitment, b"\1", offers)
 
 
-def create_evidence_class(change_first):
-    """Return a `MaskEvidence` that applies `change_first` to the excerpt of the first mask."""
+def create_justifier_class(change_first):
+    """Return a `MaskJustifier` that applies `change_first` to the excerpt of the first mask."""
 
-    class CheatingEvidence(MaskEvidence):
+    class CheatingJustifier(MaskJustifier):
         def create_request(self):
             request = super().create_request()
             first, *others = request.mask_justification
             return replace(request, mask_justification=(change_first(first), *others))
 
-    return CheatingEvidence
+    return CheatingJustifier
 
 
 def check_exclusion(network, reason, complaint_count):
@@ -243,8 +243,8 @@ def test_invalid_dealing_excludes_only_its_member(builder_class, reason, complai
         (lambda excerpt: replace(excerpt, mask_fingerprints=bytes(128)), "the range proof is invalid"),
     ],
 )
-def test_invalid_mask_evidence_excludes_only_its_member(change_first, reason):
-    check_exclusion(create_network(evidence_class=create_evidence_class(change_first)), reason, 8)
+def test_invalid_mask_justification_excludes_only_its_member(change_first, reason):
+    check_exclusion(create_network(justifier_class=create_justifier_class(change_first)), reason, 8)
 
 
 def test_user_discloses_a_seed_that_differs_from_the_dealt_mask():
@@ -405,7 +405,7 @@ def test_no_seed_or_share_is_sent_in_plaintext():
     assert records.load_dealing(0).header.block_fingerprints in traffic
     assert not any(secret in traffic for secret in secrets)
     for _, _, request in network.get_sent_messages(EntryRequest):
-        assert all(isinstance(evidence, Excerpt) for evidence in request.mask_justification)
+        assert all(isinstance(item, Excerpt) for item in request.mask_justification)
 
 
 def test_ciphertext_is_bound_to_purpose_direction_and_session():

@@ -120,11 +120,11 @@ def test_entry_needs_the_certificate_of_its_own_dealing(transcript):
         verify_entry(transcript.dealing, other)
 
 
-def test_entry_needs_complete_evidence_for_each_mask(transcript):
+def test_entry_needs_a_justification_for_each_mask(transcript):
     request = transcript.find_message(EntryRequest)
     first, *others = request.mask_justification
     for justifications, reason in [
-        (others, "expected evidence for 8 masks"),
+        (others, "expected justifications for 8 masks"),
         ([replace(first, mask_fingerprints=b""), *others], "lacks the user's binding"),
     ]:
         with pytest.raises(ProtocolViolationError, match=reason):

@@ -36,7 +36,7 @@ def verify_entry(dealing: PublicDealing, request: EntryRequest) -> Entry:
     if request.dealing_certificate.dealing_digest != dealing.digest:
         raise ProtocolViolationError("the entry is for another dealing")
     if len(justifications) != len(commitment.received_masks):
-        raise ProtocolViolationError(f"expected evidence for {len(commitment.received_masks)} masks")
+        raise ProtocolViolationError(f"expected justifications for {len(commitment.received_masks)} masks")
     entry = create_entry(dealing, justifications)
     fingerprint = compute_input_fingerprint(dealing, justifications)
     circuit = dealing.scheme.layout.get_circuit(commitment.empty_sessions)

@@ -62,7 +62,7 @@ from peermean.protocol.manifest.model import get_lane_mask_candidates
 from peermean.protocol.phases.contribution.directory import CertificateDirectory
 from peermean.protocol.phases.contribution.encryption import SEEDS_PURPOSE, decrypt_payload, encrypt_payload
 from peermean.protocol.phases.contribution.entry_sender import EntrySender
-from peermean.protocol.phases.contribution.mask_evidence import MaskEvidence
+from peermean.protocol.phases.contribution.mask_justifier import MaskJustifier
 from peermean.protocol.phases.contribution.messages import (
     Abstention,
     Dealing,
@@ -86,7 +86,7 @@ class Dealer(Step):
 
     builder_class: type[DealingBuilder] = DealingBuilder
     assigner_class: type[RoleAssigner] = RoleAssigner
-    evidence_class: type[MaskEvidence] = MaskEvidence
+    justifier_class: type[MaskJustifier] = MaskJustifier
 
     def __init__(
         self, context: Context, records: DealingStore, directory: CertificateDirectory, on_report: Callback
@@ -324,17 +324,17 @@ class Dealer(Step):
         for issuer, offer in zip(self.issuers, challenge.offers, strict=True):
             if offer is None:
                 self._certificate_round.record_answer(issuer)
-        evidence = self.evidence_class(self.context, dealing, challenge, self._certified_masks)
-        self._certificate_round.begin(partial(self._create_request, evidence, certificate))
+        justifier = self.justifier_class(self.context, dealing, challenge, self._certified_masks)
+        self._certificate_round.begin(partial(self._create_request, justifier, certificate))
 
-    def _create_request(self, evidence: MaskEvidence, certificate: DealingCertificate) -> None:
+    def _create_request(self, justifier: MaskJustifier, certificate: DealingCertificate) -> None:
         self._retry_request = None
-        if evidence.has_late_issuer and not self._has_created_dealing:
-            self._retry_request = partial(self._create_request, evidence, certificate)
+        if justifier.has_late_issuer and not self._has_created_dealing:
+            self._retry_request = partial(self._create_request, justifier, certificate)
             return
-        request = evidence.create_request()
+        request = justifier.create_request()
         self.records.store_record(self.context.own_index, request)
-        self._release_request(evidence.dealing, certificate, request)
+        self._release_request(justifier.dealing, certificate, request)
 
     def _release_request(
         self, dealing: PublicDealing, certificate: DealingCertificate, request: OwnRequest

@@ -16,7 +16,7 @@ from peermean.protocol.dealing.structures import Excerpt, MaskJustification
 from peermean.protocol.phases.contribution.messages import DealingCertified
 
 
-class MaskEvidence:
+class MaskJustifier:
     """`certified_masks` has the messages of the issuers, with verified certificates."""
 
     def __init__(
