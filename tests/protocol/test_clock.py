@@ -138,7 +138,7 @@ def measure_seconds_until_suspected(host):
     """Neighbor 1 falls silent while frames are expected, and answers right after it is suspected."""
     started_at = host.simulation.now_seconds
     del host.load_levels[1]
-    host.detector.expect_frames(2)
+    host.detector.expect_frames(host.detector.peers.keys)
     host.simulation.run_until(lambda: host.detector.peers[1].is_suspected, step_seconds=0.002)
     host.load_levels[1] = 0
     host.deliver_reply(1, 0)
@@ -154,13 +154,20 @@ def test_silent_neighbor_is_suspected_within_one_round_while_frames_are_expected
 def test_peer_is_suspected_within_one_round_of_the_last_expected_frame(host, peer):
     host.load_levels[peer] = 0
     host.detector.watch_peer(peer)
-    host.detector.expect_frames(2)
+    host.detector.expect_frames(host.detector.peers.keys)
     host.run_for(0.01)
     host.detector.record_frame(peer)
-    host.detector.expect_frames(peer)
+    host.detector.expect_frames(lambda: [peer])
     del host.load_levels[peer]
     host.run_for(ACTIVE_INTERVAL_SECONDS)
     assert host.detector.peers[peer].is_suspected
+
+
+def test_silent_neighbor_that_is_not_awaited_gets_no_early_probe(host):
+    del host.load_levels[1], host.load_levels[2]
+    host.detector.expect_frames(lambda: [2])
+    host.simulation.run_until(lambda: host.detector.peers[2].probed_at_seconds, step_seconds=0.002)
+    assert host.detector.peers[1].probed_at_seconds is None
 
 
 def test_false_suspicions_raise_the_threshold_of_suspicion_for_a_while(host):
@@ -184,7 +191,7 @@ def test_repeatedly_silent_neighbor_is_suspected_within_three_rounds(host):
 
 def test_member_that_is_cut_off_suspects_nobody(host):
     host.load_levels = {1: 0, 2: 0}
-    host.detector.expect_frames(2)
+    host.detector.expect_frames(host.detector.peers.keys)
     host.run_for(2)
     assert not any(state.is_suspected for state in host.detector.peers.values())
 

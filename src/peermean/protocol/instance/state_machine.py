@@ -176,7 +176,7 @@ class Instance:
 
     def handle_frame(self, peer: int, frame: InstanceFrame | Relayed) -> None:
         if self.phase is Phase.MIXING:
-            self._services.failure_detector.expect_frames(peer)
+            self._services.failure_detector.expect_frames(self.mixing.list_awaited_peers)
         broadcaster = self.context.broadcaster
         if isinstance(frame, _MESSAGE_FRAMES):
             self._dispatch_body(peer, frame)

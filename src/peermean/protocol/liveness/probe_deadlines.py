@@ -10,8 +10,9 @@ clock causes at most one early or late suspicion per peer.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from functools import partial
 
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.host import Host
@@ -25,6 +26,8 @@ MAX_CHECK_INTERVAL_SECONDS = 0.1
 UNMEASURED_ROUND_TRIPS = 1.5
 """The allowance for a peer that has never answered, in round trips to a distant neighbor."""
 
+PeerSource = Callable[[], Iterable[int]]
+
 
 @dataclass(slots=True)
 class _Timing:
@@ -32,7 +35,6 @@ class _Timing:
     probed_at_seconds: float | None = None
     min_round_trip_seconds: float | None = None
     mean_round_trip_seconds: float = 0.0
-    is_expected: bool = False
 
 
 class ProbeDeadlines:
@@ -49,12 +51,13 @@ class ProbeDeadlines:
         self._neighbors = neighbors
         self._request_probe = request_probe
         self._on_overdue = on_overdue
-        self._timings = {neighbor: _Timing(is_expected=True) for neighbor in neighbors}
+        self._timings = {neighbor: _Timing() for neighbor in neighbors}
         self._pending_peers: set[int] = set()
+        self._next_peer_sources: list[PeerSource] = []
+        """For the next silence check, which has not been scheduled yet."""
         self._peak_delay_seconds = 0.0
         self._peak_at_seconds = 0.0
         self._is_silence_check_scheduled = False
-        self._needs_next_silence_check = False
         self._is_deadline_check_scheduled = False
 
     def record_frame(self, peer: int) -> None:
@@ -88,33 +91,31 @@ class ProbeDeadlines:
         self._pending_peers.discard(peer)
         del self._timings[peer]
 
-    def expect_frames(self, sender: int) -> None:
-        """Note that `sender` and every neighbor should send a frame soon, and probe those that do not."""
-        if timing := self._timings.get(sender):
-            timing.is_expected = True
-        if self._is_silence_check_scheduled:
-            # That check misses a peer that was heard early in its interval and has been silent since.
-            self._needs_next_silence_check = True
-        else:
+    def expect_frames(self, list_awaited_peers: PeerSource) -> None:
+        """After a short time, probe the watched peers that are still awaited and have been silent."""
+        if list_awaited_peers not in self._next_peer_sources:
+            self._next_peer_sources.append(list_awaited_peers)
+        # A scheduled check misses a peer that was heard early in its interval, so another one follows it.
+        if not self._is_silence_check_scheduled:
             self._schedule_silence_check()
 
     def _schedule_silence_check(self) -> None:
-        self._is_silence_check_scheduled, self._needs_next_silence_check = True, False
-        now_seconds = self._host.get_unix_seconds()
-        self._host.call_later(
-            SILENCE_SECONDS + self._get_delay_seconds() / 2, lambda: self._probe_silent_peers(now_seconds)
-        )
+        self._is_silence_check_scheduled = True
+        sources, self._next_peer_sources = self._next_peer_sources, []
+        check = partial(self._probe_silent_peers, sources, self._host.get_unix_seconds())
+        self._host.call_later(SILENCE_SECONDS + self._get_delay_seconds() / 2, check)
 
     def _get_delay_seconds(self) -> float:
         age_seconds = abs(self._host.get_unix_seconds() - self._peak_at_seconds)
         return self._peak_delay_seconds * math.exp2(-age_seconds / DELAY_HALF_LIFE_SECONDS)
 
-    def _probe_silent_peers(self, silent_since_seconds: float) -> None:
+    def _probe_silent_peers(self, sources: list[PeerSource], silent_since_seconds: float) -> None:
         self._is_silence_check_scheduled = False
+        awaited_peers = {peer for list_peers in sources for peer in list_peers()}
         for peer, timing in self._timings.items():
-            if timing.is_expected and timing.heard_at_seconds <= silent_since_seconds:
+            if peer in awaited_peers and timing.heard_at_seconds <= silent_since_seconds:
                 self._request_probe(peer)
-        if self._needs_next_silence_check:
+        if self._next_peer_sources:
             self._schedule_silence_check()
 
     def _compute_deadlines(self) -> dict[int, float]:
@@ -156,17 +157,18 @@ class ProbeDeadlines:
         self._schedule_deadline_check()
 
     def _handle_deadline(self, peer: int, overdue_seconds: float) -> None:
-        """Suspect `peer` only if F + 1 neighbors were heard since its probe. Else this member is cut off."""
+        """Suspect `peer` only if F + 1 peers were heard since its probe. Else this member is cut off."""
         probed_at_seconds = self._timings[peer].probed_at_seconds
         assert probed_at_seconds is not None
-        silent = [
-            other for other in self._neighbors if self._timings[other].heard_at_seconds < probed_at_seconds
+        heard_peers = [
+            other for other, timing in self._timings.items() if timing.heard_at_seconds >= probed_at_seconds
         ]
-        if len(self._neighbors) - len(silent) > FAULT_BOUND:
+        if len(heard_peers) > FAULT_BOUND:
             self._pending_peers.remove(peer)
             self._on_overdue(peer)
         elif overdue_seconds > MAX_ROUND_TRIP_SECONDS / 4:
             self._pending_peers.remove(peer)
         else:
-            for neighbor in silent:
-                self._request_probe(neighbor)
+            for neighbor in self._neighbors:
+                if neighbor not in heard_peers:
+                    self._request_probe(neighbor)

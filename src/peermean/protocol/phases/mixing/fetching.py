@@ -130,6 +130,11 @@ class StreamFetcher:
             fetch.wait = None
         self._fetches.clear()
 
+    def get_source(self, vertex: int) -> int | None:
+        """Return the member that should send the next state of `vertex`, if there is one."""
+        fetch = self._fetches.get(vertex)
+        return None if fetch is None or fetch.wait is None else fetch.wait.source
+
     def admit_state(self, vertex: int, source: int) -> bool:
         """Note that `source` has sent a state of `vertex`, and return whether it is accepted."""
         self._unheard_neighbors.discard(source)

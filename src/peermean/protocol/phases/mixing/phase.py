@@ -144,6 +144,19 @@ class Mixing(Step):
             self._load_value(self.streams[vertex])
             self._advance_replicas()
 
+    def list_awaited_peers(self) -> list[int]:
+        """Return the members whose state or opening blocks a replica. They should be probed if silent."""
+        peers = []
+        for replica in self._replicas.values():
+            for vertex in replica.missing_vertices:
+                if replica.round_index == 0 and self._is_opened(vertex):
+                    peers += [
+                        peer for peer in self.graph.list_cluster(vertex) if self._get_value(peer) is None
+                    ]
+                elif (source := self._fetcher.get_source(vertex)) is not None:
+                    peers.append(source)
+        return peers
+
     def send_state(self, peers: list[int], state: MixingState) -> None:
         self.context.multicast(peers, state)
 
