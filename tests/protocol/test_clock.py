@@ -170,6 +170,23 @@ def test_silent_neighbor_that_is_not_awaited_gets_no_early_probe(host):
     assert host.detector.peers[1].probed_at_seconds is None
 
 
+def test_peer_is_watched_for_the_longest_requested_number_of_rounds(host):
+    host.detector.watch_peer(20, round_count=1)
+    host.detector.watch_peer(21)
+    host.detector.watch_peer(21, round_count=1)
+    host.run_for(3 * ACTIVE_INTERVAL_SECONDS)
+    assert host.detector.peers.keys() - set(NEIGHBORS) == {21}
+
+
+@pytest.mark.parametrize(("load_level", "expected_peers"), [(1, {*NEIGHBORS}), (3, {*NEIGHBORS, 20})])
+def test_only_neighbors_get_reports_of_relayed_load(host, load_level, expected_peers):
+    host.detector.watch_peer(20)
+    frames = {}
+    host.send_frame = frames.__setitem__
+    host.detector.begin_round(load_level)
+    assert frames.keys() == expected_peers
+
+
 def test_false_suspicions_raise_the_threshold_of_suspicion_for_a_while(host):
     durations = [measure_seconds_until_suspected(host) for _ in range(12)]
     assert durations[3] > 3 * durations[0]

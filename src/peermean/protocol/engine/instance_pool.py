@@ -163,7 +163,7 @@ class InstancePool:
         detector = self._services.failure_detector
         for peer in (*roster.mask_issuers[own_index], *roster.mask_users[own_index]):
             if not self.instances or (peer in detector.peers and detector.peers[peer].is_down):
-                detector.watch_peer(peer)
+                detector.watch_peer(peer, round_count=1)
 
     def _record_dropped_frame(self, peer: int, consensus_id: bytes) -> None:
         """Arrange to ask for a resend once the instance runs. If it is past, offer its result."""

@@ -85,14 +85,14 @@ class FailureDetector:
         """When the current round sent its first probes."""
         self._last_wait_seconds = 0.0
 
-    def watch_peer(self, peer: int) -> PeerState:
-        """Return the state of `peer`, and keep it current for the next `WATCH_ROUNDS` rounds."""
+    def watch_peer(self, peer: int, round_count: int = WATCH_ROUNDS) -> PeerState:
+        """Return the state of `peer`, and keep it current for at least the next `round_count` rounds."""
         state = self.peers.get(peer)
         if state is None:
             state = self.peers[peer] = PeerState(silent_rounds=-CONNECT_ALLOWANCE_ROUNDS, is_connected=True)
             self._send_probe(peer, state)
         if peer not in self.neighbor_states:
-            state.watched_until_round = self.round_count + WATCH_ROUNDS
+            state.watched_until_round = max(self.round_count + round_count, state.watched_until_round or 0)
         return state
 
     def is_unreachable(self, peer: int) -> bool:
@@ -193,10 +193,18 @@ class FailureDetector:
         return down_peers
 
     def begin_round(self, load_level: int) -> None:
-        """Send a load report to each live peer that last heard another level than `load_level`."""
+        """Send a load report to each live peer that last heard another level than `load_level`.
+
+        Only neighbors relay levels. Any other peer only distinguishes `MAX_LOAD_LEVEL` from the lower ones.
+        """
         for peer, state in self.peers.items():
             state.was_heard = False
-            if state.reported_load_level != load_level and state.is_connected and not state.is_down:
+            is_relevant = peer in self.neighbor_states or MAX_LOAD_LEVEL in (
+                state.reported_load_level,
+                load_level,
+            )
+            is_outdated = is_relevant and state.reported_load_level != load_level
+            if is_outdated and state.is_connected and not state.is_down:
                 self._send_level(peer, state, LoadReport)
 
     def _send_level(self, peer: int, state: PeerState, frame_type: type[ProbeFrame]) -> None:
