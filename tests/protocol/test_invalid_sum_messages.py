@@ -3,11 +3,12 @@
 import numpy as np
 import pytest
 
+from peermean.crypto.field import ELEMENT_SIZE
 from peermean.protocol.core.frames import Gossip, decode_frame
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.instance.state_machine import decode_message
 from peermean.protocol.manifest.mixing_schedule import LIMB_COUNT
-from peermean.protocol.phases.audit.checks import ROW_SIZE, compute_auditor_statement
+from peermean.protocol.phases.audit.checks import ROW_LENGTH, compute_auditor_statement
 from peermean.protocol.phases.audit.messages import (
     MAX_TRACED_POSITIONS,
     AuditCertificate,
@@ -44,7 +45,7 @@ def create_trace(position_count):
 @pytest.mark.parametrize(
     ("message", "violation"),
     [
-        (RowReport(DIGEST, bytes(ROW_SIZE)), "wrong size"),
+        (RowReport(DIGEST, bytes(ELEMENT_SIZE * ROW_LENGTH)), "wrong size"),
         (ValueRequest(RECEIVER, MAX_FETCHES), "invalid request"),
         (AuditCertificate(0, DIGEST, DIGEST, sign_quorum(DIGEST), ()), "no valid quorum"),
         (create_trace(MAX_TRACED_POSITIONS + 1), "a trace needs"),

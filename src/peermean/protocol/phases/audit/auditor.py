@@ -6,7 +6,7 @@ from functools import partial
 
 import numpy as np
 
-from peermean.crypto.field import FieldMatrix, FieldVector, encode_vector, sum_vectors
+from peermean.crypto.field import ELEMENT_SIZE, FieldMatrix, FieldVector, encode_vector, sum_vectors
 from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.quorum import (
@@ -27,7 +27,6 @@ from peermean.protocol.delivery.collector import Collector, VoteCollector
 from peermean.protocol.manifest.mixing_graph import AUDIT_ROLE, PROMPT_VIEW_COUNT
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.audit.checks import (
-    ELEMENT_SIZE,
     ROW_LENGTH,
     CandidateCheck,
     Rows,

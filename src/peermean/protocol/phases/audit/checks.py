@@ -17,8 +17,6 @@ from peermean.protocol.phases.audit.messages import MAX_TRACED_POSITIONS, AuditC
 from peermean.protocol.phases.opening.assembler import verify_value_proof
 
 ROW_LENGTH = 4
-ELEMENT_SIZE = 4
-ROW_SIZE = ELEMENT_SIZE * ROW_LENGTH
 Rows = NDArray[np.uint32]
 
 
