@@ -261,7 +261,11 @@ class BatchRunner:
         registry.save_batch(batch)
         records = [registry.read_required_record(item.session_id) for item in batch.participants]
         parts = list(map(self._create_part, records, batch.participants))
-        spans = {BATCH_COUNTER: range(batch.number, batch.number + 1)}
+        # Any batch that this member has forgotten may have had the only session without noise.
+        claims_first = any(
+            part.progress.is_first_session and part.plan.spec.mode != "exact" for part in parts
+        )
+        spans = {BATCH_COUNTER: range(0 if claims_first else batch.number, batch.number + 1)}
         for record in records:
             span = spans.get(record.organizer, range(record.sequence, record.sequence + 1))
             spans[record.organizer] = range(
