@@ -3,11 +3,15 @@
 import msgspec
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from peermean.protocol.core.dealers import create_guest_id, get_holders, get_member, get_vertex, is_guest
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.dealing.builder import DealingBuilder
+from peermean.protocol.dealing.entries import find_binding
 from peermean.protocol.dealing.scheme import MAX_EXTRA_USERS, PublicDealing
+from peermean.protocol.dealing.structures import Excerpt
+from peermean.protocol.phases.agreement.phase import ManifestAgreement
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.messages import (
     Abstention,
@@ -19,6 +23,7 @@ from peermean.protocol.phases.contribution.messages import (
 )
 from peermean.protocol.phases.opening.assembler import verify_value_proof
 from peermean.testing.cheaters import get_engine_class
+from peermean.testing.cheaters.trials import get_first_leader
 from peermean.testing.instance_recorder import InstanceRecorder
 from peermean.testing.placement import place_cheaters
 from peermean.testing.scenario import FreightSession
@@ -181,6 +186,35 @@ def test_dealing_with_two_masks_for_one_user_or_too_many_users_is_invalid():
             create_dealing(extra_users)
 
 
+class GuestForgingAgreement(ManifestAgreement):
+    def create_plan(self, entries, accusations):
+        forged = [
+            replace(entry, dealing_digest=bytes(32)) if is_guest(ROSTER, entry.member) else entry
+            for entry in entries
+        ]
+        return super().create_plan(forged, accusations)
+
+
+def test_manifest_with_an_uncertified_guest_entry_is_not_decided():
+    leader = next(
+        filter(LIVE.__contains__, (get_first_leader(ROSTER, "manifest", view) for view in range(9)))
+    )
+    session = create_session({leader: create_retry_engine({"agreement_class": GuestForgingAgreement})})
+    recorder = InstanceRecorder(session.simulation)
+    session.close()
+    assert session.list_counted(session.wait_for_result([0], timeout_seconds=30)) == LIVE
+    assert recorder.list_instances(session.id)[-1].agreement.manifest.coordinator != leader
+
+
+def test_excerpt_that_does_not_list_the_guest_has_no_binding():
+    session = create_session()
+    session.close()
+    session.simulation.run_for(0.1)
+    records = get_instance(session.simulation, GUEST).contribution.records
+    dealing = records.load_dealing(get_guest_id(session.simulation))
+    assert find_binding(dealing, 0, Excerpt(b"", dealing.challenge_seed * 9, bytes(16 * 9))) is None
+
+
 def test_invalid_guest_messages_are_rejected():
     session = create_session()
     simulation = session.simulation
@@ -199,6 +233,7 @@ def test_invalid_guest_messages_are_rejected():
         (holder, host, GuestList((guest_id, guest_id)), "not distinct neighbors"),
         (holder, host, GuestList((GUEST,)), "not distinct neighbors"),
         (stranger, GUEST, GuestMessage(guest_id, abstention), "no part"),
+        (host, stranger, GuestMessage(create_guest_id(ROSTER, stranger, host, b""), abstention), "no part"),
         (host, GUEST, GuestMessage(GUEST, abstention), "no part"),
     ]:
         with pytest.raises(ProtocolViolationError, match=violation):

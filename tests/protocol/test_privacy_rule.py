@@ -91,7 +91,11 @@ def test_mask_of_a_dealing_without_an_entry_is_no_edge(has_entry):
     if has_entry:
         assert not is_private(use_dealing(1))
     else:
-        assert not is_private([entry for entry in entries if entry.member != issuer])
+        del entries[issuer]
+        assert not is_private(entries)
+        manifest = plan_entries(entries)
+        assert manifest.pruned_mask[victim]
+        assert satisfies_privacy_rule(manifest, bytes(32))
 
 
 @pytest.mark.parametrize("seed", range(10))
