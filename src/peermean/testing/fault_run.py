@@ -49,6 +49,7 @@ SESSION_MESSAGE_DELAYS = 60
 POLL_SECONDS = 0.1
 UNREACHED_UNIX_SECONDS = 4_000_000_000
 PROGRESS_TIMEOUT_SECONDS = 300.0
+ABSENCE_SECONDS = 20.0
 
 
 @dataclass(frozen=True)
@@ -59,6 +60,8 @@ class RunOptions:
     """Added to each session's document, for example further statistics."""
     excess_disk_count: int = 0
     """This many further members lose their disk, regardless of F. Progress is then not required."""
+    absent_share: float = 0.0
+    """This share of the members also pauses before the first close, for `ABSENCE_SECONDS`."""
 
 
 DEFAULT_OPTIONS = RunOptions()
@@ -108,6 +111,9 @@ class FaultRun:
         self._topic_market = replace(market, lane_popularity=np.array([np.inf, np.inf, 0.5]))
         """The catalog of the protected sessions. Its last lane is near the contributor threshold."""
         self.faults: list[Fault] = plan_faults(generator, member_count, damaged_members, self._draw_start)
+        if absent_count := round(options.absent_share * member_count):
+            absent_members = tuple(generator.sample(range(1, member_count), absent_count))
+            self.faults.append(Fault("pause", absent_members, 0.9, ABSENCE_SECONDS))
 
     def run(self) -> RunReport:
         simulation = self.simulation
@@ -136,6 +142,9 @@ class FaultRun:
         if len(self._markets) < len(self._close_times):
             violations.append(Violation("progress", "", "the organizer did not accept an announcement"))
         counters = self._count_events()
+        counters["runs with guests"] = any(
+            node.engine.counters["bytes_GuestMessage"] for node in simulation.nodes
+        )
         if self._options.excess_disk_count:
             counters["runs without progress"] = int(not self._is_finished())
             violations = [violation for violation in violations if violation.check != "progress"]
