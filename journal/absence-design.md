@@ -1,6 +1,6 @@
 # A cheaper dealing, more absence and more cheaters
 
-This is a design. It was reviewed by a model on paper, and none of it had run in the product when this was written. Figures are
+The last section has what was built and measured. The others are the design, which a model reviewed on paper before any of it ran. Their figures are
 **simulated** on graphs, **computed**, or **estimated** from two measured kernels. `python benchmarks/absence_design.py --trials 10`
 prints the counted shares, the shift risks and the kernel times.
 
@@ -141,3 +141,64 @@ No cheap mechanism reaches 1e-4. Someone has to check that a mask's two fingerpr
 | One challenge for all members, 11 of 24 verifiers for proofs and audit rows, and lane masks dealt to 3 neighborhoods | About 1e-5 | One more global round, and 0.3 to 0.5 MB per member and session |
 
 The last row keeps privacy in the model, because its verifiers see only public data. It also closes flaw 1, since only the few candidates pay for offset vectors. It is the design to build for integrity, after the absence mechanisms.
+
+## What was built
+
+The ring, the closure rule and guests are in the product. The integrity design is not: the shift risk stays at 0.21. The arguments are model-made.
+
+### Changes to the design
+
+| Design | Built | Why |
+|---|---|---|
+| Ring masks in every instance | Only in a retry, like guests | Above 10% absent the guests need a retry anyway, and below that the spectral root suffices. A first attempt keeps its 8 masks |
+| The spectral rule or the closure rule | One rule: a root of either kind, and its closure | A spectral core grows back to every pruned member with three edges. Every planned manifest is then maximal, so a voter can tell whether an omission was needless |
+| Guests register with their holders ahead of time | Three small rounds among neighbors, at the start of a retry | Idle probes need 4 to 6 s to mark a neighbor down, so a registration would miss the failures just before a close. In a first attempt the rounds would be a barrier over three hops |
+| Mask items keyed by kind and user | One mask per ordered pair, and a list of extra users in the header | A ring issuer that is also a neighbor needs no second mask, and a guest has its own ID |
+| A nonce in the offers, and secrets in memory only | The nonce is part of the guest ID | The ordinary dealer, holder, records, backups and opening then work on guests unchanged |
+| Guests are in S | They are leaves outside S | Nothing relies on a guest's masks, so the rule for one is local, and mixing and audit see no change |
+
+### Flaws found in the design
+
+- **A user listed twice shifts the sum.** With a variable list of users, a dealer could list one twice. The user adds one mask, and the opening takes both as used. Holders reject such a header.
+- **The waiver of objections was too narrow.** An entry with three used masks can still be outside the closure, if its issuers are. A voter therefore counts only masks from entries of the manifest.
+- **Objections can be provoked.** A cheater can use a dealing that has no certificate, or certify two entries. An honest coordinator then omits it, and its neighbors object. From about 5% of such cheaters on,
+  the first three views fail. A waiver for entries with an unlisted dealing was rejected: a coordinator could omit an issuer with all its users at no cost. The waiver from the fourth view bounds the delay,
+  and a cheating coordinator of that view can omit down to Q. That is wider than the former 12%, and remains open. Omitted guests cost no votes either.
+- **The coordinator cannot wait for guests,** because it cannot know them. Their hosts hold back their own reports.
+
+### The clock was the obstacle
+
+Live members counted at 25% absent, in the simulator, as each cause was removed:
+
+| State | 120 members | 1,000 members | Cause |
+|---|---|---|---|
+| Ring only, in effect | 88 to 92% | | A member with 4 absent neighbors stalls its clock for 3 s, so it still took them for live and chose no host |
+| Hosts chosen by suspicion | 98 to 100% | 98.4% | Its neighbors remembered it as late, and did not wait for its choice |
+| Only suspicion ends a wait, and a round ends after 0.25 s without the suspected | 100% | 98.8 to 98.9% | With 2 live neighbors a round took 15 s. Such members missed the retry, and their neighbors lost a holder |
+| Such a member follows three members of a live neighbor's neighborhood | | 99.7 to 100% | The last result also came after 3 to 4 virtual seconds instead of 46 |
+
+The same stall had made one session on 1,000 real nodes take 5.4 s instead of 4.1. The first guess, that a late member ran a second grace period, was wrong: one member had four absent neighbors, and did not abstain.
+
+### Grace period
+
+A member that misses the offers has no masks, so its neighbors must wait, and theirs for them. Until the period ends, a neighbor that went down recently counts as up, and no excluding timeout starts.
+F + 1 notices of neighbors end the period of a member that started late. Without them it would wait for an absent neighbor until the others had excluded it.
+
+One member paused for 1 s at the close, and 5% for longer (`python -m benchmarks.absence_tolerance --members 100 --absent 0.05 --brief-pause 1 --grace 0 1 1.2 2`):
+
+| Grace in seconds | 0 | 1 | 1.2 | 2 |
+|---|---|---|---|---|
+| Simulator: sessions of 5 that counted it | 0 | 5 | 5 | 5 |
+| Simulator: virtual seconds to the last result, median and most | 1.3, 1.3 | 1.2, 1.7 | 1.4, 1.7 | 2.2, 2.2 |
+| Processes: sessions of 6 that counted it | 3 | 6 | 6 | 6 |
+
+The time without a grace period is that of the paused member, which fetches the result. The processes ran on an overloaded host, so their times say nothing, and load stretched the timeouts.
+The default is 1.2 s, because 1 s leaves no margin for a pause that begins just after the close. The first version waited 1.5 s from the start of each instance, which cost a burst on 1,000 nodes 1.3 s.
+It now runs from the arrival of the close, so it overlaps the seal and the compilation, and a second pass or a retry has none.
+
+Waiting only for members that left recently spares small alliances and long outages. It does not help the burst benchmark, where three members pause every second.
+
+### A restart with three neighbors off
+
+Five answers of eight include two of the five witnesses of any record, so only two cheaters could hide a rollback. That is accepted for taking a submission, which stays on the node.
+Dealing and voting still need the sixth answer: the three absent neighbors may be the only honest ones that saw the member act.

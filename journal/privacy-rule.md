@@ -20,7 +20,7 @@ The graph is half as large, and an edge survives if either mask does.
 
 ## Tolerated absence
 
-`python benchmarks/absence_tolerance.py`: 1,000 members, 20 random graphs per cell, absent members chosen at random, all
+`python benchmarks/absence_tolerance.py` at commit a40baf7: 1,000 members, 20 random graphs per cell, absent members chosen at random, all
 masks between present members used. Each cell is the number of graphs with a valid manifest, without / with pruning.
 
 | Absent | Degree 8 | Degree 9 | Degree 10 |
