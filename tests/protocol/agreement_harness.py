@@ -28,12 +28,13 @@ from peermean.protocol.core.quorum import get_leader
 from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
 from peermean.protocol.phases.agreement.messages import MESSAGE_TYPES
 from peermean.protocol.phases.agreement.phase import ManifestAgreement
+from peermean.protocol.phases.contribution.messages import EntryCertified
 from tests.protocol.harness_context import HarnessContext
 
 SESSION_ID = bytes(range(32))
 DETECTION_TICKS = 4
 
-decode_message = msgspec.msgpack.Decoder(Union[MESSAGE_TYPES]).decode  # noqa: UP007
+decode_message = msgspec.msgpack.Decoder(Union[*MESSAGE_TYPES, EntryCertified]).decode
 
 
 @cache

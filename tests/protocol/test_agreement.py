@@ -5,6 +5,7 @@ import pytest
 
 from peermean.protocol.core.batch_layout import InputRule
 from peermean.protocol.phases.agreement.validation import FIRST_REFUSAL_VIEW
+from peermean.protocol.phases.contribution.messages import EntryCertified
 from tests.protocol.agreement_harness import Network, create_entry, get_dealing_digest
 
 
@@ -52,6 +53,22 @@ def test_slow_member_is_awaited():
     network.report_ticks[slow_member] = 30
     network.schedule(29, network.certify_entry, entry)
     assert network.start().run_to_decision().list_counted() == list(network.members)
+
+
+def test_neighbors_supply_the_late_entry_of_a_member_that_withholds_its_report():
+    network = Network(300)
+    (slow_member,) = pick_followers(network, 1)
+    certificate = network.contributions[slow_member].own_entry_certificate
+    network.remove_entry(slow_member)
+    network.report_ticks[slow_member] = 10_000
+    network.schedule(8, network.certify_entry, certificate.entry)
+    network.schedule(
+        8,
+        lambda *arguments: network.contexts[slow_member].multicast(*arguments),
+        network.roster.neighbors[slow_member],
+        EntryCertified(certificate),
+    )
+    assert slow_member in network.start().run_to_decision(tick_limit=13).list_counted()
 
 
 @pytest.mark.parametrize("seed", range(3))

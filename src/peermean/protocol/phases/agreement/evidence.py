@@ -15,6 +15,7 @@ from peermean.protocol.core.certificates import (
 from peermean.protocol.core.step import Callback, Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.agreement.messages import CertificateRequest, CertificateSet
+from peermean.protocol.phases.contribution.messages import EntryCertified
 
 MAX_REQUESTS_PER_PEER = 256
 
@@ -49,9 +50,15 @@ class CertificateStore(Step):
         """The received entry certificates per member. Only a Byzantine member has more than one."""
         self._dealings: dict[tuple[int, bytes], DealingCertificate] = {}
         self._request_counts: Counter[int] = Counter()
+        self._waiting_requesters: dict[int, set[int]] = {}
+        """Per neighbor without an entry certificate, the members that have asked for it."""
 
     def get_handlers(self) -> Handlers:
-        return {CertificateSet: self._handle_evidence, CertificateRequest: self._handle_request}
+        return {
+            CertificateSet: self._handle_evidence,
+            CertificateRequest: self._handle_request,
+            EntryCertified: self._handle_entry_certificate,
+        }
 
     def list_entry_certificates(self, member: int) -> list[EntryCertificate]:
         received = self.entries.get(member, [])
@@ -140,6 +147,13 @@ class CertificateStore(Step):
         evidence = self.gather_certificates([(request.vertex, request.dealing_digests)])
         if evidence.entries or evidence.dealings:
             self.context.send(sender, evidence)
+        elif request.vertex in self.context.neighbors:
+            self._waiting_requesters.setdefault(request.vertex, set()).add(sender)
+
+    def _handle_entry_certificate(self, sender: int, _message: EntryCertified) -> None:
+        if sender in self._waiting_requesters and (certificates := self.list_entry_certificates(sender)):
+            requesters = sorted(self._waiting_requesters.pop(sender))
+            self.context.multicast(requesters, CertificateSet(tuple(certificates)))
 
 
 def check_certificate_count(context: Context, evidence: CertificateSet) -> None:
