@@ -19,12 +19,24 @@ from peermean.statistics.plan import Plan
 from peermean.statistics.spec import decode_encoded_spec, decode_spec, encode_spec
 from peermean.testing.freight import generate_market
 from peermean.testing.topic import Topic
-from tests.statistics.liars import claim_maximum, list_strategies, run_periods
+from tests.statistics.liars import claim_maximum, list_strategies, list_strongest_strategies, run_periods
 from tests.statistics.markets import SESSIONS, compute_errors, generate_table
 from tests.statistics.subtraction import attack_member
 
 PERIOD_COUNT = 12
 PROCESS_COUNT = 8
+GENERATED_SPREAD = 0.18
+# Members, seed, spread of the costs, and the fewest and most carriers. No constant was tuned on these seeds.
+MARKETS = [
+    (1000, 21, 0.18, 10, 30),
+    (900, 22, 0.18, 10, 30),
+    (1000, 23, 0.10, 10, 30),
+    (1000, 24, 0.25, 10, 30),
+    (1500, 25, 0.18, 10, 30),
+    (200, 26, 0.18, 10, 30),
+    (64, 27, 0.18, 10, 30),
+    (32, 28, 0.18, 6, 9),
+]
 # The attendance of the attacked member, and the number of periods that the attacker does not use.
 ATTENDANCES = {
     "absent in the alliance's second session": ([1, 0], 0),
@@ -62,6 +74,40 @@ def measure_liars(kind):
 
     rows = [format_row(kind, honest)]
     return rows + [format_row("mean, distance from the plain mean", [truth, truth])] * (kind == "mean")
+
+
+def print_markets():
+    print(
+        "Members | Seed | Spread | Median carriers | No liar | 1 liar, first period | 12th | 2 liars",
+        end=" | ",
+    )
+    print("12th | Weighted price, 1 liar, first period | 12th | Attacker: absent | new | two later periods")
+    with ProcessPoolExecutor(PROCESS_COUNT) as executor:
+        for row in executor.map(measure_market, *zip(*MARKETS, strict=True)):
+            print(row, flush=True)
+
+
+def measure_market(member_count, seed, spread, min_count, max_count):
+    """Each shift is the largest median, and the largest 95th percentile, of the strongest strategies."""
+    arguments = min_count, max_count, 3000, seed, member_count
+    table = generate_table(*arguments).scale_spread(spread / GENERATED_SPREAD)
+    honest = {kind: run_periods(table, kind) for kind in ("mean", "weighted price")}
+    cells = [member_count, seed, f"{spread:.0%}", int(np.median(table.present.sum(axis=0)))]
+    cells.append(format_errors(compute_errors(honest["mean"][-1], table.compute_statistic())))
+    for kind, liar_count in (("mean", 1), ("mean", 2), ("weighted price", 1)):
+        runs = [
+            run_periods(table, kind, item, liar_count) for item in list_strongest_strategies(kind != "mean")
+        ]
+        for results, reference in zip(zip(*runs, strict=True), honest[kind], strict=True):
+            quantiles = [np.quantile(compute_errors(item, reference), (0.5, 0.95)) for item in results]
+            cells.append("{:.2f} ({:.1f})".format(*np.max(quantiles, axis=0)))
+    table = generate_table(min_count, max_count, 12000, seed, member_count).scale_spread(
+        spread / GENERATED_SPREAD
+    )
+    for attendance, skipped_count in list(ATTENDANCES.values())[:3]:
+        score = attack_member(table, attendance, skipped_count=skipped_count, seed=seed)
+        cells.append(f"{score.rms_error:.2f}, {score.lane_accuracy:.0%}")
+    return " | ".join(map(str, cells))
 
 
 def print_subtraction():
@@ -176,6 +222,7 @@ def print_costs():
 
 SECTIONS = {
     "liars": print_liars,
+    "markets": print_markets,
     "subtraction": print_subtraction,
     "trends": print_trends,
     "jumps": print_jumps,

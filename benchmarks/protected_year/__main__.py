@@ -17,9 +17,10 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=64)
     parser.add_argument("--lanes", type=int, default=2000)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--carriers", type=int, default=20, help="of the median lane; 1,000 members have 20")
     parser.add_argument("--liars", type=int, default=2, help="one cluster runs for each count from 0 to this")
     options = parser.parse_args()
-    settings = Settings(options.nodes, options.lanes, options.seed, options.liars)
+    settings = Settings(options.nodes, options.lanes, options.seed, options.liars, options.carriers)
     with tempfile.TemporaryDirectory(prefix="peermean-year-") as directory, ThreadPoolExecutor() as executor:
         futures = [
             executor.submit(Year(settings, count, Path(directory, str(count))).run_months)

@@ -44,6 +44,11 @@ def compute_distances(record: SessionRecord, name: str, references: np.ndarray) 
     return np.abs(get_column(record, name) / references - 1)[select_lanes(record)]
 
 
+def format_distances(distances: np.ndarray) -> str:
+    median, p95 = np.nanquantile(distances, (0.5, 0.95))
+    return f"{median:.2%}; p95 {p95:.2%}"
+
+
 def describe_jump_recovery(year: Year, label: str) -> Row:
     records = year.records["drifting"][JUMP_MONTH - 1 : JUMP_MONTH + 3]
     errors = (np.nanmedian(compute_distances(item, "mean", compute_true_means(item))) for item in records)
@@ -52,9 +57,9 @@ def describe_jump_recovery(year: Year, label: str) -> Row:
 
 
 def list_liar_rows(honest: Year, year: Year, liar_count: int) -> Iterator[Row]:
-    """A mean is compared with the plain honest one, and a capped price with that of the run without liars.
+    """A shift is the distance to the figure of the cluster without liars.
 
-    Both distances include noise.
+    Month 1 has no noise. Later, clusters draw different noise, so a shift includes that of both.
     """
     label = f"with {liar_count} liar{'s' * (liar_count > 1)}"
     yield describe_jump_recovery(year, label)
@@ -68,17 +73,26 @@ def list_liar_rows(honest: Year, year: Year, liar_count: int) -> Iterator[Row]:
                 raise AssertionError(
                     f"{topic} counts {record.liar_count} of {liar_count} liars in month {month + 1}"
                 )
-            references = (
-                compute_true_means(record)
-                if name == "mean"
-                else get_column(honest.records[topic][month], name)
-            )
-            median, p95 = np.nanquantile(compute_distances(record, name, references), (0.5, 0.95))
+            references = get_column(honest.records[topic][month], name)
+            measured = format_distances(compute_distances(record, name, references))
+            if name == "mean":
+                distances = compute_distances(record, name, compute_true_means(record))
+                measured += f" (from the plain honest mean: {format_distances(distances)})"
             yield (
                 f"Shift of the {name} {label}, month {month + 1}",
-                f"{median:.2%}; p95 {p95:.2%}",
+                measured,
                 f"{target:g}%" if target else "",
             )
+
+
+def describe_lanes(year: Year) -> Row:
+    """The targets are for lanes on which one liar moves a plain mean by 12.5%."""
+    record = year.records["drifting"][0]
+    counts, lanes = count_carriers(record), select_lanes(record)
+    maximums = record.last_pass.spec.maximums / CENTS_PER_DOLLAR
+    shifts = ((maximums / compute_true_means(record) - 1) / (counts + 1))[lanes]
+    measured = f"{lanes.sum():,}; {np.median(counts[lanes]):g}; {np.median(shifts):.1%}"
+    return "Measured lanes; their median of carriers; shift of a plain mean by one liar", measured, "12.5%"
 
 
 def list_accuracy_rows(honest: Year) -> Iterator[Row]:
@@ -127,6 +141,10 @@ def list_attack_rows(year: Year) -> Iterator[Row]:
         )
         errors = f"{score.rms_error:.2f} RMS; {score.median_error:.2f} median"
         yield f"Attacker's relative error on {label} member's cost", errors, "0.7 or more"
+        level = np.nanmean(deviations)
+        remaining_error = score.rms_error * np.sqrt(np.nanmean(deviations**2)) / np.nanstd(deviations)
+        description = f"The same relative to guessing the mean and that member's cost level of {level:+.0%}"
+        yield description, f"{remaining_error:.2f} RMS", ""
         yield "That member's lanes identified", f"{score.lane_accuracy:.0%} of {lanes.sum()}", "70% or less"
 
 
@@ -162,6 +180,7 @@ def list_coverage_rows(years: list[Year]) -> Iterator[Row]:
 
 def list_rows(years: dict[int, Year]) -> Iterator[Row]:
     """`years` is keyed by the number of liars, and has a run without any."""
+    yield describe_lanes(years[0])
     for liar_count, year in years.items():
         if liar_count:
             yield from list_liar_rows(years[0], year, liar_count)

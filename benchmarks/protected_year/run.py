@@ -46,6 +46,7 @@ class Settings:
     lanes: int
     seed: int
     max_liar_count: int
+    median_carrier_count: int
 
 
 @dataclass(frozen=True)
@@ -84,7 +85,10 @@ class Year:
         self._roster, self._added_identities = self._plan.roster, {}
         self._markets = {
             topic: generate_market(
-                settings.nodes + 1, settings.lanes, 2 * settings.seed + (topic != "unchanged")
+                settings.nodes + 1,
+                settings.lanes,
+                2 * settings.seed + (topic != "unchanged"),
+                median_count=settings.median_carrier_count,
             )
             for topic in TOPIC_FIELDS
         }

@@ -48,6 +48,12 @@ class MarketTable:
         costs = np.clip(np.rint(self.costs * factors), *(100 * self.ranges.T))
         return replace(self, costs=costs.astype(np.int64))
 
+    def scale_spread(self, factor):
+        """Multiply each cost's logarithmic distance from its lane's geometric mean by `factor`."""
+        logarithms = np.log(np.maximum(self.costs, 1))
+        distances = logarithms - np.mean(logarithms, axis=0, where=self.present)
+        return self.scale_costs(np.exp((factor - 1) * distances * self.present))
+
     def create_submissions(self, spec):
         slopes = [None] * len(self.costs)
         if spec.needs_curves:

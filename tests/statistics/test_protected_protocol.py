@@ -16,17 +16,15 @@ PERIOD_COUNT = 3
 
 
 @pytest.mark.parametrize(
-    ("kind", "is_linked", "first_pass_count", "max_error"),
+    ("kind", "is_linked", "max_error"),
     [
-        ("mean", False, 2, 3),
-        ("median", False, 2, 4),
-        ("weighted price", True, 3, 8),
-        ("curve price", False, 3, 8),
+        ("mean", False, 3),
+        ("median", False, 4),
+        ("weighted price", True, 8),
+        ("curve price", False, 8),
     ],
 )
-def test_unchanged_files_give_a_protected_result_in_every_period(
-    kind, is_linked, first_pass_count, max_error
-):
+def test_unchanged_files_give_a_protected_result_in_every_period(kind, is_linked, max_error):
     table = generate_table(17, 17, lane_count=600)
     spec = table.create_spec(kind)
     if is_linked:
@@ -49,7 +47,7 @@ def test_unchanged_files_give_a_protected_result_in_every_period(
         assert all(simulation.get_result(member, session_id) == result for member in range(LIAR))
         verify_outcome(simulation.roster, simulation.nodes[ABSENT].engine.owner.get_outcome(session_id))
         assert simulation.roster.members[LIAR].name in result.counted
-        assert result.protections.pass_count == (1 if period else first_pass_count)
+        assert result.protections.pass_count == (1 if period else 2)
         assert result.protections.has_random_weights == (period > 0)
         errors = compute_errors(get_column(result.lanes, SESSIONS[kind][0]), table.compute_statistic(kind))
         assert len(errors) == spec.lane_count

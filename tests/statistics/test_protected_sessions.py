@@ -195,7 +195,7 @@ def test_history_follows_names_and_ranges_through_other_catalogs_and_modes():
     assert list_searched_counts(lanes[3::-1], centers[3::-1]) == []
     assert list_searched_counts(lanes, centers * 10, decimals=3) == [1]
     assert list_searched_counts([msgspec.structs.replace(lanes[0], max=900), lanes[1]], centers[:2]) == [1]
-    assert list_searched_counts(lanes, centers, statistics=("mean", "weighted_mean"), max_volume=99) == [6, 6]
+    assert list_searched_counts(lanes, centers, statistics=("mean", "weighted_mean"), max_volume=99) == [6]
     for _ in range(MAX_AGE):
         assert list_searched_counts(lanes[:4], centers[:4]) == []
     assert list_searched_counts(lanes, centers) == [2]
@@ -241,9 +241,9 @@ def test_the_owner_sees_which_values_are_limited():
     plan = Plan(spec, 20, 5, topic.history, False)
     limits = plan.preview_limits(submission)
     assert [(item.lane, item.field) for item in limits] == [("L1", "cost"), ("L2", "cost"), ("L0", "volume")]
-    assert [item.limited for item in limits] == [2600, 2600, pytest.approx(20, abs=1)]
+    assert [item.limited for item in limits] == [2580, 2580, pytest.approx(20, abs=1)]
     contribution = plan.build_next_layout([]).compute_contribution(submission, bytes(32), b"secret")
-    assert contribution.costs[2] == pytest.approx(260_000)
+    assert contribution.costs[2] == pytest.approx(258_000)
     assert contribution.volumes[0] in (0, pytest.approx(limits[2].limited))
 
 
@@ -296,4 +296,4 @@ def test_results_and_history_are_bit_identical_on_every_machine():
     for _ in range(3):
         lanes = topic.run_session(spec, create_submissions(costs, costs % 97 + 1)).lanes
         hasher.update(msgspec.json.encode(lanes) + topic.history)
-    assert hasher.hexdigest()[:16] == "0b96622663c00725"
+    assert hasher.hexdigest()[:16] == "aed8eafd619a501c"

@@ -138,8 +138,10 @@ class Market:
         return present, costs, volumes
 
 
-def generate_market(member_count: int, lane_count: int, seed: int, dense: bool = False) -> Market:
-    """With `dense`, every member serves every lane."""
+def generate_market(
+    member_count: int, lane_count: int, seed: int, dense: bool = False, median_count: int | None = None
+) -> Market:
+    """With `dense`, every member serves every lane. `median_count` sets the median lane's carriers."""
     generator = np.random.default_rng([seed, 0])
     carrier_sizes = np.minimum(1 + generator.pareto(PARETO_SHAPE, member_count), 200)
     base_dollars = np.clip(generator.lognormal(math.log(1800), 0.75, lane_count), 150, 25_000)
@@ -154,15 +156,15 @@ def generate_market(member_count: int, lane_count: int, seed: int, dense: bool =
         minimum_costs=minimum_dollars * CENTS_PER_DOLLAR,
         maximum_costs=maximum_dollars * CENTS_PER_DOLLAR,
         lane_popularity=relative_popularity
-        * (math.inf if dense else _solve_median_popularity(carrier_sizes)),
+        * (math.inf if dense else _solve_median_popularity(carrier_sizes, median_count)),
         carrier_sizes=carrier_sizes,
     )
 
 
-def _solve_median_popularity(carrier_sizes: NDArray[np.float64]) -> float:
+def _solve_median_popularity(carrier_sizes: NDArray[np.float64], median_count: int | None) -> float:
     """Bisect for the popularity that gives the median lane its expected number of carriers."""
     member_count = len(carrier_sizes)
-    target_count = max(0.02 * member_count, min(8, 0.4 * member_count))
+    target_count = median_count or max(0.02 * member_count, min(8, 0.4 * member_count))
     lower, upper = 0.0, 1.0
     for _ in range(30):
         middle = (lower + upper) / 2

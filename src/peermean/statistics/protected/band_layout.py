@@ -25,6 +25,9 @@ _MIN_OUTSIDE_SHARE, _MAX_OUTSIDE_SHARE = 0.1, 0.3
 # This many members are not believed when they claim to be clamped, because a wider band would serve a liar.
 _DISBELIEVED_COUNT = 2
 _MAX_CAP_CHANGE = 4
+# The weight of the previous count in the next one, so that a few omissions do not give a lane a thin lane's
+# band. The lag is limited, because a count that is too high means too little noise.
+_COUNT_MEMORY, _MAX_COUNT_LAG = 0.7, 2
 # After a center moves by more than this fraction of a half-width, fewer members are expected inside.
 # Otherwise liars that outnumber a lane's members would force more passes by dragging its band away.
 _ORDINARY_STEP = 0.1
@@ -118,14 +121,16 @@ class BandLayout(PublishingLayout):
         centers = np.rint(sums.mean.compute_values())
         steps = np.abs(centers - bands.centers) / encoding.cost_scale.limits
         expected_counts = inside_counts.astype(np.float64) * np.clip(1 + _ORDINARY_STEP - steps, 0, 1)
-        updated = Bands(centers, counts, expected_counts, np.maximum(stretches, 1), caps)
+        lags = np.clip(_COUNT_MEMORY * (bands.counts - counts), -_MAX_COUNT_LAG, _MAX_COUNT_LAG)
+        smoothed_counts = counts + encoding.is_noisy * lags
+        updated = Bands(centers, smoothed_counts, expected_counts, np.maximum(stretches, 1), caps)
         is_lost = bands.has_band & ~opened_groups & (2 * inside_counts <= bands.inside_counts)
         bands = bands.replace_lanes(sums.totals.is_published, updated)
         bands = bands.remove_lanes(is_lost).stretch_lanes(is_lost & (inside_counts > 0), _STRETCH_FACTOR)
         is_found = opened_groups & ~self._bands.has_band
         if is_found.any():
-            search = encoding.search.narrow(sums.sums, encoding.summands, inside_counts * is_found)
-            bands = bands.replace_lanes(is_found, search.estimate_bands(bands, counts))
+            found = encoding.search.estimate_bands(sums.sums, inside_counts, bands, counts)
+            bands = bands.replace_lanes(is_found, found)
         return bands
 
     def _encode_submission(self, submission: Submission, random_seed: bytes, member_secret: bytes) -> Witness:

@@ -12,9 +12,15 @@ WeightName = Literal["volume", "steepness"]
 
 # A band's half-width relative to its center. A thin lane needs a wider band to keep enough members inside,
 # and a busy one can afford it.
-BASE_HALF_WIDTH = 0.30
+BASE_HALF_WIDTH = 0.29
 _THIN_HALF_WIDTH, _MAX_HALF_WIDTH = 0.48, 0.60
-_THIN_COUNT, _FIRST_BASE_COUNT, _LAST_BASE_COUNT = 8, 11, 28
+_THIN_COUNT, _FIRST_BASE_COUNT, _LAST_BASE_COUNT = 8, 10, 28
+# A liar's effect on a mean falls with the count, so those bands widen earlier and clamp less. Its effect on a
+# weighted figure does not, and buckets and slopes need a fine grid.
+_LAST_BASE_COUNT_FOR_MEANS = 16
+# A pass without noise has accuracy to spare. Clamping more there limits liars, who have also displaced the
+# center, and leaves less to subtract from later sessions.
+_NOISELESS_NARROWING = 0.83
 _MIN_HALF_WIDTH_UNITS = 2
 # A penalty multiplies a liar's pull, and beside volumes a narrower band makes up for that.
 _PENALTY_NARROWING = 0.75
@@ -74,9 +80,10 @@ class Bands:
             self.caps | caps,
         )
 
-    def move_centers(self, centers: FloatArray, counts: FloatArray) -> "Bands":
-        """Return new bands around `centers`, before any pass has counted the members inside."""
-        return replace(self, centers=centers, counts=counts, inside_counts=_INSIDE_SHARE * counts)
+    def move_centers(self, centers: FloatArray, counts: FloatArray, liar_count: int = 0) -> "Bands":
+        """Return new bands around `centers`. Up to `liar_count` of the members may not be counted again."""
+        inside_counts = _INSIDE_SHARE * np.maximum(counts - liar_count, 0)
+        return replace(self, centers=centers, counts=counts, inside_counts=inside_counts)
 
     def remove_lanes(self, is_removed: BooleanArray) -> "Bands":
         return replace(self, counts=np.where(is_removed, 0, self.counts))
@@ -84,10 +91,13 @@ class Bands:
     def stretch_lanes(self, is_stretched: BooleanArray, factors: FloatArray | float) -> "Bands":
         return replace(self, stretches=self.stretches * np.where(is_stretched, factors, 1))
 
-    def compute_half_widths(self, spec: SessionSpec) -> FloatArray:
-        thinness = self._compute_thinness()
-        fractions = BASE_HALF_WIDTH * np.sqrt(np.maximum(self.counts / _LAST_BASE_COUNT, 1))
-        fractions = np.minimum(fractions, _MAX_HALF_WIDTH) + thinness * (_THIN_HALF_WIDTH - BASE_HALF_WIDTH)
+    def compute_half_widths(self, spec: SessionSpec, is_noisy: bool) -> FloatArray:
+        has_slopes = spec.objective is not None and spec.objective.is_tabulated
+        has_only_means = not (spec.needs_volumes or spec.needs_buckets or has_slopes)
+        last_base_count = _LAST_BASE_COUNT_FOR_MEANS if has_only_means and is_noisy else _LAST_BASE_COUNT
+        fractions = BASE_HALF_WIDTH * np.sqrt(np.maximum(self.counts / last_base_count, 1))
+        fractions += self._compute_thinness() * (_THIN_HALF_WIDTH - BASE_HALF_WIDTH)
+        fractions = np.minimum(fractions * (1 if is_noisy else _NOISELESS_NARROWING), _MAX_HALF_WIDTH)
         if spec.needs_volumes and spec.objective is not None and spec.objective.below_cost_penalty != 1:
             fractions *= _PENALTY_NARROWING
         half_widths = np.maximum(fractions * compute_magnitudes(spec, self.centers), _MIN_HALF_WIDTH_UNITS)

@@ -4,7 +4,7 @@ On a lane with a band, a member multiplies its cost's deviation from the center 
 random factor, and clamps the product to the band. The factors are never summed, so nothing cancels them.
 With a small probability it also omits itself from all counts, and from every statistic but the mean. The
 public bit says that it is counted and inside the band, and the summand `outside` that it is counted and
-clamped. On a lane without a band, the same summands carry a round of the search.
+clamped. On a lane without a band, the same summands carry an inline search.
 
 The proof bounds each summand separately. A liar gains little from values that contradict each other.
 """
@@ -21,9 +21,9 @@ from peermean.statistics.protected.bands import (
     WeightName,
     list_weight_ranges,
 )
+from peermean.statistics.protected.inline_search import InlineSearch
 from peermean.statistics.protected.inputs import MemberInputs
 from peermean.statistics.protected.packing import Levels, Summand
-from peermean.statistics.protected.search import Search
 from peermean.statistics.randomness import LaneRandomness, derive_persistent_offsets
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 from peermean.statistics.submission import Submission, limit_submission, list_changes
@@ -63,7 +63,7 @@ class BandEncoding:
     def __init__(self, spec: SessionSpec, bands: Bands, is_noisy: bool) -> None:
         self.spec, self.bands, self.is_noisy = spec, bands, is_noisy
         self.omission_rates = is_noisy * bands.compute_omission_rates()
-        self._half_widths = bands.compute_half_widths(spec)
+        self._half_widths = bands.compute_half_widths(spec, is_noisy)
         reaches = np.maximum(spec.maximums - bands.centers, bands.centers - spec.minimums)
         limits: FloatArray = np.minimum(self._half_widths, np.maximum(reaches + spec.noise_amplitudes, 1))
         self.cost_scale = self._create_scale(limits, _COST_BIT_COUNT, is_signed=True, is_exact=not is_noisy)
@@ -75,8 +75,8 @@ class BandEncoding:
         self.summands = self._list_summands()
 
     @cached_property
-    def search(self) -> Search:
-        return Search.from_ranges(self.spec)
+    def search(self) -> InlineSearch:
+        return InlineSearch(self.spec, self.summands)
 
     @property
     def has_slopes(self) -> bool:
@@ -155,7 +155,7 @@ class BandEncoding:
                 summand = self.summands[label := f"slope {index}"]
                 values[label] = randomness.round_values(label, np.clip(row, summand.minimum, summand.maximum))
         if (inputs.present & ~has_band).any():
-            searched = self.search.compute_levels(inputs, self.summands, randomness)
+            searched = self.search.compute_levels(inputs, randomness)
             values = {
                 name: np.where(has_band, row, is_counted * searched.get(name, 0))
                 for name, row in values.items()

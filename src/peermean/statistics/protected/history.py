@@ -22,14 +22,14 @@ from peermean.statistics.spec import BooleanArray, SessionSpec
 MAX_AGE = 12
 _MAX_RETIRED_LANE_COUNT = 50_000
 _KEY_SIZE = 8
-_MAX_COUNT = 2**16 - 1
+_MAX_COUNT = float(np.finfo(np.float16).max)
 _MAX_STRETCH = 2**15
 # `center` is in units of cost, so an entry outlives a change of `decimals`.
 _ENTRY_TYPE = np.dtype(
     [
         ("key", "<u8"),
         ("center", "<f4"),
-        ("count", "<u2"),
+        ("count", "<f2"),
         ("inside_count", "<u2"),
         ("stretch", "<f2"),
         ("age", "u1"),

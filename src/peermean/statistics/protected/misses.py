@@ -12,7 +12,7 @@ from peermean.statistics.spec import BooleanArray, IntegerArray
 # One lane has collapsed if its deficit exceeds both this share and this many square roots of its expectation.
 _LANE_DEFICIT_SHARE, _LANE_DEFICIT_ROOTS = 0.45, 3.0
 # The same for the market, in which a lane counts with at most this many members.
-_MARKET_DEFICIT_SHARE, _MARKET_DEFICIT_ROOTS = 0.22, 1.5
+_MARKET_DEFICIT_SHARE, _MARKET_DEFICIT_ROOTS = 0.2, 1.5
 _MAX_MARKET_WEIGHT = 25
 # Omissions rarely withhold a lane with this many members more than the threshold.
 _SAFE_MARGIN = 3

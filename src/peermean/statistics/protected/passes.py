@@ -1,6 +1,6 @@
 """The order of a protected session's passes.
 
-Lanes that are new to the topic are searched first, in up to three rounds if their range is very wide. Then
+Lanes that are new to the topic are searched first, in two rounds if their range is very wide. Then
 a pass over the bands follows. If it misses, bands from history are searched again, bands that this session
 has searched for are widened, and the pass over the bands is repeated.
 """
@@ -72,9 +72,8 @@ class PassState:
         search, counts = layout.read_search(total, opened_groups)
         found = search.estimate_bands(self.bands, np.floor(counts / (1 - layout.omission_rate)))
         is_first_round = self.next_round is None
-        # A later round leaves room for the pass over the bands and for widening them once.
-        can_repeat = self.index + (2 if is_first_round else 3) < MAX_PASS_COUNT
-        is_pending = (counts > 0) & layout.search.find_unfinished_lanes(is_first_round) & can_repeat
+        can_repeat = is_first_round and self.index + 2 < MAX_PASS_COUNT
+        is_pending = (counts > 0) & layout.search.find_unfinished_lanes() & can_repeat
         return replace(
             self,
             bands=self.bands.replace_lanes(self.is_pending if is_first_round else counts > 0, found),

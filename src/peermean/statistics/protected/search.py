@@ -1,9 +1,11 @@
-"""Finds the center and the caps of a lane that has no band, as noisy geometric means.
+"""Finds the center and the caps of a lane that has no band, as noisy circular means.
 
-On a logarithmic scale a liar moves the mean of 17 costs by 5% instead of 13%, which the band then corrects.
-A very wide range takes more rounds in narrower windows. A range with negative costs is searched on a
-linear scale. The noise is added after clamping, so the sum says little about any member even if all the
-others are clamped, or beside the published mean of the same costs.
+A member maps its position in a window to an angle, and sends the cosine and the sine. The angle of the sum
+is the estimate. A liar adds one more vector of about unit length, so it moves the estimate by a fifth of the
+period over the count, wherever the values lie. In a linear mean it would be up to the whole window.
+
+For costs, a second pair has a shorter period that divides the first. The first pair only selects the cycle.
+A very wide range takes another round in a narrower window.
 """
 
 from collections.abc import Mapping
@@ -12,148 +14,104 @@ from typing import Self
 
 import numpy as np
 
-from peermean.statistics.protected.bands import Bands, WeightName, compute_target_fills, list_weight_ranges
+from peermean.statistics.protected.bands import Bands
 from peermean.statistics.protected.inputs import MemberInputs
 from peermean.statistics.protected.packing import Summand
+from peermean.statistics.protected.search_scale import (
+    QuantityName,
+    Window,
+    create_windows,
+    draw_offsets,
+    estimate_bands,
+)
 from peermean.statistics.randomness import LaneRandomness
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 
-# On the search scale, where 1 is a factor of e, or a quarter of the width of a linear range.
-_COST_NOISE_AMPLITUDE, _WEIGHT_NOISE_AMPLITUDE = 0.15, 0.5
-# A larger radius lets one liar move the estimate too far for the band to correct.
-_MAX_COST_RADIUS = 2.2
-# A second window covers the shift by this many liars, plus this spread of the honest values.
-_LIAR_COUNT = 2
-_COST_SPREAD, _WEIGHT_SPREAD = 0.3, 1.5
-# A position u in a narrow window counts as u / sqrt(1 + _BEND * u^2).
-_BEND = 1.0
-_ROOT_COUNT = 10
+# A cosine and a sine share one field element for up to 1,400 members.
+COORDINATE = Summand.create_signed(5)
 
-
-@dataclass(frozen=True)
-class _Window:
-    """The interval on the search scale to which members clamp one quantity."""
-
-    midpoints: FloatArray
-    radii: FloatArray
-    noise_amplitude: float
-    spread: float
-
-    @classmethod
-    def from_ends(cls, ends: FloatArray, noise_amplitude: float, spread: float) -> Self:
-        return cls((ends[0] + ends[1]) / 2, (ends[1] - ends[0]) / 2, noise_amplitude, spread)
-
-    def compute_fractions(self, values: FloatArray, noise: FloatArray) -> FloatArray:
-        """Return the noisy position of `values`, from -1 to 1."""
-        offsets = np.clip(values - self.midpoints, -self.radii, self.radii) + self.noise_amplitude * noise
-        fractions, bends = offsets / (self.radii + self.noise_amplitude), self._bends
-        return np.clip(fractions * np.sqrt((1 + bends) / (1 + bends * np.square(fractions))), -1, 1)
-
-    def narrow(self, mean_fractions: FloatArray, counts: IntegerArray) -> "_Window":
-        """Center the window on the mean of the lanes whose `counts` are not 0."""
-        fractions = np.clip(mean_fractions, -1, 1)
-        fractions /= np.sqrt(1 + self._bends * (1 - np.square(fractions)))
-        offsets = np.clip(fractions * (self.radii + self.noise_amplitude), -self.radii, self.radii)
-        radii = _LIAR_COUNT * (self.radii + np.abs(offsets)) / np.maximum(counts, 1) + self.spread
-        midpoints = np.where(counts > 0, self.midpoints + offsets, self.midpoints)
-        return replace(self, midpoints=midpoints, radii=np.minimum(radii, self.radii))
-
-    @property
-    def _bends(self) -> FloatArray:
-        """Values tend to lie near the middle of a narrow window, so its ends are compressed against liars."""
-        return np.where(self.radii <= _MAX_COST_RADIUS, _BEND, 0.0)
+# A period exceeds its window by this share plus this many noise amplitudes, so that the ends stay distinct.
+_GAP_SHARE, _GAP_AMPLITUDE_COUNT = 0.05, 4
+# A shorter period would spread ordinary costs around the whole circle. A longer one takes another round.
+_MIN_FINE_PERIOD, _MAX_FINE_PERIOD = 1.6, 4.0
+# Two liars beside five members cannot turn the first pair by half a cycle of this harmonic.
+_MAX_HARMONIC = 4
+# A shorter mean vector shows costs that are too widely spread for the second pair, or in separate groups.
+_MIN_COARSE_LENGTH, _MIN_FINE_LENGTH = 0.55, 0.35
+_BISECTION_COUNT = 8
 
 
 @dataclass(frozen=True)
 class Search:
-    """The windows of all lanes. A member's levels are its positions in them."""
+    """The windows of all lanes."""
 
     spec: SessionSpec
-    cost_window: _Window
-    weight_windows: dict[WeightName, _Window]
+    windows: dict[QuantityName, Window]
 
     @classmethod
     def from_ranges(cls, spec: SessionSpec) -> Self:
-        cost_ends = _scale_costs(spec, spec.bounds.astype(np.float64))
-        weight_windows = {
-            name: _Window.from_ends(
-                _compute_logarithms(np.array(ends, np.float64))[:, np.newaxis] + np.zeros(spec.lane_count),
-                _WEIGHT_NOISE_AMPLITUDE,
-                _WEIGHT_SPREAD,
-            )
-            for name, ends in list_weight_ranges(spec).items()
-        }
-        return cls(spec, _Window.from_ends(cost_ends, _COST_NOISE_AMPLITUDE, _COST_SPREAD), weight_windows)
+        return cls(spec, create_windows(spec))
 
-    def find_unfinished_lanes(self, is_first_round: bool) -> BooleanArray:
-        """Return the lanes that need another round. Weighted figures cannot correct a displaced band."""
-        return (self.cost_window.radii > _MAX_COST_RADIUS) | (is_first_round and bool(self.weight_windows))
+    def list_pairs(self) -> dict[str, tuple[QuantityName, FloatArray]]:
+        """Return the quantity and the periods of each pair: the summands `NAME cosine` and `NAME sine`."""
+        pairs: dict[str, tuple[QuantityName, FloatArray]] = {}
+        for name, window in self.windows.items():
+            periods = 2 * (1 + _GAP_SHARE) * window.radii + _GAP_AMPLITUDE_COUNT * window.noise_amplitude
+            pairs[name] = name, np.maximum(periods, 2 * _MIN_FINE_PERIOD)
+        periods = pairs["cost"][1]
+        pairs["fine cost"] = "cost", periods / np.minimum(np.floor(periods / _MIN_FINE_PERIOD), _MAX_HARMONIC)
+        return pairs
 
-    def compute_levels(
-        self, inputs: MemberInputs, summands: Mapping[str, Summand], randomness: LaneRandomness
-    ) -> dict[str, IntegerArray]:
-        """Return the level of the signed summand `cost`, and of an unsigned summand for each weight."""
-        noise = randomness.draw_offsets("search cost")
-        fractions = {"cost": self.cost_window.compute_fractions(_scale_costs(self.spec, inputs.costs), noise)}
-        for name, window in self.weight_windows.items():
-            noise = randomness.draw_offsets(f"search {name}")
-            fractions[name] = (
-                1 + window.compute_fractions(_compute_logarithms(inputs.weights[name]), noise)
-            ) / 2
-        return {
-            name: randomness.round_values(f"search {name}", values * summands[name].maximum)
-            for name, values in fractions.items()
-        }
+    def list_summands(self) -> dict[str, Summand]:
+        return {f"{pair} {axis}": COORDINATE for pair in self.list_pairs() for axis in ("cosine", "sine")}
 
-    def narrow(
-        self, sums: dict[str, FloatArray], summands: Mapping[str, Summand], counts: IntegerArray
-    ) -> "Search":
+    def find_unfinished_lanes(self) -> BooleanArray:
+        """Return the lanes that need another round after this one."""
+        return self.list_pairs()["fine cost"][1] > _MAX_FINE_PERIOD
+
+    def compute_levels(self, inputs: MemberInputs, randomness: LaneRandomness) -> dict[str, IntegerArray]:
+        offsets, levels = draw_offsets(self.spec, self.windows, inputs, randomness), {}
+        for pair, (name, periods) in self.list_pairs().items():
+            angles = 2 * np.pi * offsets[name] / periods
+            for label, values in ((f"{pair} cosine", np.cos(angles)), (f"{pair} sine", np.sin(angles))):
+                levels[label] = randomness.round_values(f"search {label}", COORDINATE.maximum * values)
+        return levels
+
+    def narrow(self, sums: Mapping[str, FloatArray], counts: IntegerArray) -> "Search":
         """Return the search after a round with `sums` of levels. `counts` is 0 where nothing was opened."""
-
-        def compute_means(name: str) -> FloatArray:
-            return sums[name] / (np.maximum(counts, 1) * float(summands[name].maximum))
-
-        weight_windows = {
-            name: window.narrow(2 * compute_means(name) - 1, counts)
-            for name, window in self.weight_windows.items()
+        pairs = self.list_pairs()
+        offsets = {
+            pair: periods * _compute_turns(sums[f"{pair} cosine"], sums[f"{pair} sine"])
+            for pair, (_, periods) in pairs.items()
         }
-        return Search(self.spec, self.cost_window.narrow(compute_means("cost"), counts), weight_windows)
+        fine_periods = pairs["fine cost"][1]
+        is_refined = np.ones(len(counts), bool)
+        for pair, min_length in (("cost", _MIN_COARSE_LENGTH), ("fine cost", _MIN_FINE_LENGTH)):
+            lengths = np.sqrt(np.square(sums[f"{pair} cosine"]) + np.square(sums[f"{pair} sine"]))
+            is_refined &= lengths >= min_length * COORDINATE.maximum * counts
+        corrections = is_refined * _wrap_offsets(offsets["fine cost"] - offsets["cost"], fine_periods)
+        offsets["cost"] = _wrap_offsets(offsets["cost"] + corrections, pairs["cost"][1])
+        windows = {}
+        for name, window in self.windows.items():
+            midpoints = window.midpoints + (counts > 0) * np.clip(offsets[name], -window.radii, window.radii)
+            radii = np.minimum(window.radii, fine_periods / 3) if name == "cost" else window.radii
+            windows[name] = replace(window, midpoints=midpoints, radii=radii)
+        return Search(self.spec, windows)
 
     def estimate_bands(self, previous: Bands, counts: FloatArray) -> Bands:
         """Return the bands around the windows' midpoints, for lanes with `counts` members."""
-        spec, midpoints = self.spec, self.cost_window.midpoints
-        centers = np.where(
-            spec.minimums < 0, midpoints * _compute_linear_units(spec), _compute_exponentials(midpoints) - 1
-        )
-        caps = {
-            name: _compute_exponentials(window.midpoints) / compute_target_fills(counts)
-            for name, window in self.weight_windows.items()
-        }
-        centers = np.clip(np.rint(centers), spec.minimums, spec.maximums)
-        return replace(previous.move_centers(centers, counts), caps=caps)
+        midpoints = {name: window.midpoints for name, window in self.windows.items()}
+        return estimate_bands(self.spec, midpoints, previous, counts)
 
 
-def _scale_costs(spec: SessionSpec, costs: FloatArray) -> FloatArray:
-    is_linear = spec.minimums < 0
-    linear = (costs / _compute_linear_units(spec)) if is_linear.any() else 0.0
-    return np.where(is_linear, linear, _compute_logarithms(np.maximum(costs, 0) + 1))
+def _wrap_offsets(offsets: FloatArray, periods: FloatArray) -> FloatArray:
+    return offsets - periods * np.rint(offsets / periods)
 
 
-def _compute_linear_units(spec: SessionSpec) -> FloatArray:
-    units: FloatArray = np.maximum(spec.maximums - spec.minimums, 1) / 4
-    return units
-
-
-def _compute_logarithms(values: FloatArray) -> FloatArray:
-    """Approximate the natural logarithm with square roots, which every machine rounds identically."""
-    for _ in range(_ROOT_COUNT):
-        values = np.sqrt(values)
-    return (values - 1) * (1 << _ROOT_COUNT)
-
-
-def _compute_exponentials(values: FloatArray) -> FloatArray:
-    """Invert `_compute_logarithms`. The clip only affects linear lanes, which do not use the result."""
-    powers = 1 + np.clip(values, -100, 100) / (1 << _ROOT_COUNT)
-    for _ in range(_ROOT_COUNT):
-        powers = np.square(powers)
-    return powers
+def _compute_turns(cosines: FloatArray, sines: FloatArray) -> FloatArray:
+    """Return the angles of integer vectors, from -1/2 to 1/2 turn. `np.arctan2` differs between machines."""
+    abscissas, ordinates = np.maximum(np.abs(cosines), sines == 0), sines
+    for _ in range(_BISECTION_COUNT):
+        abscissas = abscissas + np.sqrt(np.square(abscissas) + np.square(ordinates))
+    turns = ordinates / abscissas * (2**_BISECTION_COUNT / (2 * np.pi))
+    return np.where(cosines < 0, np.where(sines < 0, -0.5, 0.5) - turns, turns)

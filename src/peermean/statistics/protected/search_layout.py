@@ -8,14 +8,11 @@ from peermean.statistics.contribution import Contribution
 from peermean.statistics.layout import Layout
 from peermean.statistics.protected.bands import MAX_OMISSION_RATE
 from peermean.statistics.protected.inputs import MemberInputs
-from peermean.statistics.protected.packing import Levels, PackedVector, Summand
+from peermean.statistics.protected.packing import Levels, PackedVector
 from peermean.statistics.protected.search import Search
 from peermean.statistics.randomness import LaneRandomness
 from peermean.statistics.spec import BooleanArray, IntegerArray
 from peermean.statistics.submission import Submission
-
-_COST_BIT_COUNT = 10
-_WEIGHT_BIT_COUNT = 8
 
 
 class SearchLayout(Layout):
@@ -34,9 +31,7 @@ class SearchLayout(Layout):
         self.omission_rate = MAX_OMISSION_RATE if is_noisy else 0.0
         self._contributor_threshold = contributor_threshold
         self._lanes = np.flatnonzero(is_searched)
-        summands = {"cost": Summand.create_signed(_COST_BIT_COUNT)}
-        summands |= {name: Summand(_WEIGHT_BIT_COUNT) for name in search.weight_windows}
-        self.vector = PackedVector(len(self._lanes), member_count, summands)
+        self.vector = PackedVector(len(self._lanes), member_count, search.list_summands())
         super().__init__(search.spec, self.vector.circuit, self.vector.position_groups, len(self._lanes))
 
     def compute_contribution(
@@ -47,8 +42,10 @@ class SearchLayout(Layout):
         return Contribution(zeros > 0, zeros, zeros, zeros, zeros, zeros)
 
     def create_extreme_levels(self) -> Levels:
+        """Return the vector that most raises an estimate in the middle of its window, or somewhat above."""
         values = {
-            name: np.full(len(self._lanes), item.maximum) for name, item in self.vector.summands.items()
+            name: np.full(len(self._lanes), item.minimum if name.endswith("cosine") else item.maximum)
+            for name, item in self.vector.summands.items()
         }
         return Levels(np.ones(len(self._lanes), bool), values)
 
@@ -70,12 +67,12 @@ class SearchLayout(Layout):
         sums = {name: np.zeros(self.spec.lane_count) for name in self.vector.summands}
         for name, values in self.vector.read_sums(total, opened_groups).items():
             sums[name][self._lanes] = values
-        return self.search.narrow(sums, self.vector.summands, counts), counts
+        return self.search.narrow(sums, counts), counts
 
     def _encode_submission(self, submission: Submission, random_seed: bytes, member_secret: bytes) -> Witness:
         randomness = LaneRandomness(random_seed, self.spec)
         inputs = MemberInputs.from_submission(self.spec, submission)
         is_counted = inputs.present & (randomness.draw_fractions("omission") >= self.omission_rate)
-        levels = self.search.compute_levels(inputs, self.vector.summands, randomness)
+        levels = self.search.compute_levels(inputs, randomness)
         values = {name: (values * is_counted)[self._lanes] for name, values in levels.items()}
         return self.vector.build_witness(Levels(is_counted[self._lanes], values))

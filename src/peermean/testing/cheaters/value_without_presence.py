@@ -22,7 +22,7 @@ PRESENCE_ROW = 0
 def create_unclaimed_levels(layout: BandLayout | SearchLayout) -> Levels:
     """Return the largest cost, with no count and no weight."""
     levels = layout.create_extreme_levels()
-    values = {name: row * (name == "cost") for name, row in levels.values.items()}
+    values = {name: row * ("cost" in name) for name, row in levels.values.items()}
     return Levels(np.zeros_like(levels.flags), values)
 
 
