@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from peermean.statistics.protected.search_layout import SearchLayout
 from peermean.statistics.spec import decode_spec
 from peermean.testing.freight import generate_market
 from peermean.testing.topic import Topic
@@ -140,3 +141,14 @@ def test_a_mean_with_history_takes_fewer_elements_than_an_exact_one():
     for _ in range(2):
         session = topic.run_session(spec, table.create_submissions(spec)[:9])
     assert [len(item.total) for item in session.passes] == [2000 + 667 + 16]
+
+
+def test_liars_that_are_counted_only_in_the_search_do_not_widen_most_bands():
+    table = generate_table(6, 9, lane_count=600, member_count=32)
+    spec, topic = table.create_spec(), Topic(is_first_session=False)
+
+    def claim_search_only(layout):
+        return BandLiar(1, is_counted=isinstance(layout, SearchLayout))(layout)
+
+    session = topic.run_session(spec, table.create_submissions(spec), [claim_search_only] * 2)
+    assert np.median(session.plan.get_last_layout(session.passes).encoding.bands.stretches) == 1

@@ -105,7 +105,8 @@ class Search:
 
 
 def _wrap_offsets(offsets: FloatArray, periods: FloatArray) -> FloatArray:
-    return offsets - periods * np.rint(offsets / periods)
+    wrapped: FloatArray = offsets - periods * np.rint(offsets / periods)
+    return wrapped
 
 
 def _compute_turns(cosines: FloatArray, sines: FloatArray) -> FloatArray:
