@@ -59,7 +59,7 @@ def describe_jump_recovery(year: Year, label: str) -> Row:
 def list_liar_rows(honest: Year, year: Year, liar_count: int) -> Iterator[Row]:
     """A shift is the distance to the figure of the cluster without liars.
 
-    Month 1 has no noise. Later, clusters draw different noise, so a shift includes that of both.
+    Clusters draw different noise, so a shift includes that of both. In month 1, only the search has noise.
     """
     label = f"with {liar_count} liar{'s' * (liar_count > 1)}"
     yield describe_jump_recovery(year, label)
