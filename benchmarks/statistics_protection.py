@@ -26,7 +26,7 @@ from tests.statistics.subtraction import attack_member
 PERIOD_COUNT = 12
 PROCESS_COUNT = 8
 GENERATED_SPREAD = 0.18
-# Members, seed, spread of the costs, and the fewest and most carriers. No constant was tuned on these seeds.
+# Members, seed, spread of the costs, and the fewest and most carriers.
 MARKETS = [
     (1000, 21, 0.18, 10, 30),
     (900, 22, 0.18, 10, 30),

@@ -39,7 +39,7 @@ distance from the center, so a small bias shows only in a first session. Slopes 
 
 ## The year
 
-[docs/protected-sessions.md](../docs/protected-sessions.md#a-year-on-node-processes) has the second of two runs. Noise derives from keys and instance IDs, so runs differ.
+These two runs preceded [the tuning](protection-tuning.md). Noise derives from keys and instance IDs, so runs differ.
 
 | | Target | Run 1 | Run 2 | |
 |---|---|---|---|---|
