@@ -82,6 +82,7 @@ members fewer after a search left 13, with the band of 36% below. Lanes that the
 
 Those are 2,000 lanes. With 500, of which 97 had 8 carriers, every width up to 42% withheld 3 in one period and failed the test for 97%. Only the pass without noise is narrower, at 40%.
 It changes the attack on these lanes in the second session from an error of 0.68 and 79% identified to 0.70 and 81%.
+In the demo, the thin lanes' mean in months 1 and 3 went from 8.5% and 8.3% off to 6.4% and 8.0%, and their weighted price from 21.8% and 20.5% to 17.3% and 20.4%.
 Lanes with exactly 5 carriers stay withheld in about 40% of the periods: publishing them reliably would show who is absent.
 
 The wider bands put a fall of 25% just under the limit for a market move, at a deficit of 21.5%, and its error was 2.7. The limit is now 20% instead of 22%.

@@ -114,5 +114,5 @@ def _compute_turns(cosines: FloatArray, sines: FloatArray) -> FloatArray:
     abscissas, ordinates = np.maximum(np.abs(cosines), sines == 0), sines
     for _ in range(_BISECTION_COUNT):
         abscissas = abscissas + np.sqrt(np.square(abscissas) + np.square(ordinates))
-    turns = ordinates / abscissas * (2**_BISECTION_COUNT / (2 * np.pi))
+    turns: FloatArray = ordinates / abscissas * (2**_BISECTION_COUNT / (2 * np.pi))
     return np.where(cosines < 0, np.where(sines < 0, -0.5, 0.5) - turns, turns)
