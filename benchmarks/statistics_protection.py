@@ -37,8 +37,8 @@ MARKETS = [
     (64, 27, 0.18, 10, 30),
     (32, 28, 0.18, 6, 9),
 ]
-# The attendance of the attacked member, and the number of periods that the attacker does not use.
-ATTENDANCES = {
+# The participation of the attacked member, and the number of periods that the attacker does not use.
+PARTICIPATIONS = {
     "absent in the alliance's second session": ([1, 0], 0),
     "new in the alliance's second session": ([0, 1], 0),
     "absent once, two later periods": ([1, 1, 1, 0], 2),
@@ -104,8 +104,8 @@ def measure_market(member_count, seed, spread, min_count, max_count):
     table = generate_table(min_count, max_count, 12000, seed, member_count).scale_spread(
         spread / GENERATED_SPREAD
     )
-    for attendance, skipped_count in list(ATTENDANCES.values())[:3]:
-        score = attack_member(table, attendance, skipped_count=skipped_count, seed=seed)
+    for participation, skipped_count in list(PARTICIPATIONS.values())[:3]:
+        score = attack_member(table, participation, skipped_count=skipped_count, seed=seed)
         cells.append(f"{score.rms_error:.2f}, {score.lane_accuracy:.0%}")
     return " | ".join(map(str, cells))
 
@@ -114,12 +114,12 @@ def print_subtraction():
     print("Session | Member | Cost error, RMS | Median | Lanes identified")
     table = generate_table(lane_count=8000)
     cases = [("mean", "exact", "absent in the alliance's second session")]
-    cases += [("mean", "protected", name) for name in ATTENDANCES]
+    cases += [("mean", "protected", name) for name in PARTICIPATIONS]
     for kind in ("weighted mean", "penalty price", "curve price", "median"):
-        cases += [(kind, "protected", name) for name in list(ATTENDANCES)[2::2]]
+        cases += [(kind, "protected", name) for name in list(PARTICIPATIONS)[2::2]]
     for kind, mode, name in cases:
-        attendance, skipped_count = ATTENDANCES[name]
-        score = attack_member(table, attendance, kind, mode, skipped_count)
+        participation, skipped_count = PARTICIPATIONS[name]
+        score = attack_member(table, participation, kind, mode, skipped_count)
         figures = f"{score.rms_error:.2f} | {score.median_error:.2f} | {score.lane_accuracy:.0%}"
         print(f"{kind}, {mode} | {name} | {figures}", flush=True)
 

@@ -49,8 +49,8 @@ def predict_held_out(features, targets):
     return predictions
 
 
-def attack_member(table, attendance, kind="mean", mode="protected", skipped_count=0, seed=0):
-    """Attack member 0, which serves half of the lanes and takes part where `attendance` is true.
+def attack_member(table, participation, kind="mean", mode="protected", skipped_count=0, seed=0):
+    """Attack member 0, which serves half of the lanes and takes part where `participation` is true.
 
     The attacker does not use the first `skipped_count` periods.
     """
@@ -60,17 +60,19 @@ def attack_member(table, attendance, kind="mean", mode="protected", skipped_coun
     spec, topic = table.create_spec(kind, mode), Topic(seed=seed)
     victim, *others = table.create_submissions(spec)
     references = np.mean(table.costs[1:], axis=0, where=present[1:])
-    sessions = [topic.run_session(spec, [victim if attends else None, *others]) for attends in attendance]
+    sessions = [
+        topic.run_session(spec, [victim if participates else None, *others]) for participates in participation
+    ]
     observations = np.stack([read_observations(item, references) for item in sessions[skipped_count:]])
-    attends = np.array(attendance[skipped_count:], bool)
-    return score_attack(observations, attends, is_served, table.costs[0] / references - 1)
+    participates = np.array(participation[skipped_count:], bool)
+    return score_attack(observations, participates, is_served, table.costs[0] / references - 1)
 
 
-def score_attack(observations, attends, is_served, deviations):
+def score_attack(observations, participates, is_served, deviations):
     """`deviations` are the member's true relative distances from the references of `observations`."""
-    differences = observations[attends].mean(axis=0) - observations[~attends].mean(axis=0)
+    differences = observations[participates].mean(axis=0) - observations[~participates].mean(axis=0)
     # A count is never too large, so its maximum is the best estimate.
-    count_steps = observations[attends, 0].max(axis=0) - observations[~attends, 0].max(axis=0)
+    count_steps = observations[participates, 0].max(axis=0) - observations[~participates, 0].max(axis=0)
     features = [*differences, *(count_steps >= step for step in (0, 1, 2))]
     is_guessed = predict_held_out([*features, np.abs(differences[1])], is_served.astype(float)) > 0.5
     features += [differences[1] * row for row in (*differences[2:3], np.abs(differences[1]), count_steps)]

@@ -104,11 +104,11 @@ def test_the_mean_follows_a_market_jump(factor):
         assert np.median(compute_errors(means, moved.compute_statistic())) < max_error
 
 
-@pytest.mark.parametrize(("attendance", "skipped_count"), [([1, 0], 0), ([0, 1], 0), ([1, 1, 1, 0], 2)])
-def test_subtraction_reveals_little_about_an_absent_or_new_member(attendance, skipped_count):
+@pytest.mark.parametrize(("participation", "skipped_count"), [([1, 0], 0), ([0, 1], 0), ([1, 1, 1, 0], 2)])
+def test_subtraction_reveals_little_about_an_absent_or_new_member(participation, skipped_count):
     table = generate_table(lane_count=8000)
     exact, protected = (
-        attack_member(table, attendance, mode=mode, skipped_count=skipped_count)
+        attack_member(table, participation, mode=mode, skipped_count=skipped_count)
         for mode in ("exact", "protected")
     )
     assert (exact.median_error < 1e-6, exact.lane_accuracy) == (True, 1)

@@ -22,8 +22,8 @@ from peermean.statistics.submission import Submission
 # A band widens or narrows by this factor per session if the share of clamped members is beyond these limits.
 _STRETCH_FACTOR = 1.5
 _MIN_OUTSIDE_SHARE, _MAX_OUTSIDE_SHARE = 0.1, 0.3
-# This many members are not believed when they claim to be clamped, because a wider band would serve a liar.
-_DISBELIEVED_COUNT = 2
+# This many claims to be clamped are ignored, because a wider band would serve a liar.
+_IGNORED_CLAIM_COUNT = 2
 _MAX_CAP_CHANGE = 4
 # The weight of the previous count in the next one, so that a few omissions do not give a lane a thin lane's
 # band. The lag is limited, because a count that is too high means too little noise.
@@ -109,7 +109,7 @@ class BandLayout(PublishingLayout):
         sums, inside_counts = self._read_sums(total, opened_groups), self.read_counts(total)
         counts = self._estimate_counts(total, sums)
         member_counts = sums.totals.counts + sums.sums["outside"]
-        outside_shares = (sums.sums["outside"] - _DISBELIEVED_COUNT) / member_counts
+        outside_shares = (sums.sums["outside"] - _IGNORED_CLAIM_COUNT) / member_counts
         stretches = bands.stretches * np.where(outside_shares > _MAX_OUTSIDE_SHARE, _STRETCH_FACTOR, 1)
         stretches /= np.where(outside_shares < _MIN_OUTSIDE_SHARE, _STRETCH_FACTOR, 1)
         caps = {}

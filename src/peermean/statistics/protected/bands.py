@@ -1,7 +1,7 @@
 """The public band of each lane, and the noise and caps that follow from its number of contributors."""
 
 from dataclasses import dataclass, replace
-from typing import Literal, Self
+from typing import Literal
 
 import numpy as np
 
@@ -56,11 +56,6 @@ class Bands:
     inside_counts: FloatArray
     stretches: FloatArray
     caps: dict[WeightName, FloatArray]
-
-    @classmethod
-    def create_empty(cls, lane_count: int) -> Self:
-        zeros = np.zeros(lane_count)
-        return cls(zeros, zeros, zeros, np.ones(lane_count), {})
 
     @property
     def has_band(self) -> BooleanArray:
