@@ -168,7 +168,7 @@ class MemoryContext(HarnessContext):
 
         self.call_after_ticks(0.1, sync)
 
-    def call_when_witnessed(self, callback):
+    def call_when_witnessed(self, callback, is_deferrable=False):
         if self.own_index not in self.network.abstainers:
             self.call_when_durable(lambda: self.call_after_ticks(0.2, callback))
 

@@ -107,11 +107,12 @@ class Context(Protocol):
     def call_when_durable(self, callback: Callback) -> None:
         """Call `callback` once everything stored so far is on stable storage."""
 
-    def call_when_witnessed(self, callback: Callback) -> None:
+    def call_when_witnessed(self, callback: Callback, is_deferrable: bool = False) -> None:
         """Call `callback` once everything stored so far is durable and a rollback of it is detectable.
 
         It is never called in a session that this member may have joined before losing its state. Every action
         that is unsafe to repeat with different content, such as a vote, is released through it.
+        If `is_deferrable`, it waits for the instance's first other call, with which it shares one record.
         """
 
     def generate_random_bytes(self, size: int) -> bytes:

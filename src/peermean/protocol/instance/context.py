@@ -98,6 +98,8 @@ class InstanceContext:
         self._polling_collectors: set[int] = set()
         self._polled_members: set[int] = set()
         self._deferred_callbacks: dict[object, Callback] = {}
+        self._unwitnessed_triggers: list[Callback] = []
+        self._has_witnessed_action = False
         self._has_ended = False
 
     @property
@@ -199,9 +201,12 @@ class InstanceContext:
     def call_when_durable(self, callback: Callback) -> None:
         self._services.job_queue.call_when_durable(self._defer_callback(callback))
 
-    def call_when_witnessed(self, callback: Callback) -> None:
-        trigger = self._defer_callback(callback)
-        self._services.rollback_detector.call_when_witnessed(self._spans, trigger)
+    def call_when_witnessed(self, callback: Callback, is_deferrable: bool = False) -> None:
+        self._unwitnessed_triggers.append(self._defer_callback(callback))
+        self._has_witnessed_action |= not is_deferrable
+        while self._has_witnessed_action and self._unwitnessed_triggers:
+            trigger = self._unwitnessed_triggers.pop(0)
+            self._services.rollback_detector.call_when_witnessed(self._spans, trigger)
 
     def generate_random_bytes(self, size: int) -> bytes:
         return self._services.host.generate_random_bytes(size)
