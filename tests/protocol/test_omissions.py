@@ -14,7 +14,7 @@ from peermean.testing.cheaters.trials import get_first_leader, get_roster
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.cli.support import run_command
-from tests.protocol.agreement_harness import Network
+from tests.protocol.agreement_harness import Network, create_entry, get_dealing_digest
 
 MEMBER_COUNT = 64
 
@@ -40,6 +40,26 @@ def test_omitting_a_tenth_of_the_members_fails_in_the_first_views(cheater_count,
     manifest = network.start().run_to_decision()
     assert network.get_decision().view == FIRST_OMISSION_VIEW
     assert list(manifest.get_exclusions()) == (victims if is_omitted else [])
+
+
+@pytest.mark.parametrize("is_certified", [False, True])
+def test_neighbors_object_only_if_the_unlisted_dealing_of_an_omitted_entry_is_certified(is_certified):
+    network = Network(MEMBER_COUNT)
+    leader = network.get_leader(0)
+    victims = [member for member in network.members if member != leader][:6]
+    for victim in victims:
+        issuer, entry = network.roster.neighbors[victim][0], create_entry(network.roster, victim)
+        digest = get_dealing_digest(issuer, variant=1)
+        network.certify_entry(
+            msgspec.structs.replace(entry, used_dealings=(digest, *entry.used_dealings[1:]))
+        )
+        if is_certified:
+            network.certify_dealing(issuer, digest)
+    network.classes = {leader: create_omitting_agreement(victims)}
+    manifest = network.start().run_to_decision()
+    assert (network.get_decision().view, list(manifest.get_exclusions())) == (
+        (1, []) if is_certified else (0, victims)
+    )
 
 
 def test_coordinator_fetches_an_attested_entry_that_its_member_does_not_report():

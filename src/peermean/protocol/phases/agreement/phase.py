@@ -32,7 +32,6 @@ from peermean.protocol.phases.agreement.validation import (
     FIRST_OMISSION_VIEW,
     FIRST_REFUSAL_VIEW,
     ManifestValidator,
-    is_omitted_needlessly,
 )
 
 MANIFEST_ROLE = "manifest"
@@ -136,10 +135,8 @@ class ManifestAgreement(Subject[Manifest]):
         ):
             return
         self.validator.check_proposal(value, view, leader)
-        if view < FIRST_OMISSION_VIEW and any(
-            is_omitted_needlessly(value, entry) for entry in attested_entries
-        ):
-            return
+        if view < FIRST_OMISSION_VIEW:
+            on_valid = partial(self.validator.vote_unless_omitted, value, attested_entries, on_valid)
         vertices = self.validator.list_uncertified_neighbors(value)
         if not vertices:
             on_valid()

@@ -25,12 +25,13 @@ from peermean.protocol.core.quorum import (
     find_uncovered_vertices,
     get_leader,
 )
-from peermean.protocol.core.step import Context, ProtocolViolationError
+from peermean.protocol.core.step import Callback, Context, ProtocolViolationError
+from peermean.protocol.core.timeouts import OMISSION_PROOF_TICKS
 from peermean.protocol.manifest.mixing_schedule import verify_schedule
 from peermean.protocol.manifest.model import Manifest, get_lane_mask_candidates
 from peermean.protocol.manifest.privacy_rule import satisfies_privacy_rule
 from peermean.protocol.phases.agreement.evidence import CertificateStore
-from peermean.protocol.phases.agreement.messages import CertificateSet
+from peermean.protocol.phases.agreement.messages import CertificateRequest, CertificateSet
 
 FIRST_REFUSAL_VIEW = 4
 """A refusal needs this many earlier coordinators to have failed, so that a few cheaters cannot force one."""
@@ -96,6 +97,26 @@ class ManifestValidator:
                 "the manifest breaks the privacy rule, or has a wrong schedule or accusation"
             )
 
+    def vote_unless_omitted(self, manifest: Manifest, attested_entries: list[Entry], vote: Callback) -> None:
+        """Call `vote` unless `manifest` needlessly omits an entry whose used dealings are all certified.
+
+        Only a cheater uses an uncertified dealing, and an honest coordinator must omit it. An honest neighbor
+        supplies the certificates on request.
+        """
+        entries = [entry for entry in attested_entries if is_omitted_needlessly(manifest, entry)]
+        if not entries:
+            vote()
+            return
+        for entry in entries:
+            for issuer, digest in self._list_unproven_dealings(manifest, entry):
+                self._context.send(entry.member, CertificateRequest(issuer, (digest,)))
+
+        def vote_if_unproven() -> None:
+            if all(self._list_unproven_dealings(manifest, entry) for entry in entries):
+                vote()
+
+        self._context.call_after_ticks(OMISSION_PROOF_TICKS, vote_if_unproven)
+
     def list_uncertified_neighbors(self, manifest: Manifest) -> list[int]:
         """Return the neighbors, and their guests, for which this member lacks a listed certificate."""
         return [
@@ -137,6 +158,16 @@ class ManifestValidator:
         if any(self._store.list_uncertified_dealers(manifest, vertex) for vertex in uncovered_vertices):
             return False
         return bool(coverage[self._committee_centers].any()) or self._verify_global_rules(manifest)
+
+    def _list_unproven_dealings(self, manifest: Manifest, entry: Entry) -> list[tuple[int, bytes]]:
+        return [
+            (issuer, digest)
+            for issuer, digest in zip(
+                manifest.roster.mask_issuers[entry.member], entry.used_dealings, strict=True
+            )
+            if digest not in (b"", *manifest.get_dealing_digests(issuer))
+            and not self._store.is_dealing_certified(issuer, digest)
+        ]
 
     def _verify_global_rules(self, manifest: Manifest) -> bool:
         if self._global_verdict is None or self._global_verdict[0] != manifest.digest:
