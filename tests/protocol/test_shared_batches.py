@@ -2,9 +2,12 @@
 
 import pytest
 
+from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.frames import Close, Seal, encode
 from peermean.protocol.core.timeouts import BATCH_WINDOW_SECONDS, SEAL_TIMEOUT_SECONDS
+from peermean.protocol.engine.batch_runner import SEPARATION_FAILURE_COUNT
 from peermean.protocol.sessions.announcement import sign_close, sign_seal
+from peermean.testing.cheaters import ORGANIZER_STRATEGY, get_engine_class
 from peermean.testing.instance_recorder import InstanceRecorder
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
@@ -74,6 +77,32 @@ def test_organizer_that_signs_two_closes_does_not_block_another_organizers_sessi
         deliver_frames(simulation, member, *closes)
     assert_all_counted([session])
     assert simulation.get_status(5, split_session.id) != "done"
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_equivocating_organizer_excludes_at_most_f_members_from_the_others_sessions(seed):
+    cheaters = {2: get_engine_class(ORGANIZER_STRATEGY)}
+    simulation = Simulation(20, seed, cheaters=cheaters, organizer_count=ORGANIZER_COUNT)
+    sessions, recorder = create_sessions(simulation, 6), InstanceRecorder(simulation)
+    for session in sessions:
+        session.close()
+    for session in (session for session in sessions if session.organizer not in cheaters):
+        assert len(session.wait_for_result(range(3, 20)).excluded) <= FAULT_BOUND
+        last_key = recorder.list_instances(session.id)[-1].key
+        assert last_key.instance_index < SEPARATION_FAILURE_COUNT + ORGANIZER_COUNT
+
+
+def test_seal_with_an_unknown_session_delays_no_member(simulation):
+    session, _ = create_sessions(simulation, 2)
+    close = sign_close(simulation.identities[0], Close(bytes.fromhex(session.id), 0, b"", False))
+    deliver_frames(
+        simulation, 5, close, sign_seal(simulation.roster, simulation.identities[0], 0, (bytes(32),))
+    )
+    simulation.run_for(0.05)
+    seal = sign_seal(simulation.roster, simulation.identities[0], 0, (close.session_id,))
+    deliver_frames(simulation, 5, seal)
+    simulation.run_for(0.05)
+    assert all(node.engine.pool.instances for node in simulation.nodes)
 
 
 @pytest.mark.parametrize(

@@ -39,6 +39,7 @@ from peermean.statistics.submission import Submission
 
 FinishCallback = Callable[[SessionRecord, SessionPart, InstanceResult], None]
 SEPARATION_FAILURE_COUNT = 2
+"""After this many instances without a pass, each further one of the batch has one organizer's sessions."""
 LATEST_HISTORY_FAILURE_COUNT = 3
 """After this many failed instances, members stop following the organizer's choice of history."""
 
@@ -91,14 +92,8 @@ class BatchRunner:
 
     def list_records(self, batch: BatchRecord) -> list[SessionRecord]:
         """Return the unfinished sessions. Each instance of the batch puts another organizer's first."""
-        organizers = sorted(self._services.roster.organizers)
         records = (record for record in self._registry.unfinished.values() if self.get_batch(record) is batch)
-
-        def get_order(record: SessionRecord) -> tuple[int, int, bytes]:
-            turn = (organizers.index(record.organizer) - batch.instance_index) % len(organizers)
-            return turn, record.sequence, record.session_id
-
-        return sorted(records, key=get_order)
+        return sorted(records, key=lambda item: (self._get_turn(batch, item), item.sequence, item.session_id))
 
     def get_load(self, record: SessionRecord) -> SessionLoad:
         if record.session_id not in self._loads:
@@ -114,23 +109,31 @@ class BatchRunner:
         self._close_times[number] = self._services.host.get_monotonic_seconds()
         if not self._histories.has_history(record.topic, close.history_id):
             self._histories.request_history(record.topic, close.history_id)
+        for other in list(self.batches.values()):
+            if other is not batch and other.seal and record.session_id in other.seal.session_ids:
+                self._start_if_sealed(other)
         if number in self._start_times:
-            is_due = batch.instance_index > 0 or batch.participants or self._has_sealed_sessions(batch)
+            is_due = batch.instance_index > 0 or batch.participants or self._has_sealed_closes(batch.seal)
             self._schedule_start(batch, 0.0 if is_due else SEAL_TIMEOUT_SECONDS)
 
     def needs_seal(self, seal: Seal) -> bool:
-        """Only an organizer with a session in the batch seals it, and only an empty seal is replaced."""
+        """Only an organizer with a closed session seals a batch.
+
+        An empty seal is replaced, and so is one with an unknown close if `seal` has none. Otherwise a false
+        seal would make some members start late, and exclude them.
+        """
         batch = self.batches.get(seal.batch_number)
-        if batch is None or (batch.seal is not None and (batch.seal.session_ids or not seal.session_ids)):
+        if batch is None or seal.organizer not in self._find_closing_organizers():
             return False
-        return any(record.organizer == seal.organizer for record in self.list_records(batch))
+        if batch.seal is None or not batch.seal.session_ids:
+            return batch.seal is None or bool(seal.session_ids)
+        return not self._has_sealed_closes(batch.seal) and self._has_sealed_closes(seal)
 
     def add_seal(self, seal: Seal) -> None:
         batch = self.batches[seal.batch_number]
         batch.seal = seal
         self._registry.save_batch(batch)
-        if batch.instance_index == 0 and not batch.participants and self._has_sealed_sessions(batch):
-            self._schedule_start(batch, 0.0)
+        self._start_if_sealed(batch)
 
     def start_due_instances(self) -> None:
         now_seconds = self._services.host.get_monotonic_seconds()
@@ -180,6 +183,7 @@ class BatchRunner:
             batch = self.batches.get(key.batch_number) or self._registry.read_batch(key.batch_number)
             is_running = any(item.session_id in self._registry.unfinished for item in batch.participants)
             if batch.key <= key and not is_running:
+                batch.failure_count = 0
                 self._advance_batch(batch, key.instance_index + 1)
         if bound_batch is not None and not self.list_records(bound_batch):
             self._pool.abandon_instance(bound_batch.key)
@@ -206,6 +210,10 @@ class BatchRunner:
         self._loads = {key: load for key, load in self._loads.items() if key in self._registry.unfinished}
         self.start_due_instances()
 
+    def _start_if_sealed(self, batch: BatchRecord) -> None:
+        if batch.instance_index == 0 and not batch.participants and self._has_sealed_closes(batch.seal):
+            self._schedule_start(batch, 0.0)
+
     def _schedule_start(self, batch: BatchRecord, delay_seconds: float) -> None:
         host = self._services.host
         self._start_times[batch.number] = host.get_monotonic_seconds() + delay_seconds
@@ -214,19 +222,43 @@ class BatchRunner:
         else:
             self.start_due_instances()
 
-    def _has_sealed_sessions(self, batch: BatchRecord) -> bool:
-        if batch.seal is None or not batch.seal.session_ids:
-            return False
-        return {record.session_id for record in self.list_records(batch)}.issuperset(batch.seal.session_ids)
+    def _has_sealed_closes(self, seal: Seal | None) -> bool:
+        """Return whether `seal` has sessions and all are closed, into its batch or by a second close."""
+        records = list(map(self._registry.get_record, seal.session_ids if seal else ()))
+        return bool(records) and all(record is not None and not record.is_open for record in records)
+
+    def _find_closing_organizers(self) -> set[int]:
+        return {record.organizer for record in self._registry.unfinished.values() if record.close}
 
     def _select_records(self, batch: BatchRecord) -> list[SessionRecord]:
-        """After failures, organizers take turns, so that one that signs two closes blocks no other."""
         records = self.list_records(batch)
-        if batch.seal is not None and batch.instance_index == 0 and self._has_sealed_sessions(batch):
-            records = [record for record in records if record.session_id in batch.seal.session_ids]
-        elif batch.failure_count >= SEPARATION_FAILURE_COUNT:
+        if batch.seal is not None and batch.instance_index == 0 and self._has_sealed_closes(batch.seal):
+            records = [record for record in records if record.session_id in batch.seal.session_ids] or records
+        elif self._is_separated(batch, records):
             records = [record for record in records if record.organizer == records[0].organizer]
         return select_sessions((record, self.get_load(record)) for record in records)
+
+    def _get_turn(self, batch: BatchRecord, record: SessionRecord) -> int:
+        """Return the number of instances until the organizer of `record` is the first in `batch`."""
+        organizers = sorted(self._services.roster.organizers)
+        return (organizers.index(record.organizer) - batch.instance_index) % len(organizers)
+
+    def _is_separated(self, batch: BatchRecord, records: list[SessionRecord]) -> bool:
+        """Return whether organizers take turns, so that one that signs two closes blocks no other.
+
+        It follows from certified state alone, so that a member that skipped instances decides alike.
+        """
+        if batch.instance_index < SEPARATION_FAILURE_COUNT:
+            return False
+        progresses = filter(None, (self._registry.read_progress(record.session_id) for record in records))
+        pass_count = max((len(progress.passes) for progress in progresses), default=0)
+        return batch.instance_index - pass_count >= SEPARATION_FAILURE_COUNT
+
+    def _has_rival_organizers(self, batch: BatchRecord, records: list[SessionRecord]) -> bool:
+        """In its own turn, only the organizer of `records` influences the composition."""
+        if self._is_separated(batch, self.list_records(batch)) and not self._get_turn(batch, records[0]):
+            return False
+        return len(self._find_closing_organizers()) > 1
 
     def _has_histories(self, batch: BatchRecord) -> bool:
         return all(
@@ -274,6 +306,7 @@ class BatchRunner:
         instance = self._pool.start_instance(
             batch.key, parts, spans, self._close_times[batch.number], partial(self.apply_result, batch)
         )
+        instance.agreement.has_rival_organizers = self._has_rival_organizers(batch, records)
         contribute = partial(instance.context.call_soon, partial(self._contribute, batch, instance, records))
         if instance.contribution.has_stored_entry:
             instance.context.call_soon(instance.resume_without_contributing)

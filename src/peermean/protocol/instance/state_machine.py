@@ -14,6 +14,7 @@ from peermean.decoding import decode_peer_data
 from peermean.protocol.consensus import messages as consensus_messages
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.batch_layout import BatchLayout
+from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.frames import (
     Direct,
     Gossip,
@@ -152,6 +153,7 @@ class Instance:
             self.price_agreement = self.price_agreement_class(context, self._handle_prices)
             self._add_steps(*self.price_agreement.consensus.steps)
         self._early_messages: EarlyMessageBuffer[Message] = EarlyMessageBuffer(MAX_EARLY_MESSAGES_PER_PEER)
+        self._differing_neighbors: set[int] = set()
         self._resend_counts: Counter[int] = Counter()
         self._is_peer_change_queued = False
         self._advanced_sessions: list[SessionProgress] = []
@@ -218,8 +220,16 @@ class Instance:
         # A member with another composition counts as one that is present and contributes nothing.
         elif isinstance(message, MaskOffer | Abstention):
             self.dispatch(sender, Abstention())
+            self._record_differing_neighbor(sender)
         elif isinstance(message, Report):
+            self.agreement.differing_members.add(sender)
             self.dispatch(sender, Report(None, (b"",) * len(message.attestations), CertificateSet(), (), ()))
+
+    def _record_differing_neighbor(self, peer: int) -> None:
+        """Report at once if too few neighbors remain to certify an entry, so that no coordinator waits."""
+        self._differing_neighbors.add(peer)
+        if len(set(self.context.neighbors) - self._differing_neighbors) < RECEIPT_THRESHOLD:
+            self.agreement.submit_report()
 
     def _notify_peer_change(self) -> None:
         self._is_peer_change_queued = False

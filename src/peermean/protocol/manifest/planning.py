@@ -5,7 +5,7 @@ from collections.abc import Collection, Generator, Mapping
 import msgspec
 import numpy as np
 
-from peermean.membership.roster import Roster
+from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.certificates import Entry
 from peermean.protocol.core.dealers import get_member, is_guest
 from peermean.protocol.core.quorum import MemberMask, encode_bitmap
@@ -42,6 +42,11 @@ def should_retry_attempt(manifest: Manifest, isolated_count: int) -> bool:
         and member_count - manifest.entry_count > RETRY_ABSENT_SHARE * member_count
         and lost_count > TOLERATED_LOSS_SHARE * manifest.entry_count
     )
+
+
+def is_composition_disputed(roster: Roster, differing_count: int) -> bool:
+    """Return whether too many members would be excluded because they expect other sessions."""
+    return differing_count > max(FAULT_BOUND, TOLERATED_LOSS_SHARE * roster.member_count)
 
 
 def plan_manifest(

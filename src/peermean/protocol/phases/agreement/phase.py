@@ -2,7 +2,8 @@
 
 Members report to the coordinator (`reporter`), which collects certified entries (`collection`) and plans a
 manifest (`planning`). If it finds no valid one, it skips its view, or proposes a refusal from
-`FIRST_REFUSAL_VIEW` on. It does the same if a retry, with its ring masks and guests, would count many more.
+`FIRST_REFUSAL_VIEW` on. It does the same if a retry, with its ring masks and guests, would count many more,
+or if one organizer may have kept members out of another's sessions by telling them a different composition.
 Voters check the proposal as `validation` describes. Known `cancellations` take precedence over a manifest.
 """
 
@@ -21,7 +22,12 @@ from peermean.protocol.core.quorum import MemberMask, QuorumCertificate
 from peermean.protocol.core.step import Callback, Context, Step
 from peermean.protocol.manifest.encoding import decode_manifest, encode_manifest
 from peermean.protocol.manifest.model import Accusation, Manifest, ManifestColumns, Refusal
-from peermean.protocol.manifest.planning import create_refusal, plan_manifest, should_retry_attempt
+from peermean.protocol.manifest.planning import (
+    create_refusal,
+    is_composition_disputed,
+    plan_manifest,
+    should_retry_attempt,
+)
 from peermean.protocol.phases.agreement.cancellations import Cancellations
 from peermean.protocol.phases.agreement.collection import ReportCollector
 from peermean.protocol.phases.agreement.evidence import CertificateStore, ContributionView
@@ -51,6 +57,10 @@ class ManifestAgreement(Subject[Manifest]):
         self.manifest: Manifest | None = None
         self.omitted_entries: list[EntryCertificate] = []
         """The entries of this member, its neighbors and its guests that `manifest` lacks."""
+        self.differing_members: set[int] = set()
+        """The members that have reported with another composition."""
+        self.has_rival_organizers = False
+        """Whether an organizer can influence the composition of another's instance."""
         self._contribution = contribution
         self.store = CertificateStore(context, contribution, self._handle_evidence)
         self.reporter = Reporter(context, contribution, self.store)
@@ -102,6 +112,8 @@ class ManifestAgreement(Subject[Manifest]):
 
     def create_plan(self, entries: list[Entry], accusations: list[Accusation]) -> Plan:
         context, absences = self.context, self.collector.explain_absences(entries)
+        if self.has_rival_organizers and is_composition_disputed(context.roster, len(self.differing_members)):
+            return create_refusal(context.roster, context.own_index, len(entries))
         isolated_count = self.collector.count_isolated_members()
         manifest = yield from plan_manifest(
             context.roster,
