@@ -14,6 +14,9 @@ class JobList:
     def __init__(self, *jobs):
         self.jobs = list(jobs)
 
+    def has_jobs(self):
+        return bool(self.jobs)
+
     def run_job(self):
         if not self.jobs:
             return False

@@ -220,12 +220,15 @@ class EngineGroup:
     def _deliver_batch(self, version: RosterEngine, peer: int, batch: Batch) -> None:
         """Charge `peer` for the violations in `batch` and for the immediate replies to it."""
         engine, sent_byte_counts = version.engine, self._batchers[version.roster.roster_id].sent_byte_counts
-        violation_count, sent_byte_count = engine.counters["protocol_violations"], sent_byte_counts[peer]
+        violation_count, sent_byte_count = (
+            engine.counters.get("protocol_violations", 0),
+            sent_byte_counts[peer],
+        )
         if batch.frames:
             self.scheduler.run_callback(engine.receive_frames, peer, batch.frames)
         else:
             self.scheduler.run_callback(engine.handle_link_loss, peer)
-        violation_count = engine.counters["protocol_violations"] - violation_count
+        violation_count = engine.counters.get("protocol_violations", 0) - violation_count
         sent_byte_count = sent_byte_counts[peer] - sent_byte_count
         name = version.roster.members[peer].name
         if violation_count or sent_byte_count:

@@ -29,6 +29,8 @@ class JobSource(Protocol):
     @property
     def running_instance_count(self) -> int: ...
 
+    def has_jobs(self) -> bool: ...
+
     def run_job(self) -> bool:
         """Run one job. Return False if there was none."""
 
@@ -66,6 +68,15 @@ class Scheduler:
         self._is_stopped = True
 
     def _run_slice(self) -> None:
+        for source in self.sources:
+            if source.has_jobs():
+                self._run_jobs()
+                break
+        else:  # Most wakeups only answer a probe or forward a frame.
+            self._is_scheduled = False
+        self._on_slice_end()
+
+    def _run_jobs(self) -> None:
         session_count = sum(source.running_instance_count for source in self.sources)
         cycle_seconds = min(CYCLE_SECONDS_PER_SESSION * (session_count - 1), MAX_CYCLE_SECONDS)
         cycle_seconds *= min(self.contention / FULL_CYCLE_CONTENTION, 1)
@@ -83,7 +94,6 @@ class Scheduler:
             self._loop.call_soon(self._loop.call_soon, self._finish_cycle, started_at + cycle_seconds)
         else:
             self._is_scheduled = False
-        self._on_slice_end()
 
     def _record_contention(self, elapsed_seconds: float, cpu_seconds: float) -> None:
         waited_seconds = min(elapsed_seconds - cpu_seconds, MAX_CYCLE_SECONDS)

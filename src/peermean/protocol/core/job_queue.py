@@ -26,6 +26,9 @@ class JobQueue:
             heapq.heappush(self._priorities, priority)
         queue.append(job)
 
+    def has_jobs(self) -> bool:
+        return bool(self._priorities)
+
     def pop_job(self) -> Callable[[], None] | None:
         if not self._priorities:
             return None

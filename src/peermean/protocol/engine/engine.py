@@ -127,6 +127,9 @@ class Engine:
         """The messages of a peer above its rate limit wait behind its flood, so it counts as late."""
         self.services.memory.late_members.add(peer)
 
+    def has_jobs(self) -> bool:
+        return self._job_queue.has_jobs()
+
     def run_job(self) -> bool:
         """Run the next job, and return whether there was one."""
         job = self._job_queue.pop_job()
