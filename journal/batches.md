@@ -27,8 +27,7 @@ Wrong guesses:
   a member uses a newer one only if it had that at the announcement, and the digest covers the choice.
 - Two organizers both claimed the alliance's first session, which has no noise. Members disagreed on which one it was, and every retry repeated the disagreement.
   Now at most one session of an instance has the flag, chosen in the batch's order.
-- An outcome first carried the manifest's certificate, which lists the whole batch. Members now sign one digest per session after the sum, which costs 0.15 s,
-  and made the second consensus for solver prices unnecessary.
+- An outcome first carried the manifest's certificate, which lists the whole batch. Members now sign one digest per session after the sum, which costs 0.15 s.
 
 ## One batch per organizer was not enough
 
@@ -60,3 +59,19 @@ I expected the cluster heads to shorten the burst. They did not until the dealin
 The plan was to deal masks and a pad ahead. With seeds, the part of a dealing that does not depend on the input is an estimated 12 ms per batch, under 3% of the batch's CPU.
 What remains needs the input or the composition: the difference, the proof and the fingerprints. Doing less than that early would have added a witnessed send and a
 pool of single-use pads, so it was not built.
+
+## Timing cheaters
+
+Adding `slow` and `false-load` to the benchmark doubled the burst, although each was within its bound in the simulator. The bounds were per instance, and nothing remembered the cheater.
+Second and third bursts of one cluster, with the same seed:
+
+| Change, cumulative | p99, s |
+|---|---|
+| Without timing cheaters | 7.5 |
+| With them | 15.3 and 15.2 |
+| A member stays late until its offer arrives. A user waits 6 ticks instead of 18 for a certificate. A source that answers queries in 4 rounds is replaced, and reports name it to the coordinator | 13.8 and 10.5 |
+| The source is instead replaced when it alone is missing in 4 rounds, and distrusted when it trails its replacement by 3. The coordinator asks the last members' neighbors at once | 8.0 and 8.5 |
+
+The first rule passed in the simulator and failed on real machines. A query needs two consecutive checks of the same wait, and the cheater's 0.24 s per round fell between them.
+It also cleared the cheater whenever any state arrived, however old. The memory does not stop a cheater that stalls once per instance, or that keeps answering
+"still dealing"; only the deadlines bound those, and they are set by the slowest honest member that should be counted.

@@ -10,7 +10,7 @@ from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.protocol.core.step import PeerMemory
 from peermean.protocol.delivery.early_messages import EarlyMessageBuffer
 from peermean.protocol.delivery.fetcher import Fetcher
-from peermean.protocol.liveness import failure_detector
+from peermean.protocol.liveness import failure_rules
 
 
 def start_fetcher(choose_sources, **options):
@@ -72,7 +72,7 @@ def test_failure_rule_counts_exactly_its_states(rule_name, further_states):
     context = SimpleNamespace(
         memory=memory, is_down={"down"}.__contains__, is_suspected={"down", "suspected"}.__contains__
     )
-    rule = getattr(failure_detector, rule_name)
+    rule = getattr(failure_rules, rule_name)
     states = ("up", "down", "suspected", "late", "late opening", "distrusted")
     assert {state for state in states if rule.is_failed(context, state)} == {"down", "late"} | further_states
 
