@@ -87,6 +87,8 @@ class RecordChecker:
                 attempt.response = "accepted" if http_status == 200 else "rejected"
                 if locking_id is not None:
                     history.record_lock_conflict(member, locking_id)
+            case record.Withdrawal(member, session_id, is_acknowledged):
+                history.record_withdrawal(member, session_id, is_acknowledged)
             case record.Result(member, session_id, digest):
                 self._digests[session_id].add(digest)
                 self._last_answers[member, session_id] = digest

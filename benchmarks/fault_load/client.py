@@ -215,7 +215,15 @@ class Owner:
         random.shuffle(versions)  # The last file after a lost disk can then differ from the one before it.
         for version in versions:
             await self._submit_file(session_id, version)
+        if versions and self._member == self._context.sessions[session_id].correcting_members[-1]:
+            await self._withdraw_input(session_id)
         self._submitted_ids.add(session_id)
+
+    async def _withdraw_input(self, session_id: str) -> None:
+        self._write_event(record.Withdrawal(self._member, session_id, is_acknowledged=False))
+        status, _ = await self._send_request("DELETE", f"/{session_id}/input", None, HTTPStatus.CONFLICT)
+        if status == HTTPStatus.OK:
+            self._write_event(record.Withdrawal(self._member, session_id, is_acknowledged=True))
 
     async def _submit_file(self, session_id: str, version: int) -> None:
         content = self._context.sessions[session_id].get_market(version).get_csv(self._member)

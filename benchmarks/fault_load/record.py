@@ -78,6 +78,14 @@ class SubmissionReply(Event):
     locking_id: str | None
 
 
+class Withdrawal(Event):
+    """Written before the request, and again after its acknowledgment."""
+
+    member: int
+    session_id: str
+    is_acknowledged: bool
+
+
 class Result(Event):
     member: int
     session_id: str
@@ -139,6 +147,7 @@ _DECODER = msgspec.json.Decoder(
     | Status
     | SubmissionRequest
     | SubmissionReply
+    | Withdrawal
     | Result
     | ResultBody
     | Outcome

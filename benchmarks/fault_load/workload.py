@@ -86,7 +86,7 @@ class PlannedSession:
     market: Market
     submitters: frozenset[int]
     correcting_members: list[int]
-    """They submit two files. The first of them also submits a third one after the close."""
+    """They submit two files. The first of them submits a third after the close, and the last withdraws."""
 
     @cached_property
     def document(self) -> bytes:

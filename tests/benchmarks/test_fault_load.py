@@ -102,7 +102,11 @@ def append_events(records, *events):
 
 
 def get_organizer_result(records):
-    return next(event for event in select_events(records[0], record.Result) if event.member == 0)
+    withdrawn_ids = {
+        event.session_id for event in select_events(records[0], record.Withdrawal) if event.member == 0
+    }
+    results = select_events(records[0], record.Result)
+    return next(event for event in results if event.member == 0 and event.session_id not in withdrawn_ids)
 
 
 def test_run_passes_and_reports_what_it_exercised(records):

@@ -283,3 +283,10 @@ def test_session_of_a_cheating_organizer_needs_all_answers_or_none():
     history = create_history({0: "equivocating-organizer"})
     assert list_failed_checks(history) == []
     assert check_result(history, create_result(), members=[1]) == ["progress"]
+
+
+@pytest.mark.parametrize(("is_acknowledged", "expected"), [(False, []), (True, ["membership"])])
+def test_withdrawn_input_must_not_be_counted(is_acknowledged, expected):
+    history = create_history()
+    history.record_withdrawal(8, SESSION_ID, is_acknowledged)
+    assert check_result(history, create_result()) == expected

@@ -9,7 +9,7 @@ submissions. With bands or noise, they also need the members' keys and the outco
 | `agreement` | Two final answers for one session differ, on two members or at two times |
 | `finality` | A member withdraws a final status although it kept its disk |
 | `identity` | A result has the ID, topic, period or lanes of another session |
-| `membership` | `counted` and `excluded` do not partition the roster, or a counted member submitted nothing |
+| `membership` | `counted` and `excluded` do not partition the roster, or a counted member has no input |
 | `accusation` | A result names an honest member as a cheater |
 | `exactness` | A count or statistic differs from that of one whole submission per counted member |
 | `contribution` | What a member contributed, or reads as its contribution, is not from its submission |
@@ -77,6 +77,7 @@ class SubmissionAttempt:
     allow_repeat: bool
     disk_generation: int
     response: Response = "unknown"
+    withdrawal_generation: int | None = None
 
 
 def compute_report_digest(report: ContributionReport) -> str:
@@ -139,6 +140,13 @@ class History:
         attempt = SubmissionAttempt(submission.to_bytes(), allow_repeat, self._disk_generations[member])
         self.sessions[session_id].attempts[member].append(attempt)
         return attempt
+
+    def record_withdrawal(self, member: int, session_id: str, is_acknowledged: bool) -> None:
+        """Call this before the request, and again after its acknowledgment."""
+        for attempt in self.sessions[session_id].attempts[member]:
+            attempt.response = "rejected" if attempt.response == "rejected" else "unknown"
+            if is_acknowledged:
+                attempt.withdrawal_generation = self._disk_generations[member]
 
     def record_lock_conflict(self, member: int, session_id: str) -> None:
         """Note that `member` rejected a submission to another session because of the lock of `session_id`."""
@@ -435,7 +443,10 @@ class History:
             return []
         inputs: dict[bytes, None] = {}
         for attempt in reversed(session.attempts[member]):
-            if attempt.response != "rejected":
+            if (
+                attempt.response != "rejected"
+                and attempt.withdrawal_generation != self._disk_generations[member]
+            ):
                 inputs[attempt.encoded_submission] = None
             if self._is_durable(session, member, attempt):
                 break

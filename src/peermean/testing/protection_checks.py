@@ -20,7 +20,7 @@ def is_usable_history(roster: Roster, result: Result) -> bool:
 
 def check_band_centers(last_pass: LastPass, result: Result, earlier_result: Result) -> Iterator[Failure]:
     """Without a search pass, each lane that `earlier_result` published is centered on that mean."""
-    if result["protections"]["pass_count"] > 1:
+    if last_pass.spec.mode == "exact" or result["protections"]["pass_count"] > 1:
         return
     means = {lane["lane"]: lane.get("mean") for lane in earlier_result["lanes"]}
     expected = np.array(list(map(means.get, last_pass.spec.lane_names)), np.float64)
