@@ -49,7 +49,7 @@ The kept records are a vote, a lock and a view number. They stay until the batch
 
 | Run | Result |
 |---|---|
-| 419 tests of `crypto`, the dealing checks, the lane opening, mixing and the frame fuzzer with `NUMBA_BOUNDSCHECK=1` | No access out of bounds. The setting did not reach the SIMD loads and stores, so they now honor it. A load past the end of a slice raised `IndexError` as a control. The gather in `hash_rows` clamps its row and stays unchecked |
+| 1,095 tests of `crypto`, `protocol`, `cheaters` and `privacy` with `NUMBA_BOUNDSCHECK=1` | No access out of bounds. The setting did not reach the SIMD loads and stores, so they now honor it. A load past the end of a slice raised `IndexError` as a control. The gather in `hash_rows` clamps its row and stays unchecked |
 | `benchmarks.disabled_checks` on `engine`, `sessions`, `instance`, `certification` and the rollback detector | 27 of 34 checks detected. The other 7 were correct, and have tests now. Two guard safety: that a fetched instance result is for this instance, and has the certified sessions |
 | 39 seeds of 12 members and 5 sessions, with split closes, cancellations, restarts, and old or empty disks on 2 members | No second decision, opening, result or vote. Many split sessions stayed delayed. No voter cheated, so this run is weak evidence |
 
