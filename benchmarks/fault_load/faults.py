@@ -12,7 +12,17 @@ from peermean.testing.cluster_plan import ClusterPlan
 PAUSED_SHARE = 0.05
 SHARES_PER_WAVE = {"kill": 0.02, "old-disk": 0.01, "empty-disk": 0.01}
 MIN_FAULTS_PER_WAVE = 2
-MASS_FAULT_SHARES = {"none": 0.0, "pause-tenth": 0.1, "pause-half": 0.5, "kill-fifth": 0.2, "kill-all": 1.0}
+SUSTAINED_PAUSE = "pause-quarter"
+"""It lasts from before the close until the next wave, and replaces all other faults in that time."""
+SUSTAINED_PAUSE_LEAD_SECONDS = 3.0
+MASS_FAULT_SHARES = {
+    "none": 0.0,
+    "pause-tenth": 0.1,
+    SUSTAINED_PAUSE: 0.25,
+    "pause-half": 0.5,
+    "kill-fifth": 0.2,
+    "kill-all": 1.0,
+}
 DURATION_RANGE_SECONDS = (0.5, 8.0)
 BRIEF_PAUSE_SHARE = 0.01
 BRIEF_PAUSE_SECONDS = 1.0
@@ -64,7 +74,28 @@ def plan_faults(settings: Settings, plan: ClusterPlan) -> list[Fault]:
             members[plan.organizer_count :], math.ceil(BRIEF_PAUSE_SHARE * len(members))
         ):
             faults.append(Fault(close_seconds, close_seconds + BRIEF_PAUSE_SECONDS, member, "pause-brief"))
+    for wave in range(settings.waves):
+        if settings.mass_faults[wave % len(settings.mass_faults)] == SUSTAINED_PAUSE:
+            faults = _sustain_pause(settings, plan, wave, faults)
     return sorted(faults)
+
+
+def _sustain_pause(settings: Settings, plan: ClusterPlan, wave: int, faults: list[Fault]) -> list[Fault]:
+    """Replace the faults after the close of `wave`. The organizers stay up, or nothing would be closed."""
+    start_seconds = settings.get_close_seconds(wave) - SUSTAINED_PAUSE_LEAD_SECONDS
+    end_seconds = min((wave + 1) * settings.wave_seconds, get_faults_end_seconds(settings))
+    members = random.Random(f"sustained pause {settings.seed} {wave}").sample(
+        range(plan.organizer_count, plan.node_count),
+        round(MASS_FAULT_SHARES[SUSTAINED_PAUSE] * plan.node_count),
+    )
+    return [
+        *(
+            fault
+            for fault in faults
+            if fault.end_seconds <= start_seconds or fault.start_seconds >= end_seconds
+        ),
+        *(Fault(start_seconds, end_seconds, member, SUSTAINED_PAUSE) for member in members),
+    ]
 
 
 def select_damaged_members(plan: ClusterPlan, generator: random.Random) -> list[int]:
