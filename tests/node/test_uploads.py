@@ -1,6 +1,7 @@
 """Uploads to real node processes, through HTTP, the client and the command line."""
 
 import httpx
+import msgspec
 import pytest
 from typer.testing import CliRunner
 
@@ -130,3 +131,14 @@ def test_topic_keeps_its_options_across_a_restart(cluster, client):
     assert (receipt.saved_options["cost_column"], get_costs(client, april_id)) == ("Rate", [842])
     with pytest.raises(InvalidInputError, match="no header row"):
         client.submit_file(create_session(client, "other"), LOADS.format(943).encode())
+
+
+def test_saved_options_apply_to_a_workbook(client):
+    def create_loads(cost):
+        return create_workbook([line.split(",") for line in LOADS.format(cost).splitlines()])
+
+    march_id, april_id = (create_session(client, "workbooks", period) for period in ("2027-03", "2027-04"))
+    client.submit_file(march_id, create_loads(751), OPTIONS)
+    receipt = client.submit_file(april_id, create_loads(852))
+    assert get_costs(client, april_id) == [852]
+    assert set(receipt.saved_options) == set(msgspec.to_builtins(OPTIONS))

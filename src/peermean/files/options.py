@@ -6,7 +6,7 @@ command-line flags and configuration files share the same names.
 
 from collections.abc import Iterable, Mapping
 from datetime import date
-from typing import Annotated, Literal, get_type_hints
+from typing import Annotated, Any, Literal, get_type_hints
 
 import msgspec
 from msgspec import Meta
@@ -110,6 +110,10 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
             raise InvalidInputError(
                 f"delimiter must be one character other than a quote or line break, not {self.delimiter!r}"
             )
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Pickle only the explicit options. msgspec recognizes a default by identity, which pickle loses."""
+        return parse_read_options, (msgspec.to_builtins(self),)
 
     @property
     def lane_layouts(self) -> list[tuple[tuple[str, ...], ...]]:
