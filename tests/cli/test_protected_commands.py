@@ -100,6 +100,7 @@ def test_commands_show_limits_and_protections(periods, monkeypatch):
     output = run_command("session", "result", periods.ids[2])
     assert all(word in output for word in ("clamped to a band", "random weights", "were capped"))
     assert "your values" not in output
+    assert "worst-case bounds" in output
 
 
 def test_verify_accepts_only_the_outcome_that_the_bands_derive_from(periods):

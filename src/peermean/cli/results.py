@@ -37,6 +37,11 @@ if TYPE_CHECKING:
     from peermean.protocol.sessions.outcome import VerifiedOutcome
 
 _BOUND_SUFFIXES = ("_influence", "_lower", "_upper", "_tolerance")
+_BOUNDS_LEGEND = (
+    "influence: the most that one member can have moved the mean.\n"
+    "lower, upper: worst-case bounds of the honest members' mean if as many members lie as the network "
+    "tolerates. They are not the expected error."
+)
 
 
 class ResultFormat(StrEnum):
@@ -162,6 +167,8 @@ def _print_result(document: Mapping[str, Any]) -> None:
     print_table(
         [str(header[index]) for index in indexes], ([row[index] for index in indexes] for row in rows)
     )
+    if "influence" in header:
+        print(f"\n{_BOUNDS_LEGEND}")
     print(f"\nCounted: {len(document['counted'])} members")
     names_by_reason = defaultdict(list)
     for name, reason in document["excluded"].items():

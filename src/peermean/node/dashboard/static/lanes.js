@@ -18,8 +18,8 @@ const MAX_FILTER_CHOICES = 60;
 const BOUND_DESCRIPTIONS = {
   tolerance: "The largest numerical error",
   influence: "The most that one member can have moved the figure",
-  lower: "The honest members' figure is at least this, with the most liars tolerated",
-  upper: "The honest members' figure is at most this, with the most liars tolerated",
+  lower: "The honest members' figure is at least this: a worst case, with the most liars tolerated",
+  upper: "The honest members' figure is at most this: a worst case, with the most liars tolerated",
 };
 
 function buildRows(result, { statistic, lanes }) {
