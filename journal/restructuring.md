@@ -15,10 +15,25 @@ phases' message modules, and the architecture test passed with `socket` imported
 | Early messages | One buffer with a quota per sender, which either rejects or evicts the oldest | Always rejecting. An honest voter that passes through five views would commit a violation |
 | Failure detection | One table of rules over the peer states | One boolean. A wrong answer costs a member its masks in contribution, but only traffic in mixing, so the thresholds must differ. Two of the hand-written combinations, in opening and mixing, turned out to be equal |
 | Round trips | The samples of `probe_deadlines` give both the minimum and the mean | Keeping the clock's own samples |
+| Probes | A `FailureDetector` owns the probes and the peer states. `probe_deadlines` is its private part, and the clock only starts and ends its rounds | One record per peer for both. One holds the latest probe in monotonic time, the other the first unanswered one in wall-clock time |
 | Caches | A `DealingStore` per session, passed to the three phases that read dealings | A field of `Context`, which would make `core` import `dealing` |
 | Architecture test | An allowlist of imports, and layers read from docs/contributing.md | A denylist, which misses `secrets`, `pathlib` and whatever comes next |
 
 The rejected options were judged by reading, not built.
+
+## Loops that do not use the Fetcher
+
+The request for a consensus value does, and grew by 7 lines.
+
+| Loop | Why it does not fit |
+|---|---|
+| Outcomes, in `catch_up` | All results share 8 slots. A timeout passes the slot to another result, so that false claims cannot occupy all. A `Fetcher` retries its own item |
+| Gossip | The first sender is expected, not asked. Offers keep adding sources, and a failure asks the next one without restarting the timer |
+| The certified sum | Its first request waits for the end of the clock's round, and is dropped if the sum has arrived by then. A `Fetcher` asks at once |
+| Blocks of a lane mask | Each block has its own timer, but the choice of a holder balances the requests of all blocks |
+| Votes for the results | It fits, and was built with the same traces. It was 10 lines longer and fetches nothing, so it was dropped |
+
+The contribution phase also keeps early grants, requests and receipts in dictionaries. Each holds one message per key, so it needs no quota.
 
 ## What changed in behavior
 
@@ -36,16 +51,34 @@ Simulator, 48 members, two of which crash 20 ms after the close. Three runs of e
 | 2 | 19,325 | 19,325 | 0.57 | 1.33 to 2.00 | 1.01 to 2.06 |
 | 3 | 19,323 | 19,323 | 0.57 | 1.50 to 1.80 | 1.56 to 1.82 |
 
-`benchmarks/fault_sweep.py --runs 300` had no failed seed.
+Separating the failure detector from the clock, and moving the consensus value to the `Fetcher`, each left the trace digests of 16 fault simulations unchanged.
+
+At commit `53c92f2`, `python -m benchmarks.fault_sweep --runs 300` had no failed seed. In `python -m benchmarks.cheater_sweep maximal`, all 336
+sessions were exact, and no honest member was named or omitted. A burst on node processes was not timed before and after the restructuring alone.
 
 ## A wrong guess
 
-The package was expected to shrink. It grew:
+The package was expected to shrink. The shared classes alone made it grow:
 
 | Lines | core | liveness | delivery | consensus | manifest | dealing | phases | Sum |
 |---|---|---|---|---|---|---|---|---|
 | Before | 788 | 752 | 451 | 884 | 918 | 914 | 5,240 | 9,947 |
 | After | 713 | 862 | 770 | 883 | 916 | 899 | 5,226 | 10,269 |
+
+The whole of `protocol/`, by the net lines of each commit:
+
+| Change | Lines |
+|---|---|
+| Commit `a40baf7` | 11,794 |
+| Layout, shared classes, timeouts and names | +374 |
+| The failure detector as a unit | +79 |
+| Further names, the consensus value and dead code | +15 |
+| Splitting the engine, which came in one commit with batches and retries | +1,223 |
+| The verifier of version 1 outcomes | +569 |
+| Other features and fixes | +4,189 |
+| Commit `53c92f2` | 18,243 |
+
+So the restructuring itself added 468 lines, or 4%, without its share of the engine's split. The longest file has 450 lines.
 
 What the loops had in common was 5 to 15 lines each. The rest is policy, which stays with the caller, and each shared class needs its own
 imports, types and documentation. The gain is that a new phase need not write a timer or a quota, and that the failure rules stand in one table.
