@@ -6,8 +6,8 @@ CHALLENGE_TIMEOUT_TICKS = 2 * OFFER_TIMEOUT_TICKS
 CERTIFICATE_TIMEOUT_TICKS = 3 * OFFER_TIMEOUT_TICKS
 """The timeouts grow, so that a neighbor that waited out one round is in time for the next."""
 HOST_SELECTION_TICKS = 2
-CERTIFICATE_WAIT_TICKS = OFFER_TIMEOUT_TICKS
-"""Then a user discloses the issuer's mask. Their edge remains, because the issuer uses the user's mask."""
+CERTIFICATE_WAIT_TICKS = 2
+"""Then a user discloses a neighbor's mask. Their edge remains, because the neighbor uses the user's mask."""
 ESCALATION_TICKS = 4
 LAST_WAVE_TICKS = 2 * ESCALATION_TICKS
 """Before more than F holders are replaced at once, which can use up every spare holder."""
@@ -89,14 +89,14 @@ GOSSIP_REQUEST_TICKS = 1
 # Batches, in seconds
 BATCH_IDLE_SECONDS = 0.25
 """An idle organizer seals a batch this long after its last close."""
-BATCH_WINDOW_SECONDS = 3.0
+BATCH_WINDOW_SECONDS = 2.0
 """From a batch's first close to its seal, if closes keep arriving or another instance runs."""
 MAX_BATCH_WINDOW_SECONDS = 3 * BATCH_WINDOW_SECONDS
 """The same under overload."""
 SEAL_NOTICE_SECONDS = 0.3
 """For the empty seal to reach the other organizers, and their last closes to come back."""
 SEAL_TAKEOVER_SECONDS = 1.5
-SEAL_TIMEOUT_SECONDS = 2 * BATCH_WINDOW_SECONDS
+SEAL_TIMEOUT_SECONDS = MAX_BATCH_WINDOW_SECONDS
 HISTORY_TIMEOUT_SECONDS = SEAL_TIMEOUT_SECONDS
 RETRY_DELAY_SECONDS = 0.5
 """Before the instance that follows a failed one. It doubles with each further failure."""

@@ -29,7 +29,7 @@ from peermean.protocol.sessions.batches import BatchRecord, SessionLoad, can_sha
 from peermean.protocol.sessions.history import HistoryStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 
-MAX_OVERLAPPING_INSTANCES = 2
+MAX_OVERLAPPING_INSTANCES = 4
 """While this many run, a batch keeps growing. An instance costs about as much as 9 more sessions."""
 
 

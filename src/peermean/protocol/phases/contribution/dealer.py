@@ -112,9 +112,9 @@ class Dealer(Step):
         self._certified_masks: dict[int, DealingCertified] = {}
         self._offer_round = Round(context, self.holders, OFFER_TIMEOUT_TICKS)
         self._challenge_round = Round(context, self.users, CHALLENGE_TIMEOUT_TICKS)
-        self._certificate_round = Round(
-            context, self.holders, CERTIFICATE_TIMEOUT_TICKS, CERTIFICATE_WAIT_TICKS
-        )
+        # The masks of the ring and of guests go in one direction only, so a retry waits for them.
+        wait_ticks = None if context.is_retry else CERTIFICATE_WAIT_TICKS
+        self._certificate_round = Round(context, self.holders, CERTIFICATE_TIMEOUT_TICKS, wait_ticks)
         self._offer_round.add_peers(self._active_issuers)
         self._certificate_round.add_peers(self._active_issuers)
         self._rounds = (self._offer_round, self._challenge_round, self._certificate_round)

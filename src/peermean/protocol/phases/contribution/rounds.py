@@ -77,7 +77,7 @@ class Round:
             self._has_timer = True
             self._context.call_after_idle_ticks(self._timeout_ticks, self._handle_timeout)
             if self._wait_ticks is not None:
-                self._context.call_after_idle_ticks(self._wait_ticks, self._end_round)
+                self._context.call_after_ticks(self._wait_ticks, self._end_round)
 
     def _get_awaited(self) -> list[int]:
         return [peer for peer in self._peers - self._answered if is_responsive(self._context, peer)]
