@@ -134,7 +134,7 @@ class FailureDetector:
         elif isinstance(frame, ProbeReply) and state.probed_at_seconds is not None:
             self._deadlines.record_reply(peer)
             state.probed_at_seconds = None
-        state.load_level = min(frame.load_level, MAX_LOAD_LEVEL)
+        state.load_level = max(0, min(frame.load_level, MAX_LOAD_LEVEL))
         has_restarted = state.incarnation not in (b"", frame.incarnation)
         state.incarnation = frame.incarnation[: len(self._incarnation)]
         return has_restarted
