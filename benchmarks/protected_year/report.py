@@ -56,11 +56,8 @@ def describe_jump_recovery(year: Year, label: str) -> Row:
     return description, ", ".join(f"{error:.2%}" for error in errors), "1% after one period, without a liar"
 
 
-def list_liar_rows(honest: Year, year: Year, liar_count: int) -> Iterator[Row]:
-    """A shift is the distance to the figure of the cluster without liars.
-
-    Clusters draw different noise, so a shift includes that of both. In month 1, only the search has noise.
-    """
+def list_liar_rows(year: Year, liar_count: int) -> Iterator[Row]:
+    """A shift is the distance to a replay of the same sessions without liars, with the same noise."""
     label = f"with {liar_count} liar{'s' * (liar_count > 1)}"
     yield describe_jump_recovery(year, label)
     for topic, name, target in (
@@ -73,7 +70,7 @@ def list_liar_rows(honest: Year, year: Year, liar_count: int) -> Iterator[Row]:
                 raise AssertionError(
                     f"{topic} counts {record.liar_count} of {liar_count} liars in month {month + 1}"
                 )
-            references = get_column(honest.records[topic][month], name)
+            references = record.figures_without_liars
             measured = format_distances(compute_distances(record, name, references))
             if name == "mean":
                 distances = compute_distances(record, name, compute_true_means(record))
@@ -183,7 +180,7 @@ def list_rows(years: dict[int, Year]) -> Iterator[Row]:
     yield describe_lanes(years[0])
     for liar_count, year in years.items():
         if liar_count:
-            yield from list_liar_rows(years[0], year, liar_count)
+            yield from list_liar_rows(year, liar_count)
     yield from list_accuracy_rows(years[0])
     yield from list_attack_rows(years[0])
     yield from list_coverage_rows(list(years.values()))

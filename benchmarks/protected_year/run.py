@@ -13,6 +13,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from benchmarks.protected_year.replay import Replay, get_figure_name
 from peermean.alliance.approvals import assemble_roster
 from peermean.alliance.drafts import RosterChanges, create_next_draft
 from peermean.alliance.member_directory import MemberDirectory, create_member
@@ -59,6 +60,7 @@ class SessionRecord:
     volumes: np.ndarray
     liar_count: int
     duration_seconds: float
+    figures_without_liars: np.ndarray
 
 
 def wait_until(predicate: Callable[[], bool]) -> None:
@@ -99,6 +101,7 @@ class Year:
         }
         self._clients: dict[int, Client] = {}
         self.records: dict[str, list[SessionRecord]] = {topic: [] for topic in TOPIC_FIELDS}
+        self._replays = {topic: Replay() for topic in TOPIC_FIELDS}
         self.excluded_count = self.input_count = 0
 
     def run_months(self) -> "Year":
@@ -206,7 +209,19 @@ class Year:
         self.input_count += len(submitters)
         self.excluded_count += len(submissions.keys() - last_pass.counted)
         liar_count = len(self._plan.strategies.keys() & last_pass.counted)
-        records.append(SessionRecord(result, last_pass, costs, volumes, liar_count, duration_seconds))
+        identities = {
+            member: self._added_identities.get(member) or self._plan.get_identity(member)
+            for member in submitters
+        }
+        figures = self._replays[topic].replay_session(self._roster, last_pass, submissions, identities)
+        published = np.array([getattr(lane, get_figure_name(last_pass)) for lane in result.lanes], np.float64)
+        if not self._plan.strategies and not np.allclose(figures, published, equal_nan=True):
+            raise AssertionError(
+                f"the replay of {topic} {result.period} differs from the result without liars"
+            )
+        records.append(
+            SessionRecord(result, last_pass, costs, volumes, liar_count, duration_seconds, figures)
+        )
 
     def _add_member(self, resources: contextlib.ExitStack) -> None:
         member, port = self.new_member, allocate_ports(2)

@@ -66,6 +66,11 @@ class Topic:
     history: bytes = b""
     session_count: int = field(default=0, repr=False)
 
+    def derive_secrets(self, layout: Layout, pass_index: int, member: int) -> tuple[bytes, bytes]:
+        """Return the random seed and the persistent secret of `member`."""
+        random_seed = compute_digest("test seed", self.seed, self.session_count, pass_index, member)
+        return random_seed, compute_digest("test secret", self.seed, member)
+
     def run_session(
         self, spec: SessionSpec, submissions: Sequence[Submission | None], liars: Sequence[Liar] = ()
     ) -> FinishedSession:
@@ -75,11 +80,7 @@ class Topic:
         arguments, prices = [], b""
         while (layout := plan.build_next_layout(passes)) is not None:
             arguments = [
-                (
-                    submission,
-                    compute_digest("test seed", self.seed, self.session_count, len(passes), member),
-                    compute_digest("test secret", self.seed, member),
-                )
+                (submission, *self.derive_secrets(layout, len(passes), member))
                 for member, submission in enumerate(submissions)
                 if submission is not None
             ]
