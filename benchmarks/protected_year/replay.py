@@ -8,7 +8,6 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.dealing.input_secrets import derive_input_secrets
 from peermean.protocol.sessions.contributions import LastPass
-from peermean.statistics.layout import Layout, PublishingLayout
 from peermean.statistics.submission import Submission
 from peermean.testing.topic import Topic
 
@@ -36,8 +35,7 @@ class Replay(Topic):
         session = self.run_session(last_pass.spec, rows)
         return session.get_column(get_figure_name(last_pass))
 
-    def derive_secrets(self, layout: Layout, pass_index: int, member: int) -> tuple[bytes, bytes]:
-        """Liars can change the number of passes, so any pass over bands has the noise of the last one."""
-        index = -1 if isinstance(layout, PublishingLayout) else min(pass_index, len(self._passes) - 1)
-        result = self._passes[index]
+    def derive_secrets(self, pass_index: int, member: int) -> tuple[bytes, bytes]:
+        """If liars change the number of passes, the last passes differ in noise, which adds to the shift."""
+        result = self._passes[min(pass_index, len(self._passes) - 1)]
         return derive_input_secrets(self._identities[member], result.instance_id, result.session_index)

@@ -66,7 +66,7 @@ class Topic:
     history: bytes = b""
     session_count: int = field(default=0, repr=False)
 
-    def derive_secrets(self, layout: Layout, pass_index: int, member: int) -> tuple[bytes, bytes]:
+    def derive_secrets(self, pass_index: int, member: int) -> tuple[bytes, bytes]:
         """Return the random seed and the persistent secret of `member`."""
         random_seed = compute_digest("test seed", self.seed, self.session_count, pass_index, member)
         return random_seed, compute_digest("test secret", self.seed, member)
@@ -80,7 +80,7 @@ class Topic:
         arguments, prices = [], b""
         while (layout := plan.build_next_layout(passes)) is not None:
             arguments = [
-                (submission, *self.derive_secrets(layout, len(passes), member))
+                (submission, *self.derive_secrets(len(passes), member))
                 for member, submission in enumerate(submissions)
                 if submission is not None
             ]
