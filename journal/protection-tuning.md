@@ -12,7 +12,7 @@ Figures are medians in percent over lanes with 10 to 30 carriers. Current ones a
 | Finding | Change |
 |---|---|
 | The targets are for lanes on which one liar moves a plain mean by 12.5%, with a median of 17 carriers. The year's lanes had 14, and every shift and error is inversely proportional to the count | The year's median lane has 20 carriers, as with 1,000 members, and the report prints the plain mean's shift. `--carriers 8` gives the earlier market, and the docs list both |
-| The year took a liar's shift from the plain mean. That adds the clamping error to the 95th percentile, and takes the clamp's downward bias off an upward liar's median | It is taken from the cluster without liars, which is stricter for the median. The report prints both |
+| The year took a liar's shift from the plain mean. That adds the clamping error to the 95th percentile, and takes the clamp's downward bias off an upward liar's median | It is taken from a replay without liars and with the same noise, which is stricter for the median: 2.03 against 1.72. The report prints both. Comparing two clusters gave a 95th percentile of 5.0 instead of 3.6, on another seed, because their noise differs. I had assumed that month 1 has no noise, but it has |
 | The year's `max-input` liar is weaker than the worst one, which is not counted | Worst cases come from added vectors |
 | No strategy claimed both the public bit and `outside` in the measured pass. That dilutes the correction of a displaced center: 7.41 instead of 6.86 for two liars | Added. A search liar also knows the honest sum |
 | The year attacks one member, and the attacker learns that member's overall cost level. The error therefore depends on the member, which the shuffled rows of the other benchmark hide | The row is unchanged. Another row gives the member's level. No noise per lane can hide an average over 1,000 lanes, so it is a stated limit |
