@@ -28,6 +28,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--session-fields", type=json.loads, default={}, help="JSON added to each session")
     parser.add_argument("--excess-disks", type=int, default=0, help="lost disks beyond F; checks only safety")
     parser.add_argument("--absent", type=float, default=0.0, help="a share that also pauses for 20 s")
+    parser.add_argument("--organizers", type=int, default=1, help="of several, the last may cheat")
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     return parser.parse_args()
 
@@ -44,7 +45,9 @@ def main() -> None:
     options = parse_options()
     started_at = time.monotonic()
     seeds = range(options.first_seed, options.first_seed + options.runs)
-    run_options = RunOptions(options.members, options.session_fields, options.excess_disks, options.absent)
+    run_options = RunOptions(
+        options.members, options.session_fields, options.excess_disks, options.absent, options.organizers
+    )
     reports = []
     with multiprocessing.Pool(options.processes) as pool:
         for report in pool.imap_unordered(partial(run_seed, run_options), seeds):

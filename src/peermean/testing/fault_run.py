@@ -16,7 +16,7 @@ from typing import Any
 import numpy as np
 from blake3 import blake3
 
-from peermean.testing.cheaters import STRATEGIES, get_engine_class
+from peermean.testing.cheaters import ORGANIZER_STRATEGY, STRATEGIES, get_engine_class
 from peermean.testing.fault_schedule import (
     DISK_FAULT_KINDS,
     Fault,
@@ -62,6 +62,8 @@ class RunOptions:
     """This many further members lose their disk, regardless of F. Progress is then not required."""
     absent_share: float = 0.0
     """This share of the members also pauses before the first close, for `ABSENCE_SECONDS`."""
+    organizer_count: int = 1
+    """Each has as many sessions as a single one would. Of several, the last cheats in some runs."""
 
 
 DEFAULT_OPTIONS = RunOptions()
@@ -83,26 +85,36 @@ class FaultRun:
         self.seed = seed
         generator = self._generator = random.Random(f"fault run {seed}")
         member_count = options.member_count or generator.choice(MEMBER_COUNTS)
-        roster = create_members(member_count, DEGREE, 0)[1]
+        roster = create_members(member_count, DEGREE, 0, options.organizer_count)[1]
         self.strategies: dict[int, str] = {}
         damaged_members = []
         for member in place_cheaters(roster.neighbors, None, seed, excluded=()):
             draw = generator.random()
             if draw < 0.35 and member not in roster.organizers:
                 self.strategies[member] = generator.choice(sorted(STRATEGIES))
+            elif 0 < member == options.organizer_count - 1:
+                self.strategies[member] = ORGANIZER_STRATEGY
             elif draw < 0.75:
                 damaged_members.append(member)
         honest_members = [member for member in range(member_count) if member not in self.strategies]
         damaged_members += generator.sample(honest_members, options.excess_disk_count)
         classes = {member: get_engine_class(name) for member, name in self.strategies.items()}
         delay_seconds = generator.choice(MESSAGE_DELAYS_SECONDS)
-        self.simulation = Simulation(member_count, seed, DEGREE, classes, max_delay_seconds=delay_seconds)
+        self.simulation = Simulation(
+            member_count,
+            seed,
+            DEGREE,
+            classes,
+            max_delay_seconds=delay_seconds,
+            organizer_count=options.organizer_count,
+        )
         self.history = History(roster, self.strategies, self.simulation.identities)
         self._client = SimulatedClient(self.simulation, self.history)
         self._recorder = FrameRecorder(self.history)
         self._trace = blake3()
         self.simulation.frame_listeners += [self._recorder.handle_frame, self._hash_frame]
-        self._close_times = [generator.uniform(1.0, 1.5) for _ in range(generator.choice((1, 1, 2, 2, 3)))]
+        session_count = options.organizer_count * generator.choice((1, 1, 2, 2, 3))
+        self._close_times = [generator.uniform(1.0, 1.5) for _ in range(session_count)]
         self._markets: dict[str, Market] = {}
         """Per acknowledged announcement."""
         self._earlier_mode, self._mode = PERIOD_MODES[seed % len(PERIOD_MODES)]
@@ -200,7 +212,7 @@ class FaultRun:
             delay_seconds = max(close_seconds - self.simulation.now_seconds, 3 * POLL_SECONDS)
             self.simulation.call_later(delay_seconds, partial(self._client.close_session, session_id))
 
-        self._client.announce_session(spec, submit_inputs)
+        self._client.announce_session(spec, submit_inputs, number % self._options.organizer_count)
 
     def _resubmit_inputs(self, member: int) -> None:
         """The owner of a lost disk submits new data to every session."""

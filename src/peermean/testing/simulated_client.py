@@ -15,8 +15,6 @@ from peermean.testing.history import History, compute_report_digest
 from peermean.testing.lane_checks import is_exact_session
 from peermean.testing.simulator import SimulatedHost, Simulation
 
-ORGANIZER = 0
-
 
 def create_spec(market: Market, period: str, **extra_fields: Any) -> SessionSpec:
     return decode_spec(json.dumps(market.get_spec_document("freight", period, **extra_fields)))
@@ -34,18 +32,20 @@ class SimulatedClient:
         self._result_hosts: dict[tuple[int, str], SimulatedHost | None] = {}
         self._results: dict[bytes, bytes] = {}
 
-    def announce_session(self, spec: SessionSpec, on_announced: Callable[[str], None]) -> None:
-        node = self._simulation.nodes[ORGANIZER]
+    def announce_session(
+        self, spec: SessionSpec, on_announced: Callable[[str], None], organizer: int = 0
+    ) -> None:
+        node = self._simulation.nodes[organizer]
 
         def send_request(acknowledge: Callable[[], bool]) -> None:
             def handle_response(session_id: str) -> None:
-                self._history.record_session(session_id, spec)
+                self._history.record_session(session_id, spec, organizer)
                 if acknowledge():
                     on_announced(session_id)
 
             node.engine.owner.announce_session(spec, handle_response)
 
-        self._add_request(ORGANIZER, send_request)
+        self._add_request(organizer, send_request)
 
     def submit_inputs(self, member: int, session_id: str, submissions: list[Submission]) -> None:
         """Send each of `submissions` once the one before it is answered."""
@@ -114,16 +114,18 @@ class SimulatedClient:
             self._requests.append(retry)
 
     def _close_if_open(self, session_id: str) -> None:
-        simulation, node = self._simulation, self._simulation.nodes[ORGANIZER]
+        simulation = self._simulation
+        node = simulation.nodes[self._history.sessions[session_id].organizer]
         is_live = node.host is not None and not node.is_paused
-        if is_live and simulation.get_status(ORGANIZER, session_id) == "open":
+        if is_live and simulation.get_status(node.index, session_id) == "open":
             node.execute(node.host, partial(node.engine.owner.close_session, session_id))
 
     def _read_sessions(self, member: int) -> None:
         node, roster = self._simulation.nodes[member], self._simulation.roster
         statuses = {status.id: status for status in node.engine.owner.list_sessions()}
         for session_id in statuses.keys() - self._history.sessions.keys():
-            self._history.record_session(session_id, node.engine.owner.get_spec(session_id))
+            organizer = roster.get_index(node.engine.owner.get_organizer(session_id))
+            self._history.record_session(session_id, node.engine.owner.get_spec(session_id), organizer)
         for session_id in self._history.sessions:
             status = statuses.get(session_id)
             if status is None:
