@@ -50,7 +50,7 @@ Each cell has three rounds. A round is the mean of the second and third burst, w
 - **Grouped announcements** save 1.8 ms, and lower the commits per session from 2.5 to 1.8. The measured version held back every inventory for 0.2 s after the previous one.
   That also delayed the second of two announcements, and a close behind it. Now only a series of more than four is grouped, and a close ends the delay.
 - **Shared lane names** save 0.6 ms and 8 MB, but only where topics list the same lanes, as the benchmark's do.
-- **The retained heap** now saves only 1.8 ms, and it costs memory: a node keeps the pages of its largest batch until it has been idle for five minutes.
+- **The retained heap** now saves only 1.8 ms, and it costs memory: a node keeps the pages of its largest batch until it is idle. The limit was five minutes, and is now 5 s, because real sessions are hours apart.
   Part of the difference is sampling, since a sample every 2 s misses a short peak. The kernel's high-water mark grew by 79 to 88 MB in the first burst with either setting.
   Trimming once after the first burst, whose search pass is the largest, left 91 to 101 MB (two runs).
 - **Streamed frames and the store's change** gain nothing measurable at the present sizes. They stay because they bound the memory for large sessions and slow links.
