@@ -52,6 +52,9 @@ from peermean.protocol.phases.agreement.messages import (
 EARLY_POLL_SHARE = 0.03
 """In a large roster, resuming members keep reports arriving, so idleness alone would start the polls late."""
 
+MAX_EARLY_REQUEST_COUNT = 16
+"""With so few awaited members, their neighbors are asked at once, in case a member withholds its report."""
+
 CollectionCallback = Callable[[list[Entry], list[Accusation]], None]
 
 
@@ -221,7 +224,7 @@ class ReportCollector(Step):
         are_few = len(awaited_members) <= EARLY_POLL_SHARE * self.context.roster.member_count
         if is_overdue or are_few or self._reports.idle_ticks >= POLL_AFTER_IDLE_TICKS:
             self._reports.poll_members(awaited_members)
-        if is_overdue or (are_few and len(awaited_members) <= len(self.context.neighbors)):
+        if is_overdue or (are_few and len(awaited_members) <= MAX_EARLY_REQUEST_COUNT):
             for member in awaited_members:
                 for holder in self._list_reported_neighbors(member)[: FAULT_BOUND + 1]:
                     if (holder, member) not in attempt.asked_holders:
