@@ -98,6 +98,18 @@ def run_walkthrough(directory, search_path):
     return log_file.read_text()
 
 
+def load_shared_result(directory, month, names):
+    """Return the result that all members in `names` exported, which must count exactly those."""
+    result, *others = (json.loads((directory / name / f"result-{month}.json").read_text()) for name in names)
+    assert others == [result] * 11
+    assert (result["counted"], result["excluded"]) == (names, {})
+    return result
+
+
+def load_contributed_lane(directory, name):
+    return json.loads((directory / name / "contribution-02.json").read_text())["lanes"][0]
+
+
 def test_twelve_members_form_an_alliance_and_replace_one(tmp_path, search_path):
     directory = tmp_path / "alliance"
     directory.mkdir()
@@ -105,18 +117,21 @@ def test_twelve_members_form_an_alliance_and_replace_one(tmp_path, search_path):
     assert "Valid: certified under roster version 1" in output
     assert output.count("About 12 of 12 members have submitted") == 2
     assert "Fetched and verified: 1." in output
-    for month, numbers, expected_mean in (
-        ("01", set(range(1, 13)), 1065),
-        ("02", set(range(1, 14)) - {7}, pytest.approx(1170, abs=80)),
-    ):
-        names = sorted(f"carrier-{number:02}" for number in numbers)
-        result, *others = (
-            json.loads((directory / name / f"result-{month}.json").read_text()) for name in names
-        )
-        assert others == [result] * 11
-        assert (result["counted"], result["excluded"]) == (names, {})
-        assert [lane["mean"] for lane in result["lanes"]] == [expected_mean, None]
-        assert month != "01" or [lane["count"] for lane in result["lanes"]] == [12, 4]
+    first_result = load_shared_result(directory, "01", [f"carrier-{number:02}" for number in range(1, 13)])
+    assert [(lane["count"], lane["mean"]) for lane in first_result["lanes"]] == [(12, 1065), (4, None)]
+
+    costs = {f"carrier-{number:02}": 1100 + 10 * number for number in range(1, 14) if number != 7}
+    second_result = load_shared_result(directory, "02", list(costs))
+    lanes = [load_contributed_lane(directory, name) for name in costs]
+    assert [lane["submitted_cost"] for lane in lanes] == list(costs.values())
+    deviation_sum = sum(lane["cost"] - lane["center"] for lane in lanes)
+    expected_mean = lanes[0]["center"] + deviation_sum / sum(lane["weight"] for lane in lanes)
+    assert [lane["mean"] for lane in second_result["lanes"]] == [
+        pytest.approx(expected_mean, rel=1e-12),
+        None,
+    ]
+    assert expected_mean == pytest.approx(1170, abs=80)
+
     exchanged = b"".join(path.read_bytes() for path in (directory / "exchange").iterdir())
     for key_file in directory.glob("carrier-*/member.key"):
         assert json.loads(key_file.read_text())["seed"].encode() not in exchanged

@@ -212,7 +212,9 @@ class OwnerApi:
     def _describe_record(self, record: SessionRecord) -> SessionStatus:
         lifecycle = self._lifecycle
         is_outcome_durable = record.session_id not in lifecycle.unreported_ids
-        status = describe_session(self._services, record, lifecycle.runner, is_outcome_durable)
+        status = describe_session(
+            self._services, self._registry, record, lifecycle.runner, is_outcome_durable
+        )
         return lifecycle.repair.annotate_status(record, status)
 
     def _check_submission_allowed(self, record: SessionRecord) -> None:

@@ -6,7 +6,7 @@ from peermean.protocol.engine.batch_runner import BatchRunner
 from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.sessions.batches import BatchRecord
-from peermean.protocol.sessions.registry import SessionRecord
+from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.status import SessionStatus, Status
 
 DELAYED_AFTER_SECONDS = 5.0
@@ -14,7 +14,11 @@ UNEXPLAINED_DELAY_SECONDS = 120.0
 
 
 def describe_session(
-    services: Services, record: SessionRecord, runner: BatchRunner, is_outcome_durable: bool
+    services: Services,
+    registry: Registry,
+    record: SessionRecord,
+    runner: BatchRunner,
+    is_outcome_durable: bool,
 ) -> SessionStatus:
     status: Status
     reason, instance = None, runner.get_instance(record)
@@ -22,6 +26,8 @@ def describe_session(
         status, reason, phase = "refused" if record.refusal else "done", record.refusal, "finished"
     elif record.finished_at is not None:
         status, phase = "running", "finished"
+    elif record.close is None and not record.is_open:
+        status, reason, phase = "delayed", _describe_version1_close(registry, record), "queued"
     elif not record.is_open:
         reason = _describe_failure(runner.get_batch(record), instance)
         reason = reason or (_describe_delay(services, instance) if instance else None)
@@ -40,6 +46,18 @@ def describe_session(
         record.has_input,
         record.finished_at if is_outcome_durable else None,
         list(dict.fromkeys([*record.observations, *(instance.context.observations if instance else ())])),
+    )
+
+
+def _describe_version1_close(registry: Registry, record: SessionRecord) -> str:
+    """Return why a session that was closed before the upgrade has no instance."""
+    if not registry.has_version1_lock(record):
+        return (
+            "it was closed under version 0.1.0, and waits for its organizer's upgraded node to close it again"
+        )
+    return (
+        "version 0.1.0 had begun to open its sums, so a second run could reveal a member's costs. It ends "
+        "only if a member already has its result; otherwise the organizer must announce another period"
     )
 
 
