@@ -4,7 +4,10 @@ Defense: a vote covers the candidate's digest, and a member signs only a table t
 The next auditor takes over.
 """
 
+from functools import partial
+
 from peermean.crypto.field import FieldVector, encode_vector
+from peermean.protocol.core.step import Message
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.audit.checks import CandidateCheck
@@ -26,6 +29,10 @@ class _Auditor(EagerAuditor):
             if member != context.own_index:
                 context.send(member, false_candidate)
         return super().publish_candidate(vector, attempt, positions)
+
+    def publish_message(self, message: Message) -> None:
+        """A member keeps the first candidate that it gets, so the true one must arrive after the false."""
+        self.context.call_after_ticks(1, partial(super().publish_message, message))
 
 
 class _Audit(Audit):
