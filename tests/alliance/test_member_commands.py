@@ -1,4 +1,6 @@
+import contextlib
 import json
+import shutil
 
 import pytest
 
@@ -11,16 +13,24 @@ from tests.cli.support import run_command
 NAMES = [f"m{index}" for index in range(9)]
 
 
+@pytest.fixture(scope="module")
+def alliance_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("alliance")
+    with contextlib.chdir(directory):
+        for name in NAMES:
+            run_command("init", name, "--directory", name, "--address", f"{name}.example:7400")
+        requests = [f"{name}/{name}.request.json" for name in NAMES]
+        run_command("roster", "draft", "--alliance", "carriers", "--organizer", "m0", *requests)
+        adopt_draft(NAMES)
+        for name in NAMES:
+            run_as(name, "roster", "install", "roster-000001.json")
+    return directory
+
+
 @pytest.fixture(autouse=True)
-def _form_alliance(tmp_path, monkeypatch):
+def _copy_alliance(alliance_directory, tmp_path, monkeypatch):
+    shutil.copytree(alliance_directory, tmp_path, dirs_exist_ok=True)
     monkeypatch.chdir(tmp_path)
-    for name in NAMES:
-        run_command("init", name, "--directory", name, "--address", f"{name}.example:7400")
-    requests = [f"{name}/{name}.request.json" for name in NAMES]
-    run_command("roster", "draft", "--alliance", "carriers", "--organizer", "m0", *requests)
-    adopt_draft(NAMES)
-    for name in NAMES:
-        run_as(name, "roster", "install", "roster-000001.json")
 
 
 def run_as(name, *arguments, **options):

@@ -52,21 +52,39 @@ def install_package(directory, requirement):
     run_program(
         python, "-m", "pip", "install", "--ignore-installed", *PIP_OPTIONS, requirement, cwd=directory
     )
-    # Importing compiles the kernels once, instead of once in each node.
+    return next(directory.glob("lib/python*/site-packages/peermean"))
+
+
+def import_runtime(directory):
+    """Compile the kernels that are not cached, once instead of once in each node."""
     code = "import peermean.node.runtime as module; print(module.__file__)"
-    assert run_program(python, "-c", code, cwd=directory).startswith(str(directory))
+    assert run_program(directory / "bin" / "python", "-c", code, cwd=directory).startswith(str(directory))
+
+
+def copy_kernel_cache(source_package, target_package):
+    """numba accepts a cached kernel if its source file has the recorded size and modification time."""
+    for source_file in source_package.rglob("*.py"):
+        target_file = target_package / source_file.relative_to(source_package)
+        assert target_file.read_bytes() == source_file.read_bytes()
+        shutil.copystat(source_file, target_file)
+    for cache_file in source_package.rglob("*.nb[ci]"):
+        shutil.copy(cache_file, target_package / cache_file.relative_to(source_package))
 
 
 @pytest.fixture
 def search_path(tmp_path, monkeypatch):
     monkeypatch.delenv("PYTHONPATH", raising=False)  # It would shadow both installations.
+    monkeypatch.delenv("PYTHONDONTWRITEBYTECODE", raising=False)  # Every command would compile the sources.
     source, launcher = tmp_path / "source", tmp_path / "bin" / "peermean"
     commit_sources(source)
     run_program(sys.executable, "-m", "hatchling", "build", "--target", "wheel", cwd=source)
     requirements = [next(source.glob("dist/*.whl")), f"git+{source.as_uri()}"]
     with ThreadPoolExecutor() as pool:
-        list(pool.map(install_package, [tmp_path / "wheel", tmp_path / "git"], requirements))
+        packages = list(pool.map(install_package, [tmp_path / "wheel", tmp_path / "git"], requirements))
     shutil.rmtree(source)
+    import_runtime(tmp_path / "wheel")
+    copy_kernel_cache(*packages)
+    import_runtime(tmp_path / "git")
     launcher.parent.mkdir()
     launcher.write_text(
         '#!/bin/sh\ncase "$PWD" in *[02468]) origin=wheel ;; *) origin=git ;; esac\n'
