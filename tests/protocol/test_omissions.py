@@ -1,19 +1,24 @@
 """A coordinator that omits certified entries loses votes, and the omitted members can prove it."""
 
+import random
+
 import msgspec
 import pytest
 
 from peermean.membership.roster import save_roster
+from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
+from peermean.protocol.core.dealers import is_guest
 from peermean.protocol.core.frames import encode
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.state_machine import Instance
+from peermean.protocol.phases.agreement.messages import CertificateSet
 from peermean.protocol.phases.agreement.phase import ManifestAgreement
-from peermean.protocol.phases.agreement.validation import FIRST_OMISSION_VIEW
 from peermean.protocol.sessions.outcome import decode_outcome, describe_omissions, verify_outcome
 from peermean.testing.cheaters.trials import get_first_leader, get_roster
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.cli.support import run_command
+from tests.protocol.absence_support import ISOLATED, LIVE, ROSTER, create_retry_engine, create_session
 from tests.protocol.agreement_harness import Network, create_entry, get_dealing_digest
 
 MEMBER_COUNT = 64
@@ -29,17 +34,132 @@ def create_omitting_agreement(victims):
     return OmittingAgreement
 
 
-@pytest.mark.parametrize(
-    ("cheater_count", "is_omitted"), [(FIRST_OMISSION_VIEW, False), (FIRST_OMISSION_VIEW + 1, True)]
-)
-def test_omitting_a_tenth_of_the_members_fails_in_the_first_views(cheater_count, is_omitted):
+class HidingAgreement(ManifestAgreement):
+    """Supplies certificates to its neighbors, but never to the coordinator of the view."""
+
+    def __init__(self, context, *arguments):
+        super().__init__(context, *arguments)
+        send = context.send
+
+        def send_unless_hidden(peer, message, kind="direct"):
+            if not (isinstance(message, CertificateSet) and peer == self.consensus.clock.leader):
+                send(peer, message, kind)
+
+        context.send = send_unless_hidden
+
+
+def list_followers(network, view_count=8):
+    leaders = set(map(network.get_leader, range(view_count)))
+    return [member for member in network.members if member not in leaders | network.absent]
+
+
+def hide_used_dealing(network, cheater):
+    """Certify an entry of `cheater` that uses a dealing whose certificate only `cheater` holds."""
+    entry = network.contributions[cheater].own_entry_certificate.entry
+    slot = next(slot for slot, digest in enumerate(entry.used_dealings) if digest)
+    issuer = network.roster.mask_issuers[cheater][slot]
+    digest = get_dealing_digest(issuer, variant=1 + cheater)
+    network.certify_dealing(issuer, digest)
+    for member in set(network.members) - {cheater}:
+        network.contributions[member].dealings.pop((issuer, digest), None)
+    used_dealings = (*entry.used_dealings[:slot], digest, *entry.used_dealings[slot + 1 :])
+    network.certify_entry(msgspec.structs.replace(entry, used_dealings=used_dealings))
+    network.classes[cheater] = HidingAgreement
+
+
+@pytest.mark.parametrize("cheater_count", [1, 6])
+def test_omitting_a_tenth_of_the_members_fails_in_every_view(cheater_count):
     network = Network(MEMBER_COUNT)
-    leaders = list(map(network.get_leader, range(cheater_count)))
-    victims = [member for member in network.members if member not in leaders][:6]
-    network.classes = dict.fromkeys(leaders, create_omitting_agreement(victims))
-    manifest = network.start().run_to_decision()
-    assert network.get_decision().view == FIRST_OMISSION_VIEW
-    assert list(manifest.get_exclusions()) == (victims if is_omitted else [])
+    leaders = map(network.get_leader, range(cheater_count))
+    network.classes = dict.fromkeys(leaders, create_omitting_agreement(list_followers(network)[:6]))
+    assert network.start().run_to_decision().get_exclusions() == {}
+    assert network.get_decision().view == cheater_count
+
+
+def test_hidden_certificates_do_not_open_a_view_for_omissions():
+    network = Network(MEMBER_COUNT)
+    followers = list_followers(network)
+    for cheater in followers[:6]:
+        hide_used_dealing(network, cheater)
+    network.classes[network.get_leader(3)] = create_omitting_agreement(followers[:18])
+    assert network.start().run_to_decision().get_exclusions() == {}
+    assert network.get_decision().view == 1
+
+
+@pytest.mark.parametrize("view", [0, 1])
+def test_coordinator_that_proposes_before_the_reports_loses_votes(view):
+    network = Network(MEMBER_COUNT)
+    victims = list_followers(network)[: 6 if view else 8]
+    entries = [create_entry(network.roster, member) for member in network.members]
+
+    class EarlyAgreement(create_omitting_agreement(victims)):
+        def build_proposal(self, view, propose):
+            self._plan = self.create_plan(entries, [])
+            self._advance_plan(self._plan, view, propose)
+
+    network.classes[network.get_leader(0)] = create_omitting_agreement(victims)
+    network.classes[network.get_leader(view)] = EarlyAgreement
+    assert network.start().run_to_decision().get_exclusions() == {}
+    assert network.get_decision().view == view + 1
+
+
+def test_honest_coordinator_gets_a_quorum_with_hidden_certificates_and_a_quarter_absent():
+    network = Network(120, absent=random.Random(3).sample(range(120), 30))
+    for member in set(network.members) - network.absent:
+        if len(set(network.roster.neighbors[member]) - network.absent) < RECEIPT_THRESHOLD:
+            network.abstainers.add(member)
+    cheaters = [member for member in list_followers(network) if member not in network.abstainers][:6]
+    for cheater in cheaters:
+        hide_used_dealing(network, cheater)
+    for context in network.start().contexts.values():
+        context.is_retry = True
+    manifest = network.run_to_decision()
+    live_views = [view for view in range(8) if network.get_leader(view) not in network.absent]
+    assert network.get_decision().view == live_views[1]
+    assert set(cheaters) <= set(manifest.list_counted())
+
+
+def test_hosts_object_to_the_omission_of_their_guests():
+    class OmittingAgreement(ManifestAgreement):
+        def create_plan(self, entries, accusations):
+            own_entries = [entry for entry in entries if not is_guest(ROSTER, entry.member)]
+            return super().create_plan(own_entries, accusations)
+
+    class AbstainingAgreement(ManifestAgreement):
+        """Uses up the spare votes, so that those of the hosts decide."""
+
+        def validate_value(self, value, view, leader, on_valid):
+            if value.guests:
+                super().validate_value(value, view, leader, on_valid)
+
+    def create_engine(agreement_class):
+        return create_retry_engine({"agreement_class": agreement_class})
+
+    leaders = (get_first_leader(ROSTER, "manifest", view) for view in range(MEMBER_COUNT))
+    leader = next(member for member in leaders if member in LIVE)
+    guest_neighbors = {neighbor for guest in ISOLATED for neighbor in ROSTER.neighbors[guest]}
+    abstainers = [member for member in LIVE if member not in (leader, *ISOLATED, *guest_neighbors)]
+    spare_count = len(LIVE) - len(ISOLATED) - ROSTER.quorum
+    engine_classes = dict.fromkeys(abstainers[:spare_count], create_engine(AbstainingAgreement))
+    session = create_session(engine_classes | {leader: create_engine(OmittingAgreement)})
+    session.close()
+    assert len(session.wait_for_result(LIVE).excluded) == MEMBER_COUNT - len(LIVE)
+
+
+def test_neighbors_do_not_object_for_a_member_with_two_certified_entries():
+    network = Network(MEMBER_COUNT)
+    leader = network.get_leader(0)
+    cheaters = [
+        member for member in list_followers(network) if leader not in network.roster.neighbors[member]
+    ]
+    for cheater in cheaters[:6]:
+        attested = network.contributions[cheater].own_entry_certificate
+        network.certify_entry(create_entry(network.roster, cheater, network.roster.mask_issuers[cheater]))
+        for neighbor in network.roster.neighbors[cheater]:
+            network.contributions[neighbor].entries[cheater] = attested
+    network.classes = {leader: create_omitting_agreement(cheaters[:6])}
+    assert list(network.start().run_to_decision().get_exclusions()) == cheaters[:6]
+    assert network.get_decision().view == 0
 
 
 @pytest.mark.parametrize("is_certified", [False, True])

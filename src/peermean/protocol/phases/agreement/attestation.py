@@ -46,8 +46,9 @@ class UnverifiedEntries:
             self._reporters.add(sender)
             for neighbor, attestation in zip(neighbors, report.attestations, strict=True):
                 self._attestations[neighbor].append(attestation)
-                if attestation:
-                    self._attesters[neighbor].append(sender)
+        for neighbor, attestation in zip(neighbors, report.attestations, strict=True):
+            if attestation and sender not in self._attesters[neighbor]:
+                self._attesters[neighbor].append(sender)
 
     def find_missing_certificates(self) -> dict[int, list[int]]:
         """Return the attesters of each member whose entry is attested but not in the store."""

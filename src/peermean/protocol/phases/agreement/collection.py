@@ -8,8 +8,8 @@
    Until `DEALING_DEADLINE_TICKS`, the timeout starts again while an awaited member says that it is still
    dealing. One neighbor that reports load makes a member's clock far slower than the coordinator's.
 3. It fetches the certificate of each used dealing that no entry certificate implies, and drops the users of
-   those that nobody supplies. An honest user always has them. It also fetches each attested entry certificate
-   that it lacks, because the attesters would not vote for a manifest without that entry.
+   those that nobody supplies. An honest user always has them, and so does a neighbor that would object to its
+   omission. It also fetches each attested entry certificate that it lacks, for the same objections.
 """
 
 from collections import Counter, defaultdict
@@ -27,6 +27,7 @@ from peermean.protocol.core.certificates import (
     compute_complaint_statement,
     verify_receipts,
 )
+from peermean.protocol.core.dealers import get_member
 from peermean.protocol.core.quorum import compute_coverage, describe_missing_quorum
 from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import (
@@ -254,9 +255,13 @@ class ReportCollector(Step):
         ]
 
     def _choose_requests(self, attempt: _Attempt, fetch_attempt: int) -> Iterator[tuple[int, Message]]:
-        """Ask one user or attester for each missing certificate, and then all, and a dealing's holders."""
+        """Ask one user or attester for each missing certificate, and then all who may hold it."""
         for (issuer, digest), users in attempt.uncertified_dealings.items():
-            peers = [*users, *self._list_reported_neighbors(issuer)] if fetch_attempt else users[:1]
+            members = [get_member(self.context.roster, user) for user in users]
+            neighbors = (
+                peer for member in (issuer, *members) for peer in self._list_reported_neighbors(member)
+            )
+            peers = [*members, *neighbors] if fetch_attempt else members[:1]
             yield from ((peer, CertificateRequest(issuer, (digest,))) for peer in peers)
         for member, attesters in attempt.missing_entries.items():
             peers = attesters if fetch_attempt else attesters[:1]

@@ -4,7 +4,7 @@ Members report to the coordinator (`reporter`), which collects certified entries
 manifest (`planning`). If it finds no valid one, it skips its view, or proposes a refusal from
 `FIRST_REFUSAL_VIEW` on. It does the same if a retry, with its ring masks and guests, would count many more,
 or if one organizer may have kept members out of another's sessions by telling them a different composition.
-Voters check the proposal as `validation` describes. Known `cancellations` take precedence over a manifest.
+Voters check the proposal as `validation` and `objections` describe. Known `cancellations` take precedence.
 """
 
 from collections.abc import Callable, Generator
@@ -33,14 +33,13 @@ from peermean.protocol.phases.agreement.collection import ReportCollector
 from peermean.protocol.phases.agreement.evidence import CertificateStore, ContributionView
 from peermean.protocol.phases.agreement.grace_notices import GraceNotices
 from peermean.protocol.phases.agreement.messages import CertificateRequest, Report
+from peermean.protocol.phases.agreement.objections import Objections
 from peermean.protocol.phases.agreement.reporter import Reporter
-from peermean.protocol.phases.agreement.validation import (
-    FIRST_OMISSION_VIEW,
-    FIRST_REFUSAL_VIEW,
-    ManifestValidator,
-)
+from peermean.protocol.phases.agreement.validation import FIRST_REFUSAL_VIEW, ManifestValidator
 
 MANIFEST_ROLE = "manifest"
+MAX_UNATTESTED_ABSENT_SHARE = 0.1
+"""If a manifest lacks more of the members, a member votes only after its report, which lets it object."""
 
 Plan = Generator[None, None, Manifest]
 
@@ -63,7 +62,8 @@ class ManifestAgreement(Subject[Manifest]):
         """Whether an organizer can influence the composition of another's instance."""
         self._contribution = contribution
         self.store = CertificateStore(context, contribution, self._handle_evidence)
-        self.reporter = Reporter(context, contribution, self.store)
+        self._objections = Objections(context, self.store)
+        self.reporter = Reporter(context, contribution, self.store, self._objections)
         self.collector = ReportCollector(context, self.store)
         self.validator = ManifestValidator(context, self.store)
         self.cancellations = Cancellations({})
@@ -136,8 +136,8 @@ class ManifestAgreement(Subject[Manifest]):
         return None if is_early_refusal else encode_manifest(Manifest(manifest.roster, columns))
 
     def validate_value(self, value: Manifest, view: int, leader: int, on_valid: Callback) -> None:
-        attested_entries = self.reporter.attested_entries
-        self.reporter.set_leader(None)
+        if value.refusal is not None:
+            self.reporter.set_leader(None)
         if value.cancellations:
             if value.coordinator == leader and self.cancellations.check_proposed(value.cancellations):
                 on_valid()
@@ -147,15 +147,12 @@ class ManifestAgreement(Subject[Manifest]):
         ):
             return
         self.validator.check_proposal(value, view, leader)
-        if view < FIRST_OMISSION_VIEW:
-            on_valid = partial(self.validator.vote_unless_omitted, value, attested_entries, on_valid)
-        vertices = self.validator.list_uncertified_neighbors(value)
-        if not vertices:
-            on_valid()
-            return
-        self._pending_vote = (value, on_valid)
-        for vertex in vertices:
-            self.context.send(leader, CertificateRequest(vertex, value.get_dealing_digests(vertex)))
+        check_entries = partial(self._check_entries, value, on_valid)
+        min_entry_count = (1 - MAX_UNATTESTED_ABSENT_SHARE) * self.context.roster.member_count
+        if value.refusal is None and value.entry_count < min_entry_count:
+            self.reporter.call_when_reported(check_entries)
+        else:
+            check_entries()
 
     def find_awaited_vertices(self, value: Manifest, signers: MemberMask) -> list[int]:
         return self.validator.find_awaited_vertices(value, signers)
@@ -175,6 +172,21 @@ class ManifestAgreement(Subject[Manifest]):
         if manifest.refusal is None and manifest.columns.instance_id == self.context.instance_id:
             self._record_omissions(manifest)
         self._on_decision(decision)
+
+    def _check_entries(self, manifest: Manifest, on_valid: Callback) -> None:
+        vote = partial(
+            self._objections.vote_unless_omitted, manifest, self.reporter.attested_entries, on_valid
+        )
+        self.reporter.set_leader(None)
+        self._objections.has_seen_manifest |= manifest.refusal is None
+        vertices = self.validator.list_uncertified_neighbors(manifest)
+        if not vertices:
+            vote()
+            return
+        self._pending_vote = (manifest, vote)
+        for vertex in vertices:
+            request = CertificateRequest(vertex, manifest.get_dealing_digests(vertex))
+            self.context.send(manifest.coordinator, request)
 
     def _cancel_work(self) -> None:
         self.collector.cancel()
@@ -198,6 +210,8 @@ class ManifestAgreement(Subject[Manifest]):
 
     def _handle_evidence(self) -> None:
         self.collector.queue_evaluation()
+        if self._objections.has_seen_manifest:
+            self.reporter.send_report()
         if self._pending_vote is not None:
             manifest, on_valid = self._pending_vote
             if not self.validator.list_uncertified_neighbors(manifest):

@@ -6,30 +6,39 @@ each member that resumes and starts dealing, and in a large roster there is alwa
 """
 
 from peermean.protocol.core.certificates import Entry
-from peermean.protocol.core.step import Context, Handlers, Step
+from peermean.protocol.core.step import Callback, Context, Handlers, Step
 from peermean.protocol.core.timeouts import REFRESH_INTERVAL_TICKS
 from peermean.protocol.liveness.failure_rules import list_stalled_members
 from peermean.protocol.phases.agreement.attestation import compute_attestation
 from peermean.protocol.phases.agreement.evidence import CertificateStore, ContributionView
 from peermean.protocol.phases.agreement.messages import CertificateSet, ProgressQuery, ProgressReply, Report
+from peermean.protocol.phases.agreement.objections import Objections
 from peermean.protocol.phases.contribution.messages import EntryCertified
 
 UNAWAITED_NEIGHBOR_COUNT = 1
 
 
 class Reporter(Step):
-    def __init__(self, context: Context, contribution: ContributionView, store: CertificateStore) -> None:
+    def __init__(
+        self,
+        context: Context,
+        contribution: ContributionView,
+        store: CertificateStore,
+        objections: Objections,
+    ) -> None:
         super().__init__(context)
         self._answered_peers: set[int] = set()
         self._contribution = contribution
         self._store = store
+        self._objections = objections
+        self._on_reported: Callback | None = None
         self._leader: int | None = None
         self._is_ready = False
         self._is_awaiting_neighbors = True
         self._is_refresh_scheduled = False
         self._suspects: set[int] = set()
         self.attested_entries: list[Entry] = []
-        """Those of unsuspected neighbors in the first report of the view. The leader can obtain them."""
+        """Those of unsuspected neighbors and guests in the view's first report. The leader can get them."""
         self._reported_state: tuple[int, ...] = ()
         """The sizes of the parts of the last report that can grow, other than the attestations."""
 
@@ -44,8 +53,17 @@ class Reporter(Step):
         self._leader = leader
         self._suspects.clear()
         self._reported_state = ()
-        self.attested_entries = []
+        self._on_reported = None
+        if leader is not None:
+            self.attested_entries = []
         self.send_report()
+
+    def call_when_reported(self, callback: Callback) -> None:
+        """Call `callback` once the first report to the current leader is sent, unless the leader changes."""
+        if self._reported_state:
+            callback()
+        else:
+            self._on_reported = callback
 
     def set_ready(self) -> None:
         self._is_ready = True
@@ -75,12 +93,15 @@ class Reporter(Step):
             len(contribution.complaints),
             len(contribution.list_guest_certificates()),
         )
-        if state != self._reported_state and not self._is_awaiting_neighbors:
-            if not self._reported_state:
-                certificates = map(contribution.get_entry_certificate, certified - self._suspects)
-                self.attested_entries = [certificate.entry for certificate in certificates if certificate]
-            self._reported_state = state
-            context.send_to_collector(self._leader, self.build_report())
+        if state == self._reported_state or self._is_awaiting_neighbors:
+            return
+        if not self._reported_state and not self._attest_entries(certified - self._suspects):
+            return
+        self._reported_state = state
+        context.send_to_collector(self._leader, self.build_report())
+        on_reported, self._on_reported = self._on_reported, None
+        if on_reported is not None:
+            on_reported()
 
     def build_report(self) -> Report:
         context, contribution = self.context, self._contribution
@@ -101,6 +122,18 @@ class Reporter(Step):
         complaints = tuple(sorted(contribution.complaints.items()))
         stalled_sources = list_stalled_members(context.memory)[: len(context.neighbors)]
         return Report(own_certificate, attestations, evidence, suspects, complaints, stalled_sources)
+
+    def _attest_entries(self, neighbors: set[int]) -> bool:
+        """Set `attested_entries`, and return whether they are final. Otherwise their proofs are pending."""
+        contribution = self._contribution
+        certificates = (
+            *map(contribution.get_entry_certificate, neighbors),
+            *contribution.list_guest_certificates(),
+        )
+        entries = [certificate.entry for certificate in certificates if certificate]
+        selected_entries = self._objections.select_attested_entries(entries, self.send_report)
+        self.attested_entries = entries if selected_entries is None else selected_entries
+        return selected_entries is not None
 
     def _handle_progress_query(self, sender: int, _query: ProgressQuery) -> None:
         if self._contribution.is_in_progress and sender not in self._answered_peers:

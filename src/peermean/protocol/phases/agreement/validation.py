@@ -5,9 +5,6 @@
 | Structure, coordinator, lane-mask issuers | every voter                |                             |
 | The certificates of a vertex              | its neighbors              | they are attached           |
 | Privacy rule, schedule, signed complaints | one of a few neighborhoods | every verifier checks it    |
-
-A member also withholds its vote from a manifest that needlessly omits a neighbor's entry that it has attested
-to the coordinator. Each omitted entry then costs up to `degree` votes, which bounds the omitted share.
 """
 
 import msgspec
@@ -16,7 +13,7 @@ import numpy as np
 from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.decoding import decode_peer_data
 from peermean.membership.roster import FAULT_BOUND, Roster
-from peermean.protocol.core.certificates import Entry, compute_complaint_statement, verify_receipts
+from peermean.protocol.core.certificates import compute_complaint_statement, verify_receipts
 from peermean.protocol.core.quorum import (
     MemberMask,
     QuorumCertificate,
@@ -25,18 +22,15 @@ from peermean.protocol.core.quorum import (
     find_uncovered_vertices,
     get_leader,
 )
-from peermean.protocol.core.step import Callback, Context, ProtocolViolationError
-from peermean.protocol.core.timeouts import OMISSION_PROOF_TICKS
+from peermean.protocol.core.step import Context, ProtocolViolationError
 from peermean.protocol.manifest.mixing_schedule import verify_schedule
 from peermean.protocol.manifest.model import Manifest, get_lane_mask_candidates
 from peermean.protocol.manifest.privacy_rule import satisfies_privacy_rule
 from peermean.protocol.phases.agreement.evidence import CertificateStore
-from peermean.protocol.phases.agreement.messages import CertificateRequest, CertificateSet
+from peermean.protocol.phases.agreement.messages import CertificateSet
 
 FIRST_REFUSAL_VIEW = 4
 """A refusal needs this many earlier coordinators to have failed, so that a few cheaters cannot force one."""
-FIRST_OMISSION_VIEW = 3
-"""From this view on, omissions cost no votes. Cheaters can make an honest coordinator omit them."""
 COMMITTEE_COUNT = 3
 UNAWAITED_VERTEX_SHARE = 0.003
 """The evidence of a vertex is only a few signatures, so the leader does not wait for the last votes."""
@@ -47,13 +41,6 @@ _evidence_decoder = msgspec.msgpack.Decoder(CertificateSet)
 def check_lane_mask_candidates(roster: Roster, rotation_seed: bytes, manifest: Manifest) -> None:
     if not get_lane_mask_candidates(roster, rotation_seed).issuperset(manifest.lane_mask_issuers):
         raise ProtocolViolationError("a lane-mask issuer of the manifest is not a candidate")
-
-
-def is_omitted_needlessly(manifest: Manifest, entry: Entry) -> bool:
-    """Return whether `manifest` lacks `entry` although the privacy rule would accept it."""
-    if manifest.refusal is not None or manifest.entry_mask[entry.member]:
-        return False
-    return manifest.count_holder_masks(entry) > FAULT_BOUND
 
 
 def verify_accusations(instance_id: bytes, manifest: Manifest) -> bool:
@@ -97,26 +84,6 @@ class ManifestValidator:
                 "the manifest breaks the privacy rule, or has a wrong schedule or accusation"
             )
 
-    def vote_unless_omitted(self, manifest: Manifest, attested_entries: list[Entry], vote: Callback) -> None:
-        """Call `vote` unless `manifest` needlessly omits an entry whose used dealings are all certified.
-
-        Only a cheater uses an uncertified dealing, and an honest coordinator must omit it. An honest neighbor
-        supplies the certificates on request.
-        """
-        entries = [entry for entry in attested_entries if is_omitted_needlessly(manifest, entry)]
-        if not entries:
-            vote()
-            return
-        for entry in entries:
-            for issuer, digest in self._list_unproven_dealings(manifest, entry):
-                self._context.send(entry.member, CertificateRequest(issuer, (digest,)))
-
-        def vote_if_unproven() -> None:
-            if all(self._list_unproven_dealings(manifest, entry) for entry in entries):
-                vote()
-
-        self._context.call_after_ticks(OMISSION_PROOF_TICKS, vote_if_unproven)
-
     def list_uncertified_neighbors(self, manifest: Manifest) -> list[int]:
         """Return the neighbors, and their guests, for which this member lacks a listed certificate."""
         return [
@@ -158,16 +125,6 @@ class ManifestValidator:
         if any(self._store.list_uncertified_dealers(manifest, vertex) for vertex in uncovered_vertices):
             return False
         return bool(coverage[self._committee_centers].any()) or self._verify_global_rules(manifest)
-
-    def _list_unproven_dealings(self, manifest: Manifest, entry: Entry) -> list[tuple[int, bytes]]:
-        return [
-            (issuer, digest)
-            for issuer, digest in zip(
-                manifest.roster.mask_issuers[entry.member], entry.used_dealings, strict=True
-            )
-            if digest not in (b"", *manifest.get_dealing_digests(issuer))
-            and not self._store.is_dealing_certified(issuer, digest)
-        ]
 
     def _verify_global_rules(self, manifest: Manifest) -> bool:
         if self._global_verdict is None or self._global_verdict[0] != manifest.digest:
