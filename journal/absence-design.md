@@ -163,8 +163,8 @@ The ring, the closure rule and guests are in the product. The integrity design i
 - **The waiver of objections was too narrow.** An entry with three used masks can still be outside the closure, if its issuers are. A voter therefore counts only masks from entries of the manifest.
 - **Objections can be provoked.** A cheater can use a dealing that has no certificate, or certify two entries. An honest coordinator then omits it, and its neighbors object. Four `uncancelled-masks` cheaters
   among 40 members failed three views that way, which took 25 s. A waiver for entries with an unlisted dealing was rejected: a coordinator could omit an issuer with all its users at the price of one omission.
-  A voter now asks the neighbor for those certificates, and objects only if it gets them. A cheater that shows real certificates only to its neighbors still provokes objections. The waiver from the fourth view bounds the delay,
-  and a cheating coordinator of that view can omit down to Q. That is wider than the former 12%, and remains open. Omitted guests cost no votes either.
+  A voter now asks the neighbor for those certificates, and objects only if it gets them. A cheater that shows real certificates only to its neighbors still provokes objections. A waiver from the fourth view bounded the delay,
+  but let a cheating coordinator of that view omit down to Q. [omissions.md](omissions.md) has its replacement.
 - **The coordinator cannot wait for guests,** because it cannot know them. Their hosts hold back their own reports.
 
 ### The clock was the obstacle

@@ -35,14 +35,18 @@ def create_omitting_agreement(victims):
 
 
 class HidingAgreement(ManifestAgreement):
-    """Supplies certificates to its neighbors, but never to the coordinator of the view."""
+    """Supplies certificates to its neighbors from `first_view` on, but never to the view's coordinator."""
+
+    first_view = 0
 
     def __init__(self, context, *arguments):
         super().__init__(context, *arguments)
         send = context.send
 
         def send_unless_hidden(peer, message, kind="direct"):
-            if not (isinstance(message, CertificateSet) and peer == self.consensus.clock.leader):
+            clock = self.consensus.clock
+            is_hidden = peer == clock.leader or clock.view < self.first_view
+            if not (is_hidden and isinstance(message, CertificateSet)):
                 send(peer, message, kind)
 
         context.send = send_unless_hidden
@@ -53,7 +57,7 @@ def list_followers(network, view_count=8):
     return [member for member in network.members if member not in leaders | network.absent]
 
 
-def hide_used_dealing(network, cheater):
+def hide_used_dealing(network, cheater, first_view=0):
     """Certify an entry of `cheater` that uses a dealing whose certificate only `cheater` holds."""
     entry = network.contributions[cheater].own_entry_certificate.entry
     slot = next(slot for slot, digest in enumerate(entry.used_dealings) if digest)
@@ -64,7 +68,7 @@ def hide_used_dealing(network, cheater):
         network.contributions[member].dealings.pop((issuer, digest), None)
     used_dealings = (*entry.used_dealings[:slot], digest, *entry.used_dealings[slot + 1 :])
     network.certify_entry(msgspec.structs.replace(entry, used_dealings=used_dealings))
-    network.classes[cheater] = HidingAgreement
+    network.classes[cheater] = type("StagedAgreement", (HidingAgreement,), {"first_view": first_view})
 
 
 @pytest.mark.parametrize("cheater_count", [1, 6])
@@ -82,6 +86,14 @@ def test_hidden_certificates_do_not_open_a_view_for_omissions():
     for cheater in followers[:6]:
         hide_used_dealing(network, cheater)
     network.classes[network.get_leader(3)] = create_omitting_agreement(followers[:18])
+    assert network.start().run_to_decision().get_exclusions() == {}
+    assert network.get_decision().view == 1
+
+
+def test_certificates_that_are_revealed_in_stages_fail_only_one_view():
+    network = Network(MEMBER_COUNT)
+    for index, cheater in enumerate(list_followers(network)[:14]):
+        hide_used_dealing(network, cheater, first_view=index % 2)
     assert network.start().run_to_decision().get_exclusions() == {}
     assert network.get_decision().view == 1
 
