@@ -17,7 +17,7 @@ from peermean.protocol.phases.audit.group_sums import Aggregator, get_group_size
 from peermean.protocol.phases.audit.messages import Candidate, DirectSumRequest, GroupSum, GroupSumRequest
 from peermean.protocol.phases.mixing.messages import FailureHint, MixingState, StallQuery
 from peermean.protocol.phases.opening.value_fetcher import ValueReply
-from peermean.testing.cheaters import trials
+from peermean.testing.cheaters import slow, trials
 from peermean.testing.cheaters._vectors import add_offset
 from tests.cheaters.support import record_messages, run_exact_session
 
@@ -177,7 +177,8 @@ def test_invalid_group_sum_requests_are_violations():
             aggregator.handle_request(sender, request)
 
 
-def test_slow_head_is_recomputed_and_then_avoided_by_a_coordinator_that_never_waited_for_it():
+def test_slow_head_is_recomputed_and_then_avoided_by_a_coordinator_that_never_waited_for_it(monkeypatch):
+    monkeypatch.setattr(slow, "TIMEOUT_TICKS", {})
     coordinator = get_leader(ROSTER, InstanceKey(1, 0).compute_rotation_seed(ROSTER), "manifest", 0)
     cheater = next(
         head
@@ -192,3 +193,10 @@ def test_slow_head_is_recomputed_and_then_avoided_by_a_coordinator_that_never_wa
 
     manifest = trial.get_instance().agreement.manifest
     assert (manifest.coordinator, manifest.schedule.avoided_members) == (coordinator, (cheater,))
+
+
+def test_member_whose_report_is_missing_is_no_head():
+    trial = trials.Trial(MEMBER_COUNT, {HEAD: "slow"}, seed=0)
+
+    assert HEAD in run_exact_session(trial).counted
+    assert trial.get_instance().agreement.manifest.schedule.avoided_members == (HEAD,)

@@ -1,5 +1,7 @@
 """Batches that several organizers close their sessions into."""
 
+from collections import Counter
+
 import pytest
 
 from peermean.membership.roster import FAULT_BOUND
@@ -52,6 +54,18 @@ def test_steady_closes_start_one_instance_per_window_and_none_needs_a_second(sim
         simulation.run_for(1.5 * BATCH_WINDOW_SECONDS / len(sessions))
     assert_all_counted(sessions)
     assert list_keys(recorder, sessions) == [(0, 0), (1, 0)]
+
+
+def test_sustained_closes_get_longer_batches(simulation):
+    sessions, recorder = create_sessions(simulation, 105), InstanceRecorder(simulation)
+    for session in sessions:
+        session.close()
+        simulation.run_for(0.2)
+    assert_all_counted(sessions[-1:])
+    batch_numbers = [recorder.list_instances(session.id)[0].key.batch_number for session in sessions]
+    sizes = list(Counter(batch_numbers).values())
+    assert max(sizes[:4]) <= 13
+    assert 18 <= sizes[-2] <= 23
 
 
 def test_second_organizer_seals_if_the_first_has_stopped(simulation):

@@ -93,6 +93,8 @@ BATCH_WINDOW_SECONDS = 2.0
 """From a batch's first close to its seal, if closes keep arriving or another instance runs."""
 MAX_BATCH_WINDOW_SECONDS = 3 * BATCH_WINDOW_SECONDS
 """The same under overload."""
+SUSTAINED_BATCH_INTERVAL_SECONDS = 2 * BATCH_WINDOW_SECONDS
+"""Between batches, once closes have kept arriving for several windows."""
 SEAL_NOTICE_SECONDS = 0.3
 """For the empty seal to reach the other organizers, and their last closes to come back."""
 SEAL_TAKEOVER_SECONDS = 1.5

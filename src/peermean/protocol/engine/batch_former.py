@@ -9,6 +9,7 @@ that they have. An empty seal comes first if other organizers could still join, 
 """
 
 import itertools
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -21,6 +22,7 @@ from peermean.protocol.core.timeouts import (
     MAX_BATCH_WINDOW_SECONDS,
     SEAL_NOTICE_SECONDS,
     SEAL_TAKEOVER_SECONDS,
+    SUSTAINED_BATCH_INTERVAL_SECONDS,
 )
 from peermean.protocol.engine.batch_runner import BatchRunner
 from peermean.protocol.instance.context import Services
@@ -31,6 +33,8 @@ from peermean.protocol.sessions.registry import Registry, SessionRecord
 
 MAX_OVERLAPPING_INSTANCES = 4
 """While this many run, a batch keeps growing. An instance costs about as much as 9 more sessions."""
+BURST_BATCH_COUNT = 2
+"""The size of the token bucket that spaces batches by `SUSTAINED_BATCH_INTERVAL_SECONDS`."""
 
 
 @dataclass
@@ -39,6 +43,8 @@ class _BatchTimes:
 
     first_close: float
     last_close: float
+    token: float
+    """When the token bucket allows the seal."""
     due: float | None = None
     notice: float | None = None
 
@@ -63,6 +69,7 @@ class BatchFormer:
         self._on_seal = on_seal
         self._times: dict[int, _BatchTimes] = {}
         """Per unsealed batch."""
+        self._token_seconds = -math.inf
 
     def close_session(self, record: SessionRecord) -> None:
         is_first_session = self._registry.may_be_first_session(record) and not any(
@@ -80,9 +87,10 @@ class BatchFormer:
     def handle_close(self, close: Close) -> None:
         """Note a close of any organizer."""
         now_seconds = self._services.host.get_monotonic_seconds()
-        self._times.setdefault(
-            close.batch_number, _BatchTimes(now_seconds, now_seconds)
-        ).last_close = now_seconds
+        if close.batch_number not in self._times:
+            token_seconds = self._take_token(now_seconds)
+            self._times[close.batch_number] = _BatchTimes(now_seconds, now_seconds, token_seconds)
+        self._times[close.batch_number].last_close = now_seconds
         self._services.host.call_later(BATCH_IDLE_SECONDS, self.seal_due_batches)
         self.seal_due_batches()
 
@@ -93,6 +101,13 @@ class BatchFormer:
                 del self._times[number]
             else:
                 self._seal_if_due(batch, times)
+
+    def _take_token(self, now_seconds: float) -> float:
+        interval_seconds = SUSTAINED_BATCH_INTERVAL_SECONDS
+        earliest_seconds = now_seconds - (BURST_BATCH_COUNT - 1) * interval_seconds
+        token_seconds = max(self._token_seconds + interval_seconds, earliest_seconds)
+        self._token_seconds = min(token_seconds, now_seconds + interval_seconds)
+        return self._token_seconds
 
     def _choose_batch(self, record: SessionRecord) -> int:
         runner, load = self._runner, self._runner.get_load(record)
@@ -145,4 +160,5 @@ class BatchFormer:
         is_idle = not running_count and now_seconds >= times.last_close + BATCH_IDLE_SECONDS
         is_overloaded = running_count >= MAX_OVERLAPPING_INSTANCES
         window_seconds = MAX_BATCH_WINDOW_SECONDS if is_overloaded else BATCH_WINDOW_SECONDS
-        return is_idle or now_seconds >= times.first_close + window_seconds or self._is_full(batch)
+        due_seconds = max(times.first_close + window_seconds, times.token)
+        return is_idle or now_seconds >= due_seconds or self._is_full(batch)

@@ -150,9 +150,13 @@ class ReportCollector(Step):
         return len(set(isolated) - self._store.entries.keys())
 
     def list_stalled_members(self) -> list[int]:
-        """Return the members that have stalled the mixing of more than F others."""
+        """Return those that stalled the mixing of more than F others, or have an entry but sent no report."""
         counts = Counter(member for sources in self._stalled_sources.values() for member in sources)
-        return [member for member in range(self.context.roster.member_count) if counts[member] > FAULT_BOUND]
+        return [
+            member
+            for member, has_reported in enumerate(self._has_reported.tolist())
+            if counts[member] > FAULT_BOUND or (not has_reported and member in self._store.entries)
+        ]
 
     def _handle_report(self, sender: int, report: Report) -> None:
         roster = self.context.roster
