@@ -106,6 +106,23 @@ def test_equivocating_organizer_excludes_at_most_f_members_from_the_others_sessi
         assert last_key.instance_index < SEPARATION_FAILURE_COUNT + ORGANIZER_COUNT
 
 
+@pytest.mark.parametrize("has_cancellation", [False, True])
+def test_close_from_a_minority_partition_finishes_after_its_batch_has_ended(simulation, has_cancellation):
+    early_session, late_session, cancelled_session = create_sessions(simulation, 3)
+    minority, node = [1, 4], simulation.nodes[2]
+    majority = sorted(set(MEMBERS) - set(minority))
+    simulation.partition(minority, majority)
+    if has_cancellation:  # The first instance then opens nothing.
+        node.execute(node.host, lambda: node.engine.owner.cancel_session(cancelled_session.id))
+    early_session.close()
+    late_session.close()
+    early_session.wait_for_result(majority)
+    for member in MEMBERS[9:]:  # The quorum now needs the minority.
+        simulation.crash(member)
+    simulation.heal()
+    late_session.wait_for_result(MEMBERS[:9])
+
+
 def test_seal_with_an_unknown_session_delays_no_member(simulation):
     session, _ = create_sessions(simulation, 2)
     close = sign_close(simulation.identities[0], Close(bytes.fromhex(session.id), 0, b"", False))

@@ -111,5 +111,7 @@ RESULT_COLLECTOR_TICKS = STALL_TICKS
 LINGER_TICKS = 3
 """How long a finished instance keeps serving, so that slower neighbors need not fetch its outcomes."""
 FETCH_TIMEOUT_TICKS = 2
+SKIP_INSTANCE_TICKS = REPORT_TIMEOUT_TICKS
+"""How long a member waits for the result of an instance that has opened another composition than its own."""
 OWN_FINISH_TICKS = 2
 """How long a running session may take to finish by itself before its outcome is fetched."""

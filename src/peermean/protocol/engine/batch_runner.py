@@ -7,17 +7,22 @@ pass of a session.
 
 An instance is *abandoned* if all its sessions have finished in other batches. Its composition can then never
 be decided, but another can. The member keeps its votes, and resumes with them if the batch gets a session.
+
+A close can reach the others after its batch has ended, when they keep only outcomes. A member that runs it in
+an earlier instance leaves that one once an outcome shows that it opened another composition. The member has
+then not voted for that manifest, so the argument still holds.
 """
 
 from collections.abc import Callable
 from functools import partial
 
-from peermean.protocol.core.frames import Close, Seal
+from peermean.protocol.core.frames import CONSENSUS_ID_SIZE, Close, Seal
 from peermean.protocol.core.timeouts import (
     HISTORY_TIMEOUT_SECONDS,
     MAX_RETRY_DELAY_SECONDS,
     RETRY_DELAY_SECONDS,
     SEAL_TIMEOUT_SECONDS,
+    SKIP_INSTANCE_TICKS,
 )
 from peermean.protocol.engine.instance_pool import InstancePool
 from peermean.protocol.instance.composition import InstanceKey, SessionPart
@@ -33,6 +38,7 @@ from peermean.protocol.sessions.batches import (
     select_sessions,
 )
 from peermean.protocol.sessions.history import HistoryStore
+from peermean.protocol.sessions.outcome import Outcome
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.statistics.submission import Submission
@@ -67,6 +73,8 @@ class BatchRunner:
         """When each batch without a running instance starts one, in monotonic seconds."""
         self._close_times: dict[int, float] = {}
         """When this process learned of each batch's latest close, in monotonic seconds."""
+        self._skip_ticks: dict[int, float] = {}
+        """When each batch leaves an instance that has opened another composition."""
         self._awaiting_storage_check: list[Callable[[], None]] = []
 
     def get_batch(self, record: SessionRecord) -> BatchRecord | None:
@@ -172,19 +180,38 @@ class BatchRunner:
         has_advanced = any(progress.passes or progress.is_final for progress in result.sessions)
         batch.failure_count = 0 if has_advanced else batch.failure_count + 1
         batch.failure_reason = instance.failure_reason if instance else None
-        if self.list_records(batch):
+        if self.list_records(batch) or not result.has_passes:
             registry.save_instance_result(result)
         self._advance_batch(batch, batch.instance_index + 1)
 
-    def handle_fetched_outcome(self, record: SessionRecord, key: InstanceKey | None) -> None:
-        """Move past the instance `key` that finished `record`, once the own instance has no session left."""
+    def skip_superseded_instances(self) -> None:
+        """Leave each instance that has opened another composition, if nobody supplies its result."""
+        now_ticks, roster = self._services.clock.now_ticks, self._services.roster
+        for batch in [batch for batch in self.batches.values() if batch.opened_instance_ids]:
+            instance = self._pool.instances.get(batch.key.compute_consensus_id(roster))
+            if instance is None or instance.context.instance_id in batch.opened_instance_ids:
+                continue
+            keys = set(map(_get_instance_key, batch.opened_instance_ids))
+            if batch.key in keys and now_ticks > self._skip_ticks.setdefault(
+                batch.number, now_ticks + SKIP_INSTANCE_TICKS
+            ):
+                batch.failure_count = 0
+                self._advance_batch(batch, max(keys).instance_index + 1)
+
+    def handle_fetched_outcome(self, record: SessionRecord, outcome: Outcome | None) -> None:
+        """Move past the instance that finished `record`, once the own instance has no session left."""
         bound_batch = self.get_batch(record)
-        if key is not None:
+        if outcome is not None:
+            key = InstanceKey.from_consensus_id(outcome.certificate.consensus_id)
             batch = self.batches.get(key.batch_number) or self._registry.read_batch(key.batch_number)
             is_running = any(item.session_id in self._registry.unfinished for item in batch.participants)
             if batch.key <= key and not is_running:
                 batch.failure_count = 0
                 self._advance_batch(batch, key.instance_index + 1)
+            elif batch.key <= key:
+                instance_ids = (result.instance_id for result in outcome.progress.passes)
+                batch.opened_instance_ids = tuple(sorted({*batch.opened_instance_ids, *instance_ids}))
+                self._registry.save_batch(batch)
         if bound_batch is not None and not self.list_records(bound_batch):
             self._pool.abandon_instance(bound_batch.key)
             bound_batch.participants, bound_batch.seal = (), None
@@ -195,6 +222,10 @@ class BatchRunner:
         self._pool.finish_instance(batch.key)
         batch.instance_index = instance_index
         batch.participants = ()
+        batch.opened_instance_ids = tuple(
+            item for item in batch.opened_instance_ids if _get_instance_key(item) >= batch.key
+        )
+        self._skip_ticks.pop(batch.number, None)
         self._registry.save_batch(batch)
         if self.list_records(batch):
             delay_seconds = RETRY_DELAY_SECONDS * (2 ** min(batch.failure_count, 16) - 1)
@@ -207,6 +238,7 @@ class BatchRunner:
         self.batches.pop(batch.number, None)
         self._start_times.pop(batch.number, None)
         self._close_times.pop(batch.number, None)
+        self._skip_ticks.pop(batch.number, None)
         self._loads = {key: load for key, load in self._loads.items() if key in self._registry.unfinished}
         self.start_due_instances()
 
@@ -343,3 +375,7 @@ class BatchRunner:
         description = f"withheld its submission, because session {conflict} has the same topic and period"
         instance.context.record_observation(self._services.own_index, description)
         return None
+
+
+def _get_instance_key(instance_id: bytes) -> InstanceKey:
+    return InstanceKey.from_consensus_id(instance_id[:CONSENSUS_ID_SIZE])

@@ -9,7 +9,7 @@ from peermean.protocol.engine.batch_former import BatchFormer
 from peermean.protocol.engine.batch_runner import BatchRunner
 from peermean.protocol.engine.instance_pool import InstancePool
 from peermean.protocol.engine.repair import StoreRepair
-from peermean.protocol.instance.composition import InstanceKey, SessionPart
+from peermean.protocol.instance.composition import SessionPart
 from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.results import InstanceResult, verify_instance_result
 from peermean.protocol.instance.state_machine import Instance
@@ -113,8 +113,7 @@ class SessionLifecycle:
             self._services.counters["fetched_outcomes"] += 1
             outcome = verified.outcome
             self._finish_session(record, verified, outcome.create_part(roster) if outcome else None)
-            key = InstanceKey.from_consensus_id(outcome.certificate.consensus_id) if outcome else None
-            self.runner.handle_fetched_outcome(record, key)
+            self.runner.handle_fetched_outcome(record, outcome)
         elif batch := self.runner.find_batch(frame.result_id):
             self.runner.apply_result(batch, verify_instance_result(roster, frame.result_id, frame.outcome))
             self.catch_up.publish_inventory()  # The neighbors may have further results of the batch.
@@ -136,6 +135,7 @@ class SessionLifecycle:
         self.catch_up.handle_round()
         self.repair.handle_round()
         self.pool.handle_round()
+        self.runner.skip_superseded_instances()
         self.runner.start_due_instances()
 
     def _close_due_sessions(self) -> None:

@@ -52,6 +52,10 @@ class InstanceResult(msgspec.Struct, array_like=True, frozen=True):
     certificate: ResultCertificate
     sessions: tuple[SessionProgress, ...]
 
+    @property
+    def has_passes(self) -> bool:
+        return any(progress.passes for progress in self.sessions)
+
 
 def verify_instance_result(roster: Roster, consensus_id: bytes, data: bytes) -> InstanceResult:
     result = decode_peer_data(data, msgspec.msgpack.Decoder(InstanceResult), "instance result")

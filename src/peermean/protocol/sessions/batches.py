@@ -45,6 +45,8 @@ class BatchRecord(msgspec.Struct):
     seal: Seal | None = None
     participants: tuple[Participant, ...] = ()
     """The composition of the current instance, once it has started. A restart keeps it."""
+    opened_instance_ids: tuple[bytes, ...] = ()
+    """From fetched outcomes: those of the current and later instances that have opened a pass."""
 
     @property
     def key(self) -> InstanceKey:

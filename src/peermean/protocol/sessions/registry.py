@@ -207,9 +207,12 @@ class Registry:
         self._host.write(_get_instance_key(result.certificate.consensus_id), encode(result))
 
     def delete_instance_results(self, batch: BatchRecord) -> None:
+        """Keep those without a pass: no outcome tells a member with a late close that they are over."""
         for index in range(batch.instance_index):
             consensus_id = batch.key._replace(instance_index=index).compute_consensus_id(self._roster)
-            self._host.delete_prefix(_get_instance_key(consensus_id))
+            stored = self.read_result(consensus_id)
+            if stored and msgspec.msgpack.decode(stored, type=InstanceResult).has_passes:
+                self._host.delete_prefix(_get_instance_key(consensus_id))
 
     def may_be_first_session(self, record: SessionRecord) -> bool:
         """Return whether no other known session has opened a sum or claims to be first.
