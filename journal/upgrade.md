@@ -20,3 +20,13 @@ evidence for a vertex with two dealings, so that path is untested.
 
 `tests/upgrade/` keeps four of them and a stopped cluster of 12 nodes. On its first run it caught a change that gave old specifications a
 different canonical encoding.
+
+## Outcomes of format version 2
+
+A protected outcome holds sums relative to bands, and the bands follow from its history and the constants in `statistics/protected`. Nodes that were restarted across the
+[retuning](protection-tuning.md) served a stored mean of 1,971.36 as 1,998.54, and failed on a stored first period. No test noticed. The format was not yet released, so nothing was migrated.
+
+| Option | Verdict |
+|---|---|
+| Certify the rendered result as well | Not built. It would detect the change, but could not serve the old figures |
+| Pin stored outcomes in a test | Chosen: 16 outcomes of five kinds, with one to three passes. Changing the half-width from 29% to 30% fails it |
