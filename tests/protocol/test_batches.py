@@ -108,6 +108,22 @@ def test_session_is_delayed_while_an_absent_member_may_have_the_missing_input(si
     assert session.list_counted(session.wait_for_result(MEMBERS)) == list(range(5))
 
 
+@pytest.mark.parametrize("pause_seconds", [18, 55])
+def test_missing_input_is_awaited_for_a_minute_and_delays_no_other_session(simulation, pause_seconds):
+    session = FreightSession(simulation, 0, submitters=range(5), dense=True)
+    other_session = FreightSession(simulation, 1, dense=True, mode="protected")
+    simulation.pause(4)
+    session.close()
+    other_session.close()
+    simulation.run_for(pause_seconds)
+    assert (simulation.get_status(0, session.id), simulation.get_status(0, other_session.id)) == (
+        "delayed",
+        "done",
+    )
+    simulation.resume(4)
+    assert session.list_counted(session.wait_for_result(MEMBERS)) == list(range(5))
+
+
 def test_session_with_too_few_inputs_is_refused_although_a_member_stays_away(simulation):
     session = FreightSession(simulation, submitters=range(4))
     simulation.crash(11)

@@ -103,6 +103,8 @@ HISTORY_TIMEOUT_SECONDS = SEAL_TIMEOUT_SECONDS
 RETRY_DELAY_SECONDS = 0.5
 """Before the instance that follows a failed one. It doubles with each further failure."""
 MAX_RETRY_DELAY_SECONDS = 8 * RETRY_DELAY_SECONDS
+SHORTFALL_DELAY_SECONDS = 30.0
+"""Before each of the last two attempts of sessions whose missing inputs may be those of absent members."""
 
 # Certification
 RESULT_COLLECTOR_TICKS = STALL_TICKS

@@ -16,16 +16,18 @@ then not voted for that manifest, so the argument still holds.
 from collections.abc import Callable
 from functools import partial
 
+from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.frames import CONSENSUS_ID_SIZE, Close, Seal
 from peermean.protocol.core.timeouts import (
     HISTORY_TIMEOUT_SECONDS,
     MAX_RETRY_DELAY_SECONDS,
     RETRY_DELAY_SECONDS,
     SEAL_TIMEOUT_SECONDS,
+    SHORTFALL_DELAY_SECONDS,
     SKIP_INSTANCE_TICKS,
 )
 from peermean.protocol.engine.instance_pool import InstancePool
-from peermean.protocol.instance.composition import InstanceKey, SessionPart
+from peermean.protocol.instance.composition import MAX_ATTEMPTS_WITH_FEW_INPUTS, InstanceKey, SessionPart
 from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.results import InstanceResult, SessionProgress
 from peermean.protocol.instance.state_machine import Instance
@@ -73,6 +75,8 @@ class BatchRunner:
         """When each batch without a running instance starts one, in monotonic seconds."""
         self._close_times: dict[int, float] = {}
         """When this process learned of each batch's latest close, in monotonic seconds."""
+        self._shortfalls: dict[bytes, SessionProgress] = {}
+        """The sessions that had too few inputs in their last manifest, by ID."""
         self._skip_ticks: dict[int, float] = {}
         """When each batch leaves an instance that has opened another composition."""
         self._awaiting_storage_check: list[Callable[[], None]] = []
@@ -147,7 +151,9 @@ class BatchRunner:
         now_seconds = self._services.host.get_monotonic_seconds()
         for number, start_seconds in sorted(self._start_times.items()):
             batch, overdue_seconds = self.batches[number], now_seconds - start_seconds
-            if overdue_seconds < 0 or not self._pool.has_room(batch.key):
+            # A member that fetched the last result late has begun its delay late.
+            is_awaited = batch.instance_index and self._pool.count_waiting_neighbors(batch.key) > FAULT_BOUND
+            if (overdue_seconds < 0 and not is_awaited) or not self._pool.has_room(batch.key):
                 continue
             if overdue_seconds > HISTORY_TIMEOUT_SECONDS or self._has_histories(batch):
                 self._start_instance(batch)
@@ -166,6 +172,7 @@ class BatchRunner:
         instance = self._pool.instances.get(consensus_id)
         parts = {part.progress.session_id: part for part in instance.parts} if instance else {}
         for progress in result.sessions:
+            self._shortfalls.pop(progress.session_id, None)
             record = registry.unfinished.get(progress.session_id)
             # A session that this member has in another batch ends there, when its outcome is fetched.
             if record is None or (record.close is not None and record.close.batch_number != batch.number):
@@ -175,9 +182,11 @@ class BatchRunner:
                 if part is None or part.progress != progress:
                     part = SessionPart(roster, registry.get_spec(record), progress)
                 self._on_final(record, part, result)
-            elif progress.passes:
+            elif progress.passes and progress != registry.read_progress(progress.session_id):
                 registry.save_progress(progress)
-        has_advanced = any(progress.passes or progress.is_final for progress in result.sessions)
+            else:
+                self._shortfalls[progress.session_id] = progress
+        has_advanced = any(progress.session_id not in self._shortfalls for progress in result.sessions)
         batch.failure_count = 0 if has_advanced else batch.failure_count + 1
         batch.failure_reason = instance.failure_reason if instance else None
         if self.list_records(batch) or not result.has_passes:
@@ -228,10 +237,22 @@ class BatchRunner:
         self._skip_ticks.pop(batch.number, None)
         self._registry.save_batch(batch)
         if self.list_records(batch):
-            delay_seconds = RETRY_DELAY_SECONDS * (2 ** min(batch.failure_count, 16) - 1)
-            self._schedule_start(batch, min(delay_seconds, MAX_RETRY_DELAY_SECONDS))
+            self._schedule_start(batch, self._compute_retry_delay(batch))
         else:
             self._remove_batch(batch)
+
+    def _compute_retry_delay(self, batch: BatchRecord) -> float:
+        """Give absent members time to return before a refusal for too few inputs, if no session can run."""
+        shortfalls = [self._shortfalls.get(record.session_id) for record in self.list_records(batch)]
+        attempt_counts = set(map(batch.key.count_attempts, filter(None, shortfalls)))
+        if all(shortfalls) and attempt_counts & {
+            MAX_ATTEMPTS_WITH_FEW_INPUTS - 1,
+            MAX_ATTEMPTS_WITH_FEW_INPUTS,
+        }:
+            return SHORTFALL_DELAY_SECONDS
+        return min(
+            RETRY_DELAY_SECONDS * float(2 ** min(batch.failure_count, 16) - 1), MAX_RETRY_DELAY_SECONDS
+        )
 
     def _remove_batch(self, batch: BatchRecord) -> None:
         self._registry.delete_instance_results(batch)
@@ -240,6 +261,9 @@ class BatchRunner:
         self._close_times.pop(batch.number, None)
         self._skip_ticks.pop(batch.number, None)
         self._loads = {key: load for key, load in self._loads.items() if key in self._registry.unfinished}
+        self._shortfalls = {
+            key: item for key, item in self._shortfalls.items() if key in self._registry.unfinished
+        }
         self.start_due_instances()
 
     def _start_if_sealed(self, batch: BatchRecord) -> None:

@@ -56,6 +56,11 @@ class InstancePool:
     def count_unfinished_instances(self) -> int:
         return sum(instance.phase is not Phase.FINISHED for instance in self.instances.values())
 
+    def count_waiting_neighbors(self, key: InstanceKey) -> int:
+        """Return how many neighbors run the instance of `key`, which this member has not started."""
+        consensus_id = key.compute_consensus_id(self._services.roster)
+        return sum(consensus_id in self._dropped[neighbor] for neighbor in self._services.neighbors)
+
     def has_room(self, key: InstanceKey) -> bool:
         """Only earlier instances count, so every member runs the earliest one, whatever arrived first."""
         cutoff_seconds = self._services.host.get_unix_seconds() - SLOT_SECONDS

@@ -29,6 +29,8 @@ from peermean.statistics.spec import SessionSpec
 _KEY_FORMAT = struct.Struct(">II")
 MIN_HISTORY_INPUT_RATIO = 0.5
 """A protected session with history needs this fraction of the inputs that any history has had."""
+MAX_ATTEMPTS_WITH_FEW_INPUTS = 5
+"""From this attempt on, a session is refused even if absent members may have more inputs."""
 
 
 class InstanceKey(NamedTuple):
@@ -43,6 +45,10 @@ class InstanceKey(NamedTuple):
     @classmethod
     def from_consensus_id(cls, consensus_id: bytes) -> Self:
         return cls(*_KEY_FORMAT.unpack(consensus_id[-_KEY_FORMAT.size :]))
+
+    def count_attempts(self, progress: SessionProgress) -> int:
+        """Return how many instances of the batch, with this one, have added no pass to `progress`."""
+        return self.instance_index + 1 - len(progress.passes)
 
     def compute_rotation_seed(self, roster: Roster) -> bytes:
         """The seed omits the composition, so an organizer cannot search for favorable coordinators."""

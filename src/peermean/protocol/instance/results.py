@@ -47,7 +47,7 @@ class SessionProgress(msgspec.Struct, array_like=True, frozen=True):
 
 
 class InstanceResult(msgspec.Struct, array_like=True, frozen=True):
-    """The end of an instance. It has no sessions if the instance opened nothing."""
+    """The end of an instance. It has no sessions without a manifest. One that lacks inputs is unchanged."""
 
     certificate: ResultCertificate
     sessions: tuple[SessionProgress, ...]

@@ -27,7 +27,12 @@ from peermean.protocol.core.frames import (
 from peermean.protocol.core.quorum import encode_bitmap
 from peermean.protocol.core.step import Message, Step
 from peermean.protocol.delivery.early_messages import EarlyMessageBuffer
-from peermean.protocol.instance.composition import InstanceKey, SessionPart, compute_instance_id
+from peermean.protocol.instance.composition import (
+    MAX_ATTEMPTS_WITH_FEW_INPUTS,
+    InstanceKey,
+    SessionPart,
+    compute_instance_id,
+)
 from peermean.protocol.instance.context import InstanceContext, Services
 from peermean.protocol.instance.results import InstanceResult, PassResult, SessionProgress
 from peermean.protocol.instance.transitions import Event, Phase, get_next_phase
@@ -73,8 +78,6 @@ MESSAGE_TYPES: tuple[type[Message], ...] = tuple(
 )
 MAX_RESENDS_PER_PEER = 16
 MAX_EARLY_MESSAGES_PER_PEER = 32
-MAX_ATTEMPTS_WITH_FEW_INPUTS = 5
-"""From this attempt on, a session is refused even if absent members may have more inputs."""
 
 _MESSAGE_FRAMES = (Direct, Relayed)
 _SHARED_TYPES = (*consensus_messages.MESSAGE_TYPES, *certification_messages.MESSAGE_TYPES)
@@ -296,7 +299,7 @@ class Instance:
         """Return whether to refuse a session with too few inputs, instead of retrying it."""
         roster, manifest = self.context.roster, self._manifest
         max_input_count = manifest.count_inputs(session_index) + roster.member_count - manifest.entry_count
-        attempt_count = self.key.instance_index + 1 - len(self.parts[session_index].progress.passes)
+        attempt_count = self.key.count_attempts(self.parts[session_index].progress)
         return max_input_count < minimum or attempt_count >= MAX_ATTEMPTS_WITH_FEW_INPUTS
 
     def _handle_value(self, vertex: int) -> None:
@@ -345,7 +348,6 @@ class Instance:
                 part.refuse_session(manifest.describe_shortfall(index, minimum))
             else:
                 self.failure_reason = manifest.describe_shortfall(index, minimum)
-                continue
             self._advanced_sessions.append(part.progress)
         self._certify_parts(event)
 
