@@ -75,3 +75,21 @@ Second and third bursts of one cluster, with the same seed:
 The first rule passed in the simulator and failed on real machines. A query needs two consecutive checks of the same wait, and the cheater's 0.24 s per round fell between them.
 It also cleared the cheater whenever any state arrived, however old. The memory does not stop a cheater that stalls once per instance, or that keeps answering
 "still dealing"; only the deadlines bound those, and they are set by the slowest honest member that should be counted.
+
+Under load, the wait for certificates was still the cheater's largest lever, since idle ticks hardly advance. It is now 2 ordinary ticks. I argued that this loses no edge, because the
+later neighbor uses the earlier one's mask. That fails if the earlier one had not bound the later one's challenge, and one burst omitted 12 healthy members for the privacy rule.
+The short wait now applies only to neighbors with a binding.
+
+## The window
+
+40 closes by 3 organizers over 10 s, with timing cheaters, on one cluster:
+
+| Window, s | p99, s | CPU, ms |
+|---|---|---|
+| 3 | 11.9, 11.4 | 45, 41 |
+| 2 | 11.7, 10.9, 10.8, 11.9 | 47, 47, 45, 46 |
+| 1.5 | 12.1, 11.7 | 53, 53 |
+| 2, with the short wait for certificates | 10.3, 10.6 | 46, 48 |
+
+The optimum is flat: what a shorter window saves, overlapping instances lose. At a steady 3 sessions a second, a window of 2 s kept four instances running, every node reported load,
+and timeouts stretched: p99 was 25 s over 120 sessions. A token bucket now lets the first batches go at 2 s and spaces later ones by 4 s.

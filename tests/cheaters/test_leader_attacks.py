@@ -1,6 +1,7 @@
 """Attacks by coordinators, auditors and reporters, and attacks on the timeouts."""
 
 import numpy as np
+import pytest
 
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.consensus.messages import Certificate, Phase, Proposal
@@ -10,7 +11,7 @@ from peermean.protocol.core.timeouts import CERTIFICATE_TIMEOUT_TICKS
 from peermean.protocol.manifest.encoding import decode_manifest
 from peermean.protocol.phases.agreement.messages import Report
 from peermean.protocol.phases.audit.messages import AuditCertificate, Candidate, Table
-from peermean.protocol.phases.contribution.messages import DealingCertified
+from peermean.protocol.phases.contribution.messages import DealingCertified, MaskChallenge
 from peermean.protocol.phases.mixing.messages import StallReply
 from peermean.testing.cheaters import slow, trials
 from tests.cheaters.support import (
@@ -128,19 +129,25 @@ def test_slow_members_miss_no_timeout_and_exclude_nobody():
     assert {source for source, _, _ in excuses}.issuperset(trial.strategies)
 
 
-def test_late_certificate_costs_its_issuer_its_masks_but_not_its_entry(monkeypatch):
+@pytest.mark.parametrize("uses_masks", [True, False])
+def test_late_certificate_is_awaited_only_where_it_gives_the_only_edge(monkeypatch, uses_masks):
     monkeypatch.setattr(slow, "TIMEOUT_TICKS", {DealingCertified: CERTIFICATE_TIMEOUT_TICKS - 4})
-    cheater = 5
+    cheater, multicast = 5, slow.SlowContext.multicast
+
+    def decline_masks(context, peers, message):
+        multicast(context, peers, MaskChallenge(None) if isinstance(message, MaskChallenge) else message)
+
+    if not uses_masks:
+        monkeypatch.setattr(slow.SlowContext, "multicast", decline_masks)
     trial = trials.Trial(MEMBER_COUNT, {cheater: "slow"}, seed=0)
     trial.spec_fields = {"grace_seconds": 0}
 
     assert run_exact_session(trial).counted == EVERYONE
 
     used_masks = trial.get_instance().agreement.manifest.used_masks
-    assert used_masks[cheater, :8].all()
-    assert not any(
-        used_masks[user, ROSTER.neighbors[user].index(cheater)] for user in ROSTER.neighbors[cheater]
-    )
+    for slot, neighbor in enumerate(ROSTER.neighbors[cheater]):
+        assert used_masks[cheater, slot] == uses_masks
+        assert used_masks[neighbor, ROSTER.neighbors[neighbor].index(cheater)] != uses_masks
 
 
 def test_false_load_delays_a_victim_but_excludes_nobody():

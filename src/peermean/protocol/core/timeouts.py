@@ -6,8 +6,8 @@ CHALLENGE_TIMEOUT_TICKS = 2 * OFFER_TIMEOUT_TICKS
 CERTIFICATE_TIMEOUT_TICKS = 3 * OFFER_TIMEOUT_TICKS
 """The timeouts grow, so that a neighbor that waited out one round is in time for the next."""
 HOST_SELECTION_TICKS = 2
-CERTIFICATE_WAIT_TICKS = 2
-"""Then a user discloses a neighbor's mask. Their edge remains, because the neighbor uses the user's mask."""
+OPTIONAL_ANSWER_TICKS = 2
+"""For the certificate of a neighbor that can use this member's mask. Their edge needs only one direction."""
 ESCALATION_TICKS = 4
 LAST_WAVE_TICKS = 2 * ESCALATION_TICKS
 """Before more than F holders are replaced at once, which can use up every spare holder."""

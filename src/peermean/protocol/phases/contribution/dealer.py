@@ -15,7 +15,7 @@ fixes whether it is usable, so requests can differ only if one of them did not w
 the process that created the dealing may send such a request, and only once it is witnessed.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from contextlib import suppress
 from functools import partial
 from typing import TypeVarTuple
@@ -35,7 +35,6 @@ from peermean.protocol.core.dealers import get_vertex, is_guest
 from peermean.protocol.core.step import Callback, Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import (
     CERTIFICATE_TIMEOUT_TICKS,
-    CERTIFICATE_WAIT_TICKS,
     CHALLENGE_TIMEOUT_TICKS,
     ENTRY_TIMEOUT_TICKS,
     ISOLATION_CHECK_TICKS,
@@ -112,9 +111,8 @@ class Dealer(Step):
         self._certified_masks: dict[int, DealingCertified] = {}
         self._offer_round = Round(context, self.holders, OFFER_TIMEOUT_TICKS)
         self._challenge_round = Round(context, self.users, CHALLENGE_TIMEOUT_TICKS)
-        # The masks of the ring and of guests go in one direction only, so a retry waits for them.
-        wait_ticks = None if context.is_retry else CERTIFICATE_WAIT_TICKS
-        self._certificate_round = Round(context, self.holders, CERTIFICATE_TIMEOUT_TICKS, wait_ticks)
+        self._certificate_round = Round(context, self.holders, CERTIFICATE_TIMEOUT_TICKS)
+        self._bound_users: Collection[int] = ()
         self._offer_round.add_peers(self._active_issuers)
         self._certificate_round.add_peers(self._active_issuers)
         self._rounds = (self._offer_round, self._challenge_round, self._certificate_round)
@@ -298,6 +296,7 @@ class Dealer(Step):
         self.records.store_dealing(dealing, builder.difference)
         self.records.store_blob(own_index, "proof", proof)
         self._has_created_dealing = True
+        self._bound_users = {user for user in self.users if self._user_seeds.get(user)}
         self._assign_roles(dealing, builder.master_seed, challenge)
 
     def _assign_roles(self, dealing: PublicDealing, master_seed: bytes, challenge: OwnChallenge) -> None:
@@ -325,7 +324,9 @@ class Dealer(Step):
             if offer is None:
                 self._certificate_round.record_answer(issuer)
         justifier = self.justifier_class(self.context, dealing, challenge, self._certified_masks)
-        self._certificate_round.begin(partial(self._create_request, justifier, certificate))
+        self._certificate_round.begin(
+            partial(self._create_request, justifier, certificate), self._bound_users
+        )
 
     def _create_request(self, justifier: MaskJustifier, certificate: DealingCertificate) -> None:
         self._retry_request = None
