@@ -27,6 +27,8 @@ from peermean.protocol.manifest.privacy_rule import select_entries
 RETRY_ABSENT_SHARE = 0.1
 """With fewer members missing, hardly any honest one lacks neighbors, and cheaters must not force retries."""
 TOLERATED_LOSS_SHARE = 0.005
+RETRY_PRUNED_SHARE = 0.01
+"""A mass pause during the dealing leaves few members absent, but many masks unused."""
 
 
 def create_refusal(roster: Roster, coordinator: int, entry_count: int) -> Manifest:
@@ -36,12 +38,13 @@ def create_refusal(roster: Roster, coordinator: int, entry_count: int) -> Manife
 def should_retry_attempt(manifest: Manifest, isolated_count: int) -> bool:
     """Return whether the `manifest` of a first attempt loses too many live members to others' absence."""
     member_count = manifest.roster.member_count
-    lost_count = isolated_count + int(np.count_nonzero(manifest.pruned_mask))
-    return (
-        manifest.refusal is None
-        and member_count - manifest.entry_count > RETRY_ABSENT_SHARE * member_count
-        and lost_count > TOLERATED_LOSS_SHARE * manifest.entry_count
+    pruned_count = int(np.count_nonzero(manifest.pruned_mask))
+    has_lost_to_absence = (
+        member_count - manifest.entry_count > RETRY_ABSENT_SHARE * member_count
+        and isolated_count + pruned_count > TOLERATED_LOSS_SHARE * manifest.entry_count
     )
+    has_lost_masks = pruned_count > max(FAULT_BOUND, RETRY_PRUNED_SHARE * member_count)
+    return manifest.refusal is None and (has_lost_to_absence or has_lost_masks)
 
 
 def is_composition_disputed(roster: Roster, differing_count: int) -> bool:
