@@ -43,7 +43,7 @@ As a control, one run had three planted bugs: acknowledging before the commit, n
 
 ## The run on 1,000 nodes
 
-A second model ran the check ([figures](../docs/reliability.md#real-processes)). It found no violation, but 61 of 129 sessions were refused.
+A second model ran the check. It found no violation, but 61 of 129 sessions were refused.
 
 - Four had too few inputs by design. The other 57 reported 139 to 392 absent members, beyond the 12% that the privacy rule tolerates.
 - The first wave took 41 to 90 s, and so still ran when the second one closed. A fifth of the nodes were killed 13 s later, and all 43 sessions
@@ -66,8 +66,20 @@ The run on 1,000 nodes preceded the final read.
 
 ## The run of commit e447915
 
-Two further models repeated the check. The run on 1,000 nodes is in [reliability.md](../docs/reliability.md). It has no violation, but falls short of the plan that every wave
+Two further models repeated the check. The run on 1,000 nodes has no violation, but falls short of the plan that every wave
 has results: the third was refused whole, with 35 to 97% absent. It used 7 cores per machine instead of 8, so contribution probably lasted into the partition. It was not repeated.
+
+It ran on 32 virtual machines of 7 cores, with `--nodes 1000 --seed 29 --waves 3 --open-seconds 25 --wave-seconds 60 --fault-seconds 24
+--mass-faults pause-half,kill-fifth,kill-all`. The check compared 148,480 results and 8,291 certificates, and found no violation. Every honest
+node had every answer 33 s after the last fault. Besides the faults below, there were 564 pauses, 60 kills, 30 old disks and 31 empty disks.
+
+| Wave | Faults, in seconds after its close | Done | Refused | Median seconds to the first answer |
+|---|---|---|---|---|
+| 1 | A power loss (-19), half paused (15), a one-way partition (23), a power loss (31) | 41 | 2 | 74 |
+| 2 | The organizer's power loss (9), a fifth killed (13), 12% cut off (22) | 9 | 34 | 65 |
+| 3 | A 50:50 partition (12), all killed (18), a power loss (30) | 0 | 43 | 50 |
+
+Six refusals were for too few inputs, and the others for too many absent members.
 
 An earlier attempt was interrupted after 40 s and left no record. A run of 100 nodes on one host gave 123 done sessions, 33,279 compared results and no violation:
 
@@ -103,3 +115,61 @@ These runs used the load of commit a4cb90c, which announced single sessions cont
 - With 1,000 members, only 1 to 4 of 2,000 lanes are thin before `max-input` cheaters claim them. One session now has hundreds.
 - Killing all nodes during contribution refuses most of a wave. That is correct, but leaves no result to check, so a large run needs its
   mass faults later.
+
+## Batches, several organizers and retries
+
+A further model repeated the check after protected sessions, shared batches and retries had replaced most of the protocol.
+
+| The check could not see | Now |
+|---|---|
+| Anything about several organizers: the load and the seeded sweep had one, who was honest | Three, and one that signs different closes and seals. `fault_sweep --organizers` |
+| A result without noise or bands, with planted or old history, or with bands around another center | The `protection` check |
+| A cancellation that was ignored or invented, or a withdrawn input that was counted | The `cancellation` and `membership` checks |
+| A wave without results, if another had some | The `coverage` check |
+| Mass faults often fell after the burst, which had become shorter | They start within 4 s of the close |
+| Who was lost to others' faults, and the time to recover: faults had no recorded end | `availability.py` |
+
+No answer was wrong. Every fault that the check found was one of liveness or exclusion, and the first two need several organizers.
+
+### An organizer that signs two closes
+
+In the simulator, with 24 members, three honest organizers with 9 sessions, and no other fault; 6 seeds of 2 waves each. A wave takes 1.1 s without the cheater.
+
+| Change, cumulative | Fewest counted in an honest organizer's session | Seconds |
+|---|---|---|
+| None. On 32 processes, 11 honest sessions had no answer 120 s after the last fault | 16 | 3 to 64 |
+| Organizers keep taking turns after a success, and a coordinator retries if members report another composition | 16 | 3 to 41 |
+| A seal with an unknown close is replaced, and one whose session went to another batch starts the instance | 18 | 6 to 24 |
+| A member with 4 differing neighbors reports at once | 22 | 2 to 24 |
+
+I expected the second row to end the exclusions. But the minority never reported: it started 6 s late, or waited for receipts until after the coordinator's timeout.
+The last change also cut an alliance's first wave from 6 s to about 2 s in most seeds, because honest members briefly disagree on which session is the first.
+
+Flooding a proof of two closes was not enough as a design: a seal that races an honest one, or a close timed at the start of a retry, splits the members without any proof.
+The price of counting reports instead is that more than 0.5% of false reporters can force the organizers to take turns.
+
+**Open.** In its own turn the cheater still splits the members. Those with another composition take no part in the audit, so cheaters that complete the manifest's quorum and then
+withhold stop the batch for good, with the other organizers' sessions (seed 1663 of `--organizers 3`). A stricter coordinator would hide that seed, but a cheating
+coordinator would ignore the rule. The remedy is that differing members adopt the decided composition.
+
+### A close that arrives after its batch has ended
+
+An organizer behind a partition closed into batch 1, and its side started that instance. The majority finished batch 1 and deleted its instance results. After the partition the
+majority ran the session in a later instance, the minority waited for a deleted result, and neither had a quorum (seed 1137).
+
+| Option | Why not |
+|---|---|
+| Keep all instance results | Doubles what a burst writes |
+| Leave an instance unless locked on its manifest | The existing argument intersects prepare quorums, and this one needs commit quorums. Members that left by either rule could form a quorum together |
+| Leave once an outcome shows that the instance opened another composition; keep the small results without a pass | Chosen. Such a member cast no prepare vote for that manifest |
+
+### Refusal after 3.5 s
+
+A session with 6 inputs was refused because two submitters were paused for 18 s: five attempts took 3.5 s (seed 23). Members have no common clock, and a counter of attempts is unknown to
+exactly those that were away. So the refusal still depends on the instance's index alone, and only the delays before the last two attempts grew, to 30 s. A member that
+began its delay late starts as soon as 3 neighbors have.
+
+### A mass pause during the dealing
+
+Pausing half of 1,000 nodes for 5 s, with a power loss on one machine, omitted about 35 healthy members for the privacy rule. I inferred that fewer than a tenth were absent, so that no retry followed.
+A first attempt is now also repeated if it omits over 1%.
