@@ -11,6 +11,7 @@ from peermean.protocol.core.timeouts import CERTIFICATE_TIMEOUT_TICKS
 from peermean.protocol.manifest.encoding import decode_manifest
 from peermean.protocol.phases.agreement.messages import Report
 from peermean.protocol.phases.audit.messages import AuditCertificate, Candidate, Table
+from peermean.protocol.phases.contribution import rounds
 from peermean.protocol.phases.contribution.messages import DealingCertified, MaskChallenge
 from peermean.protocol.phases.mixing.messages import StallReply
 from peermean.testing.cheaters import slow, trials
@@ -127,6 +128,15 @@ def test_slow_members_miss_no_timeout_and_exclude_nobody():
     np.put_along_axis(is_used, ROSTER.neighbor_array, instance.agreement.manifest.used_masks[:, :8], axis=1)
     assert ((is_used | is_used.T).sum(axis=1) == 8).all()
     assert {source for source, _, _ in excuses}.issuperset(trial.strategies)
+
+
+def test_slow_members_cost_no_mask_if_certificates_are_awaited_for_the_full_timeout(monkeypatch):
+    monkeypatch.setattr(rounds, "OPTIONAL_ANSWER_TICKS", CERTIFICATE_TIMEOUT_TICKS)
+    monkeypatch.setitem(slow.TIMEOUT_TICKS, DealingCertified, CERTIFICATE_TIMEOUT_TICKS)
+    trial = create_trial("slow", [COORDINATOR])
+    assert run_exact_session(trial).counted == EVERYONE
+    instance = trial.get_instance()
+    assert (instance.decision.view, instance.agreement.manifest.used_masks[:, :8].min()) == (0, 1)
 
 
 @pytest.mark.parametrize("uses_masks", [True, False])

@@ -90,6 +90,18 @@ def test_two_neighbors_cannot_advance_the_clock(host):
     assert not any(state.is_down for state in host.detector.peers.values())
 
 
+def test_false_load_report_delays_a_timeout_of_ten_ticks_for_a_bounded_time(host):
+    host.load_levels[1] = MAX_LOAD_LEVEL
+    host.run_for(0.5)
+    expired = []
+    host.clock.call_after_ticks(10, partial(expired.append, "ticks"))
+    host.clock.call_after_idle_ticks(10, partial(expired.append, "idle ticks"))
+    host.run_for(6)
+    assert expired[0] == "ticks"
+    host.run_for(10)
+    assert expired == ["ticks", "idle ticks"]
+
+
 @pytest.mark.parametrize(
     ("levels", "min_seconds", "max_seconds"),
     [([MAX_LOAD_LEVEL] * 2, 2.5, 6), ([MAX_LOAD_LEVEL - 2] * 8, 6, 8), ([MAX_LOAD_LEVEL] * 3, 10, 16)],

@@ -340,15 +340,22 @@ def test_member_without_a_witness_releases_no_dealing_and_no_seed():
 
 def test_holder_signs_nothing_before_its_write_is_durable():
     network = Network()
-    # Only the member's own start becomes durable.
-    network.schedule_event(
-        0.01, lambda: setattr(network.members[CHEATER], "call_when_durable", lambda _: None)
-    )
+
+    def stop_commits_after_challenge(sender, _peer, message):
+        """A member without a challenge would get only spare roles, which need no receipt."""
+        if sender == CHEATER and isinstance(message, MaskChallenge):
+            network.members[CHEATER].call_when_durable = lambda _: None
+        return message
+
+    network.rewrite = stop_commits_after_challenge
     network.run_contribution()
+    assert any(
+        peer == CHEATER and grant.needs_receipt for _, peer, grant in network.get_sent_messages(RoleGrant)
+    )
     assert CHEATER not in {
         sender for sender, _, _ in network.get_sent_messages(DealingReceipt | EntryReceipt)
     }
-    assert len(network.get_entries()) == 15
+    assert len(network.get_entries()) == 16
 
 
 def test_concurrent_instances_share_the_signatures_of_their_receipts(monkeypatch):

@@ -233,6 +233,16 @@ def test_requests_outside_the_limits_are_violations():
             mixing.get_handlers()[type(message)](sender, message)
 
 
+def test_oversized_state_from_the_chosen_source_is_a_violation():
+    """It needs its own network, because a source is ignored after its first violation."""
+    network = MixingNetwork(100).run_events(2)
+    mixing, neighbor = network.members[0].mixing, network.roster.neighbors[0][0]
+    state = MixingState(neighbor, mixing.streams[neighbor].next_round, bytes(1000))
+
+    with pytest.raises(ProtocolViolationError):
+        mixing.handle_state(neighbor, state)
+
+
 def test_messages_before_the_manifest_are_bounded():
     network = MixingNetwork(100)
     mixing, neighbor = network.members[0].mixing, network.roster.neighbors[0][0]
