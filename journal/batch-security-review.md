@@ -58,3 +58,62 @@ The kept records are a vote, a lock and a view number. They stay until the batch
 - A member whose disk check is abandoned, because several neighbors lost their records too, abstains only in the batches that it knows of by then. That is beyond the fault bound.
 - A guest's dealing is not witnessed. After a rollback to before its submission, it learns of the lock on the topic and period only from the outcome.
 - An organizer can delay its own session for good with two closes. Releasing the members would need a certificate across batches.
+
+## Later review: shorter waits, changed tests, founding, earlier results and webhooks
+
+By another model that wrote none of the code.
+
+### Why live members are excluded
+
+Runs with 1,000 nodes, 5% paused and 2% cheating excluded 0 to 5 live honest members per instance. The suspects were the remembered `late_members`
+and the disclosure of a mask after 2 ticks. The simulator confirmed neither. It ran consecutive sessions under the benchmark's pause schedule, with the same seeds for both waits.
+
+| Members, paused, cheaters | Wait for a certificate | Sessions | Exclusions of live members | Of those, with under 4 faulty neighbors | Healthy pairs with one mask used | With none |
+|---|---|---|---|---|---|---|
+| 300, 5%, 8 | 2 ticks | 31 | 6 | 0 | | |
+| 300, 5%, 8 | 18 ticks | 30 | 5 | 0 | | |
+| 80, 10%, 3 | 2 ticks | 38 | 1 | 0 | 736 of 7,754 | 0 |
+| 80, 10%, 3 | 18 ticks | 35 | 1 | 0 | 0 of 7,243 | 4 |
+
+The runs had a time limit, so their counts differ. The 13 exclusions repeat about 5 neighborhoods, and the simulator has no shared CPU. These runs
+preceded the rule that waits for a certificate that gives the only edge.
+
+A member with 4 of 8 neighbors paused or withholding abstains, and "had no certified contribution". In a constructed case, one of the 4 resumed 0.5 to 3 s after
+the close. The member then certified an entry, but its other neighbors had dealt without it, so it was "omitted for the privacy rule". The two causes are one.
+Its probability is 0.04% if 5% of the members are unavailable, and 0.22% at 8%, which is about the share that is paused at some time in a dealing of 10 s.
+Counting these members needs guests in a first attempt, or a retry.
+
+### Findings
+
+| Severity | Finding | State |
+|---|---|---|
+| Low | Cheaters that use and issue no masks are omitted for the privacy rule, and over 1% of those force a retry. With 3 of 60, every session took two instances and 0.9 s instead of 0.25 s | Stated as a limit. The coordinator cannot tell them from the victims of a mass pause |
+| Low | A mask that is used in one direction only protects its issuer against `F` cheaters, but not against all its other neighbors together | Stated in promise 4 |
+| Low | Any 3 cheaters can name the same members in `stalled_sources`, since a source need not be near its reporter. Each names at most 8, and the manifest has room for 1,024 | Left: it only moves heads |
+| Low | The ID of a roster omits its approvals, and `fetch-earlier` verifies them only for version 1. A neighbor can supply a later version with false approvals, which the node stores and exports. Its members, policy and graph are pinned, so no outcome can be forged | Left |
+| Low | A neighbor's false list raises the count of unavailable results, and the time at which a fetched result finished is its listers' claim | Left |
+| Test | The test that a holder signs only durable roles passed without the wait, because its holder got only spare roles | Replaced, and it fails without the wait |
+
+### What held
+
+- **Restarts and guests.** A restarted process never discloses a mask for lateness. A guest binds no user, so it awaits every certificate, as does the user of a ring mask.
+- **The token bucket** is never more than one interval ahead, so a cheating organizer's closes delay a seal by at most 4 s.
+- **Founding.** The drafter can try drafts offline to choose the committee. A second graph needs 22 cheaters among its 64, which per draft of 1,000 members has a probability
+  of 3e-15 with 5% cheating, 3e-8 with 10% and 0.05 with 25%. Trying graphs offline needs 43, or 2e-13 with 25%. At 10%, random placement already exceeds the fault bound in most rosters.
+  Each `--replace` by the signers gives the assembler one more graph.
+- **Webhooks.** An event has the session's names, status, deadline and reason. The secret only keys an HMAC, redirects are not followed, and errors omit the URL.
+
+### Changed fault tests
+
+Compared by assertion with the first release. Restored: an oversized mixing state after the manifest, the bounds for 10 ticks under false load, and that slow members
+cost no mask under the full timeout. These remain different:
+
+| Test | Reason |
+|---|---|
+| Slow members at the default wait keep every edge, not every mask | The wait of 2 ticks |
+| One false load report delays an idle timeout for at least 2.5 s, not 6 s | Unconfirmed load has less credit |
+| A restarted member deals once, instead of abstaining | It resumes from its records |
+| A false seed hash excludes its dealer, which was counted | Holders check the hashes before they sign |
+| Only the violations that honest members see must name exactly the lying issuer and holder | What a liar observes is not a promise |
+| The offline check of a decision has no test | That function is gone. The tests of forged outcomes cover the result's certificate |
+| Progress is demanded only for an honest organizer's sessions | The runs now have cheating organizers |

@@ -25,10 +25,13 @@ from peermean.protocol.manifest.model import (
 from peermean.protocol.manifest.privacy_rule import select_entries
 
 RETRY_ABSENT_SHARE = 0.1
-"""With fewer members missing, hardly any honest one lacks neighbors, and cheaters must not force retries."""
+"""With fewer members missing, hardly any honest one lacks neighbors."""
 TOLERATED_LOSS_SHARE = 0.005
 RETRY_PRUNED_SHARE = 0.01
-"""A mass pause during the dealing leaves few members absent, but many masks unused."""
+"""A mass pause during the dealing leaves few members absent, but many masks unused.
+
+More cheaters than this share can force one retry per instance, by using and issuing no masks.
+"""
 
 
 def create_refusal(roster: Roster, coordinator: int, entry_count: int) -> Manifest:
