@@ -46,3 +46,20 @@ neighbors, so the state would have to be stored and witnessed too. The 120 s lim
 ## Cost
 
 A run takes 0.7 to 1 s of CPU. The profile is flat; recording and hashing frames is about 8% of it.
+
+## Earlier sweeps
+
+[Reliability](../docs/reliability.md#seeded-simulations) has the sweeps of commit `29efcd7`. These ran on earlier code:
+
+| Options | Runs | Violations | Median virtual seconds to the last answer | Maximum |
+|---|---|---|---|---|
+| `--first-seed 200000`, with exact sessions only, as in the next two rows | 10,000 | 0 | 0.1 | 80.0 |
+| `--members 40` | 300 | 0 | 0.1 | 42.6 |
+| `--excess-disks 3` | 400 | 0 | | Some stayed delayed |
+| `--first-seed 1000`, with protected sessions. None of 1,437 inputs of members without faults was excluded | 400 | 0 | 0.1 | 83.4 |
+| `--members 40 --absent 0.18 --first-seed 2000`; 34 runs had guests | 100 | 0 | 0.4 | 26.0 |
+| `--first-seed 300000`, on `0c7c2a4` | 2,000 | 0 | 0.1 | 21.0 |
+| `--members 40 --absent 0.18 --first-seed 320000`, on `0c7c2a4` | 100 | 2 | 0.4 | 28.3 |
+
+The two violations were refusals for too few inputs while members with inputs were paused. Since `79b1b88` such a session waits a minute for them. The same seeds then pass,
+and the first sweep's maximum rises from 21.0 to 67.4 s.
