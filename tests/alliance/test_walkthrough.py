@@ -1,7 +1,8 @@
 """Runs the commands of docs/alliance-walkthrough.md, with installations outside the checkout.
 
 Members with an even number use an installed wheel, and everyone else an installation from a git URL. Both
-take their dependencies from the test environment, unless PEERMEAN_TEST_FULL_INSTALL is set.
+take their dependencies and compiled kernels from the test environment, unless PEERMEAN_TEST_FULL_INSTALL
+is set.
 """
 
 import contextlib
@@ -68,7 +69,9 @@ def copy_kernel_cache(source_package, target_package):
         assert target_file.read_bytes() == source_file.read_bytes()
         shutil.copystat(source_file, target_file)
     for cache_file in source_package.rglob("*.nb[ci]"):
-        shutil.copy(cache_file, target_package / cache_file.relative_to(source_package))
+        target_file = target_package / cache_file.relative_to(source_package)
+        target_file.parent.mkdir(exist_ok=True, parents=True)
+        shutil.copy(cache_file, target_file)
 
 
 @pytest.fixture
@@ -82,9 +85,10 @@ def search_path(tmp_path, monkeypatch):
     with ThreadPoolExecutor() as pool:
         packages = list(pool.map(install_package, [tmp_path / "wheel", tmp_path / "git"], requirements))
     shutil.rmtree(source)
-    import_runtime(tmp_path / "wheel")
-    copy_kernel_cache(*packages)
-    import_runtime(tmp_path / "git")
+    for origin, package in zip(("wheel", "git"), packages, strict=True):
+        if not IS_FULL_INSTALL:
+            copy_kernel_cache(REPOSITORY / "src" / "peermean", package)
+        import_runtime(tmp_path / origin)
     launcher.parent.mkdir()
     launcher.write_text(
         '#!/bin/sh\ncase "$PWD" in *[02468]) origin=wheel ;; *) origin=git ;; esac\n'

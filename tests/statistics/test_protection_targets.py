@@ -1,6 +1,7 @@
 """What protected sessions promise against liars and subtraction. Exact sessions are the positive controls."""
 
 from dataclasses import replace
+from functools import cache
 
 import msgspec
 import numpy as np
@@ -20,12 +21,17 @@ WORST_FOR_MEANS = [(BandLiar(-1), BandLiar(-1)), (BandLiar(1), BandLiar(1))]
 WORST_FOR_WEIGHTS = [(BandLiar(sign, has_weight=True), BandLiar(sign)) for sign in (1, -1)]
 
 
+@cache
+def run_honest_periods(kind, **table_options):
+    return run_periods(generate_table(**table_options), kind)
+
+
 @pytest.mark.parametrize("strategy", [MAX_INPUT, *WORST_FOR_MEANS])
 @pytest.mark.parametrize(("liar_count", "max_error"), [(1, 2.5), (2, 5)])
 def test_liars_barely_move_the_mean_in_the_first_and_the_twelfth_period(strategy, liar_count, max_error):
     table = generate_table()
     results = run_periods(table, "mean", strategy, liar_count)
-    for means, honest_means in zip(results, run_periods(table, "mean"), strict=True):
+    for means, honest_means in zip(results, run_honest_periods("mean"), strict=True):
         shifts = compute_errors(means, honest_means)
         assert 1 < np.median(shifts) <= max_error
         assert liar_count > 1 or np.quantile(shifts, 0.95) <= 5
@@ -37,7 +43,7 @@ def test_liars_barely_move_the_mean_in_the_first_and_the_twelfth_period(strategy
 def test_a_liar_barely_moves_a_weighted_price(kind, strategy):
     table = generate_table(lane_count=600)
     for prices, honest_prices in zip(
-        run_periods(table, kind, strategy, 1), run_periods(table, kind), strict=True
+        run_periods(table, kind, strategy, 1), run_honest_periods(kind, lane_count=600), strict=True
     ):
         assert 1 < np.median(compute_errors(prices, honest_prices)) <= 4
 
