@@ -33,6 +33,16 @@ def get_distinct_port(plan, index):
     return plan.first_port + PORTS_PER_NODE * index
 
 
+class OrderedOwner(client.Owner):
+    """Submits to the first session before those that repeat it, so that each of their locks is reached."""
+
+    async def _submit_files(self, session_id):
+        sessions = self._context.sessions
+        has_original = any(sessions[key].number == 0 for key in self._submitted_ids)
+        if has_original or not sessions[session_id].kind.startswith("repeated"):
+            await super()._submit_files(session_id)
+
+
 async def wait_until(predicate):
     async with asyncio.timeout(TIMEOUT_SECONDS):
         while not predicate():
@@ -75,6 +85,7 @@ def original_records(tmp_path_factory):
     )
     with contextlib.ExitStack() as resources, pytest.MonkeyPatch.context() as monkeypatch:
         monkeypatch.setattr("benchmarks.fault_load.host.plan_faults", lambda *_: FAULTS)
+        monkeypatch.setattr("benchmarks.fault_load.host.Owner", OrderedOwner)
         monkeypatch.setattr(client, "POLL_SECONDS", 0.2)
         monkeypatch.setattr(ClusterPlan, "get_peer_port", get_distinct_port)
         clusters = [create_cluster(directory / str(index), settings.create_plan(), index) for index in (0, 1)]
@@ -120,7 +131,7 @@ def test_run_passes_and_reports_what_it_exercised(records):
     assert report["faults"].keys() == {"backup", "old-disk", "kill", "power-loss", "partition"}
     assert report["faults"]["partition"] == {"total": MEMBER_COUNT, "while_running": MEMBER_COUNT // 2}
     for name in ("result after a restart", "certificate", "lock on repeated period", "lock on repeated data"):
-        assert report["replies"][name]
+        assert report["replies"][name], name
     for name in ("mean", "weighted_mean", "median", "price", "linked price", "withheld"):
         assert report["lanes"][name]
 
