@@ -7,6 +7,7 @@ import pytest
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.frames import Close, Seal, encode
 from peermean.protocol.core.timeouts import BATCH_WINDOW_SECONDS, SEAL_TIMEOUT_SECONDS
+from peermean.protocol.engine import batch_former
 from peermean.protocol.engine.batch_runner import SEPARATION_FAILURE_COUNT
 from peermean.protocol.sessions.announcement import sign_close, sign_seal
 from peermean.testing.cheaters import ORGANIZER_STRATEGY, get_engine_class
@@ -56,16 +57,18 @@ def test_steady_closes_start_one_instance_per_window_and_none_needs_a_second(sim
     assert list_keys(recorder, sessions) == [(0, 0), (1, 0)]
 
 
-def test_sustained_closes_get_longer_batches(simulation):
-    sessions, recorder = create_sessions(simulation, 105), InstanceRecorder(simulation)
+def test_sustained_closes_get_longer_batches(monkeypatch):
+    monkeypatch.setattr(batch_former, "BATCH_IDLE_SECONDS", 0.6)
+    simulation = Simulation(9, seed=1, organizer_count=ORGANIZER_COUNT)
+    sessions, recorder = create_sessions(simulation, 60), InstanceRecorder(simulation)
     for session in sessions:
         session.close()
-        simulation.run_for(0.2)
-    assert_all_counted(sessions[-1:])
+        simulation.run_for(0.5)
+    sessions[-1].wait_for_result(range(9))
     batch_numbers = [recorder.list_instances(session.id)[0].key.batch_number for session in sessions]
     sizes = list(Counter(batch_numbers).values())
-    assert max(sizes[:4]) <= 13
-    assert 18 <= sizes[-2] <= 23
+    assert max(sizes[:5]) <= 6
+    assert 8 <= sizes[-2] <= 9
 
 
 def test_second_organizer_seals_if_the_first_has_stopped(simulation):

@@ -33,7 +33,7 @@ from peermean.protocol.sessions.registry import Registry, SessionRecord
 
 MAX_OVERLAPPING_INSTANCES = 4
 """While this many run, a batch keeps growing. An instance costs about as much as 9 more sessions."""
-BURST_BATCH_COUNT = 2
+BURST_BATCH_COUNT = 3
 """The size of the token bucket that spaces batches by `SUSTAINED_BATCH_INTERVAL_SECONDS`."""
 
 
@@ -87,6 +87,10 @@ class BatchFormer:
     def handle_close(self, close: Close) -> None:
         """Note a close of any organizer."""
         now_seconds = self._services.host.get_monotonic_seconds()
+        batch = self._runner.batches.get(close.batch_number)
+        if batch is None or not batch.is_forming:
+            self.seal_due_batches()
+            return
         if close.batch_number not in self._times:
             token_seconds = self._take_token(now_seconds)
             self._times[close.batch_number] = _BatchTimes(now_seconds, now_seconds, token_seconds)
