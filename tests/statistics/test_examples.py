@@ -21,7 +21,8 @@ EXPECTED_FIGURES = {
         "median": (1870, 0.04),
     },
     "quadratic_prices": {
-        "mean 1875.00, price": (1956.25, 0.01),
+        "CHI-ATL: mean": (1875, 0.01),  # A penalty narrows the band, which then may clamp a cost.
+        r"CHI-ATL: mean [\d.]+, price": (1956.25, 0.01),
         "CHI-ATL: coupled price": (2341.25, 0.05),
         "premium: coupled price": (682.5, 0.2),
     },
