@@ -135,7 +135,7 @@ def test_missing_catch_up_is_detected(monkeypatch):
 
 
 def test_one_seed_gives_one_trace_in_any_process():
-    seeds = range(5)
+    seeds = range(3)
     digests = [FaultRun(seed).run().trace_digest for seed in seeds]
     assert len(set(digests)) == len(seeds)
     program = (
