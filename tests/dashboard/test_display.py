@@ -163,11 +163,12 @@ def test_delayed_session_says_what_to_do(page, cluster, clients):
 
 def test_result_after_a_lost_disk_explains_the_missing_costs(session_id, page, cluster, clients):
     node = cluster.nodes[0]
+    show_session(page, session_id)
+    expect(page.locator(".tiles")).to_contain_text("Your lanes")
     node.send_signal(signal.SIGKILL)
     expect(page.get_by_role("banner").locator(".badge")).to_have_text("down")
     shutil.rmtree(node.state_directory)
     cluster.start()
     clients[0].wait_for_result(session_id, TIMEOUT_SECONDS)
-    show_session(page, session_id)
     expect(page.locator("main .warning")).to_contain_text("were counted, but your node no longer has them")
     expect(page.locator(".tiles")).not_to_contain_text("Your lanes")

@@ -135,14 +135,15 @@ export function createSessionView(sessionId) {
     if (!submission.element.hidden) submission.refresh(renderedSession.status === "open");
   }
 
-  /** The body is replaced only when the status changes, which preserves a half-filled form. */
+  /** A form is replaced only when the status changes, and a result also when the node loses its input. */
   function update(state) {
     const session = state.sessions.find(({ id }) => id === sessionId);
     if (!session) return replaceChildren(header, createNote("The node does not know this session yet."));
     const wasDetailsOpen = header.querySelector("details")?.open;
     replaceChildren(header, createHeader(session, state));
     header.querySelector("details")?.toggleAttribute("open", wasDetailsOpen === true);
-    if (session.status !== renderedSession?.status) {
+    const isResultStale = session.status === "done" && session.has_input !== renderedSession?.has_input;
+    if (session.status !== renderedSession?.status || isResultStale) {
       body.replaceChildren(createAsyncContainer(() => createBody(session, state.node, handleSubmission)));
     }
     renderedSession = session;
