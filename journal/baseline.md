@@ -48,3 +48,14 @@ Start-up took 44 s. Most of that CPU was failure detection; see [clock.md](clock
 | One session: p99, s | 8.6, 4.1, 3.8 | 4.7, 5.7, 3.9 | 2.5, 2.4, 2.4 |
 
 On one idle 32-core machine with Python 3.11, `--nodes 200 --runs 1,20` took 30.4, 31.6 and 26.1 s on `baseline`, and 10.3, 12.0 and 11.0 s on `4877dab`.
+
+## `baseline` and release 0.1.0 against batches
+
+Bursts of 40 with seeds 61 to 63, alternately on 32 machines of 8 cores. `baseline` has no cheaters, and `a40baf7` no timing cheaters. The runs with batches are on commits from `74b133e` to `03d7983`.
+
+| | `baseline` | `a40baf7` | With batches, two bursts per seed |
+|---|---|---|---|
+| p99, s | 64.8, 68.8, 63.0 | 21.6, 21.0, 23.7 | 7.6, 8.5; 7.5, 7.3; 10.9, 7.7 |
+| CPU per node and session, ms | 267, 269, 254 | 87, 86, 90 | 26, 27; 25, 25; 28, 26 |
+| MB per node and session | 1.87, 1.90, 1.86 | 1.64, 1.63, 1.67 | 0.34, 0.34; 0.28, 0.31; 0.36, 0.35 |
+| Live members counted, % | 99.36, 99.22, 99.17 | 99.99, 100, 100 | 99.89, 99.45; 100, 99.78; 100, 100 |

@@ -93,3 +93,30 @@ The short wait now applies only to neighbors with a binding.
 
 The optimum is flat: what a shorter window saves, overlapping instances lose. At a steady 3 sessions a second, a window of 2 s kept four instances running, every node reported load,
 and timeouts stretched: p99 was 25 s over 120 sessions. A token bucket now lets the first batches go at 2 s and spaces later ones by 4 s.
+The first bucket held two tokens, and a close that arrived after its seal took one too. The fourth batch of a spread run then waited 4.7 s instead of 2.7. It now holds three, and only a forming batch pays.
+
+## Roofline, and where the rest goes
+
+Per node and batch of 40, after the close, from the unit costs on a quiet core:
+
+| | ms |
+|---|---|
+| Fixed cost of an instance ([speed-instance.md](speed-instance.md)) | 130 |
+| Seed expansion and fingerprints ([seed-dealing.md](seed-dealing.md)) | 36 |
+| Layouts, witnesses, proof and summaries ([batch-vector.md](batch-vector.md)) | 98 |
+| 13 MB at 30 ns a byte, tunnels included | 390 |
+| Total, an estimate | 650, or 2.5 s of 256 cores |
+
+The machines measure 1,000 ms, or 4 s. The burst takes 7.6, so it is no longer bound by CPU, and more tuning of kernels would gain little. The traces show these waits:
+
+| Wait | Seconds | Option not built |
+|---|---|---|
+| Grace period, since some member has always just paused | Up to 1.2, partly hidden by the proof | Deal without the late member, and admit it as a guest |
+| From the median entry to the last, mostly the neighbors of `slow` | 1.2 to 1.8 | The same: a first attempt with guests need not wait for anyone |
+| The first four rounds of mixing, while values of paused dealers are recovered | 1.0 | Open those values with the manifest |
+| Each head that pauses later, about one in two seconds | 0.3 to 1 | Two sources per stream from the start, at twice the mixing's bytes |
+| A lane-mask issuer that pauses before its last release (inferred in one burst of six) | 3 | Shorter timeouts for the holders |
+
+The worst runs have another cause. When more than 1% of the members are pruned, the coordinator now retries, which costs about 7 s because a retry needs four skipped views. Before that rule and the fix of
+the short wait, two exact bursts lost 1.3% and 1.7% of the healthy members; after them one lost 0.45% and one took 18.7 s and half as many bytes again, as a retry would. Why saturated machines lose masks is not established. I suspect that starved
+members are marked down once the grace period has ended. The simulator has no shared processors and does not show it.
