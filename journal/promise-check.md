@@ -173,3 +173,29 @@ began its delay late starts as soon as 3 neighbors have.
 
 Pausing half of 1,000 nodes for 5 s, with a power loss on one machine, omitted about 35 healthy members for the privacy rule. I inferred that fewer than a tenth were absent, so that no retry followed.
 A first attempt is now also repeated if it omits over 1%.
+
+### The first run on 1,000 nodes
+
+Commit 1a214cb had only the first of these fixes. It ran on 32 machines with `--nodes 1000 --seed 29 --waves 7 --open-seconds 22 --wave-seconds 55
+--mass-faults pause-tenth,pause-half,pause-quarter,kill-all,none,none,kill-fifth`, and gave no violation: 295 sessions were done, the 14 planned ones were refused, and two of the cheating
+organizer's stayed unfinished. The check compared 971,706 results and 25,412 certificates.
+
+| Wave | Mass fault | Counted, of the inputs without a fault | Of those hit only by the mass fault | Seconds from its end to the last result |
+|---|---|---|---|---|
+| 1 | A tenth paused | 99.7% | 98.3% | 24 |
+| 2 | Half paused, and an organizer's machine lost power | 90.8% | 93.4% | 24 |
+| 3 | A quarter paused throughout | 98.9% | None | Results came 14 to 27 s after the close |
+| 4 | All killed at the close | | 99.8% | 79, with the next wave's partition in between |
+| 5 | A 50:50 partition | | 99.9% | 34 |
+| 6 | All machines lost power | | 99.5% | 29 for most sessions; 82 with the next wave's faults in between |
+| 7 | A fifth killed, a one-way partition, the cheating organizer | 100% | 100% | 70 |
+
+In the last 220 s, an instance spent about 10 s in agreement, 5 s in contribution and 1 s in mixing. A retry needs four skipped views, so that is where recovery could gain most. It was not tried.
+Waves 55 s apart overlapped, so a second run had 75 s. Exact sessions rejected 390 fresh files as repeats, of about 80,000.
+With four `max-input` liars on every lane, the protected means were a median of 7.6% from the honest members' plain mean, and 25% at the 95th percentile.
+
+The second run was of commit 6e8040c and the third of 926cd00; [reliability.md](../docs/reliability.md#real-processes) has both. The third was meant to repeat all seven waves, but its start was missed, and the remaining time
+allowed three. Commit 0504d0b then changed when batches are sealed, and no run followed it.
+
+The third run's first two waves had the same faults as the first run's. Healthy members lost to the pause of half fell from 9.2% to 0.74%, but recovery took 47 and 41 s instead of 24 and 24.
+The cause is not established. In between came the retry for omitted entries, objections to omissions, and more time between batches under load; the first wave also ran in six batches instead of four.
