@@ -120,3 +120,22 @@ The machines measure 1,000 ms, or 4 s. The burst takes 7.6, so it is no longer b
 The worst runs have another cause. When more than 1% of the members are pruned, the coordinator now retries, which costs about 7 s because a retry needs four skipped views. Before that rule and the fix of
 the short wait, two exact bursts lost 1.3% and 1.7% of the healthy members; after them one lost 0.45% and one took 18.7 s and half as many bytes again, as a retry would. Why saturated machines lose masks is not established. I suspect that starved
 members are marked down once the grace period has ended. The simulator has no shared processors and does not show it.
+
+## Sustained load is not solved
+
+| 3 sessions a second, with timing cheaters | Sessions | Median, s | p99, s |
+|---|---|---|---|
+| Window of 2 s | 120 | 12.7 | 25.4 |
+| With the token bucket and the retry for pruned members, another seed | 360 | 19.5 | 55.0 |
+
+In the second run, the medians of consecutive groups of 45 sessions were 17, 20, 19, 20, 43, 22, 24 and 14 s: no growing backlog, but no slack either. It was not traced. The suspects are the
+retries, each of which doubles an instance while others overlap it, and timeouts that hardly advance once every node reports load. So the bucket's own gain is not shown.
+A 10-minute run gave no figures. A store grows by about 0.2 MB per session, so the 31 nodes of a machine filled its 8 GB disk after about 1,400 sessions, and two drivers ran out of file descriptors.
+
+On the last code, `0504d0b`, seed 72 gave bursts of 7.8 and 7.5 s, and 11.6 s for closes spread over 10 s.
+
+The next steps, by expected gain:
+
+1. Find why saturated nodes lose masks, with a trace of the failure detector on real machines.
+2. Let a coordinator propose a retry in its own view. It now takes four skipped views, 60% of an instance's time under faults.
+3. Admit guests in a first attempt. Nobody then waits for a late member, which removes the grace period and the slow neighbors from the critical path.
