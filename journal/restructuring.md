@@ -82,3 +82,13 @@ So the restructuring itself added 468 lines, or 4%, without its share of the eng
 
 What the loops had in common was 5 to 15 lines each. The rest is policy, which stays with the caller, and each shared class needs its own
 imports, types and documentation. The gain is that a new phase need not write a timer or a quota, and that the failure rules stand in one table.
+
+## Speed
+
+`python -m benchmarks.burst --nodes 200 --cheater-share 0 --runs 1,20`, alternately with seeds 1 to 3, on 24 cores of a host that was also running tests. `af6baa8` has the new layout and the
+shared classes, and is from before the engine's split, which came with batches. The difference is within the noise.
+
+| 20 sessions | `a40baf7` | `af6baa8` |
+|---|---|---|
+| p99, s | 15.7, 10.5, 10.5 | 13.4, 11.6, 10.3 |
+| CPU per node and session, ms | 72, 68, 66 | 74, 72, 65 |
