@@ -11,10 +11,19 @@ The bounds of `mean` have no prefix. Figures use only correctly rounded IEEE 754
 order, so every machine computes the same bits.
 """
 
+from typing import Literal
+
 import msgspec
 from msgspec import UNSET, UnsetType
 
 Figure = float | UnsetType | None
+WithheldReason = Literal["too_few_contributors", "outside_band", "exposing_coupling", "invalid_totals"]
+WITHHELD_DESCRIPTIONS: dict[WithheldReason, str] = {
+    "too_few_contributors": "too few contributors",
+    "outside_band": "costs left the band or the range",
+    "exposing_coupling": "its coupling would expose a few contributors",
+    "invalid_totals": "no valid inputs give its totals",
+}
 
 
 class LaneResult(msgspec.Struct, frozen=True, gc=False):
@@ -55,6 +64,17 @@ class LaneResult(msgspec.Struct, frozen=True, gc=False):
     price_influence: Figure = UNSET
     price_lower: Figure = UNSET
     price_upper: Figure = UNSET
+    margin: Figure = UNSET
+    """Without liars, `mean ± margin` contains the plain mean of the true costs in about 95% of cases.
+
+    This and the later fields are UNSET in the results of outcome formats 1 and 2.
+    """
+    liar_bound: Figure = UNSET
+    """The largest distance from `mean` to the mean of the honest contributions, with up to 2 liars."""
+    outside_count: int | UnsetType | None = UNSET
+    """The number of contributors whose costs were limited."""
+    withheld_reason: WithheldReason | UnsetType | None = UNSET
+    """None on a published lane."""
 
 
 class Protections(msgspec.Struct, frozen=True):
