@@ -257,6 +257,9 @@ class BatchRunner:
     def _remove_batch(self, batch: BatchRecord) -> None:
         self._registry.delete_instance_results(batch)
         self.batches.pop(batch.number, None)
+        self._registry.delete_finished_progress(
+            {item.session_id for other in self.batches.values() for item in other.participants}
+        )
         self._start_times.pop(batch.number, None)
         self._close_times.pop(batch.number, None)
         self._skip_ticks.pop(batch.number, None)

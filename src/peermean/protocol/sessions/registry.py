@@ -157,7 +157,6 @@ class Registry:
         record.refusal = refusal
         del self.unfinished[record.session_id]
         self._host.delete_prefix(f"unfinished/{record.session_id.hex()}")
-        self._host.delete_prefix(f"progress/{record.session_id.hex()}")
         if (
             refusal is not None
             and self._host.read(_FIRST_SESSION_KEY) == record.session_id
@@ -187,6 +186,12 @@ class Registry:
 
     def save_progress(self, progress: SessionProgress) -> None:
         self._host.write(f"progress/{progress.session_id.hex()}", encode(progress))
+
+    def delete_finished_progress(self, running_ids: set[bytes]) -> None:
+        """A running instance needs the progress of all its sessions to have the same ID after a restart."""
+        for key in self._host.list_keys("progress/"):
+            if bytes.fromhex(key.removeprefix("progress/")) not in running_ids | self.unfinished.keys():
+                self._host.delete_prefix(key)
 
     def read_batch(self, number: int) -> BatchRecord:
         stored = self._host.read(f"batch/{number}")
