@@ -9,10 +9,13 @@ from msgspec import UNSET, UnsetType
 from peermean.errors import InvalidInputError
 
 MIN_DEGREE = 8
+MAX_GRACE_SECONDS = 600.0
+_SETTING_RANGES = {"max_grace_seconds": (2, MAX_GRACE_SECONDS), "persistent_noise": (0, 0.1)}
+"""The lowest `max_grace_seconds` admits a session with the default grace period."""
 
 
-class SessionPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The defaults are those of a new alliance. `statistics.policy` checks specifications against them."""
+class StoredSessionPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The settings as a roster encodes them. UNSET is not encoded, so a roster of 0.2.0 keeps its ID."""
 
     allow_exact: bool = False
     min_period_hours: float = 144.0
@@ -30,6 +33,16 @@ class SessionPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Applies if constraints or couplings link lanes, because the whole slope table is then opened."""
     share_earlier_results: bool = True
     """Whether nodes give a member the results of roster versions that did not list it."""
+    max_grace_seconds: float | UnsetType = UNSET
+    persistent_noise: float | UnsetType = UNSET
+
+
+class SessionPolicy(StoredSessionPolicy, frozen=True):
+    """The defaults are those of a new alliance. `statistics.policy` checks specifications against them."""
+
+    max_grace_seconds: float = 120.0
+    persistent_noise: float = 0.04
+    """The standard deviation of the secret factor on each of a member's costs in protected sessions."""
 
 
 IMPLIED_SESSION_POLICY = SessionPolicy(
@@ -43,6 +56,7 @@ IMPLIED_SESSION_POLICY = SessionPolicy(
     max_grid_size=64,
     max_linked_grid_size=12,
     share_earlier_results=False,
+    max_grace_seconds=MAX_GRACE_SECONDS,
 )
 """Applies to a roster without `sessions`: a local cluster's, or one that version 0.1.0 wrote."""
 
@@ -55,12 +69,15 @@ class Policy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A session with fewer non-empty inputs is refused."""
     organizers: tuple[str, ...] = ()
     """The members that may announce and close sessions."""
-    sessions: SessionPolicy | UnsetType = UNSET
+    sessions: StoredSessionPolicy | UnsetType = UNSET
     """UNSET is not encoded, so a roster without this field keeps its ID and signatures."""
 
     @property
     def session_policy(self) -> SessionPolicy:
-        return IMPLIED_SESSION_POLICY if self.sessions is UNSET else self.sessions
+        if self.sessions is UNSET:
+            return IMPLIED_SESSION_POLICY
+        # The stored sessions of a roster without `max_grace_seconds` must stay valid.
+        return SessionPolicy(**{"max_grace_seconds": MAX_GRACE_SECONDS} | msgspec.to_builtins(self.sessions))
 
     def list_settings(self) -> dict[str, Any]:
         """Return every effective setting by name, with those of `session_policy` at the top level."""
@@ -71,9 +88,9 @@ class Policy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 def validate_session_policy(policy: SessionPolicy) -> None:
     for name, value in msgspec.structs.asdict(policy).items():
-        maximum = 1 if name.endswith("_share") else 10**9
-        if not (math.isfinite(value) and 0 <= value <= maximum):
-            raise InvalidInputError(f"{name} is {value}, expected 0 to {maximum}")
+        minimum, maximum = _SETTING_RANGES.get(name, (0, 1 if name.endswith("_share") else 10**9))
+        if not (math.isfinite(value) and minimum <= value <= maximum):
+            raise InvalidInputError(f"{name} is {value}, expected {minimum} to {maximum:.10g}")
 
 
 def update_session_policy(policy: SessionPolicy, assignments: list[str]) -> SessionPolicy:

@@ -18,13 +18,14 @@ def check_policy(spec: SessionSpec, policy: SessionPolicy, member_count: int) ->
         raise InvalidInputError('the roster\'s policy does not allow "mode": "exact" (allow_exact is false)')
     _check_ranges(spec, policy, member_count)
     _check_maximum("max_volume", spec.max_volume or 0, "max_volume", policy.max_volume)
+    _check_maximum("grace_seconds", spec.grace_seconds, "max_grace_seconds", policy.max_grace_seconds)
     if spec.needs_buckets:
         _check_maximum("bucket_count", spec.bucket_count, "max_bucket_count", policy.max_bucket_count)
     if spec.objective is not None and spec.objective.is_tabulated:
         _check_grid(spec.objective, policy)
 
 
-def _check_maximum(field: str, value: int, setting: str, maximum: int) -> None:
+def _check_maximum(field: str, value: float, setting: str, maximum: float) -> None:
     if value > maximum:
         raise InvalidInputError(f"{field} is {value}, but the roster's policy sets {setting} to {maximum}")
 

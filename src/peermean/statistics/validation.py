@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from peermean.errors import InvalidInputError, LimitExceededError
+from peermean.membership.policy import MAX_GRACE_SECONDS
 from peermean.statistics.constraints import PriceConstraints
 from peermean.statistics.ranks import list_edge_elements
 from peermean.statistics.spec import (
@@ -31,7 +32,6 @@ MAX_GROUP_COUNT = 120_000
 MAX_PENALTY = 100
 MAX_TERM_COUNT = 100_000
 MAX_COEFFICIENT = 1e6
-MAX_GRACE_SECONDS = 600
 
 
 def validate_spec(spec: SessionSpec, member_count: int) -> None:
