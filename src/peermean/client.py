@@ -38,6 +38,7 @@ from peermean.api.documents import (
     ScheduleList,
     SessionInfo,
     SessionList,
+    SessionListQuery,
     StoredInput,
     SubmissionReceipt,
     Turnout,
@@ -130,6 +131,10 @@ class Client:
         )
         return msgspec.json.decode(body, type=CreatedSession).id
 
+    def copy_session(self, session_id: str, period: str) -> str:
+        """Announce the session's lanes and parameters for `period`, without `closes_at`."""
+        return self.create_session_from_file(b"", AnnouncementQuery(period=period, copy_from=session_id))
+
     def submit_file(
         self,
         session_id: str,
@@ -221,6 +226,10 @@ class Client:
 
     def list_sessions(self) -> list[SessionInfo]:
         return self._get_document("/v1/sessions", SessionList).sessions
+
+    def get_session_page(self, query: SessionListQuery) -> SessionList:
+        """Return the newest `query.limit` matching sessions, oldest first, and the cursor of older ones."""
+        return self._get_document("/v1/sessions", SessionList, **msgspec.to_builtins(query))
 
     def get_spec(self, session_id: str) -> "SessionSpec":
         from peermean.statistics.spec import SessionSpec  # Loads numpy.

@@ -12,6 +12,7 @@ from peermean.protocol.status import SessionStatus, Status
 
 MAX_WAIT_SECONDS = 300.0
 DEFAULT_PERIOD_COUNT = 12
+MAX_PAGE_SIZE = 100_000
 SUBMISSION_MEDIA_TYPE = "application/vnd.peermean.submission"
 """The encoding of `Submission.to_bytes`, for inputs that a program has computed."""
 
@@ -44,9 +45,10 @@ class SessionInfo(SessionStatus, frozen=True, kw_only=True):
 
 
 class SessionList(msgspec.Struct, frozen=True):
-    """Every session that the node knows."""
+    """Sessions, oldest first. Only a request with `limit` gets `next_cursor`; it is null on the last page."""
 
     sessions: list[SessionInfo]
+    next_cursor: str | msgspec.UnsetType | None = msgspec.UNSET
 
 
 class Turnout(msgspec.Struct, frozen=True):
@@ -170,6 +172,26 @@ class AnnouncementQuery(msgspec.Struct, frozen=True, omit_defaults=True):
     attributes: Annotated[str | None, Meta(description="Comma-separated columns to publish.")] = None
     sheet: Annotated[str | None, Meta(description="Worksheet of an xlsx file.")] = None
     decimal_separator: Annotated[Literal[".", ","] | None, Meta(description="By default inferred.")] = None
+    objective: Annotated[
+        Literal["none", "quadratic", "curve"] | None, Meta(description="The type of the joint prices.")
+    ] = None
+    below_cost_penalty: Annotated[float | None, Meta(description="For a quadratic objective.")] = None
+    max_slope: Annotated[float | None, Meta(description="For a curve objective.")] = None
+    copy_from: Annotated[
+        str | None, Meta(description="The ID of a session to copy, except its period and closes_at.")
+    ] = None
+
+
+class SessionListQuery(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Selects a page of the session list."""
+
+    limit: Annotated[
+        Annotated[int, Meta(ge=1, le=MAX_PAGE_SIZE)] | None, Meta(description="Number of newest sessions.")
+    ] = None
+    cursor: Annotated[str | None, Meta(description="The next_cursor of the previous page.")] = None
+    topic: Annotated[str | None, Meta(description="Only this topic.")] = None
+    period: Annotated[str | None, Meta(description="Only this period.")] = None
+    search: Annotated[str, Meta(description="Words that all occur in the topic, period or status.")] = ""
 
 
 class ScheduleQuery(msgspec.Struct, frozen=True):

@@ -1,4 +1,4 @@
-"""`peermean session create`: announce a session from a document or a spreadsheet of lanes."""
+"""`peermean session create`: announce a session from a document, a spreadsheet or an earlier session."""
 
 import sys
 from pathlib import Path
@@ -9,6 +9,7 @@ import typer
 
 from peermean.api.documents import AnnouncementQuery
 from peermean.cli.common import DEFAULT_CONFIG_FILE, ConfigOption, JsonOption, escape_text, print_json
+from peermean.cli.sessions import resolve_session_id
 from peermean.client import Client
 from peermean.errors import InvalidInputError
 
@@ -17,9 +18,9 @@ _SPREADSHEET = "Reading a spreadsheet"
 
 def create_session(
     file: Annotated[
-        Path,
+        Path | None,
         typer.Argument(help="A JSON session document, or CSV or xlsx with the columns lane, min and max."),
-    ],
+    ] = None,
     topic: Annotated[str | None, typer.Option(help="The same in every period.")] = None,
     period: Annotated[str | None, typer.Option(help="Such as 2027-01.")] = None,
     closes_at: Annotated[str | None, typer.Option(help="ISO 8601 time at which submissions end.")] = None,
@@ -41,10 +42,18 @@ def create_session(
     decimal_separator: Annotated[
         str | None, typer.Option(help="By default inferred.", rich_help_panel=_SPREADSHEET)
     ] = None,
+    objective: Annotated[str | None, typer.Option(help="Joint prices: quadratic, curve or none.")] = None,
+    below_cost_penalty: Annotated[float | None, typer.Option(help="For a quadratic objective.")] = None,
+    max_slope: Annotated[float | None, typer.Option(help="For a curve objective.")] = None,
+    copy_from: Annotated[
+        str | None, typer.Option(metavar="SESSION", help="Copy this session. FILE then replaces its lanes.")
+    ] = None,
     config_file: ConfigOption = DEFAULT_CONFIG_FILE,
     as_json: JsonOption = False,
 ) -> None:
     """Announce a session and print its id. Only an organizer can. Options replace a document's fields."""
+    if file is None and copy_from is None:
+        raise typer.BadParameter("pass FILE or --copy-from")
     values = (
         topic,
         period,
@@ -57,6 +66,10 @@ def create_session(
         attributes,
         sheet,
         decimal_separator,
+        objective,
+        below_cost_penalty,
+        max_slope,
+        copy_from,
     )
     try:
         query = msgspec.convert(
@@ -65,7 +78,9 @@ def create_session(
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"invalid option: {error}") from error
     with Client.from_config(config_file) as client:
-        session = client.get_session(client.create_session_from_file(file, query))
+        if copy_from is not None:
+            query = msgspec.structs.replace(query, copy_from=resolve_session_id(client, copy_from))
+        session = client.get_session(client.create_session_from_file(file or b"", query))
     if session.status != "open":
         note = f"{session.topic} {session.period} was already announced and is {session.status}"
         print(escape_text(f"note: {note}; for a new session, set --period"), file=sys.stderr)

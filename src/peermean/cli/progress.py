@@ -19,8 +19,14 @@ def show_activity(description: str) -> AbstractContextManager[object]:
 
 
 def describe_state(session: SessionInfo) -> str:
-    phase = f" ({session.phase})" if session.status in ("running", "delayed") else ""
-    return escape_text(f"{session.status}{phase}{f': {session.reason}' if session.reason else ''}")
+    conditions = {
+        session.phase: session.status in ("running", "delayed"),
+        "cancellation pending": session.is_cancellation_pending,
+        "you were not counted": session.has_input and session.is_counted is False,
+    }
+    details = ", ".join(text for text, is_true in conditions.items() if is_true)
+    state = f"{session.status} ({details})" if details else session.status
+    return escape_text(f"{state}{f': {session.reason}' if session.reason else ''}")
 
 
 def watch_session(client: Client, session_id: str, timeout_seconds: float | None) -> SessionInfo:

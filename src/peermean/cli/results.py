@@ -85,7 +85,9 @@ def show_result(
             _print_result(document)
         else:
             write_output(export_result(document, file_format), output_file)
-        if document.get("protections", {}).get("has_bands"):
+        if reason := document["excluded"].get(client.get_node().name):
+            print(escape_text(f"Your costs were not counted: {reason}"), file=sys.stderr)
+        elif document.get("protections", {}).get("has_bands"):
             _warn_about_limits(client, session_id)
 
 

@@ -2,6 +2,7 @@
 
 import functools
 import inspect
+import sys
 from collections.abc import Callable
 from datetime import UTC, datetime
 from pathlib import Path
@@ -10,7 +11,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 import typer
 
-from peermean.api.documents import SessionInfo
+from peermean.api.documents import SessionInfo, SessionListQuery
 from peermean.cli.common import (
     DEFAULT_CONFIG_FILE,
     ConfigOption,
@@ -73,13 +74,24 @@ def _add_read_options(command: Callable[..., None]) -> Callable[..., None]:
 
 
 @app.command("list")
-def list_sessions(config_file: ConfigOption = DEFAULT_CONFIG_FILE, as_json: JsonOption = False) -> None:
+def list_sessions(
+    limit: Annotated[int | None, typer.Option(help="Only this many of the newest sessions.")] = None,
+    cursor: Annotated[str | None, typer.Option(help="Continue before the previous page.")] = None,
+    topic: Annotated[str | None, typer.Option(help="Only this topic.")] = None,
+    period: Annotated[str | None, typer.Option(help="Only this period.")] = None,
+    search: Annotated[str, typer.Option(help="Words that all occur in the topic, period or status.")] = "",
+    config_file: ConfigOption = DEFAULT_CONFIG_FILE,
+    as_json: JsonOption = False,
+) -> None:
     """List the sessions that the node knows, oldest first."""
     with Client.from_config(config_file) as client:
-        sessions = client.list_sessions()
-    if as_json:
-        print_json(sessions)
-        return
+        page = client.get_session_page(SessionListQuery(limit, cursor, topic, period, search))
+    (print_json if as_json else _print_session_table)(page.sessions)
+    if page.next_cursor:
+        print(f"For older sessions, add --cursor {page.next_cursor}", file=sys.stderr)
+
+
+def _print_session_table(sessions: list[SessionInfo]) -> None:
     rows = (
         (
             item.id[:SHORT_ID_LENGTH],
@@ -204,6 +216,9 @@ def _print_session(session: SessionInfo, as_json: bool) -> None:
         f"Status:    {describe_state(session)}",
         f"Submitted: {'yes' if session.has_input else 'no'}",
     ]
+    if session.is_counted is not None:
+        reason = f" ({session.exclusion_reason})" if session.exclusion_reason else ""
+        lines.append(f"Counted:   {'yes' if session.is_counted else 'no'}{reason}")
     if session.finished_at is not None:
         lines.append(f"Finished:  {datetime.fromtimestamp(session.finished_at, UTC):%Y-%m-%d %H:%M:%S} UTC")
     lines += [f"Observed:  {item.member}: {item.description}" for item in session.observations]

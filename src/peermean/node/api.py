@@ -23,7 +23,7 @@ from peermean.api.documents import (
     RosterQuery,
     ScheduleList,
     ScheduleQuery,
-    SessionList,
+    SessionListQuery,
     StatusQuery,
     StoredInput,
     SubmissionQuery,
@@ -101,12 +101,12 @@ class _Handlers:
         return _encode_response(await build_participation_report(self._sessions, session_count))
 
     async def list_sessions(self, request: web.Request) -> web.Response:
-        return _encode_response(SessionList(self._sessions.list_sessions()))
+        return _encode_response(self._sessions.get_session_page(_parse_query(request, SessionListQuery)))
 
     async def create_session(self, request: web.Request) -> web.Response:
         query = _parse_query(request, AnnouncementQuery)
         async with self._receive_upload(request) as data:
-            spec = await read_announcement(data, query, self._sessions.uploads)
+            spec = await read_announcement(data, query, self._sessions)
         return _encode_response(CreatedSession(await self._sessions.announce_session(spec)))
 
     async def get_session(self, request: web.Request) -> web.Response:

@@ -54,7 +54,14 @@ ENDPOINTS = (
         (documents.ParticipationReport,),
         queries=(documents.ReportQuery,),
     ),
-    Endpoint("GET", "/v1/sessions", "list_sessions", "Every known session.", (documents.SessionList,)),
+    Endpoint(
+        "GET",
+        "/v1/sessions",
+        "list_sessions",
+        "The known sessions, or one page of them.",
+        (documents.SessionList,),
+        queries=(documents.SessionListQuery,),
+    ),
     Endpoint(
         "POST",
         "/v1/sessions",
@@ -215,6 +222,7 @@ def build_openapi_document(version: str) -> dict[str, Any]:
     for endpoint in ENDPOINTS:
         paths.setdefault(endpoint.path, {})[endpoint.method.lower()] = _describe_operation(endpoint, schemas)
     paths["/health"]["get"]["security"] = []
+    paths["/v1/sessions"]["post"]["requestBody"]["required"] = False  # `copy_from` needs no body.
     return {
         "openapi": "3.1.0",
         "info": {"title": "peermean node", "version": version},

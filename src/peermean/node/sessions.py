@@ -9,7 +9,13 @@ from typing import TypeVar
 
 import msgspec
 
-from peermean.api.documents import SUBMISSION_MEDIA_TYPE, SessionInfo, SubmissionReceipt
+from peermean.api.documents import (
+    SUBMISSION_MEDIA_TYPE,
+    SessionInfo,
+    SessionList,
+    SessionListQuery,
+    SubmissionReceipt,
+)
 from peermean.errors import ConflictError, ForbiddenError, InvalidInputError, NotFoundError, UnavailableError
 from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
@@ -19,6 +25,7 @@ from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.node.archive import Archive
 from peermean.node.consent import ConsentStore
 from peermean.node.engines import EngineGroup, RosterEngine
+from peermean.node.session_pages import select_page
 from peermean.node.uploads import UploadParser
 from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.sessions.outcome import render_result
@@ -161,6 +168,9 @@ class SessionService:
             for version in self._engines.versions
             for status in version.engine.owner.list_sessions()
         ]
+
+    def get_session_page(self, query: SessionListQuery) -> SessionList:
+        return select_page(self.list_sessions(), query)
 
     async def wait_for_session(self, session_id: str, timeout_seconds: float) -> SessionInfo:
         """Return the session's state once it is final, or after `timeout_seconds`."""

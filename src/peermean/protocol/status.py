@@ -38,6 +38,11 @@ class SessionStatus(msgspec.Struct, frozen=True):
     has_input: bool
     finished_at: float | None
     observations: list[Observation]
+    is_cancellation_pending: bool = False
+    """Whether the organizer has asked for a cancellation, and the session is not final yet."""
+    is_counted: bool | None = None
+    """Whether the result counts this member. None without a result, or with one stored before 0.3.0."""
+    exclusion_reason: str | None = None
 
     @property
     def is_final(self) -> bool:

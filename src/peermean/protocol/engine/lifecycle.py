@@ -207,6 +207,9 @@ class SessionLifecycle:
         services = self._services
         if instance := self.runner.get_instance(record):
             record.add_observations(instance.context.observations)
+        if verified.refusal is None:
+            record.exclusion_reason = verified.find_exclusion_reason(services.roster, services.own_index)
+            record.is_counted = record.exclusion_reason is None
         self.registry.finish_session(record, verified.encoded, verified.refusal)
         if services.own_index in verified.contributors:
             self.submissions.restore_lock(record)

@@ -46,6 +46,9 @@ def describe_session(
         record.has_input,
         record.finished_at if is_outcome_durable else None,
         list(dict.fromkeys([*record.observations, *(instance.context.observations if instance else ())])),
+        is_cancellation_pending=record.cancellation is not None and not is_outcome_durable,
+        is_counted=record.is_counted if is_outcome_durable else None,
+        exclusion_reason=record.exclusion_reason if is_outcome_durable else None,
     )
 
 

@@ -54,6 +54,12 @@ class VerifiedOutcome:
     outcome: Outcome | None
     """None for format version 1."""
 
+    def find_exclusion_reason(self, roster: Roster, member: int) -> str | None:
+        """Return why the result does not count `member`, or None if it does. `refusal` must be None."""
+        if self.outcome is None:
+            return version1.compute_result(roster, self.encoded).excluded.get(roster.members[member].name)
+        return dict(self.outcome.progress.passes[-1].exclusions).get(member)
+
 
 def decode_outcome(data: bytes) -> Outcome | None:
     """Return None for format version 1, which the package `version1` reads."""

@@ -46,6 +46,8 @@ class SessionRecord(msgspec.Struct):
     refusal: str | None = None
     observations: list[Observation] = []
     cancellation: Close | None = None
+    is_counted: bool | None = None
+    exclusion_reason: str | None = None
 
     @property
     def is_open(self) -> bool:
