@@ -22,9 +22,9 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.cheater_sweep import finish_sessions, open_session
+from peermean.cluster.plan import create_plan
+from peermean.cluster.processes import create_cluster
 from peermean.statistics.spec import DEFAULT_GRACE_SECONDS
-from peermean.testing.cluster import create_cluster
-from peermean.testing.cluster_plan import create_plan
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation, SimulationTimeoutError
 

@@ -15,8 +15,8 @@ from contextlib import ExitStack
 from fractions import Fraction
 from pathlib import Path
 
-from peermean.testing.cluster import create_cluster
-from peermean.testing.cluster_plan import create_plan
+from peermean.cluster.plan import create_plan
+from peermean.cluster.processes import create_cluster
 
 TIMEOUT_SECONDS = 120
 CONTRIBUTOR_THRESHOLD = 5

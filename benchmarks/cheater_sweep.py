@@ -28,9 +28,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from peermean.client import WaitTimeoutError
+from peermean.cluster.plan import create_plan
+from peermean.cluster.processes import create_cluster
 from peermean.testing.cheaters import STRATEGIES, trials
-from peermean.testing.cluster import create_cluster
-from peermean.testing.cluster_plan import create_plan
 from peermean.testing.freight import generate_market
 from peermean.testing.placement import place_cheaters
 

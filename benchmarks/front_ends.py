@@ -14,8 +14,8 @@ from contextlib import closing
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from peermean.testing.cluster import Cluster, create_cluster
-from peermean.testing.cluster_plan import create_plan
+from peermean.cluster.plan import create_plan
+from peermean.cluster.processes import Cluster, create_cluster
 from peermean.testing.freight import generate_market
 
 MEMBER_COUNT = 10

@@ -16,11 +16,11 @@ from pathlib import Path
 
 import psutil
 
+from peermean.cluster.plan import create_plan
+from peermean.cluster.processes import create_cluster
 from peermean.errors import PeermeanError
 from peermean.files.export import export_tables
 from peermean.files.options import ReadOptions
-from peermean.testing.cluster import create_cluster
-from peermean.testing.cluster_plan import create_plan
 
 LANE_NAMES = [f"A{index // 50}-B{index % 50}" for index in range(2000)]
 MEAN = ReadOptions(duplicates="mean")

@@ -13,9 +13,9 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from peermean.client import Client
+from peermean.cluster.plan import ClusterPlan, create_plan
+from peermean.cluster.processes import Cluster, create_cluster
 from peermean.testing.cheaters.trials import check_results
-from peermean.testing.cluster import Cluster, create_cluster
-from peermean.testing.cluster_plan import ClusterPlan, create_plan
 from peermean.testing.freight import generate_market
 from peermean.testing.placement import place_cheaters
 

@@ -4,8 +4,8 @@ import tempfile
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from peermean.testing.cluster import create_cluster
-from peermean.testing.cluster_plan import create_plan
+from peermean.cluster.plan import create_plan
+from peermean.cluster.processes import create_cluster
 
 MEMBER_COUNT = 12
 TIMEOUT_SECONDS = 120

@@ -25,9 +25,9 @@ from benchmarks.burst.report import build_report
 from benchmarks.burst.run import Run
 from benchmarks.burst.workload import Workload
 from benchmarks.rendezvous import Rendezvous
-from peermean.testing.cluster import Cluster, create_cluster
-from peermean.testing.cluster_nodes import save_nodes
-from peermean.testing.cluster_plan import ClusterPlan, create_plan
+from peermean.cluster.nodes import save_nodes
+from peermean.cluster.plan import ClusterPlan, create_plan
+from peermean.cluster.processes import Cluster, create_cluster
 
 STRATEGIES = "silent,out-of-range,max-input,drift,equivocate,withhold,slow,false-load"
 

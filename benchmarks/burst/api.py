@@ -10,7 +10,7 @@ import aiohttp
 import psutil
 from prometheus_client.parser import text_string_to_metric_families
 
-from peermean.testing.cluster_nodes import ClusterNode
+from peermean.cluster.nodes import ClusterNode
 
 RETRY_SECONDS = 0.5
 

@@ -8,7 +8,7 @@ import time
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
-from peermean.testing.cluster_nodes import ClusterNode
+from peermean.cluster.nodes import ClusterNode
 
 PAUSE_RANGE_SECONDS = (5.0, 30.0)
 

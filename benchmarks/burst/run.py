@@ -15,10 +15,10 @@ from benchmarks.burst.api import NodeRequests
 from benchmarks.burst.pauses import Pause, apply_pauses, find_paused_nodes, plan_pauses
 from benchmarks.burst.workload import BenchmarkSession, check_result
 from benchmarks.rendezvous import Rendezvous
+from peermean.cluster.plan import ClusterPlan
 from peermean.protocol.core.quorum import get_leader
 from peermean.protocol.instance.composition import InstanceKey
 from peermean.protocol.sessions.outcome import decode_outcome
-from peermean.testing.cluster_plan import ClusterPlan
 
 SUBMISSION_LEAD_SECONDS = 15.0
 FAILURE_SECONDS = 60.0

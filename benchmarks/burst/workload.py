@@ -7,11 +7,11 @@ from typing import Any
 
 import numpy as np
 
+from peermean.cluster.plan import ClusterPlan
 from peermean.protocol.dealing.input_secrets import derive_input_secrets
 from peermean.protocol.sessions.announcement import Announcement
 from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.statistics.spec import decode_spec, encode_spec
-from peermean.testing.cluster_plan import ClusterPlan
 from peermean.testing.freight import CENTS_PER_DOLLAR, Market, generate_market
 
 TOPIC_COUNT = 40

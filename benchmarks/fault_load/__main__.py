@@ -28,9 +28,9 @@ from benchmarks.fault_load.host import run_host
 from benchmarks.fault_load.record import Start, read_records
 from benchmarks.fault_load.report import build_report
 from benchmarks.fault_load.workload import Settings
+from peermean.cluster.plan import PORTS_PER_NODE, allocate_ports
+from peermean.cluster.processes import Cluster, create_cluster
 from peermean.documents import load_document, save_document
-from peermean.testing.cluster import Cluster, create_cluster
-from peermean.testing.cluster_plan import PORTS_PER_NODE, allocate_ports
 
 SETTINGS_FILE_NAME = "fault-load.json"
 MAX_PRINTED_VIOLATIONS_PER_CHECK = 10

@@ -19,12 +19,12 @@ from benchmarks.fault_load.workload import (
     Settings,
     plan_sessions,
 )
+from peermean.cluster.plan import ClusterPlan
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.sessions.outcome import render_result, verify_outcome
 from peermean.protocol.status import FINAL_STATUSES
 from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.spec import decode_spec, encode_spec
-from peermean.testing.cluster_plan import ClusterPlan
 from peermean.testing.history import compute_report_digest
 
 POLL_SECONDS = 2.0

@@ -6,8 +6,8 @@ from typing import NamedTuple
 
 from benchmarks.burst.pauses import plan_pauses
 from benchmarks.fault_load.workload import Settings
+from peermean.cluster.plan import ClusterPlan
 from peermean.membership.roster import FAULT_BOUND
-from peermean.testing.cluster_plan import ClusterPlan
 
 PAUSED_SHARE = 0.05
 SHARES_PER_WAVE = {"kill": 0.02, "old-disk": 0.01, "empty-disk": 0.01}

@@ -14,9 +14,9 @@ import aiohttp
 from benchmarks.fault_load import record
 from benchmarks.fault_load.client import HostContext, Owner
 from benchmarks.fault_load.faults import Fault, get_faults_end_seconds, plan_faults
+from peermean.cluster.nodes import ClusterNode
+from peermean.cluster.processes import Cluster
 from peermean.errors import UnavailableError
-from peermean.testing.cluster import Cluster
-from peermean.testing.cluster_nodes import ClusterNode
 
 PROCESS_POLL_SECONDS = 0.05
 MAX_LOG_ERRORS_PER_NODE = 2

@@ -12,9 +12,9 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from peermean.cluster.plan import LOOPBACK_HOST, ClusterPlan, create_plan
 from peermean.statistics.spec import SessionSpec, decode_spec
 from peermean.testing.cheaters import ORGANIZER_STRATEGY
-from peermean.testing.cluster_plan import LOOPBACK_HOST, ClusterPlan, create_plan
 from peermean.testing.freight import CENTS_PER_DOLLAR, MAX_VOLUME, Market, generate_market
 
 SESSION_KINDS = {

@@ -19,12 +19,12 @@ from peermean.alliance.drafts import RosterChanges, create_next_draft
 from peermean.alliance.member_directory import MemberDirectory, create_member
 from peermean.api.config import CONFIG_FILE_NAME, StandingSubmission, load_config, save_config
 from peermean.client import Client
+from peermean.cluster.checks import find_session_failures
+from peermean.cluster.plan import LOOPBACK_HOST, allocate_ports, create_plan
+from peermean.cluster.processes import LAUNCHER_ENVIRONMENT, create_cluster
 from peermean.errors import NotFoundError, UnavailableError
 from peermean.protocol.sessions.contributions import LastPass
 from peermean.statistics.results import SessionResult
-from peermean.testing.cluster import LAUNCHER_ENVIRONMENT, create_cluster
-from peermean.testing.cluster_checks import find_session_failures
-from peermean.testing.cluster_plan import LOOPBACK_HOST, allocate_ports, create_plan
 from peermean.testing.freight import MAX_VOLUME, Market, generate_market
 
 MONTH_COUNT = 12

@@ -19,10 +19,10 @@ import uvloop
 
 from benchmarks.textbook.node import Measurement, TextbookNode
 from benchmarks.textbook.protocol import ROUND_COUNT, MaskGenerator, update_state
+from peermean.cluster.plan import LOOPBACK_HOST, ClusterPlan, create_plan
+from peermean.cluster.processes import LAUNCHER_ENVIRONMENT, disable_wakeup_preemption
 from peermean.network.limits import reserve_descriptors
 from peermean.node.memory import configure_allocator
-from peermean.testing.cluster import LAUNCHER_ENVIRONMENT, disable_wakeup_preemption
-from peermean.testing.cluster_plan import LOOPBACK_HOST, ClusterPlan, create_plan
 from peermean.testing.freight import CENTS_PER_DOLLAR, Market, generate_market
 
 

@@ -20,7 +20,7 @@ from pathlib import Path
 
 import pytest
 
-from peermean.testing.cluster_plan import allocate_ports
+from peermean.cluster.plan import allocate_ports
 
 REPOSITORY = Path(__file__).parents[2]
 IS_FULL_INSTALL = "PEERMEAN_TEST_FULL_INSTALL" in os.environ

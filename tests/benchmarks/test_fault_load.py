@@ -15,9 +15,9 @@ from benchmarks.fault_load.check import RecordChecker
 from benchmarks.fault_load.host import run_host
 from benchmarks.fault_load.report import build_report
 from benchmarks.fault_load.workload import Settings
+from peermean.cluster.plan import LOOPBACK_HOST, PORTS_PER_NODE, ClusterPlan, allocate_ports
+from peermean.cluster.processes import create_cluster
 from peermean.membership.roster import FAULT_BOUND
-from peermean.testing.cluster import create_cluster
-from peermean.testing.cluster_plan import LOOPBACK_HOST, PORTS_PER_NODE, ClusterPlan, allocate_ports
 from tests.node.support import TIMEOUT_SECONDS
 
 MEMBER_COUNT = 12

@@ -8,7 +8,7 @@ import pytest
 
 from benchmarks.textbook.protocol import FAULT_BOUND, update_state
 from benchmarks.textbook.simulation import SCENARIOS, compute_observer_error, generate_inputs, run_simulation
-from peermean.testing.cluster_plan import allocate_ports
+from peermean.cluster.plan import allocate_ports
 
 INPUTS = generate_inputs(node_count=100, lane_count=10, seed=1)
 

@@ -4,9 +4,9 @@ import json
 import pytest
 
 from peermean.cli.common import ExitCode
+from peermean.cluster.processes import Cluster
 from peermean.node.engines import STARTED_KEY
 from peermean.storage.database import DATABASE_FILE_NAME, Database
-from peermean.testing.cluster import Cluster
 from tests.cli.support import run_command
 from tests.node.support import TIMEOUT_SECONDS
 

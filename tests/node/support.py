@@ -4,9 +4,9 @@ import contextlib
 import json
 import time
 
+from peermean.cluster.plan import create_plan
+from peermean.cluster.processes import create_cluster
 from peermean.errors import UnavailableError
-from peermean.testing.cluster import create_cluster
-from peermean.testing.cluster_plan import create_plan
 from peermean.testing.freight import generate_market
 
 MEMBER_COUNT = 10

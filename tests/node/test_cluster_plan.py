@@ -3,9 +3,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from peermean.cluster.plan import PORT_RANGE, allocate_ports, create_plan
+from peermean.cluster.processes import create_cluster
 from peermean.errors import ConflictError, InvalidInputError
-from peermean.testing.cluster import create_cluster
-from peermean.testing.cluster_plan import PORT_RANGE, allocate_ports, create_plan
 
 
 def test_hosts_derive_one_roster_and_disjoint_slices_from_the_seed(tmp_path):
@@ -44,3 +44,11 @@ def test_concurrent_allocations_are_disjoint_and_skip_a_bound_port():
     ports = {first_port + offset for first_port in first_ports for offset in range(10)}
     assert len(ports) == 80
     assert ports <= set(PORT_RANGE) - {bound_port}
+
+
+def test_first_nodes_are_honest_organizers():
+    plan = create_plan(24, cheaters={"drift": 3}, seed=1, first_port=12_000, organizer_count=3)
+    assert plan.roster.policy.organizers == ("member-0000", "member-0001", "member-0002")
+    assert min(plan.strategies) >= 3
+    with pytest.raises(InvalidInputError, match="organizer count 25 is not between 1 and 24"):
+        create_plan(24, organizer_count=25)

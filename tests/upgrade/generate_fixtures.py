@@ -23,10 +23,10 @@ from peermean.protocol.audit import participant
 from peermean.protocol.opening.lane_committee import CommitteeMember
 from peermean.protocol.outcome import render_result, verify_outcome
 from peermean.roster import save_roster
-
-from peermean.testing.cheaters import get_engine_class
 from peermean.testing.cluster import create_cluster
 from peermean.testing.cluster_plan import create_plan
+
+from peermean.testing.cheaters import get_engine_class
 from peermean.testing.freight import MAX_VOLUME, generate_market
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation

@@ -13,9 +13,9 @@ from pathlib import Path
 
 import pytest
 
+from peermean.cluster.processes import Cluster
 from peermean.storage.database import DATABASE_FILE_NAME
 from peermean.storage.migrations import open_database
-from peermean.testing.cluster import Cluster
 from tests.node.support import TIMEOUT_SECONDS
 from tests.node.test_database_damage import flip_bit, read_index
 

@@ -7,9 +7,9 @@ import typer
 
 from peermean.cli.common import JsonOption, print_json, print_table
 from peermean.cli.progress import show_activity
+from peermean.cluster.plan import LOOPBACK_HOST, create_plan
+from peermean.cluster.processes import Cluster, create_cluster
 from peermean.errors import InvalidInputError
-from peermean.testing.cluster import Cluster, create_cluster
-from peermean.testing.cluster_plan import LOOPBACK_HOST, create_plan
 
 app = typer.Typer(no_args_is_help=True, help="Run a test cluster.")
 
@@ -22,6 +22,9 @@ def start_cluster(
     directory: DirectoryOption,
     node_count: Annotated[int, typer.Option("--nodes", min=1, help="Number of nodes.")],
     degree: Annotated[int, typer.Option(help="Neighbors per node.")] = 8,
+    organizer_count: Annotated[
+        int, typer.Option("--organizers", min=1, help="Number of organizers, which are the first nodes.")
+    ] = 1,
     cheaters: Annotated[
         list[str] | None, typer.Option(metavar="STRATEGY=COUNT", help="Cheating nodes; repeatable.")
     ] = None,
@@ -45,7 +48,14 @@ def start_cluster(
     cheater_counts = _parse_cheaters(cheaters or [])
     with show_activity(f"Starting {node_count} nodes"):
         plan = create_plan(
-            node_count, degree, cheater_counts, seed, tuple(hosts.split(",")), api_host, first_port
+            node_count,
+            degree,
+            cheater_counts,
+            seed,
+            tuple(hosts.split(",")),
+            api_host,
+            first_port,
+            organizer_count,
         )
         cluster = create_cluster(directory, plan, host_index)
         try:

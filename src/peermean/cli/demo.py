@@ -15,11 +15,11 @@ import typer
 
 from peermean.cli.common import print_table
 from peermean.cli.progress import show_activity
+from peermean.cluster.plan import ClusterPlan, create_plan
+from peermean.cluster.processes import Cluster, create_cluster
 from peermean.errors import PeermeanError
 from peermean.files.results import describe_protections
 from peermean.statistics.results import SessionResult
-from peermean.testing.cluster import Cluster, create_cluster
-from peermean.testing.cluster_plan import ClusterPlan, create_plan
 from peermean.testing.freight import CENTS_PER_DOLLAR, MAX_VOLUME, Market, generate_market
 
 CHEATERS = {"out-of-range": 1, "max-input": 1, "drift": 1, "equivocate": 1}
@@ -130,7 +130,7 @@ class _Demo:
         print(f"All {len(self._honest_indexes)} honest nodes report the identical result")
 
     def _check_figures(self, market: Market, result: SessionResult) -> None:
-        from peermean.testing.cluster_checks import find_session_failures  # Loads the protocol.
+        from peermean.cluster.checks import find_session_failures  # Loads the protocol.
 
         outcome = self._clients[0].get_outcome(result.id)
         for _, description in find_session_failures(self._plan, outcome, result, market.get_submission):

@@ -4,12 +4,12 @@ from collections.abc import Callable, Iterator, Mapping
 
 import msgspec
 
+from peermean.cluster.plan import ClusterPlan
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.sessions.contributions import LastPass
 from peermean.statistics.results import SessionResult
 from peermean.statistics.submission import Submission
-from peermean.testing.cluster_plan import ClusterPlan
 from peermean.testing.contribution_checks import check_figures, check_submission
 from peermean.testing.lane_checks import Failure
 

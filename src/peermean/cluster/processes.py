@@ -22,18 +22,18 @@ from pathlib import Path
 import psutil
 
 from peermean.api.config import CONFIG_FILE_NAME, NodeConfig, save_config
+from peermean.cluster.nodes import CLUSTER_FILE_NAME, ClusterNode, load_nodes, save_nodes
+from peermean.cluster.plan import ClusterPlan
 from peermean.errors import ConflictError, NotFoundError, UnavailableError
 from peermean.membership.roster import FAULT_BOUND
 from peermean.membership.roster_directory import install_roster
 from peermean.storage.store import initialize_state_directory
-from peermean.testing.cluster_nodes import CLUSTER_FILE_NAME, ClusterNode, load_nodes, save_nodes
-from peermean.testing.cluster_plan import ClusterPlan
 
 READY_TIMEOUT_SECONDS = 300.0
 STOP_TIMEOUT_SECONDS = 30.0
 _POLL_INTERVAL_SECONDS = 0.05
 _WRITER_THREAD_COUNT = 16  # Creating a node's files mostly waits for fsync.
-_LAUNCHER_MODULE = "peermean.testing.launcher"
+_LAUNCHER_MODULE = "peermean.cluster.launcher"
 
 LAUNCHER_ENVIRONMENT = {
     "OPENBLAS_NUM_THREADS": "1",

@@ -103,10 +103,13 @@ def create_plan(
     hosts: tuple[str, ...] = (LOOPBACK_HOST,),
     api_host: str = LOOPBACK_HOST,
     first_port: int | None = None,
+    organizer_count: int = 1,
 ) -> ClusterPlan:
     """Choose a random seed and free ports, unless they are given. Several hosts must be given the same."""
     if len(hosts) > 1 and (seed is None or first_port is None):
         raise InvalidInputError("a cluster on several hosts needs the same seed and first port on each")
+    if not 1 <= organizer_count <= node_count:
+        raise InvalidInputError(f"organizer count {organizer_count} is not between 1 and {node_count}")
     return ClusterPlan(
         node_count=node_count,
         seed=secrets.randbits(63) if seed is None else seed,
@@ -115,6 +118,7 @@ def create_plan(
         cheaters=cheaters or {},
         hosts=hosts,
         api_host=api_host,
+        organizer_count=organizer_count,
     )
 
 

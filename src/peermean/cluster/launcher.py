@@ -1,6 +1,6 @@
 """Forks a cluster's nodes from one process that has loaded the code, the compiled kernels and the roster.
 
-    python -m peermean.testing.launcher DIRECTORY NAME...
+    python -m peermean.cluster.launcher DIRECTORY NAME...
 
 The nodes share those pages until they write to them. The launcher prints their pids as one line of JSON, then
 stays to reap them, and exits after the last one. A node draws all randomness from the kernel, so a fork
@@ -20,11 +20,11 @@ from pathlib import Path
 from typing import TYPE_CHECKING, NoReturn
 
 from peermean.api.config import load_config
+from peermean.cluster.nodes import ClusterNode, load_nodes
+from peermean.cluster.processes import disable_wakeup_preemption
 from peermean.errors import PeermeanError
 from peermean.kernel_cache import import_kernels
 from peermean.node.roster_watcher import RosterWatcher
-from peermean.testing.cluster import disable_wakeup_preemption
-from peermean.testing.cluster_nodes import ClusterNode, load_nodes
 
 if TYPE_CHECKING:
     from peermean.protocol.engine.engine import Engine
