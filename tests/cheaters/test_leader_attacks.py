@@ -7,11 +7,10 @@ from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.consensus.messages import Certificate, Phase, Proposal
 from peermean.protocol.core.frames import Probe, ProbeReply, decode_frame
 from peermean.protocol.core.quorum import decode_bitmap
-from peermean.protocol.core.timeouts import CERTIFICATE_TIMEOUT_TICKS
+from peermean.protocol.core.timeouts import CERTIFICATE_TIMEOUT_TICKS, OPTIONAL_ANSWER_TICKS
 from peermean.protocol.manifest.encoding import decode_manifest
 from peermean.protocol.phases.agreement.messages import Report
 from peermean.protocol.phases.audit.messages import AuditCertificate, Candidate, Table
-from peermean.protocol.phases.contribution import rounds
 from peermean.protocol.phases.contribution.messages import DealingCertified, MaskChallenge
 from peermean.protocol.phases.mixing.messages import StallReply
 from peermean.testing.cheaters import slow, trials
@@ -118,25 +117,22 @@ def test_false_sum_with_a_quorum_fails_on_the_evidence():
     assert AUDITOR in list_observed(trial, f"the evidence for vertex {AUDITOR} does not match its audit row")
 
 
-def test_slow_members_miss_no_timeout_and_exclude_nobody():
-    trial = create_trial("slow", [COORDINATOR])
+@pytest.mark.parametrize("seed", range(3))
+def test_slow_members_exclude_nobody_and_cost_only_their_own_masks(seed):
+    assert slow.TIMEOUT_TICKS[DealingCertified] - slow.MARGIN_TICKS > OPTIONAL_ANSWER_TICKS
+    trial = create_trial("slow", [COORDINATOR], seed)
     excuses = record_messages(trial, StallReply)
     assert run_exact_session(trial).counted == EVERYONE
     instance = trial.get_instance()
     assert instance.decision.view == 0
     is_used = np.zeros((MEMBER_COUNT, MEMBER_COUNT), np.bool_)
     np.put_along_axis(is_used, ROSTER.neighbor_array, instance.agreement.manifest.used_masks[:, :8], axis=1)
-    assert ((is_used | is_used.T).sum(axis=1) == 8).all()
+    honest_members = trial.list_honest_members()
+    has_mask = is_used | is_used.T
+    assert (has_mask[honest_members].sum(axis=1) == 8).all()
+    honest_pairs = np.ix_(honest_members, honest_members)
+    assert (is_used[honest_pairs] == has_mask[honest_pairs]).all(), "honest neighbors use both directions"
     assert {source for source, _, _ in excuses}.issuperset(trial.strategies)
-
-
-def test_slow_members_cost_no_mask_if_certificates_are_awaited_for_the_full_timeout(monkeypatch):
-    monkeypatch.setattr(rounds, "OPTIONAL_ANSWER_TICKS", CERTIFICATE_TIMEOUT_TICKS)
-    monkeypatch.setitem(slow.TIMEOUT_TICKS, DealingCertified, CERTIFICATE_TIMEOUT_TICKS)
-    trial = create_trial("slow", [COORDINATOR])
-    assert run_exact_session(trial).counted == EVERYONE
-    instance = trial.get_instance()
-    assert (instance.decision.view, instance.agreement.manifest.used_masks[:, :8].min()) == (0, 1)
 
 
 @pytest.mark.parametrize("uses_masks", [True, False])

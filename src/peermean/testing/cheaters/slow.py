@@ -40,7 +40,7 @@ MARGIN_TICKS = 2
 TIMEOUT_TICKS: dict[type[Message], float] = {
     messages.MaskOffer: timeouts.OFFER_TIMEOUT_TICKS,
     messages.MaskChallenge: timeouts.CHALLENGE_TIMEOUT_TICKS - timeouts.OFFER_TIMEOUT_TICKS,
-    messages.DealingCertified: timeouts.OPTIONAL_ANSWER_TICKS,
+    messages.DealingCertified: timeouts.CERTIFICATE_TIMEOUT_TICKS,
     messages.EntryReceipt: timeouts.ESCALATION_TICKS,
     Report: REPORT_TIMEOUT_TICKS / 2,
     Vote: GRACE_TICKS,
