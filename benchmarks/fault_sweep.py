@@ -5,6 +5,7 @@ python -m benchmarks.fault_sweep --first-seed 4711 --runs 1    # reproduces one 
 """
 
 import argparse
+import gc
 import json
 import multiprocessing
 import os
@@ -16,6 +17,7 @@ from functools import partial
 
 import numpy as np
 
+from peermean.node.memory import configure_garbage_collector
 from peermean.testing.fault_run import FaultRun, RunOptions, RunReport
 from peermean.testing.history import Violation
 
@@ -28,7 +30,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--session-fields", type=json.loads, default={}, help="JSON added to each session")
     parser.add_argument("--excess-disks", type=int, default=0, help="lost disks beyond F; checks only safety")
     parser.add_argument("--absent", type=float, default=0.0, help="a share that also pauses for 20 s")
-    parser.add_argument("--organizers", type=int, default=1, help="of several, the last may cheat")
+    parser.add_argument("--organizers", type=int, default=3, help="of several, the last cheats")
+    parser.add_argument("--incidents", type=int, default=3, help="the maximum number per run")
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     return parser.parse_args()
 
@@ -39,6 +42,8 @@ def run_seed(options: RunOptions, seed: int) -> RunReport:
         return FaultRun(seed, options).run()
     except Exception:
         return RunReport(seed, [Violation("exception", "", traceback.format_exc(limit=-4))], Counter(), 0, "")
+    finally:
+        gc.collect()
 
 
 def main() -> None:
@@ -46,10 +51,15 @@ def main() -> None:
     started_at = time.monotonic()
     seeds = range(options.first_seed, options.first_seed + options.runs)
     run_options = RunOptions(
-        options.members, options.session_fields, options.excess_disks, options.absent, options.organizers
+        options.members,
+        options.session_fields,
+        options.excess_disks,
+        options.absent,
+        options.organizers,
+        options.incidents,
     )
     reports = []
-    with multiprocessing.Pool(options.processes) as pool:
+    with multiprocessing.Pool(options.processes, configure_garbage_collector) as pool:
         for report in pool.imap_unordered(partial(run_seed, run_options), seeds):
             reports.append(report)
             for check, session_id, description in report.violations:

@@ -17,6 +17,7 @@ from peermean.protocol.sessions.catch_up import CatchUp
 from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.testing.cheaters import get_engine_class
 from peermean.testing.cheaters.trials import get_first_leader, get_roster
+from peermean.testing.engine_adapter import DecisionRecorder
 from peermean.testing.fault_run import FaultRun
 from peermean.testing.frame_recorder import FrameRecorder
 from peermean.testing.history import History
@@ -95,6 +96,29 @@ def test_second_dealing_after_a_rollback_is_detected(monkeypatch, has_bug):
     assert descriptions == (["member 5 sent two values as its dealing"] if has_bug else [])
 
 
+@pytest.mark.parametrize("has_bug", [False, True])
+def test_second_opening_is_detected_although_no_owner_reads_the_first(has_bug):
+    """The bug is a rollback of all disks at once, which no witness can notice."""
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    history = History(simulation.roster, {})
+    simulation.engine_listeners.append(DecisionRecorder(history).inspect_engine)
+    session, other_session = (FreightSession(simulation, number, dense=True) for number in range(2))
+    old_disks = [dict(node.disk) for node in simulation.nodes]
+    session.close()
+    simulation.wait_until_final(session.id, range(MEMBER_COUNT))
+    for node, disk in zip(simulation.nodes, old_disks, strict=True):
+        node.disk = disk if has_bug else node.disk
+        simulation.restart(node.index)
+    simulation.crash(5)
+    simulation.run_for(5)
+    for item in (other_session, session) if has_bug else (other_session,):
+        item.close()
+        simulation.wait_until_final(item.id, simulation.list_live_members())
+    violations = [item for item in history.find_violations() if item.session_id == session.id]
+    subjects = [item.description.partition(" is certified twice")[0] for item in violations]
+    assert subjects == (["the opening 0", "the result"] if has_bug else [])
+
+
 def test_half_counted_input_is_detected(monkeypatch):
     read_submission = SubmissionStore.read_submission
 
@@ -135,7 +159,7 @@ def test_missing_catch_up_is_detected(monkeypatch):
 
 
 def test_one_seed_gives_one_trace_in_any_process():
-    seeds = range(3)
+    seeds = range(5)
     digests = [FaultRun(seed).run().trace_digest for seed in seeds]
     assert len(set(digests)) == len(seeds)
     program = (

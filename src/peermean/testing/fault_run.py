@@ -7,22 +7,25 @@ The seed selects one of `PERIOD_MODES`. An earlier period runs without faults, a
 """
 
 import contextlib
+import hashlib
 import random
+import struct
 from collections import Counter
 from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any
 
 import numpy as np
-from blake3 import blake3
 
 from peermean.testing.cheaters import ORGANIZER_STRATEGY, STRATEGIES, get_engine_class
+from peermean.testing.engine_adapter import DecisionRecorder, use_large_alliance_paths
+from peermean.testing.fault_injector import FaultInjector, list_record_kinds
 from peermean.testing.fault_schedule import (
     DISK_FAULT_KINDS,
     Fault,
-    FaultInjector,
     draw_log_uniform,
     plan_faults,
+    plan_incident,
 )
 from peermean.testing.frame_recorder import FrameRecorder
 from peermean.testing.freight import Market, generate_market
@@ -30,7 +33,7 @@ from peermean.testing.history import History, Violation
 from peermean.testing.lane_checks import find_published_lanes
 from peermean.testing.placement import place_cheaters
 from peermean.testing.simulated_client import SimulatedClient, create_spec
-from peermean.testing.simulator import Simulation, SimulationTimeoutError, create_members
+from peermean.testing.simulator import Simulation, create_members
 
 MEMBER_COUNTS = (9, 10, 10, 10, 11, 12, 12, 12, 14, 16)
 PERIOD_MODES: tuple[tuple[str | None, str], ...] = (
@@ -51,6 +54,8 @@ UNREACHED_UNIX_SECONDS = 4_000_000_000
 PROGRESS_TIMEOUT_SECONDS = 300.0
 ABSENCE_SECONDS = 20.0
 
+_FRAME_HEADER = struct.Struct("<dHH")
+
 
 @dataclass(frozen=True)
 class RunOptions:
@@ -62,8 +67,11 @@ class RunOptions:
     """This many further members lose their disk, regardless of F. Progress is then not required."""
     absent_share: float = 0.0
     """This share of the members also pauses before the first close, for `ABSENCE_SECONDS`."""
-    organizer_count: int = 1
-    """Each has as many sessions as a single one would. Of several, the last cheats in some runs."""
+    organizer_count: int = 3
+    """Of several, the last cheats."""
+    max_incident_count: int = 3
+    large_alliance_share: float = 0.5
+    """In this share of the runs, the size thresholds are so low that the code for large alliances runs."""
 
 
 DEFAULT_OPTIONS = RunOptions()
@@ -88,11 +96,12 @@ class FaultRun:
         roster = create_members(member_count, DEGREE, 0, options.organizer_count)[1]
         self.strategies: dict[int, str] = {}
         damaged_members = []
-        for member in place_cheaters(roster.neighbors, None, seed, excluded=()):
+        cheating_organizers = range(1, options.organizer_count)[-1:]
+        for member in place_cheaters(roster.neighbors, None, seed, excluded=(), required=cheating_organizers):
             draw = generator.random()
             if draw < 0.35 and member not in roster.organizers:
                 self.strategies[member] = generator.choice(sorted(STRATEGIES))
-            elif 0 < member == options.organizer_count - 1:
+            elif member in cheating_organizers:
                 self.strategies[member] = ORGANIZER_STRATEGY
             elif draw < 0.75:
                 damaged_members.append(member)
@@ -111,9 +120,11 @@ class FaultRun:
         self.history = History(roster, self.strategies, self.simulation.identities)
         self._client = SimulatedClient(self.simulation, self.history)
         self._recorder = FrameRecorder(self.history)
-        self._trace = blake3()
+        self._trace = hashlib.sha256()
         self.simulation.frame_listeners += [self._recorder.handle_frame, self._hash_frame]
-        session_count = options.organizer_count * generator.choice((1, 1, 2, 2, 3))
+        self.simulation.engine_listeners.append(DecisionRecorder(self.history).inspect_engine)
+        self.injector = FaultInjector(self.simulation, self.history)
+        session_count = options.organizer_count - 1 + generator.choice((1, 1, 2, 2, 3))
         self._close_times = [generator.uniform(1.0, 1.5) for _ in range(session_count)]
         self._markets: dict[str, Market] = {}
         """Per acknowledged announcement."""
@@ -123,33 +134,40 @@ class FaultRun:
         self._topic_market = replace(market, lane_popularity=np.array([np.inf, np.inf, 0.5]))
         """The catalog of the protected sessions. Its last lane is near the contributor threshold."""
         self.faults: list[Fault] = plan_faults(generator, member_count, damaged_members, self._draw_start)
+        # A separate generator, so that these options do not change the seed's other choices.
+        variation = random.Random(f"variation {seed}")
+        self.has_large_alliance_paths = variation.random() < options.large_alliance_share
+        self.incidents = [
+            plan_incident(variation, member_count, damaged_members, list_record_kinds())
+            for _ in range(variation.randint(0, options.max_incident_count))
+        ]
+        if self.incidents:  # Many independent faults would end most instances before any incident.
+            self.faults = [fault for fault in self.faults if variation.random() < 0.25]
         if absent_count := round(options.absent_share * member_count):
             absent_members = tuple(generator.sample(range(1, member_count), absent_count))
             self.faults.append(Fault("pause", absent_members, 0.9, ABSENCE_SECONDS))
 
     def run(self) -> RunReport:
-        simulation = self.simulation
+        with use_large_alliance_paths() if self.has_large_alliance_paths else contextlib.nullcontext():
+            return self._run_sessions()
+
+    def _run_sessions(self) -> RunReport:
+        simulation, injector = self.simulation, self.injector
         self._poll_periodically()
         if self._earlier_mode is not None:
             self._run_earlier_period(self._earlier_mode)
-        origin_seconds = simulation.now_seconds
-        injector = FaultInjector(simulation, self.history)
+        simulation.call_later(
+            min(self._close_times), partial(injector.pending_incidents.extend, self.incidents)
+        )
         for fault in self.faults:
-            start_seconds = origin_seconds + fault.start_seconds
-            snapshot_seconds = origin_seconds + fault.snapshot_seconds
-            injector.schedule_fault(
-                replace(fault, start_seconds=start_seconds, snapshot_seconds=snapshot_seconds)
-            )
+            injector.schedule_fault(fault)
             if fault.kind in DISK_FAULT_KINDS and self._generator.random() < 0.5:
                 simulation.call_later(fault.end_seconds, partial(self._resubmit_inputs, fault.members[0]))
         for number, close_seconds in enumerate(self._close_times):
             start_seconds = self._generator.uniform(0.0, close_seconds - 0.5)
             start_session = partial(self._start_session, number, close_seconds - start_seconds)
             simulation.call_later(start_seconds, start_session)
-        end_seconds = max(fault.end_seconds for fault in self.faults)
-        simulation.run_for(end_seconds + POLL_SECONDS)
-        with contextlib.suppress(SimulationTimeoutError):
-            simulation.run_until(self._is_finished, PROGRESS_TIMEOUT_SECONDS, POLL_SECONDS)
+        self._wait_for_recovery()
         violations = self.history.find_violations(self.history.honest_members)
         if len(self._markets) < len(self._close_times):
             violations.append(Violation("progress", "", "the organizer did not accept an announcement"))
@@ -160,8 +178,17 @@ class FaultRun:
         if self._options.excess_disk_count:
             counters["runs without progress"] = int(not self._is_finished())
             violations = [violation for violation in violations if violation.check != "progress"]
-        recovery_seconds = simulation.now_seconds - origin_seconds - end_seconds
+        recovery_seconds = simulation.now_seconds - injector.end_seconds
         return RunReport(self.seed, violations, counters, recovery_seconds, self._trace.hexdigest())
+
+    def _wait_for_recovery(self) -> None:
+        """Run until the faults have ended, and then until the sessions are final or the timeout expires."""
+        simulation, injector = self.simulation, self.injector
+        injector.end_seconds = max(injector.end_seconds, simulation.now_seconds + max(self._close_times))
+        while (quiet_seconds := simulation.now_seconds - injector.end_seconds) < PROGRESS_TIMEOUT_SECONDS:
+            if quiet_seconds >= POLL_SECONDS and self._is_finished():
+                return
+            simulation.run_for(POLL_SECONDS)
 
     def _run_earlier_period(self, mode: str) -> None:
         history, market = self.history, self._topic_market
@@ -232,12 +259,13 @@ class FaultRun:
         )
 
     def _hash_frame(self, source: int, destination: int, frame: bytes) -> None:
-        self._trace.update(b"%r %d %d " % (self.simulation.now_seconds, source, destination)).update(frame)
+        self._trace.update(_FRAME_HEADER.pack(self.simulation.now_seconds, source, destination) + frame)
 
     def _count_events(self) -> Counter[str]:
-        counters = Counter(f"fault: {fault.kind}" for fault in self.faults)
+        faults = [fault for _, fault in self.injector.started_faults]
+        counters = Counter(f"fault: {fault.kind}" for fault in faults)
         counters.update(f"cheater: {strategy}" for strategy in self.strategies.values())
-        faulty_members = {member for fault in self.faults for member in fault.members}
+        faulty_members = {member for fault in faults for member in fault.members}
         for session_id, session in self.history.sessions.items():
             if session_id in self._earlier_ids:
                 continue
@@ -249,4 +277,5 @@ class FaultRun:
                 counters[f"result: {session.spec.mode} {history} history"] += 1
                 counters["published lanes"] += int(find_published_lanes(result["lanes"]).sum())
         counters["recorded votes"] = self._recorder.vote_count
+        counters["recorded decisions"] = self.history.count_decisions()
         return counters

@@ -7,6 +7,7 @@ submissions. With bands or noise, they also need the members' keys and the outco
 | Check | Violation |
 |---|---|
 | `agreement` | Two final answers for one session differ, on two members or at two times |
+| `uniqueness` | A session has two certified openings or results, or an instance has two decisions |
 | `finality` | A member withdraws a final status although it kept its disk |
 | `identity` | A result has the ID, topic, period or lanes of another session |
 | `membership` | `counted` and `excluded` do not partition the roster, or a counted member has no input |
@@ -125,6 +126,7 @@ class History:
         self._strategies = strategies
         self._disk_generations = [0] * roster.member_count
         self._statements: dict[tuple[int, str, str], Hashable] = {}
+        self._decisions: dict[tuple[str, str], tuple[Hashable, str]] = {}
         self._violations: dict[Violation, None] = {}
 
     # Recording
@@ -221,7 +223,17 @@ class History:
                 "equivocation", session_id, f"member {member} sent two values as its {slot}"
             )
 
+    def record_decision(self, session_id: str, subject: str, value: Hashable, source: str) -> None:
+        """Note that a quorum has certified `value` for `subject`, in the instance named `source`."""
+        first_value, first_source = self._decisions.setdefault((session_id, subject), (value, source))
+        if value != first_value:
+            description = f"the {subject} is certified twice: in {first_source} and in {source}"
+            self._report_violation("uniqueness", session_id, description)
+
     # Checking
+
+    def count_decisions(self) -> int:
+        return len(self._decisions)
 
     def list_pending_members(self, session_id: str, members: Collection[int]) -> list[int]:
         """Return those of `members` that have given no final answer from their current disk."""

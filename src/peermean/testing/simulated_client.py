@@ -123,7 +123,7 @@ class SimulatedClient:
     def _read_sessions(self, member: int) -> None:
         node, roster = self._simulation.nodes[member], self._simulation.roster
         statuses = {status.id: status for status in node.engine.owner.list_sessions()}
-        for session_id in statuses.keys() - self._history.sessions.keys():
+        for session_id in sorted(statuses.keys() - self._history.sessions.keys()):
             organizer = roster.get_index(node.engine.owner.get_organizer(session_id))
             self._history.record_session(session_id, node.engine.owner.get_spec(session_id), organizer)
         for session_id in self._history.sessions:

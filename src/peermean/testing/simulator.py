@@ -23,6 +23,8 @@ from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 
 Callback = Callable[[], None]
+FrameFilter = Callable[[int, int, bytes], bool]
+"""Selects frames by source, destination and content."""
 UNIX_EPOCH_SECONDS = 1_800_000_000.0
 
 DAMAGED_VALUE = b"damaged value"
@@ -63,6 +65,8 @@ class SimulatedHost:
     def write(self, key: str, value: bytes) -> None:
         self._lost_keys.discard(key)
         self._records[key] = self._changes[key] = bytes(value)
+        for listener in self._simulation.write_listeners:
+            listener(self._node.index, key)
         self._schedule_commit()
 
     def delete_prefix(self, prefix: str) -> None:
@@ -111,10 +115,14 @@ class SimulatedHost:
                 node.disk.pop(key, None)
             else:
                 node.disk[key] = value
+        written_keys = [key for key, value in self._changes.items() if value is not None]
         waiters, self._waiters, self._changes = self._waiters, [], {}
         self._is_committing = False
-        for waiter in waiters:
-            waiter()
+        for listener in self._simulation.commit_listeners:
+            listener(node.index, written_keys)
+        if node.host is self:
+            for waiter in waiters:
+                waiter()
 
 
 class SimulatedNode:
@@ -152,10 +160,16 @@ class SimulatedNode:
             self._backlog.append((host, action))
             return
         action()
+        self._notify_listeners()
         while host is self.host and not self._is_busy and self.engine.run_job():
+            self._notify_listeners()
             if self.max_job_seconds > 0:
                 self._is_busy = True
                 host.call_later(self._simulation.random.uniform(0, self.max_job_seconds), self._finish_job)
+
+    def _notify_listeners(self) -> None:
+        for listener in self._simulation.engine_listeners:
+            listener(self.engine)
 
     def _finish_job(self) -> None:
         self._is_busy = False
@@ -204,6 +218,16 @@ class Simulation:
         self.identities, self.roster = create_members(member_count, degree, roster_seed, organizer_count)
         self.frame_listeners: list[Callable[[int, int, bytes], None]] = []
         """Called with source, destination and content of every frame that is sent."""
+        self.write_listeners: list[Callable[[int, str], None]] = []
+        """Called with the member and the key of every write that is queued."""
+        self.commit_listeners: list[Callable[[int, list[str]], None]] = []
+        """Called with the member and the written keys of every commit, before the engine learns of it."""
+        self.engine_listeners: list[Callable[[Engine], None]] = []
+        """Called after every event and job that an engine has handled."""
+        self._drop_filters: dict[FrameFilter, set[tuple[int, int]]] = {}
+        """Each with the links on which it has dropped a frame."""
+        self._delay_filters: dict[FrameFilter, float] = {}
+        """Each with the time at which its frames arrive."""
         self._events: list[tuple[float, int, Callback]] = []
         self._event_order = itertools.count()
         self._links: defaultdict[tuple[int, int], _Link] = defaultdict(_Link)
@@ -326,6 +350,21 @@ class Simulation:
             for frame in frames:
                 self._enqueue_frame(source, destination, frame)
 
+    def drop_frames(self, frame_filter: FrameFilter) -> Callback:
+        """Lose the selected frames on arrival. The returned function ends that, and reports the losses."""
+        self._drop_filters[frame_filter] = set()
+
+        def stop_dropping() -> None:
+            for first, second in sorted(self._drop_filters.pop(frame_filter)):
+                self.reset_link(first, second)
+
+        return stop_dropping
+
+    def delay_frames(self, frame_filter: FrameFilter, duration_seconds: float) -> None:
+        """Hold the selected frames, and those behind them on a link, until `duration_seconds` from now."""
+        self._delay_filters[frame_filter] = self.now_seconds + duration_seconds
+        self.call_later(duration_seconds, partial(self._delay_filters.__delitem__, frame_filter))
+
     # Network
 
     def transmit(self, source: int, destination: int, frame: bytes) -> None:
@@ -341,6 +380,9 @@ class Simulation:
     def _enqueue_frame(self, source: int, destination: int, frame: bytes) -> None:
         link = self._links[source, destination]
         arrival_seconds = self.now_seconds + self.max_delay_seconds * (0.2 + 0.8 * self.random.random())
+        for frame_filter, release_seconds in self._delay_filters.items():
+            if frame_filter(source, destination, frame):
+                arrival_seconds = max(arrival_seconds, release_seconds)
         link.last_arrival_seconds = max(link.last_arrival_seconds, arrival_seconds)
         deliver: Callback = partial(self._deliver_frame, source, destination, link.generation, frame)
         heapq.heappush(self._events, (link.last_arrival_seconds, next(self._event_order), deliver))
@@ -351,8 +393,12 @@ class Simulation:
         node = self.nodes[destination]
         if node.host is None:
             self.reset_link(source, destination)
-        else:
-            node.execute(node.host, partial(node.engine.receive_frames, source, [frame]))
+            return
+        for frame_filter, lossy_links in self._drop_filters.items():
+            if frame_filter(source, destination, frame):
+                lossy_links.add((min(source, destination), max(source, destination)))
+                return
+        node.execute(node.host, partial(node.engine.receive_frames, source, [frame]))
 
     @staticmethod
     def _report_loss(node: SimulatedNode, peer: int) -> None:

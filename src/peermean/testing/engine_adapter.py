@@ -1,0 +1,103 @@
+"""Everything that fault runs know about the engine's internals, apart from the votes in `frame_recorder`."""
+
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from functools import lru_cache
+from typing import NamedTuple, get_args
+from unittest.mock import patch
+
+from peermean.protocol.core.frames import CONSENSUS_ID_SIZE, Direct, Frame, Gossip, Relayed, decode_frame
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.instance.state_machine import MESSAGE_TYPES, Instance, decode_message
+from peermean.testing.history import History
+
+FRAME_TYPE_NAMES = tuple(
+    sorted(kind.__name__ for kind in {*get_args(Frame), *MESSAGE_TYPES} - {Direct, Gossip, Relayed})
+)
+LARGE_ALLIANCE_THRESHOLDS = {
+    "manifest.mixing_schedule.MIN_CLUSTERED_LENGTH": 1,
+    "manifest.mixing_schedule.MIN_CLUSTERED_DEALER_COUNT": 1,
+    "phases.audit.auditor.MAX_DIRECT_ELEMENT_COUNT": 0,
+    "phases.audit.evidence_parts.MAX_INLINE_EVIDENCE_BYTES": 0,
+    "phases.lane_opening.issuer.MIN_JOINT_LENGTH": 1,
+    "phases.lane_opening.stage.MIN_STRIPE_LENGTH": 16,
+    "delivery.gossip.MAX_FLOODED_BYTES": 256,
+}
+"""Constants in `peermean.protocol`, with values at which a few members and lanes count as many."""
+
+
+class FrameDescription(NamedTuple):
+    type_name: str
+    """That of the message, if the frame carries one."""
+    subject_id: bytes
+    """The consensus ID or session ID to which the frame is addressed, or `b""`."""
+
+
+@lru_cache(maxsize=256)
+def describe_frame(data: bytes) -> FrameDescription:
+    try:
+        frame = decode_frame(data)
+        content = decode_message(frame.body) if isinstance(frame, Direct | Gossip | Relayed) else frame
+    except ProtocolViolationError:
+        return FrameDescription("", b"")
+    consensus_id = getattr(frame, "instance_id", b"")[:CONSENSUS_ID_SIZE]
+    subject_id = consensus_id or getattr(frame, "result_id", b"") or getattr(frame, "session_id", b"")
+    return FrameDescription(type(content).__name__, subject_id)
+
+
+def list_consensus_ids(engine: Engine) -> list[bytes]:
+    return list(engine.pool.instances)
+
+
+@contextmanager
+def use_large_alliance_paths() -> Iterator[None]:
+    with ExitStack() as stack:
+        for name, value in LARGE_ALLIANCE_THRESHOLDS.items():
+            stack.enter_context(patch(f"peermean.protocol.{name}", value))
+        yield
+
+
+class DecisionRecorder:
+    """Records each committed manifest and result certificate, even if only one member has it in memory."""
+
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self._decided_instances: set[Instance] = set()
+        self._certified_instances: set[Instance] = set()
+        self._compositions: dict[bytes, tuple[Instance, list[int]]] = {}
+        """Per instance ID: one member's instance, and the pass index of each of its sessions."""
+
+    def inspect_engine(self, engine: Engine) -> None:
+        for instance in engine.pool.instances.values():
+            if instance.context.instance_id not in self._compositions:
+                pass_indexes = [len(part.progress.passes) for part in instance.parts]
+                self._compositions[instance.context.instance_id] = instance, pass_indexes
+            if instance.decision is not None and instance not in self._decided_instances:
+                self._decided_instances.add(instance)
+                self._record_manifest(instance)
+            if instance.certification.certificate is not None and instance not in self._certified_instances:
+                self._certified_instances.add(instance)
+                self._record_certificate(instance)
+
+    def _record_manifest(self, instance: Instance) -> None:
+        manifest, name = instance.agreement.manifest, str(instance.key)
+        assert manifest is not None
+        assert instance.decision is not None
+        self._history.record_decision("", f"manifest of {name}", instance.decision.value, name)
+        for cancellation in manifest.cancellations:
+            self._history.record_decision(cancellation.session_id.hex(), "opening 0", "cancelled", name)
+        if manifest.refusal is None:
+            owner, pass_indexes = self._compositions[manifest.columns.instance_id]
+            is_viable = manifest.find_viable_sessions(owner.context.layout.input_rules)
+            for index in is_viable.nonzero()[0].tolist():
+                session_id = owner.parts[index].progress.session_id.hex()
+                self._history.record_decision(session_id, f"opening {pass_indexes[index]}", name, name)
+
+    def _record_certificate(self, instance: Instance) -> None:
+        certificate, name = instance.certification.certificate, str(instance.key)
+        assert certificate is not None
+        self._history.record_decision("", f"result of {name}", certificate.digests, name)
+        for progress in (part.progress for part in instance.parts if part.progress.is_final):
+            if (digest := progress.compute_digest()) in certificate.digests:
+                self._history.record_decision(progress.session_id.hex(), "result", digest, name)
