@@ -1,8 +1,9 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-# One more than the processors, because tests of node processes spend part of their time waiting.
-WORKER_COUNT ?= $(shell count=$$(nproc); echo $$((count < 8 ? count + 1 : 8)))
+# Tests of node processes spend part of their time waiting, so a small machine gets one more worker than
+# processors. A large one keeps a quarter of its processors for those node processes.
+WORKER_COUNT ?= $(shell count=$$(nproc); echo $$((count < 8 ? count + 1 : count * 3 / 4 + 2)))
 
 .PHONY: demo test lint kernels
 
@@ -11,7 +12,7 @@ demo: .venv/installed
 
 # The tests start hundreds of processes, and each would compile the sources again without cached bytecode.
 test: lint kernels
-	OPENBLAS_NUM_THREADS=1 PYTHONDONTWRITEBYTECODE= $(BIN)/pytest --numprocesses $(WORKER_COUNT) --dist loadfile
+	OPENBLAS_NUM_THREADS=1 PYTHONDONTWRITEBYTECODE= $(BIN)/pytest --numprocesses $(WORKER_COUNT) --dist loadgroup
 
 lint: .venv/installed
 	$(BIN)/ruff check .

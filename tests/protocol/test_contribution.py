@@ -77,7 +77,7 @@ def test_honest_members_use_every_mask_and_send_five_proofs():
     assert network.violations == []
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", range(12))
 def test_values_add_up_to_the_inputs_whenever_members_crash(seed):
     generator = random.Random(seed)
     network = Network(member_count=24, seed=seed)
@@ -438,7 +438,7 @@ def test_certificate_of_another_dealer_is_rejected():
     assert {violation[:2] for violation in network.violations} == {(other, peer)}
 
 
-@pytest.mark.parametrize("seed", range(15))
+@pytest.mark.parametrize("seed", range(30))
 def test_mutated_messages_of_one_member_never_change_the_sum(seed):
     network = Network(seed=seed)
     network.add_liars([CHEATER], probability=[0.05, 0.2, 0.6][seed % 3])

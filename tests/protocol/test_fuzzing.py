@@ -5,7 +5,7 @@ import pytest
 from peermean.testing.fuzzing import FrameFuzzer
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", range(6))
 def test_session_ends_exactly_under_malformed_frames(seed):
     fuzzer = FrameFuzzer(seed)
     fuzzer.run()
