@@ -7,6 +7,7 @@ from playwright.sync_api import expect
 from tests.node.support import TIMEOUT_SECONDS
 
 MARKUP_LANE = "<b>CHI</b>-ATL"
+CARRIER_INDEX = 8
 
 
 def show_session(page, session_id):

@@ -68,7 +68,9 @@ def test_result_has_rates_changes_filters_and_a_chronological_history(session_id
     expect(rows.first.locator("td")).to_contain_text(
         ["FL 1", "10", "13,30", "13,291.", "+1.0%", "13,260,000.00", "-0.3%"]
     )
-    expect(page.locator("svg [data-series=value] title")).to_contain_text(PERIODS)
+    for period in reversed(PERIODS):
+        expect(page.locator(".legend b")).to_have_text(period)
+        page.locator("svg.chart").press("ArrowLeft")
     expect(page.locator("main .info")).to_contain_text("Each member added random noise of up to 0.0001%")
     history = openpyxl.load_workbook(io.BytesIO(download_file(page, "Download history"))).active
     assert [row[0] for row in history.values][1 :: len(LANES)] == list(PERIODS)
@@ -125,7 +127,7 @@ def test_firefox_shows_a_result_and_submits_a_file(session_id, cluster, clients,
         wait_until(lambda: find_texts("[aria-label='Your submission'] td") == ["DAL-LAX", "2,345.00"])
         assert clients[0].get_input(open_id)[0].cost == 2345
         firefox.navigate(f"{node.api_url}/#/sessions/{session_id}")
-        wait_until(lambda: len(find_texts("svg [data-series=value] title")) == len(PERIODS))
+        wait_until(lambda: len(find_texts("svg [data-series=value] circle")) == len(PERIODS))
         assert "13,260,000.00" in find_texts("[aria-label=Lanes] td")
         assert firefox.execute_script(f"return ({FIND_CLIPPED_ELEMENTS})()") == []
     finally:

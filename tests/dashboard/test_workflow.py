@@ -172,7 +172,8 @@ def test_rejection_after_the_close_stays_beside_the_result(page, clients):
     click_button(page, "Submit")
     expect(get_rows(page, "Lanes").last).to_contain_text("1,357.00")
     expect(page.locator("main .error")).to_contain_text(
-        "corrected.csv was not submitted. Your earlier submission applies. Session late · 2027-01 is closed"
+        "corrected.csv was not submitted. Your earlier submission still counts. "
+        "Session late · 2027-01 is closed"
     )
 
 
@@ -184,13 +185,16 @@ def test_history_follows_a_lane_across_periods_and_statistics(page, clients):
         result = clients[0].wait_for_result(session_id, TIMEOUT_SECONDS)
     expect(page.locator("nav a", has_text="flatbed").locator(".badge")).to_have_text(["done", "done"])
     show_session(page, session_id)
-    points = page.locator("svg [data-series=value] title")
-    expect(points).to_have_text(["2027-01: 1,100.00", "2027-02: 1,200.00"])
+    points, legend = page.locator("svg [data-series=value] circle"), page.locator(".legend > *")
+    expect(points).to_have_count(2)
+    expect(legend).to_contain_text(["2027-01", "Mean 1,100.00"])
+    points.last.hover()
+    expect(legend).to_contain_text(["2027-02", "Mean 1,200.00"])
     expect(page.locator("main .warning")).to_contain_text(
         "Your costs are not in this result. Your node held no"
     )
     page.get_by_label("Statistic").select_option("median")
-    expect(points.first).to_have_text(f"2027-01: {result.lanes[0].median:,.2f}")
+    expect(legend).to_contain_text(["2027-01", f"Median {result.lanes[0].median:,.2f}"])
     click_button(page, "DAL-LAX")
     expect(page.get_by_role("region", name="History of DAL-LAX")).to_contain_text("withheld in every period")
 

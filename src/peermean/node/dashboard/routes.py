@@ -11,6 +11,7 @@ from pathlib import Path
 from aiohttp import web
 
 from peermean.protocol.status import PHASES
+from peermean.statistics.results import WITHHELD_DESCRIPTIONS
 
 STATIC_DIRECTORY = Path(__file__).parent / "static"
 STATIC_PREFIX = "/dashboard/"
@@ -29,7 +30,7 @@ SECURITY_HEADERS = {
 
 def mount_dashboard(application: web.Application) -> None:
     application.router.add_get("/", _get_index)
-    application.router.add_get(f"{STATIC_PREFIX}phases.js", _get_phases_module)
+    application.router.add_get(f"{STATIC_PREFIX}constants.js", _get_constants_module)
     application.router.add_static(STATIC_PREFIX, STATIC_DIRECTORY)
     application.on_response_prepare.append(_add_security_headers)
 
@@ -38,8 +39,10 @@ async def _get_index(request: web.Request) -> web.FileResponse:
     return web.FileResponse(STATIC_DIRECTORY / "index.html")
 
 
-async def _get_phases_module(request: web.Request) -> web.Response:
-    return web.Response(text=f"export const PHASES = {json.dumps(PHASES)};\n", content_type="text/javascript")
+async def _get_constants_module(request: web.Request) -> web.Response:
+    constants = {"PHASES": PHASES, "WITHHELD_DESCRIPTIONS": WITHHELD_DESCRIPTIONS}
+    text = "".join(f"export const {name} = {json.dumps(value)};\n" for name, value in constants.items())
+    return web.Response(text=text, content_type="text/javascript")
 
 
 async def _add_security_headers(request: web.Request, response: web.StreamResponse) -> None:

@@ -1,125 +1,107 @@
-// The view in which an organizer announces a session from a spreadsheet of lanes or a session document.
+// The view in which an organizer announces a session from a spreadsheet, a document or an earlier session.
 
-import { requestJson } from "./api.js";
+import { createAnnouncementForm } from "./announcement-form.js";
+import { announceSession, findActiveSession, getSpec, requestJson } from "./api.js";
+import { formatStatistics } from "./catalog.js";
 import {
   createActionButton,
+  createAsyncContainer,
   createCard,
   createElement,
   createMessage,
   createNote,
   createToolbar,
-  formatIdentifier,
+  formatCount,
+  replaceChildren,
 } from "./dom.js";
-import { formatSessionLabel, registerControl } from "./guidance.js";
-import { findActiveSession } from "./session.js";
+import { formatSessionLabel } from "./guidance.js";
+import { suggestNextPeriod } from "./periods.js";
+import { COPY_ROUTE, SESSION_ROUTE } from "./routes.js";
 import { readSelectedFile } from "./upload.js";
 
-const STATISTICS = ["mean", "weighted_mean", "trimmed_mean", "median", "quartiles"];
 const EXAMPLE = "lane,min,max,miles,equipment\nCHI-ATL,400,6000,716,dry van";
 
-function createField(name, description, attributes = {}) {
-  const label = registerControl(name);
-  const input = createElement("input", { name, "aria-label": label, ...attributes });
-  return createElement("div", {}, label, input, createElement("small", {}, description));
+function createIntroduction(sourceSpec) {
+  if (sourceSpec)
+    return createNote(
+      `The ${formatCount(sourceSpec.lanes.length, "lane")}, ranges and all settings are copied from ` +
+        `${formatSessionLabel(sourceSpec)}. Choose a CSV or xlsx file only to replace the lanes.`,
+    );
+  return [
+    createNote(
+      "Choose a CSV or xlsx file with each lane's range of costs, or a JSON session document. All members " +
+        "will see the lanes, the ranges and the attributes, but no other column.",
+    ),
+    createElement("pre", {}, EXAMPLE),
+  ];
 }
 
-function createForm() {
-  const createCheckbox = (value) =>
-    createElement(
-      "label",
-      {},
-      createElement("input", { type: "checkbox", name: "statistics", value, checked: value === "mean" }),
-      ` ${formatIdentifier(value)}`,
-    );
-  return createElement(
-    "form",
-    { class: "options" },
-    createField("topic", "The same in every period, such as dry-van."),
-    createField("period", "Such as 2027-01."),
-    createField("closes_at", "Local time. If empty, you close the session.", {
-      type: "datetime-local",
-      step: 1,
-    }),
-    createField("decimals", "Decimal places of a cost.", { type: "number", placeholder: 2 }),
-    createField("max_volume", "The cap on a volume, for the weighted mean.", { type: "number" }),
-    createField("attributes", "Columns to publish, with commas.", { placeholder: "miles, km, equipment" }),
-    createField("sheet", "Only if several worksheets list lanes."),
-    createField("decimal_separator", "Only if the numbers are ambiguous."),
-    createElement("div", {}, "Statistics", STATISTICS.map(createCheckbox)),
+/** Return a message that offers to copy the latest session of `topic`, or null if it has none. */
+async function createCopyOffer(topic) {
+  const [latest] = (await requestJson("/sessions", { query: { topic, limit: 1 } })).sessions;
+  if (!latest) return null;
+  return createMessage(
+    "info",
+    `${formatSessionLabel(latest)} asked for the ${formatStatistics(await getSpec(latest))}. `,
+    createElement("a", { href: COPY_ROUTE + latest.id }, "Copy its lanes and settings."),
   );
 }
 
-/** Return `closes_at` of a session document as the value of a datetime-local input. */
-function formatLocalTime(closesAt) {
-  const time = new Date(typeof closesAt === "number" ? 1000 * closesAt : closesAt);
-  return new Date(time - 60_000 * time.getTimezoneOffset()).toJSON()?.slice(0, 19) ?? "";
-}
-
-function fillForm({ elements }, spec) {
-  for (const name of ["topic", "period", "decimals", "max_volume"]) elements[name].value = spec[name] ?? "";
-  elements.closes_at.value = spec.closes_at ? formatLocalTime(spec.closes_at) : "";
-  for (const input of elements.statistics)
-    input.checked = (spec.statistics ?? ["mean"]).includes(input.value);
-}
-
-function readForm(form) {
-  const data = new FormData(form);
-  const fields = [...data]
-    .filter(([, value]) => value.trim() !== "")
-    .map(([name, value]) => [name, value.trim()]);
-  return {
-    ...Object.fromEntries(fields),
-    statistics: data.getAll("statistics").join(),
-    closes_at: data.get("closes_at") && new Date(data.get("closes_at")).toISOString(),
-  };
-}
-
-export function createAnnouncementView() {
-  const form = createForm();
+async function createAnnouncementCard(sourceId) {
+  const sourceSpec = sourceId && (await getSpec({ id: sourceId }));
+  const form = createAnnouncementForm();
+  const copyOffer = createElement("div");
   const output = createElement("div", { role: "status" });
   const fileInput = createElement("input", {
     type: "file",
-    accept: ".csv,.tsv,.txt,.xlsx,.json",
     "aria-label": "Session file",
     onchange: () => (formUpdate = loadDocument()),
   });
-  let sessions = [];
   let formUpdate = null;
 
   /** Show the fields of a session document, so that the organizer sees and can change them. */
   async function loadDocument() {
     output.replaceChildren();
     try {
-      fillForm(form, JSON.parse(await fileInput.files[0].text()));
+      if (!sourceId) form.fillFields(JSON.parse(await fileInput.files[0].text()));
     } catch {
       // A spreadsheet has no fields, and the node reports what is wrong with any other file.
     }
   }
 
-  async function announceSession() {
-    const body = await readSelectedFile(fileInput);
+  async function offerCopy({ target }) {
+    // The page's header reports a node that does not answer.
+    replaceChildren(copyOffer, await createCopyOffer(target.value.trim()).catch(() => null));
+  }
+
+  async function submitForm() {
     await formUpdate;
-    const query = readForm(form);
-    const existing = findActiveSession(sessions, query);
+    const query = { ...form.readQuery(), ...(sourceId && { copy_from: sourceId }) };
+    const body = sourceId && fileInput.files.length === 0 ? "" : await readSelectedFile(fileInput);
+    const existing = await findActiveSession(query);
     if (existing) {
-      const link = createElement("a", { href: `#/sessions/${existing.id}` }, formatSessionLabel(existing));
+      const link = createElement("a", { href: SESSION_ROUTE + existing.id }, formatSessionLabel(existing));
       const text = ` was already announced and is ${existing.status}. Enter a new “Period”.`;
       return output.replaceChildren(createMessage("error", link, text));
     }
-    location.hash = `#/sessions/${(await requestJson("/sessions", { method: "POST", query, body })).id}`;
+    location.hash = SESSION_ROUTE + (await announceSession(query, body));
   }
 
-  const element = createCard(
-    "Announce a session",
-    createNote(
-      "Choose a CSV or xlsx file with each lane's range of costs, or a JSON session document. All members " +
-        "will see the lanes, the ranges and the attributes, but no other column.",
-    ),
-    createElement("pre", {}, EXAMPLE),
+  if (sourceSpec)
+    form.fillFields({ ...sourceSpec, period: suggestNextPeriod(sourceSpec.period), closes_at: null });
+  else form.element.elements.topic.addEventListener("change", offerCopy);
+  return createCard(
+    sourceSpec ? "Announce the next period" : "Announce a session",
+    createIntroduction(sourceSpec),
     createToolbar(fileInput),
-    form,
-    createToolbar(createActionButton("Announce", output, announceSession, { class: "primary" })),
+    form.element,
+    createToolbar(createActionButton("Announce", output, submitForm, { class: "primary" })),
+    copyOffer,
     output,
   );
-  return { element, update: (state) => (sessions = state.sessions) };
+}
+
+/** `sourceId` is the session to copy, or null. */
+export function createAnnouncementView(sourceId) {
+  return { element: createAsyncContainer(() => createAnnouncementCard(sourceId)) };
 }

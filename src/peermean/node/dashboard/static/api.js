@@ -1,6 +1,6 @@
 // The client of the node's HTTP API. The token stays in this tab's session storage.
 
-import { translateError } from "./guidance.js";
+import { listSessionIds, registerSessions, translateError } from "./guidance.js";
 
 // Longer than the node waits for its disk.
 const DEFAULT_TIMEOUT_MILLISECONDS = 150_000;
@@ -44,9 +44,17 @@ async function sendRequest(path, { method = "GET", query = {}, body, headers, ti
   }
   if (response.status >= 400) {
     const document = await parseJson(content).catch(() => ({}));
-    throw new ApiError(response.status, translateError(document.error ?? `HTTP status ${response.status}`));
+    const message = document.error ?? `HTTP status ${response.status}`;
+    if (method !== "GET") await loadSessionLabels(message);
+    throw new ApiError(response.status, translateError(message));
   }
   return { status: response.status, etag: response.headers.get("ETag"), content };
+}
+
+/** An error can name a session that is not on the polled page. */
+async function loadSessionLabels(message) {
+  const lookups = await Promise.allSettled(listSessionIds(message).map((id) => findSession(id)));
+  registerSessions(lookups.map(({ value }) => value));
 }
 
 async function parseJson(content) {
@@ -78,6 +86,27 @@ export function getImmutableJson(path) {
 
 export function getSpec(session) {
   return getImmutableJson(`/sessions/${session.id}/spec`);
+}
+
+/** Return the session's status, or null if the node does not know it. */
+export async function findSession(sessionId, options) {
+  try {
+    return await requestJson(`/sessions/${sessionId}`, options);
+  } catch (error) {
+    if (error.status === 404) return null;
+    throw error;
+  }
+}
+
+/** Return the session of `topic` and `period` that has or can still get a result. */
+export async function findActiveSession({ topic, period }) {
+  const { sessions } = await requestJson("/sessions", { query: { topic, period } });
+  return sessions.findLast(({ status }) => status !== "refused");
+}
+
+/** Return the ID of the announced session. */
+export async function announceSession(query, body) {
+  return (await requestJson("/sessions", { method: "POST", query, body })).id;
 }
 
 async function saveResponse(path, query, fileName) {

@@ -1,74 +1,50 @@
-// The entry point: sign-in, polling, navigation and routing by URL fragment.
+// The entry point: sign-in, polling and routing by URL fragment.
 //
-// A view is `{element, update(state)}`, where the state is `{node, sessions}` from the latest poll.
-// `update` follows each change of the state. A view may also have `poll()`, which follows every poll.
+// The state is `{node, page, sessionId, session}` from the latest poll. `page` is one page of the session
+// list. `session` is that of the URL's `sessionId`, or null if the node does not know it. A view has an
+// `element`, and optionally `update(state)` for each change of the state and `poll()` for every poll.
 
-import { clearToken, hasToken, requestJson, setToken } from "./api.js";
-import { createBadge, createElement, createMessage, createNote, replaceChildren } from "./dom.js";
-import {
-  createConnectionGuidance,
-  formatSessionLabel,
-  registerSessions,
-  translateError,
-} from "./guidance.js";
-import { createMembersView } from "./members.js";
 import { createAnnouncementView } from "./announcement.js";
+import { clearToken, findSession, hasToken, requestJson, setToken } from "./api.js";
+import { createBadge, createElement, createMessage, createNote, replaceChildren } from "./dom.js";
+import { createConnectionGuidance, registerSessions, translateError } from "./guidance.js";
+import { createMembersView } from "./members.js";
+import { createNavigation } from "./navigation.js";
+import { ANNOUNCEMENT_ROUTE, COPY_ROUTE, getRouteSessionId, MEMBERS_ROUTE, SESSION_ROUTE } from "./routes.js";
 import { createSessionView } from "./session.js";
 
 const POLL_INTERVAL_MILLISECONDS = 1000;
-const POLL_TIMEOUT_MILLISECONDS = 5000;
-const MAX_SESSIONS_WITHOUT_SEARCH = 8;
-const SESSION_ROUTE = "#/sessions/";
+const POLL_OPTIONS = { timeoutMilliseconds: 5000 };
 
 const signInForm = document.querySelector("#sign-in");
 const signOutButton = document.querySelector("#sign-out");
 const alerts = document.querySelector("#alerts");
-const menuButton = document.querySelector("#menu");
-const sessionSearch = document.querySelector("#session-search");
+const navigation = createNavigation(refreshState);
 
 let state = null;
 let pollError = null;
 let lastContactTime = null;
+let latestRequestNumber = 0;
 let view = null;
 
-function createView() {
-  if (location.hash === "#/members") return createMembersView();
-  if (location.hash === "#/announce") return createAnnouncementView();
-  if (location.hash.startsWith(SESSION_ROUTE))
-    return createSessionView(location.hash.slice(SESSION_ROUTE.length));
-  const element = createNote("No session has been announced yet.");
-  const update = ({ sessions }) =>
-    sessions.length > 0 && location.replace(SESSION_ROUTE + sessions.at(-1).id);
+function createStartView() {
+  const element = createNote();
+  function update({ node, page: { sessions } }) {
+    if (sessions.length > 0) return location.replace(SESSION_ROUTE + sessions.at(-1).id);
+    if (navigation.getQuery().search) return replaceChildren(element, "No session matches the search.");
+    const nextStep = node.is_organizer
+      ? createElement("a", { href: ANNOUNCEMENT_ROUTE }, "Announce the first one.")
+      : "When an organizer announces one, it appears here and you can submit your costs.";
+    replaceChildren(element, "No session has been announced yet. ", nextStep);
+  }
   return { element, update };
 }
 
-function createLink(href, ...children) {
-  return createElement("a", { href, "aria-current": location.hash === href && "page" }, ...children);
-}
-
-function createSessionLink(session) {
-  const needsInput = session.status === "open" && !session.has_input;
-  const details = createElement("small", {}, session.period, needsInput && " · not submitted");
-  const label = createElement("span", {}, session.topic, details);
-  return createLink(SESSION_ROUTE + session.id, label, createBadge(session.status));
-}
-
-function renderNavigation({ node, sessions }) {
-  const createNeighborLink = ([name, health]) =>
-    createElement("a", { href: "#/members" }, createElement("span", {}, name), createBadge(health));
-  const text = sessionSearch.value.trim().toLowerCase();
-  const matches = sessions.filter((session) =>
-    `${formatSessionLabel(session)} ${session.status}`.toLowerCase().includes(text),
-  );
-  sessionSearch.hidden = sessions.length <= MAX_SESSIONS_WITHOUT_SEARCH;
-  replaceChildren(
-    document.querySelector("#links"),
-    node.is_organizer && createLink("#/announce", "+ Announce a session"),
-    createElement("div", { class: "session-list" }, matches.map(createSessionLink).reverse()),
-    createElement("h2", {}, "Neighbors"),
-    createElement("div", { class: "neighbor-list" }, Object.entries(node.neighbors).map(createNeighborLink)),
-    createLink("#/members", "Participation report"),
-  );
+function createView() {
+  const [sessionId, sourceId] = [SESSION_ROUTE, COPY_ROUTE].map(getRouteSessionId);
+  if (sessionId) return createSessionView(sessionId);
+  if (sourceId || location.hash === ANNOUNCEMENT_ROUTE) return createAnnouncementView(sourceId);
+  return location.hash === MEMBERS_ROUTE ? createMembersView() : createStartView();
 }
 
 function describeNode(node) {
@@ -96,40 +72,47 @@ function createAlerts() {
 }
 
 function renderPage() {
-  const workspace = document.querySelector("#workspace");
   signInForm.hidden = hasToken();
   signOutButton.hidden = !hasToken();
-  workspace.hidden = menuButton.hidden = state === null;
+  for (const element of document.querySelectorAll("#workspace, #menu")) element.hidden = state === null;
   document.body.classList.toggle("stale", pollError !== null);
   replaceChildren(alerts, createAlerts());
   if (state === null) return;
   replaceChildren(document.querySelector("#node-summary"), describeNode(state.node));
-  renderNavigation(state);
+  navigation.update(state);
   if (view === null) {
     view = createView();
     document.querySelector("main").replaceChildren(view.element);
   }
-  view.update(state);
+  view.update?.(state);
+}
+
+async function fetchState() {
+  const sessionId = getRouteSessionId(SESSION_ROUTE);
+  const [node, page, session] = await Promise.all([
+    requestJson("/node", POLL_OPTIONS),
+    requestJson("/sessions", { ...POLL_OPTIONS, query: navigation.getQuery() }),
+    sessionId && findSession(sessionId, POLL_OPTIONS),
+  ]);
+  registerSessions([...page.sessions, session]);
+  return { node, page, sessionId, session };
 }
 
 /** Fetch the state. The page is rendered only after a change, which preserves focus and selection. */
 async function refreshState() {
   if (!hasToken()) return;
+  const requestNumber = ++latestRequestNumber;
+  const [{ value: newState, reason: error }] = await Promise.allSettled([fetchState()]);
+  if (!hasToken() || requestNumber !== latestRequestNumber) return;
   const describeState = () => JSON.stringify([state, pollError?.message]);
   const previousDescription = describeState();
-  try {
-    const options = { timeoutMilliseconds: POLL_TIMEOUT_MILLISECONDS };
-    const [node, { sessions }] = await Promise.all([
-      requestJson("/node", options),
-      requestJson("/sessions", options),
-    ]);
-    if (!hasToken()) return;
-    [state, pollError, lastContactTime] = [{ node, sessions }, null, new Date()];
-    registerSessions(sessions);
-    view?.poll?.();
-  } catch (error) {
+  if (error) {
     if (error.status === 401) signOut();
+    if (error.status === 400) navigation.resetCursor(); // A node that lost its disk rejects a cursor.
     pollError = error;
+  } else {
+    [state, pollError, lastContactTime] = [newState, null, new Date()];
+    view?.poll?.();
   }
   if (describeState() !== previousDescription || !hasToken()) renderPage();
 }
@@ -142,7 +125,8 @@ async function pollState() {
 function signOut() {
   clearToken();
   state = view = pollError = lastContactTime = null;
-  for (const element of document.querySelectorAll("#node-summary, #links, main")) element.replaceChildren();
+  for (const element of document.querySelectorAll("#node-summary, #open-session, #links, main"))
+    element.replaceChildren();
   renderPage();
 }
 
@@ -153,6 +137,8 @@ function handleRouteChange() {
   }
   view = null;
   renderPage();
+  scrollTo(0, 0);
+  refreshState();
 }
 
 signInForm.addEventListener("submit", (event) => {
@@ -162,13 +148,6 @@ signInForm.addEventListener("submit", (event) => {
   refreshState();
 });
 signOutButton.addEventListener("click", signOut);
-menuButton.addEventListener("click", () =>
-  menuButton.setAttribute("aria-expanded", menuButton.getAttribute("aria-expanded") !== "true"),
-);
-document
-  .querySelector("#links")
-  .addEventListener("click", () => menuButton.setAttribute("aria-expanded", false));
-sessionSearch.addEventListener("input", () => renderNavigation(state));
 window.addEventListener("hashchange", handleRouteChange);
 handleRouteChange();
-pollState();
+setTimeout(pollState, POLL_INTERVAL_MILLISECONDS);

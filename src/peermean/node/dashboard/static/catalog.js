@@ -1,6 +1,13 @@
 // The card that says what an open session needs and publishes, and lists its lanes.
 
-import { createCard, createElement, createNumberFormatter, formatCount, formatTime } from "./dom.js";
+import {
+  createCard,
+  createDefinitionList,
+  createElement,
+  createNumberFormatter,
+  formatCount,
+  formatTime,
+} from "./dom.js";
 import { PagedTable } from "./table.js";
 
 const PAGE_SIZE = 10;
@@ -47,12 +54,16 @@ function describeInput({ objective, statistics, decimals, max_volume }) {
   return `Your cost (at most ${formatCount(decimals, "decimal")})${volume} on each lane that you serve.`;
 }
 
-function describeOutput(spec) {
+export function formatStatistics(spec) {
   const names = listStatistics(spec).map((name) =>
     name === "price" ? "joint price" : name.replaceAll("_", " "),
   );
+  return listFormat.format(names);
+}
+
+function describeOutput(spec) {
   return (
-    `The ${listFormat.format(names)} of each lane, its number of members, and who was counted. ` +
+    `The ${formatStatistics(spec)} of each lane, its number of members, and who was counted. ` +
     "A lane with too few members is withheld."
   );
 }
@@ -74,13 +85,8 @@ export function createCatalogCard(spec) {
     Protection: describeProtection(spec),
     Closes: spec.closes_at ? formatTime(spec.closes_at) : "When the organizer closes it.",
   };
-  const createFact = ([term, text]) => [createElement("dt", {}, term), createElement("dd", {}, text)];
   const summary = createElement("summary", {}, `Ranges of ${formatCount(spec.lanes.length, "lane")}`);
   const details = createElement("details", {}, summary);
   details.addEventListener("toggle", () => details.append(createCatalogTable(spec)), { once: true });
-  return createCard(
-    "About this session",
-    createElement("dl", {}, Object.entries(facts).map(createFact)),
-    details,
-  );
+  return createCard("About this session", createDefinitionList(Object.entries(facts)), details);
 }

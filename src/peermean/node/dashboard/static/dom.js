@@ -41,6 +41,12 @@ export function createNote(...children) {
   return createElement("p", { class: "muted" }, ...children);
 }
 
+/** `entries` are pairs of a term and its definition. */
+export function createDefinitionList(entries) {
+  const createEntry = ([term, text]) => [createElement("dt", {}, term), createElement("dd", {}, text)];
+  return createElement("dl", {}, entries.map(createEntry));
+}
+
 export function createBadge(status) {
   return createElement("span", { class: "badge", "data-status": status }, status);
 }
@@ -68,12 +74,13 @@ export function createActionButton(label, output, action, attributes = {}) {
 }
 
 /** A container that shows the elements of `loadContent` once they resolve, or the error and a retry button. */
-export function createAsyncContainer(loadContent) {
+export function createAsyncContainer(loadContent, onLoad) {
   const container = createElement("div", { class: "stack" });
   async function load() {
     replaceChildren(container, createNote("Loading…"));
     try {
       replaceChildren(container, await loadContent());
+      onLoad?.();
     } catch (error) {
       const retryButton = createElement("button", { onclick: load }, "Retry");
       replaceChildren(container, createMessage("error", error.message), createToolbar(retryButton));

@@ -1,6 +1,6 @@
 // Turns the node's reasons and errors into what happened and what the member does next.
 
-import { createElement, createMessage, formatIdentifier } from "./dom.js";
+import { createBadge, createElement, createMessage, formatIdentifier } from "./dom.js";
 
 const DOCTOR_ADVICE = "Ask your node's operator to run “peermean doctor” before the next session.";
 const EXCLUSIONS = [
@@ -36,15 +36,23 @@ export function formatSessionLabel({ topic, period }) {
   return `${topic} · ${period}`;
 }
 
+export function createSessionBadge({ status, is_cancellation_pending }) {
+  return createBadge(is_cancellation_pending ? "cancelling" : status);
+}
+
+export function listSessionIds(message) {
+  return [...message.matchAll(TOKEN_PATTERN)].map(([, sessionId]) => sessionId).filter(Boolean);
+}
+
+/** Make errors name `sessions` by topic and period. Missing sessions are ignored. */
 export function registerSessions(sessions) {
-  sessionLabels.clear();
-  for (const session of sessions) sessionLabels.set(session.id, formatSessionLabel(session));
+  for (const session of sessions.filter(Boolean)) sessionLabels.set(session.id, formatSessionLabel(session));
 }
 
 /** Return the label of the control for the API parameter `name`, which errors use from now on. */
-export function registerControl(name) {
-  controlLabels.set(name, formatIdentifier(name));
-  return controlLabels.get(name);
+export function registerControl(name, label = formatIdentifier(name)) {
+  controlLabels.set(name, label);
+  return label;
 }
 
 /** Name sessions by topic and period, and parameters by their controls. Quoted text stays unchanged. */
@@ -74,6 +82,27 @@ export function createDelayGuidance({ reason, has_input }) {
     `The session continues by itself when enough nodes answer. ${ownInput}Keep your node running. ` +
     "If this lasts, ask the organizer to contact the members that are offline.";
   return createGuidance("warning", "Waiting for other members.", text, reason);
+}
+
+export function createCancellationGuidance({ reason }) {
+  const text =
+    "The organizer has cancelled this session. It ends without a result as soon as enough nodes are online " +
+    "to agree, unless they have already agreed to compute it. No action is needed.";
+  return createGuidance("warning", "Cancellation pending.", text, reason);
+}
+
+function describeStoredInput(hasInput) {
+  return hasInput ? "Your earlier submission still counts." : "You have no submission.";
+}
+
+/** After a lost connection or a server error, the node may have stored the file. */
+export function createRejectionGuidance({ fileName, error }, hasInput) {
+  const isUncertain = error.status === 0 || error.status >= 500;
+  const consequence = isUncertain
+    ? "Check “Your submission” for the one that counts."
+    : describeStoredInput(hasInput);
+  const title = `${fileName} was not ${isUncertain ? "confirmed" : "submitted"}.`;
+  return createGuidance("error", title, `${consequence}\n${error.message}`);
 }
 
 /** `nextStep` says how to get a result for the period. */

@@ -1,88 +1,41 @@
 // One lane's statistic and the member's own cost over the latest periods of a topic.
 
 import { requestJson } from "./api.js";
-import { createElement, createNote, createSvgElement, formatIdentifier } from "./dom.js";
+import { createChart } from "./chart.js";
+import { createElement, createNote, formatIdentifier, replaceChildren } from "./dom.js";
 
-const MAX_PERIOD_LABELS = 3;
-const MAX_PERIOD_LABEL_LENGTH = 10;
-const CHARACTER_WIDTH = 7.2; // At least that of a digit in the chart's font.
-const CHART = { width: 300, height: 170, right: 290, top: 10, bottom: 144 };
-const tickFormat = new Intl.NumberFormat(undefined, { maximumSignificantDigits: 14 });
-
-/** Return round axis values that enclose `values`. */
-function computeTicks(values) {
-  const [minimum, maximum] = [Math.min(...values), Math.max(...values)];
-  const span = maximum - minimum || Math.abs(maximum) / 10 || 1;
-  const magnitude = 10 ** Math.floor(Math.log10(span / 4));
-  const step = [1, 2, 5, 10].map((factor) => factor * magnitude).find((candidate) => candidate >= span / 4);
-  const firstIndex = Math.floor(minimum / step);
-  const tickCount = Math.max(2, Math.ceil(maximum / step) - firstIndex + 1);
-  return Array.from({ length: tickCount }, (_, index) => (firstIndex + index) * step);
+function describeFigure({ isInCatalog, value, margin }, formatCost) {
+  if (value == null) return isInCatalog ? "not published" : "not in the catalog";
+  return formatCost(value) + (margin > 0 ? ` ± ${formatCost(margin)}` : "");
 }
 
-/** A period without a value interrupts the line. */
-function createSeries(points, key, { getX, getY }, formatCost) {
-  const commands = [];
-  const markers = [];
-  points.forEach((point, index) => {
-    if (point[key] == null) return;
-    const [cx, cy] = [getX(index), getY(point[key])];
-    const tooltip = createSvgElement("title", {}, `${point.period}: ${formatCost(point[key])}`);
-    commands.push(`${points[index - 1]?.[key] == null ? "M" : "L"}${cx},${cy}`);
-    markers.push(createSvgElement("circle", { cx, cy, r: 4 }, tooltip));
-  });
-  return createSvgElement(
-    "g",
-    { "data-series": key },
-    createSvgElement("path", { d: commands.join("") }),
-    markers,
-  );
-}
-
-function createChart(points, ticks, formatCost) {
-  const { width, height, right, top, bottom } = CHART;
-  const left = 10 + CHARACTER_WIDTH * Math.max(...ticks.map((tick) => tickFormat.format(tick).length));
-  const getX = (index) => left + (right - left) * (points.length > 1 ? index / (points.length - 1) : 0.5);
-  const getY = (value) => bottom - ((bottom - top) * (value - ticks[0])) / (ticks.at(-1) - ticks[0]);
-  const labelInterval = Math.ceil(points.length / MAX_PERIOD_LABELS);
-  const createTick = (tick) => [
-    createSvgElement("line", { x1: left, x2: right, y1: getY(tick), y2: getY(tick) }),
-    createSvgElement(
-      "text",
-      { x: left - 8, y: getY(tick) + 4, "text-anchor": "end" },
-      tickFormat.format(tick),
-    ),
-  ];
-  const createPeriodLabel = ({ period }, index) => {
-    if ((points.length - 1 - index) % labelInterval !== 0) return null;
-    const text =
-      period.length > MAX_PERIOD_LABEL_LENGTH ? `${period.slice(0, MAX_PERIOD_LABEL_LENGTH - 1)}…` : period;
-    const margin = (CHARACTER_WIDTH * (text.length + 1)) / 2;
-    const x = Math.min(Math.max(getX(index), margin), width - margin);
-    return createSvgElement("text", { x, y: height - 6, "text-anchor": "middle" }, text);
-  };
-  return createSvgElement(
-    "svg",
-    { class: "chart", viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": "Cost by period" },
-    ticks.map(createTick),
-    points.map(createPeriodLabel),
-    ["value", "ownCost"].map((key) => createSeries(points, key, { getX, getY }, formatCost)),
-  );
-}
-
-export async function createLaneHistory(topic, lane, statistic, formatCost) {
-  const history = await requestJson("/history", { query: { topic, lane, statistic } });
+/** The period of `session` is selected at first. */
+export async function createLaneHistory(session, lane, statistic, formatCost) {
+  const history = await requestJson("/history", { query: { topic: session.topic, lane, statistic } });
   const points = history.periods.map(({ period }) => {
     const row = history.lanes.find((candidate) => candidate.period === period);
-    return { period, value: row?.benchmark, ownCost: row?.own_cost };
+    return {
+      period,
+      isInCatalog: row !== undefined,
+      value: row?.benchmark,
+      margin: row?.margin,
+      ownCost: row?.own_cost,
+    };
   });
-  const values = points.flatMap(({ value, ownCost }) => [value, ownCost]).filter((value) => value != null);
-  if (values.length === 0) return createNote("The lane was withheld in every period.");
-  const legend = createElement(
-    "div",
-    { class: "legend" },
-    createElement("span", { "data-series": "value" }, formatIdentifier(statistic)),
-    createElement("span", { "data-series": "ownCost" }, "Your cost"),
-  );
-  return [createChart(points, computeTicks(values), formatCost), legend];
+  if (points.every(({ value, ownCost }) => value == null && ownCost == null))
+    return createNote("The lane was withheld in every period.");
+  const legend = createElement("div", { class: "legend", "aria-live": "polite" });
+  const showPoint = (point) =>
+    replaceChildren(
+      legend,
+      createElement("b", {}, point.period),
+      createElement(
+        "span",
+        { "data-series": "value" },
+        `${formatIdentifier(statistic)} ${describeFigure(point, formatCost)}`,
+      ),
+      createElement("span", { "data-series": "ownCost" }, `Your cost ${formatCost(point.ownCost)}`),
+    );
+  const sessionIndex = history.periods.findIndex(({ id }) => id === session.id);
+  return [createChart(points, sessionIndex < 0 ? points.length - 1 : sessionIndex, showPoint), legend];
 }

@@ -29,7 +29,9 @@ export function createAppliedLimitsCard(session, spec) {
   async function loadLimits() {
     const { limits } = await requestJson(`/sessions/${session.id}/contribution`);
     if (limits.length === 0) return createNote("None of your values was limited.");
-    const message = `This result limited ${formatCount(limits.length, "value")} of yours. Only you see this.`;
+    const message =
+      `This result limited ${formatCount(limits.length, "value")} of yours, so that no member can ` +
+      "steer a figure. No action is needed, and only you see this.";
     return [createMessage("warning", message), createLimitTable(spec, limits)];
   }
   return createCard("Your limited values", createAsyncContainer(loadLimits));

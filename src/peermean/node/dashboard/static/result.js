@@ -85,17 +85,19 @@ export async function createResultCards(session, spec, memberName) {
   let selectedLane = (ownLanes.find((lane) => lane.benchmark != null) ?? ownLanes[0] ?? result.lanes[0]).lane;
   let shownStatistic;
 
-  function showHistory() {
+  function showHistory(onLoad) {
     const [lane, statistic] = [selectedLane, shownStatistic];
     const formatCost = createNumberFormatter(spec.decimals);
-    const history = createAsyncContainer(() => createLaneHistory(session.topic, lane, statistic, formatCost));
+    const history = createAsyncContainer(
+      () => createLaneHistory(session, lane, statistic, formatCost),
+      onLoad,
+    );
     historyContainer.replaceChildren(createCard(`History of ${lane}`, history));
   }
 
   function revealLane(lane) {
     selectedLane = lane;
-    showHistory();
-    historyContainer.scrollIntoView({ block: "nearest" });
+    showHistory(() => historyContainer.scrollIntoView({ block: "nearest" }));
   }
 
   function showComparison(comparison) {

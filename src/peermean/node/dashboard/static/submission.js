@@ -23,41 +23,53 @@ export function createLaneTable(spec, lanes) {
   return new PagedTable(columns, lanes, PAGE_SIZE).element;
 }
 
-/** Return the element, and `refresh(isOpen)`, which updates it if the submission has changed. */
-export function createSubmissionCard(sessionId) {
+/**
+ * Return the element, `setOpen(isOpen)`, `poll()`, and `refresh()`, which resolves to whether the node holds
+ * a submission. `onChange` is called when a submission that the card has shown, or its absence, is outdated.
+ */
+export function createSubmissionCard(sessionId, onChange) {
+  const path = `/sessions/${sessionId}/input`;
   const content = createElement("div", {}, createNote("Loading…"));
-  const session = { id: sessionId };
-  let etag = null;
-  let isLoading = false;
-
   const output = createElement("div");
   const withdrawButton = createActionButton("Withdraw", output, withdrawSubmission, { hidden: true });
+  const toolbar = createToolbar(withdrawButton);
+  let etag; // Undefined before the first answer, and null without a submission.
+  let pendingLoad = null;
 
   async function withdrawSubmission() {
     if (!confirm("Withdraw your submission? You are not counted unless you submit again.")) return;
-    await requestJson(`/sessions/${sessionId}/input`, { method: "DELETE" });
+    await requestJson(path, { method: "DELETE" });
+    await refresh();
   }
 
-  async function refresh(isOpen) {
-    withdrawButton.hidden = !isOpen || etag === null;
-    if (isLoading) return;
-    isLoading = true;
+  function showVersion(newEtag, element) {
+    if (etag !== undefined && etag !== newEtag) onChange();
+    etag = newEtag;
+    withdrawButton.hidden = etag === null;
+    content.replaceChildren(element);
+  }
+
+  async function loadSubmission() {
     try {
-      const change = await requestChangedJson(`/sessions/${sessionId}/input`, etag);
+      const change = await requestChangedJson(path, etag);
       if (change === null) return;
-      content.replaceChildren(createLaneTable(await getSpec(session), change.document.lanes));
-      etag = change.etag;
-      withdrawButton.hidden = !isOpen;
+      showVersion(change.etag, createLaneTable(await getSpec({ id: sessionId }), change.document.lanes));
     } catch (error) {
       if (error.status === 0) return; // The page's header reports a node that does not answer.
-      etag = null;
-      content.replaceChildren(
-        createNote(error.status === 404 ? "You have submitted nothing." : error.message),
-      );
-    } finally {
-      isLoading = false;
+      showVersion(null, createNote(error.status === 404 ? "You have submitted nothing." : error.message));
     }
   }
 
-  return { element: createCard("Your submission", content, createToolbar(withdrawButton), output), refresh };
+  function poll() {
+    return (pendingLoad ??= loadSubmission().finally(() => (pendingLoad = null)));
+  }
+
+  async function refresh() {
+    await pendingLoad; // Its answer may predate the caller's write.
+    await poll();
+    return Boolean(etag);
+  }
+
+  const setOpen = (isOpen) => (toolbar.hidden = !isOpen);
+  return { element: createCard("Your submission", content, toolbar, output), setOpen, poll, refresh };
 }

@@ -1,11 +1,21 @@
 // A sortable table. Only the current page is in the DOM, so rendering does not depend on the row count.
 
-import { createElement, createToolbar, formatInteger, replaceChildren } from "./dom.js";
+import { createDefinitionList, createElement, createToolbar, formatInteger, replaceChildren } from "./dom.js";
+import { searchRows } from "./search.js";
 
 const collator = new Intl.Collator(undefined, { numeric: true });
 
 function getCellClass({ isText, isOptional }) {
   return `${isText ? "text" : "number"}${isOptional ? " optional" : ""}`;
+}
+
+/** A touch screen shows no tooltip, so the descriptions are also listed below the table. */
+function createLegend(columns) {
+  const entries = columns
+    .filter(({ description }) => description)
+    .map(({ title, description }) => [title, description]);
+  const summary = createElement("summary", {}, "What the columns mean");
+  return entries.length > 0 && createElement("details", {}, summary, createDefinitionList(entries));
 }
 
 export class PagedTable {
@@ -27,7 +37,7 @@ export class PagedTable {
     const oninput = () => this.setRows(this.#unsortedRows);
     if (hasSearch)
       this.#searchInput = createElement("input", { type: "search", placeholder: "Search", oninput });
-    this.element = createElement("div", {}, this.#searchInput, this.#page);
+    this.element = createElement("div", {}, this.#searchInput, this.#page, createLegend(columns));
     this.#columns = columns;
     this.#pageSize = pageSize;
     this.setRows(rows);
@@ -42,15 +52,10 @@ export class PagedTable {
   }
 
   #searchRows() {
-    const text = this.#searchInput?.value.trim().toLowerCase();
     const keys = this.#columns.filter(({ isText }) => isText).map(({ key }) => key);
-    const isMatch = (row) =>
-      keys.some((key) =>
-        String(row[key] ?? "")
-          .toLowerCase()
-          .includes(text),
-      );
-    this.#rows = text ? this.#unsortedRows.filter(isMatch) : this.#unsortedRows;
+    this.#rows = searchRows(this.#unsortedRows, this.#searchInput?.value, (row) =>
+      keys.map((key) => row[key]),
+    );
   }
 
   /** Sort stably, with missing values last in both directions. */

@@ -1,4 +1,4 @@
-// The card in which a member checks and submits a file, and the organizer closes the session.
+// The card in which a member checks and submits a file.
 
 import { downloadFile, requestJson } from "./api.js";
 import {
@@ -12,8 +12,10 @@ import {
   formatCount,
   formatIdentifier,
   formatInteger,
+  formatTime,
   replaceChildren,
 } from "./dom.js";
+import { createRejectionGuidance } from "./guidance.js";
 import { createLimitTable } from "./limits.js";
 import { createReadOptions } from "./options.js";
 import { createLaneTable } from "./submission.js";
@@ -57,9 +59,14 @@ function createReadReport(spec, report) {
       new PagedTable(columns, rows, PAGE_SIZE).element,
     ];
   const { skipped_row_count: skippedCount, outlier_count: outlierCount } = report;
-  const limitMessage = `${formatCount(report.limits.length, "value")} outside this session's limits will count as shown.`;
+  const limitMessage =
+    `${formatCount(report.limits.length, "value")} outside this session's limits will count as shown. ` +
+    "Check them for typos; a correct value needs no action.";
   return [
-    report.limits.length > 0 && [createMessage("warning", limitMessage), createLimitTable(spec, report.limits)],
+    report.limits.length > 0 && [
+      createMessage("warning", limitMessage),
+      createLimitTable(spec, report.limits),
+    ],
     report.lane_count_without_band > 0 &&
       createNote(
         `${formatCount(report.lane_count_without_band, "lane")} without history may be limited to a band `,
@@ -87,29 +94,13 @@ function createReadReport(spec, report) {
   ].flat();
 }
 
-function createTurnoutButton(session, output) {
-  return createActionButton("Count submissions", output, async () => {
-    const turnout = await requestJson(`/sessions/${session.id}/turnout`);
-    const text =
-      `About ${turnout.submitted_count} of ${turnout.member_count} members have submitted, and about ` +
-      `${turnout.unreachable_count} did not answer.`;
-    output.replaceChildren(createNote(text));
-  });
-}
-
-function createCloseButton(session, output) {
-  return createActionButton("Close the session", output, async () => {
-    if (confirm("End the submission window for all members? This cannot be undone.")) {
-      await requestJson(`/sessions/${session.id}/close`, { method: "POST" });
-    }
-  });
-}
-
-/** `onSubmit(fileName, error)` follows each attempt to submit; `error` is null if it succeeded. */
-export async function createUploadCard(session, spec, isOrganizer, onSubmit) {
+/**
+ * Return the element, and `clearOutput()` for when the stored submission changes. `onSubmit(failure)` follows
+ * each attempt with `{fileName, error}` or null, and resolves to whether the node then holds a submission.
+ */
+export async function createUploadCard(session, spec, onSubmit) {
   const fileInput = createElement("input", {
     type: "file",
-    accept: ".csv,.tsv,.txt,.xlsx",
     "aria-label": "Cost file",
     onchange: resetConsent,
   });
@@ -154,35 +145,39 @@ export async function createUploadCard(session, spec, isOrganizer, onSubmit) {
 
   async function submitFile() {
     const fileName = fileInput.files[0]?.name;
-    const receipt = await sendFile("PUT", "input").catch((error) => {
-      if (fileName) onSubmit(fileName, error);
-      throw error;
-    });
-    resetConsent();
-    const message = `Submitted ${formatCount(receipt.lane_count, "lane")} ${describeRows(receipt)}.`;
-    replaceChildren(output, createMessage("success", message), createReadReport(spec, receipt));
-    onSubmit(fileName, null);
+    try {
+      const receipt = await sendFile("PUT", "input");
+      await onSubmit(null);
+      resetConsent();
+      const message = `Submitted ${formatCount(receipt.lane_count, "lane")} ${describeRows(receipt)}.`;
+      replaceChildren(output, createMessage("success", message), createReadReport(spec, receipt));
+    } catch (error) {
+      if (fileName === undefined) throw error;
+      const failure = { fileName, error };
+      replaceChildren(output, createRejectionGuidance(failure, await onSubmit(failure)));
+    }
   }
 
   const createTemplateButton = (format) =>
     createActionButton(`Template (${format})`, output, () =>
       downloadFile(session, "template", format, { format }),
     );
-  return createCard(
+  const element = createCard(
     "Submit your costs",
     createNote(
-      "CSV, TSV or xlsx. The file goes only to your own node. Until the close, a new file replaces it.",
+      "Choose your own CSV or Excel file, or fill in a template. The file goes only to your own node. ",
+      `A new file replaces it until ${spec.closes_at ? formatTime(spec.closes_at) : "the organizer closes the session"}. `,
+      "Your node must be running then.",
     ),
+    createToolbar(["xlsx", "csv"].map(createTemplateButton)),
     createToolbar(
       fileInput,
       createActionButton("Dry run", output, previewFile),
       createActionButton("Submit", output, submitFile, { class: "primary" }),
-      createElement("span", { class: "spacer" }, repeatLabel),
-      ["xlsx", "csv"].map(createTemplateButton),
-      isOrganizer && createTurnoutButton(session, output),
-      isOrganizer && createCloseButton(session, output),
+      repeatLabel,
     ),
     output,
     readOptions.element,
   );
+  return { element, clearOutput: () => output.replaceChildren() };
 }

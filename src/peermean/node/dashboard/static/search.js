@@ -1,0 +1,31 @@
+// The search of every table. It ignores case, accents and the separators between words.
+
+const normalizedTextsByRow = new WeakMap();
+
+function normalizeText(text) {
+  return String(text ?? "")
+    .normalize("NFKD")
+    .replace(/\p{M}/gu, "")
+    .toLowerCase()
+    .replace(/[^\p{L}\p{N}]+/gu, " ")
+    .replaceAll(" to ", " ")
+    .trim();
+}
+
+/**
+ * Return the rows in which one text of `listTexts(row)` contains `query`, so that “RNO PHL” finds one
+ * direction of a lane. If no row does, return those that contain all its words in any text and order.
+ */
+export function searchRows(rows, query, listTexts) {
+  const phrase = normalizeText(query);
+  if (phrase === "") return rows;
+  function containsText(row, text) {
+    if (!normalizedTextsByRow.has(row))
+      normalizedTextsByRow.set(row, listTexts(row).map(normalizeText).join("\n"));
+    return normalizedTextsByRow.get(row).includes(text);
+  }
+  const phraseMatches = rows.filter((row) => containsText(row, phrase));
+  if (phraseMatches.length > 0) return phraseMatches;
+  const words = phrase.split(" ");
+  return rows.filter((row) => words.every((word) => containsText(row, word)));
+}
