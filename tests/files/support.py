@@ -35,6 +35,21 @@ def create_workbook(rows, merged_ranges=(), **number_formats):
         workbook.active.merge_cells(cell_range)
     for coordinate, code in number_formats.items():
         workbook.active[coordinate].number_format = code
+    return save_workbook(workbook)
+
+
+def build_workbook(**sheets):
+    """Return an openpyxl workbook with the rows of each of `sheets`, by title."""
+    workbook = openpyxl.Workbook()
+    workbook.remove(workbook.active)
+    for title, rows in sheets.items():
+        worksheet = workbook.create_sheet(title)
+        for row in rows:
+            worksheet.append(row)
+    return workbook
+
+
+def save_workbook(workbook):
     stream = io.BytesIO()
     workbook.save(stream)
     return stream.getvalue()

@@ -129,8 +129,9 @@ def test_repeated_option_is_combined_or_rejected():
     assert parse_option_pairs(pairs).filters == [("a", "1"), ("b", "2")]
     with pytest.raises(InvalidInputError, match="equally often"):
         parse_option_pairs(pairs[:3])
-    with pytest.raises(InvalidInputError, match="cost_column is set twice, to 'a' and 'b'"):
-        parse_option_pairs([("cost_column", "a"), ("cost_column", "b")])
+    with pytest.raises(InvalidInputError, match="lane_column is set twice, to 'a' and 'b'"):
+        parse_option_pairs([("lane_column", "a"), ("lane_column", "b")])
+    assert parse_option_pairs([("cost_column", "a"), ("cost_column", "b")]).cost_columns == ["a", "b"]
 
 
 def create_loads(*costs):
@@ -153,7 +154,7 @@ def test_typo_among_similar_loads_is_an_error_until_a_rule_is_set(typo):
 @pytest.mark.parametrize(
     ("costs", "rule", "expected_rows"),
     [
-        ((1400, 1500, 2900), "mean", []),
+        ((1400, 1500, 2950), "mean", []),
         ((1400, 1500, 5000), "mean", [4]),
         ((1400, 14000), "mean", [3]),
         ((50, 100, 200, 450, 1600), "mean", [2, 6]),
@@ -214,4 +215,6 @@ def test_saved_encoding_does_not_reject_another_file():
 
 
 def test_sheet_and_kept_outliers_are_not_saved():
-    assert save_options(sheet="March", outliers="keep", **MAPPING) == save_options(**MAPPING)
+    assert save_options(sheet="March", outliers="keep", hidden_cells="keep", **MAPPING) == save_options(
+        **MAPPING
+    )

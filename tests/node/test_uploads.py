@@ -8,7 +8,7 @@ from typer.testing import CliRunner
 from peermean.cli.application import create_application
 from peermean.errors import ConflictError, InvalidInputError, LimitExceededError, NotFoundError
 from peermean.files.options import ReadOptions
-from tests.files.support import create_workbook, replace_in_workbook
+from tests.files.support import build_workbook, create_workbook, replace_in_workbook, save_workbook
 from tests.node.support import run_cluster, wait_until
 
 LOADS = "Hauler,Service,Route,Rate\nA,van,SEA-PDX,{}\nA,flat,SEA-PDX,2000\n"
@@ -70,6 +70,21 @@ def test_every_interface_combines_filters_and_reports_skipped_rows(cluster, clie
         )
         assert "row 5 (A, van, BOS-NYC, 500): the lane is not in the session's catalog" in output
     assert get_costs(client, session_id) == [703]
+
+
+def test_sheets_and_cost_columns_may_be_repeated_in_the_client_and_the_command_line(cluster, client, tmp_path):
+    header, file = ["Lane", "Base", "Fuel"], tmp_path / "rates.xlsx"
+    file.write_bytes(save_workbook(build_workbook(A=[header, ["SEA-PDX", 600, 90]], B=[header, ["DEN-SLC", 800, 75]])))
+    session_id = create_session(client, "sheets")
+    options = ReadOptions(sheet=("A", "B"), cost_column=("Base", "Fuel"))
+    assert [lane.cost for lane in client.preview_file(session_id, file, options).lanes] == [690, 875]
+
+    flags = ["--sheet=A", "--sheet=B", "--cost-column=Base", "--cost-column=Fuel"]
+    command = ["session", "submit", session_id, str(file), "-c", cluster.nodes[0].config_file, *flags]
+    CliRunner().invoke(create_application("session"), command, catch_exceptions=False)
+    assert get_costs(client, session_id) == [690, 875]
+    client.submit_file(session_id, file, ReadOptions(sheet="B"))  # The topic has saved both cost columns.
+    assert get_costs(client, session_id) == [875]
 
 
 def test_rejected_uploads_leave_the_submission_in_place(client):

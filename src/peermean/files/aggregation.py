@@ -7,9 +7,10 @@ from fractions import Fraction
 import numpy as np
 
 from peermean.files.cells import Record, describe_rows
+from peermean.files.charges import PARTIAL_COST_HINT
 from peermean.files.findings import Findings
 from peermean.files.options import ReadOptions
-from peermean.files.outliers import find_outliers
+from peermean.files.outliers import OUTLIER_RATIO, find_outliers
 from peermean.files.previews import Outlier
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import MAX_SUBMITTED_VOLUME, Submission
@@ -37,6 +38,7 @@ class LaneAggregator:
         self._spec = spec
         self._options = options
         self._findings = findings
+        self._cost_name = options.cost_name
         self._counts_rows = options.volume_source == "rows"
         self._rule = "mean" if self._counts_rows and options.duplicates == "error" else options.duplicates
         self._needs_volumes = spec.needs_volumes
@@ -51,9 +53,7 @@ class LaneAggregator:
                 costs[index], volumes[index] = self._read_lane(index, records)
                 present[index] = True
             except _LaneError as error:
-                self._findings.add_error(
-                    f"{describe_rows(error.records)}, lane {spec.lane_names[index]!r}: {error}"
-                )
+                self._findings.reject_records(error.records, spec.lane_names[index], str(error))
         return Submission(present, costs, volumes if self._needs_volumes else None)
 
     def _read_lane(self, index: int, records: list[Record]) -> tuple[int, int]:
@@ -61,13 +61,15 @@ class LaneAggregator:
         selected = records
         if len(records) > 1:
             self._check_duplicates(records)
+            self._check_credits(index, records)
             selected = records = self._apply_outlier_rule(index, records)
+            self._check_partial_costs(index, records)
             self._findings.counts["merged_row_count"] += len(records) - 1
             if self._rule in _SELECTORS:
                 selected = [_SELECTORS[self._rule](records)]
         cost = selected[0].cost if len(selected) == 1 else self._average_costs(selected)
         units = self._convert_to_integer(
-            selected, self._options.cost_column, cost, self._spec.decimals, selected[0].cost_decimals
+            selected, self._cost_name, cost, self._spec.decimals, selected[0].cost_decimals
         )
         self._check_range(index, selected, cost, units)
         return units, self._sum_volumes(
@@ -79,7 +81,7 @@ class LaneAggregator:
             lane, decimals = self._spec.lanes[index], self._spec.decimals
             raise _LaneError(
                 records,
-                f"{self._options.cost_column} {cost:f} is outside the range "
+                f"{self._cost_name} {cost:f} is outside the range "
                 f"{lane.min:.{decimals}f} to {lane.max:.{decimals}f}",
             )
 
@@ -88,12 +90,27 @@ class LaneAggregator:
             costs = ", ".join(f"{record.cost:f}" for record in records[:5])
             raise _LaneError(
                 records,
-                f"duplicate lane, with {self._options.cost_column} {costs}; keep one row, or set duplicates "
+                f"duplicate lane, with {self._cost_name} {costs}; keep one row, or set duplicates "
                 "to mean, weighted-mean, min, max, first or last",
             )
         for record in records:
             if record.quantity < 0:
                 raise _LaneError([record], f"{self._options.volume_column} {record.quantity:f} is negative")
+
+    def _check_credits(self, index: int, records: list[Record]) -> None:
+        credits = [record for record in records if record.cost < 0]
+        if credits and self._spec.lanes[index].min >= 0 and self._options.outliers != "keep":
+            problem = f"{self._cost_name} {credits[0].cost:f} is negative, as in a credit note"
+            raise _LaneError(credits, f"{problem}; {PARTIAL_COST_HINT}")
+
+    def _check_partial_costs(self, index: int, records: list[Record]) -> None:
+        """Reject a row that cannot be the cost of a load, although the lane's mean may be in its range."""
+        if self._options.outliers == "keep" or self._rule in _SELECTORS:
+            return
+        lowest, highest = _SELECTORS["min"](records), _SELECTORS["max"](records)
+        if float(lowest.cost) < self._spec.lanes[index].min and lowest.cost * OUTLIER_RATIO < highest.cost:
+            problem = f"is below the lane's range, and {describe_rows([highest])} has {highest.cost:f}"
+            raise _LaneError([lowest], f"{self._cost_name} {lowest.cost:f} {problem}; {PARTIAL_COST_HINT}")
 
     def _apply_outlier_rule(self, index: int, records: list[Record]) -> list[Record]:
         """Report the lane's outliers, and return the records that count."""
@@ -103,7 +120,7 @@ class LaneAggregator:
         if typos and (self._rule not in _SELECTORS or _SELECTORS[self._rule](records) in typos):
             raise _LaneError(
                 typos,
-                f"{self._options.cost_column} {typos[0].cost:f} is an outlier: the median of the lane's "
+                f"{self._cost_name} {typos[0].cost:f} is an outlier: the median of the lane's "
                 f"{len(records)} rows is {median:f}; correct it, or set outliers to skip or keep",
             )
         # Of two rows, either may be the wrong one.
@@ -111,10 +128,12 @@ class LaneAggregator:
         for record_index in indexes:
             record, is_skipped = records[record_index], record_index in skipped_indexes
             self._findings.add_outlier(
-                Outlier(record.row_number, lane, float(record.cost), float(median), not is_skipped)
+                Outlier(
+                    record.row_number, lane, float(record.cost), float(median), not is_skipped, record.sheet
+                )
             )
             if is_skipped:
-                self._findings.skip_row(record.row_number, [lane, f"{record.cost:f}"], "an outlier")
+                self._findings.skip_record(record, lane, "an outlier")
         return [record for index, record in enumerate(records) if index not in skipped_indexes]
 
     def _average_costs(self, records: list[Record]) -> Decimal:

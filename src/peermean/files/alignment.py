@@ -1,21 +1,26 @@
 """Detects rows of a text file whose cells a stray delimiter has shifted.
 
 A row with a value beyond the header is always shifted. One that ends in extra empty fields may be, or its
-exporter may end every row with a delimiter. That shows only at the end of the file.
+exporter may end every row with a delimiter. That shows only at the end of the file. In a row of the
+header's length, `1,873` is taken for one number if that fits the lane's range and the file's other costs.
 """
 
 import re
 from collections.abc import Sequence
 from itertools import pairwise
+from statistics import median
 
-from peermean.files.cells import Cell, quote_cells
+from peermean.files.cells import Cell, Record, quote_cells
 from peermean.files.findings import MAX_REPORTED_ERRORS, Findings
 from peermean.files.numbers import is_number
 from peermean.files.tables import Table
 
 _SPLIT_THOUSANDS = re.compile(r"\D{0,4}[1-9][0-9]{0,2},[0-9]{3}(?:\.[0-9]+)?\D{0,4}")
 _SPLIT_DECIMALS = re.compile(r"\D{0,4}[0-9][0-9. \u00a0]*,[0-9]{1,2}\D{0,4}")
-_TEXT_COLUMN = re.compile(r"|notes?|comments?|remarks?|description|customer|currency")
+_NON_NUMERIC = re.compile(r"[^0-9.]|\.(?![0-9])|(?<![0-9])\.")
+_MAX_SAMPLE_SIZE = 1000
+_NOTE_COLUMN = re.compile(r"notes?|comments?|remarks?")
+_TEXT_COLUMN = re.compile(rf"|{_NOTE_COLUMN.pattern}|description|customer|currency")
 
 
 def describe_misaligned_row(row_number: int, cells: Sequence[Cell], width: int) -> str:
@@ -25,16 +30,20 @@ def describe_misaligned_row(row_number: int, cells: Sequence[Cell], width: int) 
 
 
 class AlignmentChecker:
-    def __init__(self, table: Table, findings: Findings) -> None:
+    def __init__(self, table: Table, findings: Findings, cost_indexes: Sequence[int]) -> None:
         self._table = table
         self._findings = findings
         self._width = len(table.names)
-        self._cost_index = table.indexes[0]
+        self._cost_indexes = cost_indexes
+        self._cost_index = max(cost_indexes)
         next_names = table.names[self._cost_index + 1 : self._cost_index + 2]
         self._is_next_column_unused = bool(next_names) and self._cost_index + 1 not in table.indexes
         self._is_next_column_text = self._is_next_column_unused and bool(
             _TEXT_COLUMN.fullmatch(next_names[0])
         )
+        self._is_next_column_note = self._is_next_column_text and bool(_NOTE_COLUMN.fullmatch(next_names[0]))
+        self._intact_costs: list[float] = []
+        self._split_costs: list[tuple[int, Sequence[Cell], float, float]] = []
         self._lengths: set[int] = set()
         self._has_intact_long_row = False
         self._suspects: list[tuple[int, Sequence[Cell]]] = []
@@ -50,8 +59,8 @@ class AlignmentChecker:
             self._has_intact_long_row |= not is_split
             # If the last column is in use, an intact value in it shows that nothing has shifted.
             is_suspect = is_split or self._width - 1 not in self._table.indexes
-        elif self._is_next_column_text and self._is_cost_displaced(cells):
-            self._findings.add_error(self._describe_displaced_cost(row_number, cells))
+        elif self._is_next_column_text and (self._is_cost_displaced(cells) or self._is_cost_in_note(cells)):
+            self._findings.add_error(self._describe_displaced_cost(row_number, self._get_cost_pair(cells)))
             return False
         else:
             is_suspect = self._is_next_column_unused and self._is_split_number(self._get_cost_pair(cells))
@@ -59,20 +68,47 @@ class AlignmentChecker:
             self._suspects.append((row_number, cells))
         return True
 
+    def check_record(self, record: Record, cells: Sequence[Cell], max_cost: float) -> None:
+        """Note whether a cost and the next field also read as one number of at most `max_cost`."""
+        for index in self._cost_indexes:
+            pair = cells[index : index + 2]
+            if self._is_split_number(pair) and "," not in f"{pair[0]}{pair[1]}":
+                joined_cost = float(_NON_NUMERIC.sub("", f"{pair[0]}{pair[1]}"))
+                if joined_cost <= max_cost:
+                    self._split_costs.append((record.row_number, pair, float(record.cost), joined_cost))
+                    return
+        if len(self._intact_costs) < _MAX_SAMPLE_SIZE:
+            self._intact_costs.append(float(record.cost))
+
     def report_suspects(self) -> None:
-        """Add an error for each row that is longer than others and that a stray delimiter explains."""
+        """Add an error for each row that a stray delimiter explains, given the file's other rows."""
+        typical_cost = median(self._intact_costs or [float("inf")])
+        errors = {
+            row_number: self._describe_displaced_cost(row_number, pair)
+            for row_number, pair, cost, joined_cost in self._split_costs
+            if cost * joined_cost < typical_cost**2  # By ratio, joined_cost is the closer one.
+        }
         is_uniform = len(self._lengths) == 1
         for row_number, cells in self._suspects:
             if len(cells) > self._width and not (is_uniform and self._has_intact_long_row):
-                self._findings.add_error(describe_misaligned_row(row_number, cells, self._width))
+                errors[row_number] = describe_misaligned_row(row_number, cells, self._width)
             elif len(cells) > min(self._lengths):
-                self._findings.add_error(self._describe_displaced_cost(row_number, cells))
+                errors[row_number] = self._describe_displaced_cost(row_number, self._get_cost_pair(cells))
+        for row_number in sorted(errors):
+            self._findings.add_error(errors[row_number])
+
+    def _is_cost_in_note(self, cells: Sequence[Cell]) -> bool:
+        """Whether a split number in an earlier column may have shifted the cost into a column of notes."""
+        end = self._cost_index + 1
+        has_numeric_note = self._is_next_column_note and end < len(cells) and is_number(cells[end])
+        return has_numeric_note and any(map(self._is_split_number, pairwise(cells[:end])))
 
     def _get_cost_pair(self, cells: Sequence[Cell]) -> Sequence[Cell]:
         return cells[self._cost_index : self._cost_index + 2]
 
     def _is_split_number(self, pair: Sequence[Cell]) -> bool:
-        return self._table.delimiter == "," and bool(_SPLIT_THOUSANDS.fullmatch(",".join(map(str, pair))))
+        is_comma_separated = self._table.delimiter == "," and len(pair) == 2
+        return is_comma_separated and bool(_SPLIT_THOUSANDS.fullmatch(",".join(map(str, pair))))
 
     def _is_cost_displaced(self, cells: Sequence[Cell]) -> bool:
         """Whether the cost, or its end, may be in the next field."""
@@ -86,9 +122,9 @@ class AlignmentChecker:
         )
         return bool(has_split_decimals) or self._is_split_number(pair)
 
-    def _describe_displaced_cost(self, row_number: int, cells: Sequence[Cell]) -> str:
+    def _describe_displaced_cost(self, row_number: int, pair: Sequence[Cell]) -> str:
         return (
             f"row {row_number}: a stray delimiter may have moved the {self._table.columns[0]} (fields "
-            f"{quote_cells(self._get_cost_pair(cells))}); quote values that contain the delimiter, or save "
+            f"{quote_cells(pair)}); quote values that contain the delimiter, or save "
             "the file as xlsx"
         )

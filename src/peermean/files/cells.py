@@ -1,7 +1,8 @@
 """The values that the stages of the reader exchange: cells, rows and records."""
 
 import unicodedata
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
+from dataclasses import dataclass
 from decimal import Decimal
 
 import msgspec
@@ -9,6 +10,7 @@ import msgspec
 MAX_ROW_COUNT = 1_048_576  # A worksheet's limits.
 MAX_COLUMN_COUNT = 16_384
 MAX_QUOTED_LENGTH = 80
+UNCALCULATED_FORMULA = "#UNCALCULATED_FORMULA"
 
 
 class NumberFormat(msgspec.Struct, frozen=True, gc=False):
@@ -33,10 +35,38 @@ class Number(msgspec.Struct, frozen=True, gc=False):
         return f"{self.value:f}".zfill(self.format.zero_padded_width)
 
 
+class DateText(str):
+    """A worksheet's date cell in ISO 8601 form, with its display format."""
+
+    __slots__ = ("format_code",)
+    format_code: str
+
+
 Cell = str | Number
 Row = tuple[int, Sequence[Cell]]
 """The row number that a spreadsheet program displays, and the row's cells."""
 RowReader = Callable[[], Iterator[Row]]
+
+
+@dataclass(frozen=True)
+class HiddenCells:
+    row_numbers: Container[int] = ()
+    column_indexes: Container[int] = ()
+
+
+@dataclass(frozen=True)
+class Grid:
+    """A worksheet, which has a `title`, or text split at one `delimiter`.
+
+    `scan_rows` serves the search for a header: it starts at once, tolerates malformed quoting and leaves
+    merged ranges unfilled.
+    """
+
+    scan_rows: RowReader
+    read_rows: RowReader
+    find_hidden_cells: Callable[[], HiddenCells] = HiddenCells
+    title: str | None = None
+    delimiter: str | None = None
 
 
 class Record(msgspec.Struct, gc=False):
@@ -44,6 +74,7 @@ class Record(msgspec.Struct, gc=False):
 
     `cost_decimals` and `quantity_decimals` are the decimals that a worksheet displays: 0 for a formula, whose
     result may be rounded to any precision, and None for text. `empty_cell_count` and `label` mark totals.
+    `sheet` is set if several worksheets are read. `charge_type` is a key of `charges.CHARGE_PATTERNS`.
     """
 
     row_number: int
@@ -53,10 +84,19 @@ class Record(msgspec.Struct, gc=False):
     quantity_decimals: int | None
     empty_cell_count: int
     label: str | None
+    sheet: str | None
+    charge_type: str | None
+    load_id: str
+    distance: Decimal | None
+    is_hidden: bool
+
+
+def format_row_number(row_number: int, sheet: str | None) -> str:
+    return f"{row_number} of sheet {sheet!r}" if sheet else str(row_number)
 
 
 def describe_rows(records: Sequence[Record]) -> str:
-    numbers = ", ".join(str(record.row_number) for record in records[:5])
+    numbers = ", ".join(format_row_number(record.row_number, record.sheet) for record in records[:5])
     if len(records) == 1:
         return f"row {numbers}"
     return f"rows {numbers}" + (f" and {len(records) - 5} more" if len(records) > 5 else "")
@@ -65,6 +105,10 @@ def describe_rows(records: Sequence[Record]) -> str:
 def normalize_text(text: str) -> str:
     """Remove the differences in case, padding and Unicode form that typing or exporting introduces."""
     return " ".join(unicodedata.normalize("NFKC", text).casefold().split())
+
+
+def normalize_column_name(name: str) -> str:
+    return normalize_text(name.replace("_", " "))
 
 
 def quote_cell(cell: Cell) -> str:

@@ -7,7 +7,7 @@ from collections.abc import Iterable
 from datetime import date, timedelta
 from functools import cached_property, lru_cache
 
-from peermean.files.cells import Cell
+from peermean.files.cells import Cell, DateText
 from peermean.files.options import DateOrder
 
 _MONTH_NAMES = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
@@ -19,6 +19,7 @@ _COMPACT_DATE = re.compile(r"([12][0-9]{3})([0-9]{2})([0-9]{2})")
 _SERIAL_DATE = re.compile(r"[3-6][0-9]{4}(?:[.,][0-9]+)?")  # A spreadsheet's day number, from 1982 to 2091.
 _SERIAL_EPOCH = date(1899, 12, 30)
 _PERIOD = re.compile(r"([0-9]{4})(?:[- ]?q([1-4])|-w([0-9]{2})|-([0-9]{2})(?:-([0-9]{2}))?)?")
+_FORMAT_TOKEN = re.compile(r'\[[^\]]*\]|"([^"]*)"|\\(.)|(y+|m+|d+)')
 _ORDERS: tuple[DateOrder, ...] = ("mdy", "dmy")
 
 
@@ -42,6 +43,21 @@ def parse_period(period: str) -> tuple[date, date] | None:
         return date(year, first, 1), date(year, last, calendar.monthrange(year, last)[1])
     except (ValueError, OverflowError):
         return None
+
+
+def format_date_cell(cell: DateText) -> str:
+    """Return the date as a spreadsheet program displays it in English, without a time of day."""
+    value = date.fromisoformat(cell[:10])
+    codes = {"yy": "%y", "yyyy": "%Y", "mm": "%m", "mmm": "%b", "mmmm": "%B", "dd": "%d", "ddd": "%a"}
+    codes |= {"dddd": "%A", "m": str(value.month), "d": str(value.day)}
+    pattern = re.split(r";| h", cell.format_code.lower())[0]
+    return _FORMAT_TOKEN.sub(
+        lambda match: match[1] or match[2] or value.strftime(codes.get(match[3], "")), pattern
+    )
+
+
+def is_same_date(cell: DateText, text: str) -> bool:
+    return date.fromisoformat(cell[:10]) in _parse_readings(text[:64]).values()
 
 
 @lru_cache(maxsize=4096)

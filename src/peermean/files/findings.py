@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from typing import Any
 
 from peermean.errors import InvalidInputError
-from peermean.files.cells import MAX_QUOTED_LENGTH, Cell
+from peermean.files.cells import MAX_QUOTED_LENGTH, Cell, Record, describe_rows
 from peermean.files.previews import MAX_LISTED_ROWS, Outlier, ReadReport, SkippedRow
 
 MAX_REPORTED_ERRORS = 20
@@ -13,19 +13,23 @@ MAX_ERROR_COUNT = 10_000
 
 
 class Findings:
-    """`counts` holds the counters of ReadReport, by field name."""
+    """`counts` holds the counters of ReadReport, by field name. `sheet` is the one being read, of several."""
 
     def __init__(self) -> None:
         self.counts: Counter[str] = Counter()
+        self.sheet: str | None = None
         self._errors: list[str] = []
         self._skipped_rows: list[SkippedRow] = []
         self._outliers: list[Outlier] = []
 
     def add_error(self, message: str) -> None:
         """Record an error, so that the owner can correct all together. Raise them at MAX_ERROR_COUNT."""
-        self._errors.append(message)
+        self._errors.append(f"sheet {self.sheet!r}, {message}" if self.sheet else message)
         if len(self._errors) >= MAX_ERROR_COUNT:
             self.raise_errors()
+
+    def reject_records(self, records: Sequence[Record], lane: str, problem: str) -> None:
+        self.add_error(f"{describe_rows(records)}, lane {lane!r}: {problem}")
 
     def raise_errors(self) -> None:
         if not self._errors:
@@ -36,11 +40,16 @@ class Findings:
             lines.append(f"and {qualifier}{len(self._errors) - len(lines):,} more errors")
         raise InvalidInputError("\n".join(lines))
 
-    def skip_row(self, row_number: int, cells: Sequence[Cell], reason: str) -> None:
+    def skip_row(self, row_number: int, cells: Sequence[Cell], reason: str, sheet: str | None = None) -> None:
         self.counts["skipped_row_count"] += 1
         if len(self._skipped_rows) < MAX_LISTED_ROWS:
             text = ", ".join(filter(None, (str(cell).strip() for cell in cells)))
-            self._skipped_rows.append(SkippedRow(row_number, text[:MAX_QUOTED_LENGTH], reason))
+            self._skipped_rows.append(
+                SkippedRow(row_number, text[:MAX_QUOTED_LENGTH], reason, sheet or self.sheet)
+            )
+
+    def skip_record(self, record: Record, lane: str, reason: str) -> None:
+        self.skip_row(record.row_number, [lane, record.label or "", f"{record.cost:f}"], reason, record.sheet)
 
     def add_outlier(self, outlier: Outlier) -> None:
         self.counts["outlier_count"] += 1
@@ -51,8 +60,8 @@ class Findings:
         counts: dict[str, Any] = dict(self.counts)
         return ReadReport(
             **counts,
-            skipped_rows=sorted(self._skipped_rows, key=lambda skipped: skipped.row),
-            outliers=sorted(self._outliers, key=lambda outlier: outlier.row),
+            skipped_rows=sorted(self._skipped_rows, key=lambda item: (item.sheet or "", item.row)),
+            outliers=sorted(self._outliers, key=lambda item: (item.sheet or "", item.row)),
         )
 
     def create_empty_file_error(self) -> InvalidInputError:

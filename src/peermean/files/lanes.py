@@ -6,8 +6,8 @@ from functools import cached_property
 
 from peermean.files.cells import Cell
 from peermean.files.export import TEXT_PREFIX
+from peermean.files.grids import DELIMITERS
 from peermean.files.numbers import is_number
-from peermean.files.tables import DELIMITERS
 from peermean.statistics.names import normalize_name
 from peermean.statistics.spec import SessionSpec
 
@@ -37,15 +37,19 @@ class LaneMatcher:
         return self._normalized_indexes.get(normalize_name(name)) if index is None else index
 
     def has_misplaced_lane(self, cells: Sequence[Cell]) -> bool:
-        """Whether a lane is in other columns than the header says, or in one cell with an amount."""
+        return self.search_row(cells) is not None
+
+    def search_row(self, cells: Sequence[Cell]) -> int | None:
+        """Return the catalog index of a lane in any adjacent columns, or in one cell with an amount."""
         texts = [
             text for cell in cells[:100] for text in _ANY_DELIMITER.split(str(cell)[:500]) if text.strip()
         ]
         if len(texts) == 1 and is_number((words := texts[0].rpartition(" "))[2]):
-            return self.find_lane(words[0]) is not None
+            return self.find_lane(words[0])
         count = sum(self._part_counts)
         windows = (texts[start : start + count] for start in range(len(texts) - count + 1))
-        return any(self.find_lane(self.join_name(window)) is not None for window in windows)
+        indexes = (self.find_lane(self.join_name(window)) for window in windows)
+        return next((index for index in indexes if index is not None), None)
 
     @cached_property
     def _normalized_indexes(self) -> dict[str, int | None]:

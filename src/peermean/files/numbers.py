@@ -12,7 +12,7 @@ from collections.abc import Iterable
 from decimal import Decimal
 from functools import cached_property
 
-from peermean.files.cells import Cell, Number
+from peermean.files.cells import UNCALCULATED_FORMULA, Cell, Number
 from peermean.files.currencies import CurrencyChecker, CurrencyError, find_currency_code
 from peermean.files.options import DecimalSeparator
 
@@ -121,6 +121,11 @@ class NumberParser:
             value, currency = cell.value, cell.format.currency
         elif self._decimal_separator != "," and _PLAIN_NUMBER.fullmatch(cell):
             value, currency = Decimal(cell), None
+        elif cell == UNCALCULATED_FORMULA:
+            raise NumberFormatError(
+                "is a formula without a calculated result; recalculate and save the workbook in a "
+                "spreadsheet program"
+            )
         else:
             readings, currency = _parse_readings(cell)
             if not readings:

@@ -18,7 +18,14 @@ DecimalSeparator = Literal[".", ","]
 DateOrder = Literal["mdy", "dmy"]
 Repeatable = str | tuple[str, ...] | None
 
-REPEATABLE_OPTIONS = ("origin_column", "destination_column", "filter_column", "filter_value")
+REPEATABLE_OPTIONS = (
+    "origin_column",
+    "destination_column",
+    "cost_column",
+    "filter_column",
+    "filter_value",
+    "sheet",
+)
 _DEFAULT_LANE_COLUMNS = (
     (("origin city", "origin state"), ("destination city", "destination state")),
     (("origin city", "origin state"), ("dest city", "dest state")),
@@ -42,7 +49,18 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     lane_separator: Annotated[
         str, Meta(description="Text between origin and destination in the catalog's lane names.")
     ] = "-"
-    cost_column: Annotated[str, Meta(description="Column with the cost.")] = "cost"
+    cost_column: Annotated[
+        str | tuple[str, ...], Meta(description="Column with the cost. Repeat it to add up several columns.")
+    ] = "cost"
+    distance_column: Annotated[
+        str | None, Meta(description="Column with the distance that multiplies a rate per mile or kilometer.")
+    ] = None
+    unit_rates: Annotated[
+        Literal["convert", "keep"], Meta(description="With keep, a rate per mile or other unit is the cost.")
+    ] = "convert"
+    load_column: Annotated[
+        str | None, Meta(description="Column with the load number. The rows of one load are added up.")
+    ] = None
     volume_column: Annotated[str, Meta(description="Column with the volume.")] = "volume"
     volume_source: Annotated[
         Literal["column", "rows"],
@@ -75,6 +93,10 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         Literal["skip", "keep"],
         Meta(description="Rule for total and subtotal rows that name a catalog lane."),
     ] = "skip"
+    hidden_cells: Annotated[
+        Literal["error", "skip", "keep"],
+        Meta(description="Rule for a worksheet's hidden or filtered rows. Only keep reads a hidden column."),
+    ] = "error"
     unknown_lanes: Annotated[
         Literal["error", "skip"], Meta(description="Rule for rows whose lane is not in the catalog.")
     ] = "error"
@@ -91,7 +113,8 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         str | None, Meta(description="Text encoding; by default UTF-8, UTF-16 or Windows-1252.")
     ] = None
     sheet: Annotated[
-        str | None, Meta(description="Worksheet of an xlsx file; by default the only one with the columns.")
+        Repeatable,
+        Meta(description="Worksheet to read; by default the only one with the columns. May be repeated."),
     ] = None
     saved_options: Annotated[
         Literal["use", "ignore"],
@@ -99,6 +122,10 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     ] = "use"
 
     def __post_init__(self) -> None:
+        if not self.cost_columns:
+            raise InvalidInputError("cost_column must name at least one column")
+        if self.distance_column and self.unit_rates == "keep":
+            raise InvalidInputError("distance_column cannot be set while unit_rates is keep")
         if bool(self.origin_column) != bool(self.destination_column):
             raise InvalidInputError("origin_column and destination_column must be set together")
         if len(_to_tuple(self.filter_column)) != len(_to_tuple(self.filter_value)):
@@ -121,6 +148,19 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         if self.origin_column:
             return [(_to_tuple(self.origin_column), _to_tuple(self.destination_column))]
         return [((self.lane_column,),), *(_DEFAULT_LANE_COLUMNS if self.lane_column == "lane" else ())]
+
+    @property
+    def cost_columns(self) -> list[str]:
+        return list(dict.fromkeys(_to_tuple(self.cost_column)))
+
+    @property
+    def cost_name(self) -> str:
+        """The name of the cost in messages."""
+        return " + ".join(self.cost_columns)
+
+    @property
+    def sheets(self) -> list[str]:
+        return list(dict.fromkeys(_to_tuple(self.sheet)))
 
     @property
     def filters(self) -> list[tuple[str, str]]:

@@ -48,6 +48,11 @@ def read_plain_submission(
     costs[indexes], remainders = np.divmod(hundredths * spec.scale, 100)
     if remainders.any() or present.sum() < len(indexes):
         return None
+    if width == 3:
+        # An unquoted `1,873` has the same fields as a cost and a volume.
+        rows = np.flatnonzero((hundredths % 100 == 0) & (costs[indexes] <= spec.maximums[indexes] // 1000))
+        if any(len(cells[3 * row + 2]) == 3 and "." not in cells[3 * row + 1] for row in rows):
+            return None
     if spec.needs_volumes and width == 3:
         volumes[indexes] = np.array(cells[2::width], np.int64)
     submission = Submission(present, costs, volumes if spec.needs_volumes else None)

@@ -15,15 +15,16 @@ class SubmittedLane(msgspec.Struct, frozen=True, omit_defaults=True):
     volume: int | None = None
 
 
-class SkippedRow(msgspec.Struct, frozen=True):
-    """`text` is the start of the row's content."""
+class SkippedRow(msgspec.Struct, frozen=True, omit_defaults=True):
+    """`text` is the start of the row's content. `sheet` is set if several worksheets were read."""
 
     row: int
     text: str
     reason: str
+    sheet: str | None = None
 
 
-class Outlier(msgspec.Struct, frozen=True):
+class Outlier(msgspec.Struct, frozen=True, omit_defaults=True):
     """A row whose `cost` is far from the `median` of the member's own rows on `lane`."""
 
     row: int
@@ -31,6 +32,7 @@ class Outlier(msgspec.Struct, frozen=True):
     cost: float
     median: float
     is_counted: bool
+    sheet: str | None = None
 
 
 class ReadReport(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,7 +1,7 @@
 """The read options of a topic's last submission, and when they apply to the next file.
 
-A remembered option must never select the wrong rows. So `sheet` is not remembered, and a date range or a
-filter on a calendar column does not carry over to another period.
+A remembered option must never select the wrong rows. So `sheet` and `hidden_cells` are not remembered. A date
+range, a filter on a calendar column and a column named after a period do not carry over to another period.
 """
 
 import re
@@ -10,14 +10,19 @@ from typing import Any
 import msgspec
 
 from peermean.errors import InvalidInputError
+from peermean.files.cells import normalize_column_name
 from peermean.files.dates import parse_period
 from peermean.files.options import ReadOptions, parse_read_options
-from peermean.files.tables import normalize_column_name
 
 _TEMPLATE_COLUMNS = frozenset({"lane", "cost", "volume", "price", "min", "max", ""})
 _COLUMN_OPTIONS = frozenset({"lane_column", "origin_column", "cost_column", "volume_column"})
 _DATE_OPTIONS = ("date_from", "date_to")
 _CALENDAR_COLUMN = re.compile(r"date|day|week|month|quarter|year|period|\b(?:qtr|wk|yr|fy|mo)\b")
+_PERIOD_NAME = re.compile(
+    r"(?<![a-z])(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sept?(?:ember)?"
+    r"|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?|(?:[qhwp]|wk|week|month|period|fy) ?[0-9]+)(?![a-z])"
+    r"|[0-9]+[-/.][0-9]+|20[0-9]{2,6}"
+)
 
 
 class SavedOptions(msgspec.Struct, frozen=True):
@@ -49,7 +54,15 @@ class SavedOptions(msgspec.Struct, frozen=True):
                 f"the submission for period {self.period!r} had {' and '.join(dates)}; "
                 f"set date_from and date_to for period {period!r}"
             )
-        for column, value in parse_read_options(selected).filters:
+        options = parse_read_options(selected)
+        for column in (*options.cost_columns, options.volume_column):
+            names = _PERIOD_NAME.findall(normalize_column_name(column))
+            if not set(names) <= {period.lower(), *re.split(r"\W", period.lower())}:
+                raise InvalidInputError(
+                    f"the submission for period {self.period!r} read column {column!r}; "
+                    f"set cost_column and the other options again for period {period!r}"
+                )
+        for column, value in options.filters:
             if _CALENDAR_COLUMN.search(normalize_column_name(column)):
                 raise InvalidInputError(
                     f"the submission for period {self.period!r} selected {value!r} in column {column!r}; "
@@ -63,6 +76,7 @@ def create_saved_options(options: ReadOptions, header: list[str], period: str) -
         return None
     omitted = {
         "sheet",
+        "hidden_cells",
         "saved_options",
         *(_DATE_OPTIONS if options.date_range == parse_period(period) else ()),
     }

@@ -10,17 +10,21 @@ import msgspec
 import numpy as np
 
 from peermean.files.aggregation import LaneAggregator
-from peermean.files.cells import Record
-from peermean.files.options import DEFAULT_OPTIONS, ReadOptions, parse_read_options
+from peermean.files.cells import Record, describe_rows
+from peermean.files.charges import combine_charges
+from peermean.files.cost_tables import CostFile, open_cost_file
+from peermean.files.findings import Findings
+from peermean.files.grids import TableNotFoundError
+from peermean.files.numbers import NumberParser
+from peermean.files.options import DEFAULT_OPTIONS, DecimalSeparator, ReadOptions, parse_read_options
 from peermean.files.plain import read_plain_submission
 from peermean.files.previews import ReadReport, SubmissionPreview, SubmittedLane
 from peermean.files.records import RecordReader
 from peermean.files.saved_options import SavedOptions, create_saved_options
-from peermean.files.tables import TableNotFoundError
+from peermean.files.totals import remove_subtotals
+from peermean.files.unit_rates import convert_unit_rates
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec
 from peermean.statistics.submission import Submission, validate_submission
-
-PRICE_COLUMN = "price"
 
 
 @dataclass(frozen=True)
@@ -46,19 +50,25 @@ def parse_file(
     """Raise InvalidInputError or LimitExceededError unless `data` has a cost and no unacceptable row."""
     if parsed := parse_plain_file(data, spec, options):
         return parsed
-    reader, options, applied_options = _open_reader(data, spec, options, saved)
-    findings, records = reader.findings, reader.read_records()
+    file, options, applied_options = _open_file(data, spec, options, saved)
+    findings = Findings()
+    records = _read_records(file, spec, options, _select_decimal_separator(data, spec, options), findings)
+    if options.total_rows == "skip":
+        remove_subtotals(records, spec, findings)
+    _reject_hidden_records(records, findings)
     if spec.needs_curves:
         findings.raise_errors()
         submission = _build_curve_submission(spec, records)
     else:
+        convert_unit_rates(records, spec, options, findings)
+        combine_charges(records, spec, options, findings)
         submission = LaneAggregator(spec, options, findings).build_submission(records)
         findings.raise_errors()
     if not records:
         raise findings.create_empty_file_error()
     validate_submission(spec, submission)
     report = msgspec.structs.replace(findings.build_report(), saved_options=applied_options)
-    return ParsedFile(submission, report, create_saved_options(options, reader.table.names, spec.period))
+    return ParsedFile(submission, report, create_saved_options(options, file.column_names, spec.period))
 
 
 def parse_file_for_encoded_spec(
@@ -85,33 +95,64 @@ def describe_submission(spec: SessionSpec, submission: Submission) -> list[Submi
     return list(map(SubmittedLane, (spec.lane_names[index] for index in indexes), costs, volumes))
 
 
-def _open_reader(
+def _open_file(
     data: bytes, spec: SessionSpec, options: ReadOptions, saved: SavedOptions | None
-) -> tuple[RecordReader, ReadOptions, dict[str, Any]]:
-    """Return the reader, its options, and those of them that come from `saved`."""
+) -> tuple[CostFile, ReadOptions, dict[str, Any]]:
+    """Return the file, its options, and those of them that come from `saved`."""
     selected = saved.select_options(options) if saved else {}
     hint = ""
     if saved and selected:
         combined = parse_read_options(selected | msgspec.to_builtins(options))
         try:
-            reader = _create_reader(data, spec, combined)
-            if saved.matches_header(reader.table.names):
+            file = open_cost_file(data, spec, combined)
+            if saved.matches_header(file.column_names):
                 saved.check_period(selected, spec.period)
-                return reader, combined, selected
+                return file, combined, selected
         except TableNotFoundError as error:
             hint = f"\nWith the options saved for topic {spec.topic!r}: {error}"
     try:
-        return _create_reader(data, spec, options), options, {}
+        return open_cost_file(data, spec, options), options, {}
     except TableNotFoundError as error:
         raise TableNotFoundError(f"{error}{hint}") from None
 
 
-def _create_reader(data: bytes, spec: SessionSpec, options: ReadOptions) -> RecordReader:
-    if spec.needs_curves:
-        return RecordReader(data, spec, options, PRICE_COLUMN)
-    needs_volumes = spec.needs_volumes or options.duplicates == "weighted-mean"
-    has_column = needs_volumes and options.volume_source == "column"
-    return RecordReader(data, spec, options, options.volume_column if has_column else None)
+def _read_records(
+    file: CostFile,
+    spec: SessionSpec,
+    options: ReadOptions,
+    separator: DecimalSeparator | None,
+    findings: Findings,
+) -> dict[int, list[Record]]:
+    """Return the records of each served lane, by catalog index, in file order."""
+    records: dict[int, list[Record]] = {}
+    parser = NumberParser((cell for table in file.tables for cell in table.read_value_cells()), separator)
+    readers = [RecordReader(table, spec, options, parser, findings, records) for table in file.tables]
+    for source, reader in zip(file.tables, readers, strict=True):
+        findings.sheet = source.table.grid.title if len(readers) > 1 else None
+        reader.read_rows()
+    findings.sheet = None
+    file.check_unread_worksheets(readers[0].named_lanes)
+    if findings.counts["filtered_row_count"] and not any(reader.has_selected_row for reader in readers):
+        findings.raise_errors()
+        raise readers[0].filter.create_no_match_error()
+    return records
+
+
+def _select_decimal_separator(
+    data: bytes, spec: SessionSpec, options: ReadOptions
+) -> DecimalSeparator | None:
+    """In an unquoted `lane,cost` file, `1.234` is a fraction if the session admits three decimals."""
+    is_plain_csv = data.startswith(b"lane,cost") and b'"' not in data
+    return options.decimal_separator or ("." if is_plain_csv and spec.decimals >= 3 else None)
+
+
+def _reject_hidden_records(lanes: dict[int, list[Record]], findings: Findings) -> None:
+    """A worksheet's filter may select the rows to submit, or be left over from viewing them."""
+    if hidden := [record for records in lanes.values() for record in records if record.is_hidden]:
+        findings.add_error(
+            f"{describe_rows(hidden)}: hidden or filtered out in the worksheet; set hidden_cells to "
+            "skip to read only the visible rows, or to keep to read all"
+        )
 
 
 def _build_curve_submission(spec: SessionSpec, lane_records: dict[int, list[Record]]) -> Submission:

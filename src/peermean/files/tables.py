@@ -1,48 +1,19 @@
-"""Finds the table in a delimited text file or an xlsx workbook, and streams its rows.
+"""Finds the tables in a file's grids, and streams their rows.
 
-The header is the first row that has every requested column; rows above it are a title. For text, the
-delimiter is the one under which such a row exists.
+Rows above the header are a title. For text, the delimiter is the one under which a header exists.
 """
 
-import csv
-import re
 from collections.abc import Iterator, Sequence
-from dataclasses import dataclass
-from functools import partial
-from itertools import dropwhile, takewhile
+from dataclasses import dataclass, replace
+from itertools import dropwhile
 
-from peermean.errors import InvalidInputError, LimitExceededError
-from peermean.files.cells import MAX_COLUMN_COUNT, MAX_ROW_COUNT, Row, RowReader, normalize_text, quote_cells
-from peermean.files.currencies import find_currency_code
+from peermean.errors import InvalidInputError
+from peermean.files.cells import Grid, Row, normalize_column_name, quote_cells
+from peermean.files.grids import TableNotFoundError, open_grids
+from peermean.files.headers import Header, HeaderMatch, find_header
 from peermean.files.options import ReadOptions
-from peermean.files.workbooks import is_workbook
 
-MAX_HEADER_ROW = 50
-MAX_LINE_LENGTH = 1_000_000
-DELIMITERS = ",;\t|"
-
-_ENCODINGS = ["utf_8", "utf_16", "cp1252"]  # Those that Excel writes.
-_LINE = re.compile(r"[^\r\n]*+(?:\r\n?|\n)|[^\r\n]++")
-_NAME_WITH_UNIT = re.compile(r"(?P<name>.+?) ?(?: in | |\(|\[)(?P<unit>[^ ()\[\]]+)[)\]]?")
-
-
-class TableNotFoundError(InvalidInputError):
-    """No row has all the requested columns, in the requested encoding."""
-
-
-@dataclass(frozen=True)
-class _Header:
-    """A row's normalized `names`, and the closest of the requested lists of `columns`."""
-
-    row_number: int
-    names: list[str]
-    columns: Sequence[str]
-    missing_columns: list[str]
-
-    @property
-    def rank(self) -> tuple[bool, int, int, int]:
-        matched_count = len(self.columns) - len(self.missing_columns)
-        return not self.missing_columns, matched_count, -len(self.missing_columns), sum(map(bool, self.names))
+__all__ = ["Table", "TableNotFoundError", "find_tables", "normalize_column_name", "open_table"]
 
 
 @dataclass(frozen=True)
@@ -53,138 +24,91 @@ class Table:
     columns: Sequence[str]
     indexes: list[int]
     delimiter: str | None
-    header_row_number: int
-    row_reader: RowReader
+    header: Header
+    grid: Grid
 
     def read_rows(self) -> Iterator[Row]:
         """Yield the rows below the header, with any number of cells each. Every call starts anew."""
-        return dropwhile(lambda row: row[0] <= self.header_row_number, self.row_reader())
+        return dropwhile(lambda row: row[0] <= self.header.row_number, self.grid.read_rows())
 
+    def get_index(self, column: str) -> int:
+        return self.indexes[self.columns.index(column)]
 
-def normalize_column_name(name: str) -> str:
-    return normalize_text(name.replace("_", " "))
+    def repeats_header(self, texts: Sequence[str], indexes: Sequence[int]) -> bool:
+        """Whether a row has the header's text at all `indexes`. A group's name covers later empty cells."""
+        rows = self.header.rows
+        for index in indexes:
+            names = [normalize_column_name(str(cells[index])) for cells in rows]
+            group = next(filter(None, texts[index::-1]), "") if len(rows) > 1 else texts[index]
+            if normalize_column_name(texts[index]) not in names and normalize_column_name(group) != names[0]:
+                return False
+        return any(texts[index] for index in indexes)
+
+    def has_columns(self, texts: Sequence[str]) -> bool:
+        """Whether a row names all `columns`, in any order."""
+        return all(map(Header(0, [texts]).find_column, self.columns))
 
 
 def open_table(data: bytes, column_lists: Sequence[Sequence[str]], options: ReadOptions) -> Table:
-    """Return the table whose header has all columns of one of `column_lists`, the first if several fit."""
-    if is_workbook(data):
-        return _open_worksheet(data, column_lists, options.sheet)
-    text = _decode_text(data, options.encoding)
-    headers = []
-    for delimiter in options.delimiter or DELIMITERS:
-        header = _find_header(_split_rows(text, delimiter, strict=False), column_lists)
-        if not header.missing_columns:
-            return _create_table(header, delimiter, partial(_split_rows, text, delimiter, strict=True))
-        headers.append(header)
-    raise _create_header_error(headers, column_lists[0])
+    """`find_tables` for `options` that name at most one sheet."""
+    [table] = find_tables(open_grids(data, options), column_lists, options)
+    return table
 
 
-def _decode_text(data: bytes, encoding: str | None) -> str:
-    if encoding is None:
-        from charset_normalizer import from_bytes
+def find_tables(
+    grids: Sequence[Grid], column_lists: Sequence[Sequence[str]], options: ReadOptions
+) -> list[Table]:
+    """Return the table of each sheet that `options` name, or else the only table.
 
-        # These parameters turn off the scoring of prose, which takes UTF-8 amounts for Windows-1252.
-        match = from_bytes(data, cp_isolation=_ENCODINGS, steps=1, chunk_size=1, threshold=1e9).best()
-        if match is None:
+    A header has all columns of one of `column_lists`, the first if several fit. A named sheet without a
+    header continues the table of the sheet before it.
+    """
+    tables: list[Table] = []
+    failures = []
+    for grid in grids:
+        match = find_header(grid.scan_rows(), column_lists)
+        if not match.missing_columns:
+            tables.append(_create_table(match, grid))
+            if grid.delimiter:
+                break
+        elif grid.delimiter or len(options.sheets) < 2:
+            failures.append(match)
+        elif tables:
+            tables.append(replace(tables[-1], header=replace(tables[-1].header, row_number=0), grid=grid))
+        else:
+            raise TableNotFoundError(
+                f"sheet {grid.title!r}: {_create_header_error([match], column_lists[0])}"
+            )
+    if not tables:
+        raise _create_header_error(failures, column_lists[0])
+    if len(tables) > 1 and not options.sheets:
+        titles = quote_cells(str(table.grid.title) for table in tables[:30])
+        raise InvalidInputError(
+            f"worksheets {titles} all have the columns; set sheet, once for each one to read"
+        )
+    return tables
+
+
+def _create_table(match: HeaderMatch, grid: Grid) -> Table:
+    header, indexes = match.header, []
+    for column in match.columns:
+        candidates = header.find_column(column)
+        if len(candidates) > 1:
+            names = quote_cells(header.names[index] for index in candidates[:10])
             raise InvalidInputError(
-                "the file is neither xlsx nor text in UTF-8, UTF-16 or Windows-1252; save it as xlsx or "
-                "'CSV UTF-8', or set encoding"
+                f"row {header.row_number}: the header has column {column!r} more than once ({names})"
             )
-        return str(match)
-    try:
-        return data.decode(encoding).removeprefix("\ufeff")
-    except LookupError as error:
-        raise InvalidInputError(f"encoding {encoding!r} is not a known text encoding") from error
-    except ValueError as error:
-        raise TableNotFoundError(f"the file is not text in encoding {encoding!r} ({error})") from error
+        indexes += candidates
+    return Table(header.names, match.columns, indexes, grid.delimiter, header, grid)
 
 
-def _split_lines(text: str, delimiter: str) -> Iterator[str]:
-    for match in _LINE.finditer(text):
-        line = match[0]
-        if len(line) > MAX_COLUMN_COUNT and (
-            len(line) > MAX_LINE_LENGTH or line.count(delimiter) > MAX_COLUMN_COUNT
-        ):
-            raise LimitExceededError(
-                f"the file has a line of more than {MAX_LINE_LENGTH:,} characters "
-                f"or {MAX_COLUMN_COUNT:,} fields"
-            )
-        yield line
-
-
-def _split_rows(text: str, delimiter: str, strict: bool) -> Iterator[Row]:
-    reader = csv.reader(
-        _split_lines(text, delimiter), delimiter=delimiter, skipinitialspace=True, strict=strict
-    )
-    if max(text.count("\n"), text.count("\r")) > MAX_ROW_COUNT:
-        raise LimitExceededError(f"the file has more than {MAX_ROW_COUNT:,} rows")
-    row_number = 0
-    try:
-        for row_number, cells in enumerate(reader, start=1):
-            yield row_number, cells
-    except csv.Error as error:
-        raise InvalidInputError(f"row {row_number + 1}: malformed quoting or field ({error})") from error
-
-
-def _open_worksheet(data: bytes, column_lists: Sequence[Sequence[str]], sheet: str | None) -> Table:
-    from peermean.files.worksheets import open_worksheets  # Loads openpyxl.
-
-    readers = open_worksheets(data, sheet)
-    headers = {title: _find_header(read_rows(), column_lists) for title, (read_rows, _) in readers.items()}
-    titles = [title for title, header in headers.items() if not header.missing_columns]
-    if not titles:
-        raise _create_header_error(list(headers.values()), column_lists[0])
-    if len(titles) > 1:
-        raise InvalidInputError(f"worksheets {quote_cells(titles[:30])} all have the columns; set sheet")
-    return _create_table(headers[titles[0]], None, readers[titles[0]][1])
-
-
-def _find_header(rows: Iterator[Row], column_lists: Sequence[Sequence[str]]) -> _Header:
-    """Return the first row with all columns of one list, or else the closest candidate."""
-    best = _Header(0, [], column_lists[0], list(column_lists[0]))
-    for row_number, cells in takewhile(lambda row: row[0] <= MAX_HEADER_ROW, rows):
-        names = [normalize_column_name(str(cell)) for cell in cells]
-        for columns in column_lists:
-            missing_columns = [column for column in columns if not _find_column(names, column)]
-            header = _Header(row_number, names, columns, missing_columns)
-            if not missing_columns:
-                return header
-            best = max(best, header, key=lambda candidate: candidate.rank)
-    return best
-
-
-def _find_column(names: Sequence[str], column: str) -> list[int]:
-    """Return the indexes of `column`, or else of that name followed by a currency, as in `Cost (USD)`."""
-    expected_name = normalize_column_name(column)
-    return [index for index, name in enumerate(names) if name == expected_name] or [
-        index
-        for index, name in enumerate(names)
-        if name.startswith(expected_name)
-        and (match := _NAME_WITH_UNIT.fullmatch(name[:200]))
-        and match["name"] == expected_name
-        and find_currency_code(match["unit"])
-    ]
-
-
-def _create_table(header: _Header, delimiter: str | None, row_reader: RowReader) -> Table:
-    indexes = []
-    for column in header.columns:
-        index, *other_indexes = _find_column(header.names, column)
-        if other_indexes:
-            raise InvalidInputError(
-                f"row {header.row_number}: the header has column {column!r} more than once"
-            )
-        indexes.append(index)
-    return Table(header.names, header.columns, indexes, delimiter, header.row_number, row_reader)
-
-
-def _create_header_error(headers: Sequence[_Header], columns: Sequence[str]) -> InvalidInputError:
-    header = max(headers, key=lambda candidate: candidate.rank, default=None)
-    if header is None or not any(header.names):
+def _create_header_error(matches: Sequence[HeaderMatch], columns: Sequence[str]) -> InvalidInputError:
+    match = max(matches, key=lambda candidate: candidate.rank, default=None)
+    if match is None or not any(match.header.names):
         return InvalidInputError(f"the file is empty; expected a header row with {quote_cells(columns)}")
-    found = [name[:40] for name in header.names if name][:30]
-    hint = "; or set volume_source to rows, if each row is one load" * ("volume" in header.missing_columns)
+    found = [name[:40] for name in match.header.names if name][:30]
+    hint = "; or set volume_source to rows, if each row is one load" * ("volume" in match.missing_columns)
     return TableNotFoundError(
-        f"no header row has the column {quote_cells(header.missing_columns)}; row {header.row_number} has "
-        f"{quote_cells(found)}. Rename the column, or set lane_column, cost_column or volume_column{hint}"
+        f"no header row has the column {quote_cells(match.missing_columns)}; row {match.header.row_number} "
+        f"has {quote_cells(found)}. Rename the column, or set lane_column, cost_column or volume_column{hint}"
     )

@@ -1,6 +1,7 @@
 """Recognizes an xlsx workbook, and bounds the work of reading it before any XML is parsed."""
 
 import io
+import shutil
 import zipfile
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -16,6 +17,8 @@ MAX_METADATA_ELEMENT_COUNT = 250_000
 
 _METADATA_SUFFIXES = ("styles.xml", "workbook.xml", "[Content_Types].xml", ".rels", "core.xml", "custom.xml")
 _CELL_TAGS = (b"<c ", b"<c>", b"<c/")
+_STRICT_NAMESPACE = b"http://purl.oclc.org/ooxml/"
+_TRANSITIONAL_NAMESPACE = b"http://schemas.openxmlformats.org/"
 _CHUNK_BYTES = 2**20
 _ZIP_SIGNATURE = b"PK\x03\x04"
 _ZIP_DIRECTORY_SIGNATURE = b"PK\x01\x02"
@@ -56,6 +59,26 @@ def check_workbook_limits(data: bytes) -> None:
                 if part.filename.endswith(_METADATA_SUFFIXES):
                     subject = f"the workbook's part {part.filename[-80:]!r}"
                     _check_count(subject, part_count, "XML elements", MAX_METADATA_ELEMENT_COUNT)
+
+
+def convert_strict_workbook(data: bytes) -> bytes:
+    """Give a Strict Open XML workbook the transitional namespaces, the only ones that openpyxl reads."""
+    with zipfile.ZipFile(io.BytesIO(data)) as source:
+        names = [name for name in source.namelist() if name.endswith("workbook.xml.rels")]
+        if not any(_STRICT_NAMESPACE in source.read(name) for name in names):
+            return data
+        output = io.BytesIO()
+        with zipfile.ZipFile(output, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as destination:
+            for part in source.infolist():
+                with source.open(part) as reader, destination.open(part.filename, "w") as writer:
+                    chunk = reader.read(_CHUNK_BYTES)  # The root element declares the namespaces.
+                    for schema in (b"spreadsheetml/", b"officeDocument/", b"drawingml/"):
+                        chunk = chunk.replace(
+                            _STRICT_NAMESPACE + schema, _TRANSITIONAL_NAMESPACE + schema + b"2006/"
+                        )
+                    writer.write(chunk)
+                    shutil.copyfileobj(reader, writer)
+    return output.getvalue()
 
 
 def _count_elements(archive: zipfile.ZipFile, part: zipfile.ZipInfo) -> Iterator[int]:

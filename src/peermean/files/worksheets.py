@@ -9,25 +9,36 @@ import io
 import re
 import warnings
 from collections.abc import Iterator, Sequence
+from datetime import date
 from decimal import Decimal
 from functools import cached_property, lru_cache
 from typing import Any
-from xml.etree.ElementTree import Element
+from xml.etree.ElementTree import Element, fromstring
 from xml.parsers import expat
 
-import openpyxl
 from msgspec.structs import replace
 from openpyxl.cell.read_only import ReadOnlyCell
+from openpyxl.reader.excel import ExcelReader
 from openpyxl.worksheet._reader import FORMULA_TAG, WorkSheetParser
 from openpyxl.worksheet.cell_range import CellRange
 
 from peermean.errors import InvalidInputError, LimitExceededError
-from peermean.files.cells import MAX_COLUMN_COUNT, MAX_ROW_COUNT, Cell, Number, NumberFormat, Row, RowReader
+from peermean.files.cells import (
+    MAX_COLUMN_COUNT,
+    MAX_ROW_COUNT,
+    UNCALCULATED_FORMULA,
+    Cell,
+    DateText,
+    Grid,
+    HiddenCells,
+    Number,
+    NumberFormat,
+    Row,
+)
 from peermean.files.currencies import find_currency_code
-from peermean.files.workbooks import check_workbook_limits, translate_workbook_errors
+from peermean.files.workbooks import check_workbook_limits, convert_strict_workbook, translate_workbook_errors
 
-UNCALCULATED_FORMULA = "#UNCALCULATED_FORMULA"
-
+_TRUE_VALUES = ("1", "true")
 _LOCALE_CURRENCY = re.compile(r"\[\$([^\]-]+)(?:-([^\]]*))?")
 _DOLLARS_BY_LOCALE = {
     locale: code
@@ -39,25 +50,27 @@ _QUOTED_LITERAL = re.compile(r'"[^"]*"|\\.')
 _LITERAL_SEPARATOR = re.compile(r"[0#?][0#?,.]*|[\s()+-]")
 
 
-def open_worksheets(data: bytes, sheet: str | None) -> dict[str, tuple[RowReader, RowReader]]:
-    """Return, by title, the readers of the worksheet `sheet`, or else of each visible worksheet.
-
-    The first reader starts at once but leaves merged ranges unfilled. The second fills them.
-    """
+def open_worksheets(data: bytes, titles: Sequence[str]) -> list[Grid]:
+    """Return the worksheets named in `titles`, or else the visible ones, in the workbook's order."""
     check_workbook_limits(data)
     warnings.filterwarnings("ignore", module="openpyxl")  # It warns about styles that it would not save.
     with translate_workbook_errors():
-        workbook = openpyxl.load_workbook(io.BytesIO(data), read_only=True, data_only=True, keep_links=False)
-    if sheet is not None and sheet not in workbook.sheetnames:
-        raise InvalidInputError(
-            f"sheet {sheet!r} does not exist; the workbook has {workbook.sheetnames[:30]}"
-        )
-    readers = {
-        worksheet.title: _WorksheetReader(worksheet)
-        for worksheet in workbook.worksheets
-        if worksheet.title == sheet or (sheet is None and worksheet.sheet_state == "visible")
-    }
-    return {title: (reader.read_stored_rows, reader.read_rows) for title, reader in readers.items()}
+        stream = io.BytesIO(convert_strict_workbook(data))
+        loader: Any = ExcelReader(stream, read_only=True, data_only=True, keep_links=False)
+        loader.read()
+        # Spreadsheet programs write calcPr. Export libraries omit it, or request a calculation on load.
+        calculation = fromstring(loader.archive.read(loader.parser.workbook_part_name)).find("{*}calcPr")
+    is_calculated = calculation is not None and calculation.get("fullCalcOnLoad") not in _TRUE_VALUES
+    for title in titles:
+        if title not in loader.wb.sheetnames:
+            raise InvalidInputError(
+                f"sheet {title!r} does not exist; the workbook has {loader.wb.sheetnames[:30]}"
+            )
+    return [
+        _WorksheetReader(worksheet, is_calculated).create_grid()
+        for worksheet in loader.wb.worksheets
+        if (worksheet.title in titles if titles else worksheet.sheet_state == "visible")
+    ]
 
 
 @lru_cache(maxsize=1024)
@@ -88,9 +101,14 @@ class _CellParser(WorkSheetParser):
 
 
 class _WorksheetReader:
-    def __init__(self, worksheet: Any) -> None:
+    def __init__(self, worksheet: Any, is_calculated: bool) -> None:
+        """Unless the workbook `is_calculated`, a formula's stored result of 0 is a placeholder."""
+        self._is_calculated = is_calculated
         self._worksheet = worksheet
         self._formats: dict[int, NumberFormat] = {}
+
+    def create_grid(self) -> Grid:
+        return Grid(self.read_stored_rows, self.read_rows, lambda: self._layout[1], self._worksheet.title)
 
     def read_stored_rows(self) -> Iterator[tuple[int, list[Cell]]]:
         """Yield the rows that the file stores, each up to its last cell with a value."""
@@ -111,10 +129,11 @@ class _WorksheetReader:
 
     def read_rows(self) -> Iterator[Row]:
         """Repeat a merged range's value down its first column, and a number also across its columns."""
+        merged_ranges, _ = self._layout
         active_ranges: list[tuple[CellRange, Cell]] = []
         for row_number, cells in self.read_stored_rows():
             active_ranges = [item for item in active_ranges if item[0].max_row >= row_number]
-            for merged in self._merged_ranges.get(row_number, ()):
+            for merged in merged_ranges.get(row_number, ()):
                 if merged.min_col <= len(cells) and cells[merged.min_col - 1] != "":
                     active_ranges.append((merged, cells[merged.min_col - 1]))
             for merged, value in active_ranges if cells else ():
@@ -122,12 +141,29 @@ class _WorksheetReader:
             yield row_number, cells
 
     @cached_property
-    def _merged_ranges(self) -> dict[int, Sequence[CellRange]]:
-        """By first row. The file lists them after the rows, so they take a pass of their own."""
+    def _layout(self) -> tuple[dict[int, list[CellRange]], HiddenCells]:
+        """The merged ranges by first row, and the hidden cells. The ranges follow the rows in the file."""
         ranges: dict[int, list[CellRange]] = {}
+        hidden_rows: set[int] = set()
+        hidden_columns: set[int] = set()
+        row_number = 0
 
         def handle_element(name: str, attributes: dict[str, str]) -> None:
-            if name.endswith("mergeCell"):
+            nonlocal row_number
+            if not name.endswith(("row", "col", "mergeCell")):
+                return
+            tag = name.rpartition(":")[2]
+            size = attributes.get("ht") or attributes.get("width")
+            is_hidden = attributes.get("hidden") in _TRUE_VALUES or size == "0"
+            if tag == "row":
+                row_number = int(float(attributes.get("r", row_number + 1)))
+                if is_hidden:
+                    hidden_rows.add(row_number)
+            elif tag == "col" and is_hidden:
+                hidden_columns.update(
+                    range(MAX_COLUMN_COUNT)[int(attributes["min"]) - 1 : int(attributes["max"])]
+                )
+            elif tag == "mergeCell":
                 merged = CellRange(attributes["ref"])
                 ranges.setdefault(merged.min_row, []).append(merged)
 
@@ -135,24 +171,32 @@ class _WorksheetReader:
         parser.StartElementHandler = handle_element
         with translate_workbook_errors(), self._worksheet._get_source() as source:
             parser.ParseFile(source)
-        return dict(ranges)
+        return ranges, HiddenCells(hidden_rows, hidden_columns)
 
     def _convert_cell(self, stored: dict[str, Any]) -> Cell:
         value = stored["value"]
         if value is None:
             # A formula without a stored result must not read as an empty cell, which means "not served".
             return UNCALCULATED_FORMULA if stored["is_formula"] and stored["data_type"] != "str" else ""
+        if stored["is_formula"] and value == 0 and not self._is_calculated:
+            return UNCALCULATED_FORMULA
         if type(value) in (int, float) and abs(value) < 1e100:
             # Spreadsheets keep 15 significant digits; further ones are binary representation error.
             return Number(
                 Decimal(f"{value:.15g}"), self._get_format(stored["style_id"]), stored["is_formula"]
             )
+        if isinstance(value, date):
+            text = DateText(value)
+            text.format_code = self._get_format_code(stored["style_id"])
+            return text
         return str(value)
+
+    def _get_format_code(self, style_id: int) -> str:
+        return ReadOnlyCell(self._worksheet, 1, 1, None, style_id=style_id or 0).number_format or "General"
 
     def _get_format(self, style_id: int) -> NumberFormat:
         if style_id not in self._formats:
-            code = ReadOnlyCell(self._worksheet, 1, 1, None, style_id=style_id or 0).number_format
-            self._formats[style_id] = parse_number_format(code or "General")
+            self._formats[style_id] = parse_number_format(self._get_format_code(style_id))
         return self._formats[style_id]
 
 

@@ -1,0 +1,122 @@
+"""Opens the tables of a member's file, and assigns their columns to costs, quantities and lanes."""
+
+import re
+from collections.abc import Container, Iterator, Sequence
+from dataclasses import dataclass
+from itertools import islice
+
+from peermean.errors import InvalidInputError
+from peermean.files.cells import Cell, Grid, normalize_column_name
+from peermean.files.filters import list_filter_columns
+from peermean.files.grids import TableNotFoundError, open_grids
+from peermean.files.lanes import LaneMatcher
+from peermean.files.matrices import unpivot_matrix
+from peermean.files.numbers import is_number
+from peermean.files.options import ReadOptions
+from peermean.files.tables import Table, find_tables
+from peermean.statistics.spec import SessionSpec
+
+PRICE_COLUMN = "price"
+
+_COST_WORD = re.compile(r"cost|rate|price|amount|charge|total|line ?haul")
+_MAX_SCANNED_ROW_COUNT = 200
+
+
+class CostTable:
+    """`value_indexes` has the cost columns, followed by the column of the volume or price if one is read."""
+
+    def __init__(
+        self,
+        table: Table,
+        value_count: int,
+        layout: Sequence[Sequence[str]],
+        spec: SessionSpec,
+        options: ReadOptions,
+    ) -> None:
+        self.table = table
+        self.value_indexes = table.indexes[:value_count]
+        self.cost_indexes = table.indexes[: len(options.cost_columns)]
+        self.lane_columns = [column for end in layout for column in end]
+        self.lane_indexes = list(map(table.get_index, self.lane_columns))
+        self.lanes = LaneMatcher(spec, [len(end) for end in layout], options.lane_separator)
+        self.required_length = max(table.indexes) + 1
+        if len(set(self.cost_indexes)) < len(self.cost_indexes):
+            raise InvalidInputError(f"cost_column names one column twice: {options.cost_name}")
+
+    def read_value_cells(self) -> Iterator[Cell]:
+        rows = self.table.read_rows()
+        return (cells[index] for _, cells in rows for index in self.value_indexes if index < len(cells))
+
+
+@dataclass(frozen=True)
+class CostFile:
+    tables: list[CostTable]
+    unread_worksheets: list[Grid]
+
+    @property
+    def column_names(self) -> list[str]:
+        return self.tables[0].table.names
+
+    def check_unread_worksheets(self, named_lanes: Container[int]) -> None:
+        """Raise InvalidInputError if a worksheet may continue the table, whose rows have `named_lanes`."""
+        for grid in self.unread_worksheets:
+            if row_number := self._find_unread_cost(grid, named_lanes):
+                raise InvalidInputError(
+                    f"sheet {grid.title!r} has a lane and an amount in row {row_number}, but not the header "
+                    f"of sheet {self.tables[0].table.grid.title!r}; set sheet, once for each one to read"
+                )
+
+    def _find_unread_cost(self, grid: Grid, named_lanes: Container[int]) -> int | None:
+        """A list of other data by lane is no continuation, nor is a summary of the costs of `named_lanes`."""
+        source = self.tables[0]
+        has_lane_column = has_cost_column = False
+        for row_number, row in islice(grid.scan_rows(), _MAX_SCANNED_ROW_COUNT):
+            cells = [cell for cell in row[:100] if cell != ""]
+            lane_index, has_number = source.lanes.search_row(cells), any(map(is_number, cells))
+            if lane_index is None and not has_number and len(cells) > 1:
+                names = [normalize_column_name(str(cell)) for cell in cells]
+                has_lane_column = normalize_column_name(source.lane_columns[0]) in names
+                has_cost_column = any(map(_COST_WORD.search, names[not has_lane_column :]))
+            elif lane_index is not None and has_number:
+                is_explained = lane_index in named_lanes if has_cost_column else has_lane_column
+                if not is_explained:
+                    return row_number
+        return None
+
+
+def open_cost_file(data: bytes, spec: SessionSpec, options: ReadOptions) -> CostFile:
+    """Raise TableNotFoundError if the file has neither the columns that `options` name nor a matrix."""
+    value_columns = [*options.cost_columns, *_list_quantity_columns(spec, options)]
+    charge_columns = [column for column in (options.distance_column, options.load_column) if column]
+    if charge_columns and spec.needs_curves:
+        raise InvalidInputError("distance_column and load_column do not apply to a session with curves")
+    other_columns = [*charge_columns, *list_filter_columns(options)]
+    layouts = {
+        (*value_columns, *(column for end in layout for column in end), *other_columns): layout
+        for layout in options.lane_layouts
+    }
+    grids = open_grids(data, options)
+    try:
+        tables = find_tables(grids, list(layouts), options)
+    except TableNotFoundError:
+        lanes = LaneMatcher(spec, [1, 1], options.lane_separator)
+        candidates = grids if ("cost", "origin", "destination") in layouts else []
+        matrices = [matrix for grid in candidates if (matrix := unpivot_matrix(grid, lanes))]
+        if not matrices or len(matrices) < len(options.sheets):
+            raise
+        tables = find_tables(matrices, list(layouts), options)
+    titles = {table.grid.title for table in tables}
+    return CostFile(
+        [
+            CostTable(table, len(value_columns), layouts[tuple(table.columns)], spec, options)
+            for table in tables
+        ],
+        [grid for grid in grids if grid.title not in titles],
+    )
+
+
+def _list_quantity_columns(spec: SessionSpec, options: ReadOptions) -> list[str]:
+    if spec.needs_curves:
+        return [PRICE_COLUMN]
+    needs_volumes = spec.needs_volumes or options.duplicates == "weighted-mean"
+    return [options.volume_column] if needs_volumes and options.volume_source == "column" else []

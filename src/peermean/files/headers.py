@@ -1,0 +1,131 @@
+"""Finds the header among the first rows of a grid, and a column in the header.
+
+The header is the first row, or pair of rows, that has every requested column. In a pair, a name in the upper
+row applies to the columns up to the next name: `Origin` over `City` and `State` gives `origin city` and
+`origin state`.
+"""
+
+import re
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from itertools import takewhile, zip_longest
+
+from peermean.files.cells import Cell, DateText, Row, normalize_column_name
+from peermean.files.currencies import find_currency_code
+from peermean.files.dates import format_date_cell, is_same_date
+from peermean.files.numbers import is_number, is_placeholder
+
+MAX_HEADER_ROW = 50
+
+_NAME_WITH_UNIT = re.compile(r"(?P<name>.+?) ?(?: in | |\(|\[)(?P<unit>[^ ()\[\]]+)[)\]]?")
+
+
+@dataclass(frozen=True)
+class Header:
+    """One or two `rows` of equal length, of which the last has `row_number`."""
+
+    row_number: int
+    rows: Sequence[Sequence[Cell]]
+
+    @cached_property
+    def _row_names(self) -> list[list[str]]:
+        return [list(map(_format_name, cells)) for cells in self.rows]
+
+    @cached_property
+    def names(self) -> list[str]:
+        return [" ".join(dict.fromkeys(filter(None, parts))) for parts in zip(*self._row_names, strict=True)]
+
+    def find_column(self, column: str) -> list[int]:
+        """Return the indexes of `column`: by full name, as a group's cost, in one row, or as a date."""
+        name = normalize_column_name(column)
+        indexes = _find_name(self.names, name)
+        if not indexes and len(self.rows) > 1:
+            indexes = _find_name(self.names, f"{name} cost") or sorted(
+                {index for names in self._row_names for index in _find_name(names, name)}
+            )
+        return indexes or [index for index, cell in self._dates if is_same_date(cell, name)]
+
+    @cached_property
+    def _dates(self) -> list[tuple[int, DateText]]:
+        return [(index, cell) for index, cell in enumerate(self.rows[-1]) if isinstance(cell, DateText)]
+
+
+@dataclass(frozen=True)
+class HeaderMatch:
+    """A candidate `header`, and the closest of the requested lists of `columns`."""
+
+    header: Header
+    columns: Sequence[str]
+    missing_columns: list[str]
+
+    @property
+    def rank(self) -> tuple[bool, int, int, int]:
+        matched_count = len(self.columns) - len(self.missing_columns)
+        name_count = sum(map(bool, self.header.names))
+        return not self.missing_columns, matched_count, -len(self.missing_columns), name_count
+
+
+def find_header(rows: Iterator[Row], column_lists: Sequence[Sequence[str]]) -> HeaderMatch:
+    """Return the first header with all columns of one list, or else the closest single row."""
+    best = HeaderMatch(Header(0, [[]]), column_lists[0], list(column_lists[0]))
+    previous: Sequence[Cell] = []
+    for row_number, cells in takewhile(lambda row: row[0] <= MAX_HEADER_ROW, rows):
+        match = _match_columns(Header(row_number, [cells]), column_lists)
+        if not match.missing_columns:
+            if len(match.header.find_column(match.columns[0])) > 1:
+                return _match_pair(previous, (row_number, cells), column_lists) or match
+            pair = _match_pair(cells, next(rows, (0, [])), column_lists)
+            return pair if pair and _subdivides_columns(pair, match) else match
+        if pair := _match_pair(previous, (row_number, cells), column_lists):
+            return pair
+        best = max(best, match, key=lambda candidate: candidate.rank)
+        previous = cells
+    return best
+
+
+def _match_columns(header: Header, column_lists: Sequence[Sequence[str]]) -> HeaderMatch:
+    matches = []
+    for columns in column_lists:
+        match = HeaderMatch(header, columns, [column for column in columns if not header.find_column(column)])
+        if not match.missing_columns:
+            return match
+        matches.append(match)
+    return max(matches, key=lambda candidate: candidate.rank)
+
+
+def _match_pair(
+    upper: Sequence[Cell], lower: Row, column_lists: Sequence[Sequence[str]]
+) -> HeaderMatch | None:
+    row_number, cells = lower
+    if not any(upper) or not any(cells) or any(is_number(cell) or is_placeholder(cell) for cell in cells):
+        return None
+    groups: list[Cell] = []
+    names: list[Cell] = []
+    for group, name in zip_longest(upper, cells, fillvalue=""):
+        groups.append(groups[-1] if not group and name and names and names[-1] else group)
+        names.append(name)
+    match = _match_columns(Header(row_number, [groups, names]), column_lists)
+    return None if match.missing_columns else match
+
+
+def _subdivides_columns(pair: HeaderMatch, upper: HeaderMatch) -> bool:
+    """Whether the row below a complete header splits its first column, or completes a preferred list."""
+    groups, index = pair.header.rows[0], upper.header.find_column(upper.columns[0])[0]
+    return pair.columns != upper.columns or groups[index] in groups[index + 1 : index + 2]
+
+
+def _format_name(cell: Cell) -> str:
+    return normalize_column_name(format_date_cell(cell) if isinstance(cell, DateText) else str(cell))
+
+
+def _find_name(names: Sequence[str], expected_name: str) -> list[int]:
+    """Return the indexes of `expected_name`, or else of that name and a currency, as in `Cost (USD)`."""
+    return [index for index, name in enumerate(names) if name == expected_name] or [
+        index
+        for index, name in enumerate(names)
+        if name.startswith(expected_name)
+        and (match := _NAME_WITH_UNIT.fullmatch(name[:200]))
+        and match["name"] == expected_name
+        and find_currency_code(match["unit"])
+    ]
