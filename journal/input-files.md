@@ -18,7 +18,8 @@ The 112 variants are one CSV and one xlsx sample, each changed in one way. 61 gi
 intended (an emptied cell, no rows). 47 are rejected with the cause: changed lane names, `NaN` and other text as a cost,
 full-width digits, a totals, units or stray row, a missing column, an empty file. None is misread.
 
-The two public data sets in [docs/input-files.md](../docs/input-files.md) load for each of their 37 and 9 carriers, and every lane
+Two public data sets (Table 5 of the US Department of Transportation's Consumer Airfare Report, and the freight rates of the Supply Chain Logistics
+Problem Dataset by T. Kalganova and I. Dzalbs, Brunel University London) load for each of their 37 and 9 carriers, and every lane
 equals an independent computation with fractions.
 
 Those counts are of the first release. With the rules below, 183 variants of three samples (rates as CSV and xlsx, and a load export) give
@@ -43,7 +44,7 @@ because 700, 700 and 1,400 are plausible loads. So a row with a catalog lane nee
 `Subtotal`. A label that the amounts contradict is an error. The first version let any row with an empty cell end a run of rows, so
 an optional column broke the sum under a real `Total`; labelled rows are now confirmed first.
 
-Still undetected: a split number in a file whose rows all have the header's length, under a numeric next column. `950,716` is a valid cost and distance.
+Undetected until [a later change](file-layouts.md): a split number in a file whose rows all have the header's length, under a numeric next column. `950,716` is a valid cost and distance.
 The first release's policy of skipping nothing had a cost too, since every footer was an error. Skipping is safe only because every submission now lists what it skipped.
 
 ## Encodings

@@ -72,9 +72,11 @@ def test_every_interface_combines_filters_and_reports_skipped_rows(cluster, clie
     assert get_costs(client, session_id) == [703]
 
 
-def test_sheets_and_cost_columns_may_be_repeated_in_the_client_and_the_command_line(cluster, client, tmp_path):
+def test_sheets_and_cost_columns_may_be_repeated(cluster, client, tmp_path):
     header, file = ["Lane", "Base", "Fuel"], tmp_path / "rates.xlsx"
-    file.write_bytes(save_workbook(build_workbook(A=[header, ["SEA-PDX", 600, 90]], B=[header, ["DEN-SLC", 800, 75]])))
+    file.write_bytes(
+        save_workbook(build_workbook(A=[header, ["SEA-PDX", 600, 90]], B=[header, ["DEN-SLC", 800, 75]]))
+    )
     session_id = create_session(client, "sheets")
     options = ReadOptions(sheet=("A", "B"), cost_column=("Base", "Fuel"))
     assert [lane.cost for lane in client.preview_file(session_id, file, options).lanes] == [690, 875]

@@ -1,0 +1,25 @@
+# Layouts and accounting exports
+
+Release 0.2.0 checked each cell, and still misread files in which a correct number means something else: miles under a second table's header, a credit
+note (1,900 and (150) gave 875), a fuel line, a rate per mile, a hidden row, a formula's placeholder 0. Later worksheets without a header vanished.
+The rule from [input-files.md](input-files.md) stays: convert only what the file proves, and otherwise name the cause and the option that resolves it.
+
+| Kind | Chosen | Rejected, and why |
+|---|---|---|
+| Hidden rows | An error if one would count; `hidden_cells` decides and is not saved | Skipping them: a filter left over from viewing, or a collapsed outline, would drop lanes |
+| A formula's 0 | A placeholder if the workbook has no `calcPr` or sets `fullCalcOnLoad` | openpyxl's `calculation.fullCalcOnLoad`, which defaults to true when the attribute is absent. Refusing every 0: a real surcharge can be 0 |
+| Later worksheets | An error if one has a lane and an amount in its first 200 rows, unless its header shows other data, or costs of lanes already read | An error for any sheet with lanes: mileage lists and pivot tables would need `sheet` every month |
+| A second header | An error once a lane follows it | Remapping the columns: the second table may be another year's |
+| Surcharge rows | A word and the amounts: most rows with that charge type are below half of their lane's other rows. Or a shared load number | The word alone: `Detention` is also a remark on a whole load. Adding up by an inferred load number: a row's sign is not always in its amount |
+| Rates per mile | One decision for the file, from the marks and the ranges | A decision per row: under a range of 0 to 6,000, 2.50 for 2,800 miles would stay 2.50, because only that reading is in range. The mark alone: `Per mile` also stands beside totals |
+| Unmarked subtotals | An error for a sum of three rows, or of two on half of the lanes, unless the row has a load number of its own | Skipping them: 700, 700 and 1,400 are plausible loads |
+| `1,873` in rows of equal length | An error if the joined number is in range and closer, by ratio, to the file's other costs | The pattern alone, which also matches `950,716` and a rate of 2 for 716 miles |
+
+Accepting date headers created a new wrong answer: a saved `cost_column=Jan-27` would read January in February. A saved column that names a period is now
+refused in another one. The fast path for `lane,cost,volume` had the split number too, and now declines such files.
+
+All 46 carriers of the two public data sets give the same costs as before, with none refused. A first version crashed on a quoted `"1,900.00"` in the last
+column, which matched the split pattern as a pair of one. After that fix, 40,000 mutations of five samples raised only input errors.
+
+Still undetected: an unquoted decimal comma before a numeric column; a surcharge with an unknown label, no load number and an amount inside the range;
+a formula's stale result other than 0; a matrix of miles whose title does not say so.
