@@ -51,6 +51,7 @@ def test_next_period_copies_every_setting_without_a_file(page, clients):
     click_button(page, "Announce the next period")
     expected = msgspec.structs.replace(clients[0].get_spec(source_id), period="2027-01", closes_at=None)
     assert clients[0].get_spec(submit_announcement(page, "next · 2027-01")) == expected
+    expect(page.get_by_role("region", name="About this session")).to_contain_text("Subject to 1 constraint")
 
 
 def test_known_topic_offers_a_copy_whose_lanes_a_file_replaces(page, clients):

@@ -1,10 +1,12 @@
 """A carrier's use of the dashboard with touch input, through a forwarded port."""
 
+import re
 import signal
 
 import pytest
 from playwright.sync_api import expect
 
+from peermean.statistics.results import WITHHELD_DESCRIPTIONS
 from tests.dashboard.support import CARRIER_INDEX, create_spec, get_rows, select_file, submit_peer_costs
 from tests.node.support import TIMEOUT_SECONDS
 
@@ -66,6 +68,29 @@ def test_withheld_lane_and_columns_are_explained_without_a_tooltip(result_id, ph
     phone_page.get_by_label("Show bounds").tap()
     phone_page.get_by_text("What the columns mean").tap()
     expect(phone_page.get_by_text("The most that one member can have moved")).to_be_visible()
+
+
+def test_margin_and_bounds_appear_in_the_table_and_the_chart(result_id, phone_page):
+    def add_lane_fields(route):
+        document = route.fetch().json()
+        for lane in document["lanes"]:
+            if lane["lane"] == THIN_LANE:
+                lane["withheld_reason"] = "outside_band"
+            else:
+                lane.update(margin=12.5, liar_bound=34.5, outside_count=7)
+        route.fulfill(json=document)
+
+    phone_page.route(re.compile(r"/(result|history)\?"), add_lane_fields)
+    phone_page.reload()
+    tap_session(phone_page, result_id)
+    rows = get_rows(phone_page, "Lanes")
+    expect(rows.first).to_contain_text("1,104.50± 12.50")
+    expect(rows.last).to_contain_text(WITHHELD_DESCRIPTIONS["outside_band"])
+    expect(phone_page.locator(".legend")).to_contain_text("Mean 1,104.50 ± 12.50")
+    assert phone_page.locator("svg .margin").get_attribute("d").count("V") == len(COSTS_BY_PERIOD)
+    phone_page.get_by_label("Show bounds").tap()
+    expect(rows.first).to_contain_text("34.50")
+    expect(rows.first.locator("td").last).to_have_text("7")
 
 
 def test_search_ignores_separators_case_and_accents(result_id, phone_page):

@@ -10,6 +10,8 @@ import msgspec
 
 from peermean.files.export import Table, export_tables
 
+_SPARSE_FIELDS = ("margin", "withheld_reason")
+"""A table has these columns only if a row has a value."""
 _OWN_FIELDS = ("own_cost", "difference", "difference_percent", "own_change_percent", "own_cost_per_unit")
 _CONFIDENTIALITY_NOTE = "Confidential: this report contains your own costs. Do not share it with competitors."
 
@@ -18,6 +20,7 @@ class ComparedLane(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """One lane in one period. A figure is None if it is withheld or one of its operands is missing.
 
     `difference` is `own_cost` minus `benchmark`. A change is relative to the topic's previous period.
+    `margin` and `withheld_reason` are those of the result, and only the mean has a margin.
     """
 
     period: str
@@ -25,6 +28,7 @@ class ComparedLane(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     count: int
     attributes: dict[str, str | float] = {}
     benchmark: float | None = None
+    margin: float | None = None
     benchmark_per_unit: float | None = None
     previous_benchmark: float | None = None
     change_percent: float | None = None
@@ -33,6 +37,7 @@ class ComparedLane(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     difference: float | None = None
     difference_percent: float | None = None
     own_change_percent: float | None = None
+    withheld_reason: str | None = None
 
 
 class ComparedPeriod(msgspec.Struct, frozen=True):
@@ -76,6 +81,9 @@ def tabulate_comparison(comparison: Comparison) -> Table:
         if field not in ("period", "lane", "attributes")
         and (comparison.has_own_costs or field not in _OWN_FIELDS)
         and (comparison.per is not None or not field.endswith("_per_unit"))
+        and (
+            field not in _SPARSE_FIELDS or any(getattr(lane, field) is not None for lane in comparison.lanes)
+        )
     ]
     unit = (comparison.per or "").removesuffix("s")
     titles = [field.replace("_per_unit", f"_per_{unit}") for field in fields]

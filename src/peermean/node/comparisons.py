@@ -34,6 +34,8 @@ class _Benchmarks:
 
     counts: IntegerArray
     figures: dict[str, FloatArray]
+    margins: FloatArray
+    withheld_reasons: list[str | None]
     protections: str
     notes: list[str]
 
@@ -125,6 +127,8 @@ def _extract_benchmarks(result: bytes, statistics: Sequence[str]) -> _Benchmarks
     return _Benchmarks(
         np.array([lane["count"] for lane in lanes]),
         {name: np.array([lane.get(name) for lane in lanes], np.float64) for name in statistics},
+        np.array([lane.get("margin") for lane in lanes], np.float64),
+        [lane.get("withheld_reason") for lane in lanes],
         label_protections(document),
         describe_protections(document),
     )
@@ -188,6 +192,9 @@ def _compare_lane(
         count=period.benchmarks.counts.item(index),
         attributes=attributes,
         benchmark=_round_figure(benchmark, decimals),
+        margin=_round_figure(period.benchmarks.margins.item(index), decimals)
+        if statistic == "mean"
+        else None,
         benchmark_per_unit=_round_figure(benchmark / unit_count, decimals + 2),
         previous_benchmark=_round_figure(previous_benchmark, decimals),
         change_percent=_compute_percent(benchmark, previous_benchmark),
@@ -196,6 +203,7 @@ def _compare_lane(
         difference=_round_figure(own_cost - benchmark, decimals),
         difference_percent=_compute_percent(own_cost, benchmark),
         own_change_percent=_compute_percent(own_cost, previous_cost),
+        withheld_reason=period.benchmarks.withheld_reasons[index],
     )
 
 

@@ -79,10 +79,14 @@ function describeProtection({ mode, noise }) {
 }
 
 export function createCatalogCard(spec) {
+  const constraintCount = spec.objective?.constraints?.length ?? 0;
   const facts = {
     Needs: describeInput(spec),
     Publishes: describeOutput(spec),
     Protection: describeProtection(spec),
+    ...(constraintCount > 0 && {
+      Prices: `Subject to ${formatCount(constraintCount, "constraint")} of the organizer.`,
+    }),
     Closes: spec.closes_at ? formatTime(spec.closes_at) : "When the organizer closes it.",
   };
   const summary = createElement("summary", {}, `Ranges of ${formatCount(spec.lanes.length, "lane")}`);

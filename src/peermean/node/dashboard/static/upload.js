@@ -7,21 +7,16 @@ import {
   createElement,
   createMessage,
   createNote,
-  createNumberFormatter,
   createToolbar,
   formatCount,
-  formatIdentifier,
-  formatInteger,
   formatTime,
   replaceChildren,
 } from "./dom.js";
 import { createRejectionGuidance } from "./guidance.js";
 import { createLimitTable } from "./limits.js";
 import { createReadOptions } from "./options.js";
+import { createReadReport, describeRows } from "./read-report.js";
 import { createLaneTable } from "./submission.js";
-import { PagedTable } from "./table.js";
-
-const PAGE_SIZE = 5;
 
 export async function readSelectedFile(fileInput) {
   if (fileInput.files.length === 0) throw new Error("Choose a file first.");
@@ -31,67 +26,6 @@ export async function readSelectedFile(fileInput) {
     fileInput.value = "";
     throw new Error("The file has changed or cannot be read. Choose it again.");
   }
-}
-
-function describeRows(report) {
-  const counts = {
-    skipped: report.skipped_row_count,
-    "filtered out": report.filtered_row_count,
-    "without a cost": report.empty_row_count,
-    merged: report.merged_row_count,
-    rounded: report.rounded_value_count,
-  };
-  const details = Object.entries(counts)
-    .filter(([, count]) => count > 0)
-    .map(([label, count]) => `${formatInteger(count)} ${label}`);
-  return `from ${formatCount(report.row_count, "row")}${details.length > 0 ? ` (${details.join(", ")})` : ""}`;
-}
-
-/** Return the elements that say which saved options applied, and which rows were skipped or stand out. */
-function createReadReport(spec, report) {
-  const formatCost = createNumberFormatter(spec.decimals);
-  const savedOptions = Object.entries(report.saved_options).map(
-    ([name, value]) => `${formatIdentifier(name)}: ${[value].flat().join(", ")}`,
-  );
-  const createRowList = (title, rows, count, columns) =>
-    count > 0 && [
-      createMessage("warning", title, count > rows.length && ` The first ${rows.length} are listed.`),
-      new PagedTable(columns, rows, PAGE_SIZE).element,
-    ];
-  const { skipped_row_count: skippedCount, outlier_count: outlierCount } = report;
-  const limitMessage =
-    `${formatCount(report.limits.length, "value")} outside this session's limits will count as shown. ` +
-    "Check them for typos; a correct value needs no action.";
-  return [
-    report.limits.length > 0 && [
-      createMessage("warning", limitMessage),
-      createLimitTable(spec, report.limits),
-    ],
-    report.lane_count_without_band > 0 &&
-      createNote(
-        `${formatCount(report.lane_count_without_band, "lane")} without history may be limited to a band `,
-        "that the session finds. This page shows that after the result.",
-      ),
-    savedOptions.length > 0 &&
-      createNote(`Read with this topic's saved options. ${savedOptions.join("; ")}.`),
-    createRowList(`Skipped ${formatCount(skippedCount, "row")}.`, report.skipped_rows, skippedCount, [
-      { title: "Row", key: "row" },
-      { title: "Content", key: "text", isText: true },
-      { title: "Reason", key: "reason", isText: true },
-    ]),
-    createRowList(
-      `${formatCount(outlierCount, "row")} far from your other rows.`,
-      report.outliers,
-      outlierCount,
-      [
-        { title: "Row", key: "row" },
-        { title: "Lane", key: "lane", isText: true },
-        { title: "Cost", key: "cost", format: formatCost },
-        { title: "Your median", key: "median", format: formatCost },
-        { title: "Counted", key: "is_counted", format: (isCounted) => (isCounted ? "yes" : "no") },
-      ],
-    ),
-  ].flat();
 }
 
 /**
