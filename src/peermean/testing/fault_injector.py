@@ -171,7 +171,7 @@ class FaultInjector:
             else:
                 sessions = self._history.sessions
                 candidates = [bytes.fromhex(key) for key in sessions if not sessions[key].answers]
-            count = generator.randint(1, len(candidates) or 1)
+            count = generator.choice((1, generator.randint(1, len(candidates) or 1)))
         selection = set(generator.sample(candidates, min(count, len(candidates))))
         is_outbound = generator.random() < 0.5
 

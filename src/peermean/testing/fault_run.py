@@ -141,8 +141,14 @@ class FaultRun:
             plan_incident(variation, member_count, damaged_members, list_record_kinds())
             for _ in range(variation.randint(0, options.max_incident_count))
         ]
-        if self.incidents:  # Many independent faults would end most instances before any incident.
+        organizers = range(options.organizer_count)
+        self._organizers = variation.choices(organizers, [3, *(1 for _ in organizers[1:])], k=session_count)
+        if self.incidents:
+            # Many independent faults would end most instances before any incident.
             self.faults = [fault for fault in self.faults if variation.random() < 0.25]
+            # Some sessions close during an incident.
+            self._close_times[-1] += variation.choice((0.0, draw_log_uniform(variation, 0.2, 6.0)))
+            self._earlier_mode = variation.choice((None, self._earlier_mode))
         if absent_count := round(options.absent_share * member_count):
             absent_members = tuple(generator.sample(range(1, member_count), absent_count))
             self.faults.append(Fault("pause", absent_members, 0.9, ABSENCE_SECONDS))
@@ -239,7 +245,7 @@ class FaultRun:
             delay_seconds = max(close_seconds - self.simulation.now_seconds, 3 * POLL_SECONDS)
             self.simulation.call_later(delay_seconds, partial(self._client.close_session, session_id))
 
-        self._client.announce_session(spec, submit_inputs, number % self._options.organizer_count)
+        self._client.announce_session(spec, submit_inputs, self._organizers[number])
 
     def _resubmit_inputs(self, member: int) -> None:
         """The owner of a lost disk submits new data to every session."""

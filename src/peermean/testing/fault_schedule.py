@@ -26,7 +26,7 @@ LONG_DURATION_RANGE_SECONDS = (8.0, 60.0)
 LONG_FAULT_PROBABILITY = 0.03
 FRAME_SELECTORS = ("types", "instances", "sessions")
 INCIDENT_DURATION_RANGE_SECONDS = (0.1, 10.0)
-INCIDENT_FAULT_PROBABILITY = 0.6
+INCIDENT_FAULT_PROBABILITY = 0.7
 """For each frame selector, and for restarts."""
 
 
@@ -92,12 +92,12 @@ def plan_incident(
     generator: random.Random, member_count: int, damaged_members: Sequence[int], record_kinds: Sequence[str]
 ) -> Incident:
     """`record_kinds` has each kind as often as a member writes it in a run without faults."""
-    record_kind = generator.choice(sorted(set(record_kinds)))
+    record_kind = _draw_record_kind(generator, record_kinds)
+    is_global = generator.random() < 0.5
     duration_seconds = generator.uniform(*INCIDENT_DURATION_RANGE_SECONDS)
     faults: list[Fault] = []
 
     def add_targeted_fault(kind: str, target: str) -> None:
-        is_global = generator.random() < 0.5
         members = tuple(range(member_count)) if is_global else _draw_members(generator, member_count)
         duration_share = generator.choice((1.0, 1.0, generator.random()))
         faults.append(Fault(kind, members, 0.0, duration_share * duration_seconds, target=target))
@@ -119,7 +119,15 @@ def plan_incident(
     for member in damaged_members:
         if generator.random() < 0.5:
             add_delayed_fault(generator.choice(DISK_FAULT_KINDS), (member,))
-    return Incident(record_kind, generator.randint(1, record_kinds.count(record_kind)), tuple(faults))
+    occurrence = generator.choice((1, generator.randint(1, record_kinds.count(record_kind))))
+    return Incident(record_kind, occurrence, tuple(faults))
+
+
+def _draw_record_kind(generator: random.Random, record_kinds: Sequence[str]) -> str:
+    """Half of the draws are uniform over key prefixes, or the prefix with most kinds would dominate."""
+    prefixes = sorted({kind.partition("/")[0] for kind in record_kinds})
+    prefix = generator.choice(("", generator.choice(prefixes)))
+    return generator.choice(sorted({kind for kind in record_kinds if kind.startswith(prefix)}))
 
 
 def _draw_members(generator: random.Random, member_count: int) -> tuple[int, ...]:
