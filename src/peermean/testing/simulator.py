@@ -2,25 +2,29 @@
 
 One seed gives one trace. A link delivers in order, like TCP: a partition holds frames back, and a reset or a
 crash loses them and is reported to both ends. Delays differ per frame, so links overtake each other. A write
-is lost in a crash unless its commit had completed.
+is lost in a crash unless its commit had completed. `resources` has optional limits on processors and uplinks.
 """
 
+import gc
 import heapq
 import itertools
 import random
-from collections import defaultdict
+import time
+from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 from functools import lru_cache, partial
 
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Policy, Roster, create_local_roster
+from peermean.network.limits import TransportLimits
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
 from peermean.protocol.sessions.outcome import compute_result
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
+from peermean.testing.resources import UNLIMITED_RESOURCES, Machine, Resources, Uplink
 
 Callback = Callable[[], None]
 FrameFilter = Callable[[int, int, bytes], bool]
@@ -37,12 +41,15 @@ class SimulationTimeoutError(Exception):
 
 @lru_cache(maxsize=8)
 def create_members(
-    member_count: int, degree: int, seed: int, organizer_count: int = 1
+    member_count: int, degree: int, seed: int, organizer_count: int = 1, outbound_only_count: int = 0
 ) -> tuple[list[Identity], Roster]:
     generator = random.Random(seed)
     names = [f"member-{index:04d}" for index in range(member_count)]
     identities = [Identity.from_seed(name, generator.randbytes(32)) for name in names]
-    addresses = [f"127.0.0.1:{1024 + index}" for index in range(member_count)]
+    listener_count = member_count - outbound_only_count
+    addresses = [
+        f"127.0.0.1:{1024 + index}" if index < listener_count else None for index in range(member_count)
+    ]
     policy = Policy(degree=degree, organizers=tuple(names[:organizer_count]))
     return identities, create_local_roster(identities, addresses, policy, generator.randbytes(32))
 
@@ -51,6 +58,10 @@ class SimulatedHost:
     """Implements `Host` for one run of one member. It stops acting when the member crashes."""
 
     def __init__(self, simulation: "Simulation", node: "SimulatedNode") -> None:
+        self.pending_events: deque[tuple[Callback, bytes | None]] = deque()
+        """Those that wait for a processor, each with the frame that it delivers."""
+        self.unsent_frames: list[tuple[int, bytes]] = []
+        """They leave once the processor time of the running step has passed."""
         self._simulation = simulation
         self._node = node
         self._records = {key: value for key, value in node.disk.items() if value != DAMAGED_VALUE}
@@ -60,7 +71,10 @@ class SimulatedHost:
         self._is_committing = False
 
     def send_frame(self, peer: int, frame: bytes) -> None:
-        self._simulation.transmit(self._node.index, peer, frame)
+        if self._node.machine is None:
+            self._simulation.transmit(self._node.index, peer, frame)
+        else:
+            self.unsent_frames.append((peer, frame))
 
     def write(self, key: str, value: bytes) -> None:
         self._lost_keys.discard(key)
@@ -128,7 +142,9 @@ class SimulatedHost:
 class SimulatedNode:
     """One member. Tests may replace `disk` while it is crashed, to simulate an old or empty disk."""
 
-    def __init__(self, simulation: "Simulation", index: int, engine_class: type[Engine]) -> None:
+    def __init__(
+        self, simulation: "Simulation", index: int, engine_class: type[Engine], machine: Machine | None
+    ) -> None:
         self.index = index
         self.engine_class = engine_class
         self.disk = dict(GENESIS_RECORDS)
@@ -138,6 +154,10 @@ class SimulatedNode:
         """If positive, jobs take time, so frames, timers and commits interleave with them."""
         self.commits_until_crash: int | None = None
         """If set, the member crashes during that many commits from now, and loses the commit."""
+        self.machine = machine
+        self.processor_seconds = 0.0
+        """Counted only with `Resources.costs`."""
+        self.sent_bytes = 0
         self.is_paused = False
         self.host: SimulatedHost | None = None
         self.engine: Engine
@@ -152,9 +172,16 @@ class SimulatedNode:
         self.engine = self.engine_class(simulation.roster, simulation.identities[self.index], self.host)
         self.execute(self.host, self.engine.start)
 
-    def execute(self, host: SimulatedHost | None, action: Callback) -> None:
-        """Run `action` and the jobs that it queues, unless `host` belongs to an earlier run."""
+    def execute(self, host: SimulatedHost | None, action: Callback, frame: bytes | None = None) -> None:
+        """Run `action` and the jobs that it queues, unless `host` belongs to an earlier run.
+
+        On a `Machine`, it first waits for a core, and is charged for the `frame` that it delivers.
+        """
         if host is None or host is not self.host:
+            return
+        if self.machine is not None:
+            host.pending_events.append((action, frame))
+            self.machine.wake_member(self._run_step)
             return
         if self.is_paused:
             self._backlog.append((host, action))
@@ -167,6 +194,33 @@ class SimulatedNode:
                 self._is_busy = True
                 host.call_later(self._simulation.random.uniform(0, self.max_job_seconds), self._finish_job)
 
+    def _run_step(self) -> float | None:
+        host, costs = self.host, self._simulation.resources.costs
+        if (
+            host is None
+            or costs is None
+            or self.is_paused
+            or not (host.pending_events or self.engine.has_jobs())
+        ):
+            return None
+        action, received_frame = (
+            host.pending_events.popleft() if host.pending_events else (self.engine.run_job, None)
+        )
+        cost_seconds = costs.step_seconds + costs.measured_factor * _measure_processor_seconds(action)
+        self._notify_listeners()
+        sent_frames, host.unsent_frames = host.unsent_frames, []
+        for frame in filter(None, (received_frame, *(frame for _, frame in sent_frames))):
+            cost_seconds += costs.frame_seconds + costs.byte_seconds * len(frame)
+        if sent_frames:
+            self._simulation.call_later(cost_seconds, partial(self._transmit_frames, host, sent_frames))
+        self.processor_seconds += cost_seconds
+        return cost_seconds
+
+    def _transmit_frames(self, host: SimulatedHost, frames: list[tuple[int, bytes]]) -> None:
+        if host is self.host:
+            for peer, frame in frames:
+                self._simulation.transmit(self.index, peer, frame)
+
     def _notify_listeners(self) -> None:
         for listener in self._simulation.engine_listeners:
             listener(self.engine)
@@ -176,6 +230,8 @@ class SimulatedNode:
 
     def resume(self) -> None:
         self.is_paused = False
+        if self.machine is not None:
+            self.machine.wake_member(self._run_step)
         backlog, self._backlog = self._backlog, []
         for host, action in backlog:
             self.execute(host, action)
@@ -190,6 +246,19 @@ class SimulatedNode:
         self.commits_until_crash = None
         self._simulation.crash(self.index)
         return True
+
+
+def _measure_processor_seconds(action: Callable[[], object]) -> float:
+    """Run `action` without garbage collections, which would traverse the objects of all members."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    started_at = time.thread_time()
+    try:
+        action()
+        return time.thread_time() - started_at
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 @dataclass
@@ -211,11 +280,19 @@ class Simulation:
         roster_seed: int = 0,
         max_delay_seconds: float = 0.005,
         organizer_count: int = 1,
+        resources: Resources = UNLIMITED_RESOURCES,
     ) -> None:
+        self.resources = resources
         self.random = random.Random(seed)
         self.now_seconds = 0.0
         self.max_delay_seconds = max_delay_seconds
-        self.identities, self.roster = create_members(member_count, degree, roster_seed, organizer_count)
+        self.identities, self.roster = create_members(
+            member_count,
+            degree,
+            roster_seed,
+            organizer_count,
+            round(resources.outbound_only_share * member_count),
+        )
         self.frame_listeners: list[Callable[[int, int, bytes], None]] = []
         """Called with source, destination and content of every frame that is sent."""
         self.write_listeners: list[Callable[[int, str], None]] = []
@@ -232,7 +309,20 @@ class Simulation:
         self._event_order = itertools.count()
         self._links: defaultdict[tuple[int, int], _Link] = defaultdict(_Link)
         self._blocked_links: set[tuple[int, int]] = set()
-        self.nodes = [SimulatedNode(self, i, (cheaters or {}).get(i, Engine)) for i in range(member_count)]
+        self._outbound_only_members = {
+            index for index, member in enumerate(self.roster.members) if member.address is None
+        }
+        self._uplinks = [
+            Uplink(self.call_later, resources.uplink_bits_per_second, partial(self._propagate_frame, index))
+            for index in range(member_count)
+            if resources.uplink_bits_per_second
+        ]
+        self.nodes: list[SimulatedNode] = []
+        machine = None
+        for index in range(member_count):
+            if resources.costs is not None and index % resources.members_per_machine == 0:
+                machine = Machine(self.call_later, resources.cores_per_machine)
+            self.nodes.append(SimulatedNode(self, index, (cheaters or {}).get(index, Engine), machine))
         for node in self.nodes:
             node.start()
 
@@ -330,6 +420,8 @@ class Simulation:
             link = self._links[source, destination]
             link.generation += 1
             link.held_frames.clear()
+            if self._uplinks:
+                self._uplinks[source].discard_frames(destination)
             node = self.nodes[source]
             self.call_later(
                 0, partial(node.execute, node.host, partial(self._report_loss, node, destination))
@@ -348,7 +440,7 @@ class Simulation:
             link = self._links[source, destination]
             frames, link.held_frames = link.held_frames, []
             for frame in frames:
-                self._enqueue_frame(source, destination, frame)
+                self._propagate_frame(source, destination, frame)
 
     def drop_frames(self, frame_filter: FrameFilter) -> Callback:
         """Lose the selected frames on arrival. The returned function ends that, and reports the losses."""
@@ -372,7 +464,26 @@ class Simulation:
             return
         for listener in self.frame_listeners:
             listener(source, destination, frame)
-        if (source, destination) in self._blocked_links:
+        self.nodes[source].sent_bytes += len(frame)
+        if self._uplinks:
+            self._uplinks[source].send_frame(destination, frame)
+        else:
+            self._propagate_frame(source, destination, frame)
+
+    def list_peers(self, member: int) -> list[int]:
+        """Return the members to which `member` has had a link."""
+        return sorted(destination for source, destination in self._links if source == member)
+
+    def _propagate_frame(self, source: int, destination: int, frame: bytes) -> None:
+        if source in self._outbound_only_members and destination in self._outbound_only_members:
+            # Neither end can connect, so the transport's queue expires.
+            held_frames = self._links[source, destination].held_frames
+            if not held_frames:
+                self.call_later(
+                    TransportLimits().queue_timeout_seconds, partial(self.reset_link, source, destination)
+                )
+            held_frames.append(frame)
+        elif (source, destination) in self._blocked_links:
             self._links[source, destination].held_frames.append(frame)
         else:
             self._enqueue_frame(source, destination, frame)
@@ -398,7 +509,7 @@ class Simulation:
             if frame_filter(source, destination, frame):
                 lossy_links.add((min(source, destination), max(source, destination)))
                 return
-        node.execute(node.host, partial(node.engine.receive_frames, source, [frame]))
+        node.execute(node.host, partial(node.engine.receive_frames, source, [frame]), frame)
 
     @staticmethod
     def _report_loss(node: SimulatedNode, peer: int) -> None:
