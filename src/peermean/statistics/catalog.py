@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from peermean.decoding import check_value_count
 from peermean.errors import LimitExceededError
 
 MAX_ATTRIBUTE_COUNT = 8
@@ -34,6 +35,7 @@ class LaneNames:
     """A decoded list of names. Catalogs with equal names share one, so it must not be modified."""
 
     def __init__(self, encoded_names: bytes) -> None:
+        check_value_count(encoded_names)
         self.names = _names_decoder.decode(encoded_names)
 
     @cached_property
@@ -109,6 +111,7 @@ class Catalog(Sequence[LaneSpec]):
         """Each attribute's value on every lane, or None."""
         if len(self._encoded_attributes) > MAX_ATTRIBUTE_BYTES:
             raise LimitExceededError(f"the lane attributes exceed the limit of {MAX_ATTRIBUTE_BYTES:,} bytes")
+        check_value_count(self._encoded_attributes)
         columns = _attributes_decoder.decode(self._encoded_attributes) if self._encoded_attributes else {}
         if len(columns) > MAX_ATTRIBUTE_COUNT or any(len(column) != len(self) for column in columns.values()):
             raise ValueError(

@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
+from peermean.decoding import check_value_count
 from peermean.errors import InvalidInputError, LimitExceededError
 from peermean.membership.policy import MAX_GRACE_SECONDS
 from peermean.statistics.constraints import PriceConstraints
@@ -32,6 +33,7 @@ MAX_GROUP_COUNT = 120_000
 MAX_PENALTY = 100
 MAX_TERM_COUNT = 100_000
 MAX_COEFFICIENT = 1e6
+_MAX_VALUES_PER_TERM = 9  # The encoding of a constraint with one term and both bounds.
 
 
 def validate_spec(spec: SessionSpec, member_count: int) -> None:
@@ -59,6 +61,7 @@ def validate_spec(spec: SessionSpec, member_count: int) -> None:
 def verify_encoded_spec(data: bytes, member_count: int) -> SessionSpec:
     """Decode `data` and apply `validate_spec`. Raise ValueError if it is malformed or not canonical."""
     try:
+        check_value_count(data, _MAX_VALUES_PER_TERM * MAX_TERM_COUNT)
         spec = decode_encoded_spec(data)
         validate_spec(spec, member_count)
     except (msgspec.DecodeError, RecursionError) as error:

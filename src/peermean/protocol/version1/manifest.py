@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
+from peermean.decoding import decode_peer_data
 from peermean.membership.roster import Roster
 from peermean.protocol.core.quorum import decode_bitmap
 from peermean.protocol.version1.structures import ManifestColumns
@@ -19,7 +20,7 @@ class Manifest:
     def __init__(self, roster: Roster, data: bytes) -> None:
         self.roster = roster
         self.digest = compute_digest("manifest", roster.roster_id, msgspec.Raw(data))
-        columns = self.columns = msgspec.msgpack.decode(data, type=ManifestColumns)
+        columns = self.columns = decode_peer_data(data, msgspec.msgpack.Decoder(ManifestColumns), "manifest")
         self.entries = self._decode_members(columns.entries)
         self.counted = sorted(set(self.entries).difference(self._decode_members(columns.empty_entries)))
         self.dealing_digests = {
