@@ -7,6 +7,7 @@ import re
 import signal
 
 import httpx
+import openpyxl
 from playwright.sync_api import expect
 
 from peermean.testing.freight import generate_market
@@ -21,6 +22,12 @@ from tests.dashboard.support import (
     submit_peer_costs,
 )
 from tests.node.support import MEMBER_COUNT, TIMEOUT_SECONDS, finish_session, open_session
+
+
+def fill_option_twice(page, label, values):
+    click_button(page, f"Add another {label.lower()}")
+    for field, value in zip(page.get_by_label(label, exact=True).all(), values, strict=True):
+        field.fill(value)
 
 
 def test_sign_in_needs_the_token_and_keeps_it_out_of_the_url(page, cluster):
@@ -126,10 +133,8 @@ def test_read_options_report_and_errors_are_visible(page, clients):
     expect(page.locator("main .error")).to_contain_text("“Cost column”")
     page.get_by_label("Cost column", exact=True).fill("rate")
     page.get_by_label("Unknown lanes").select_option("skip")
-    for label, values in (("Filter column", ["type", "unit"]), ("Filter value", ["van", "a"])):
-        click_button(page, f"Add another {label.lower()}")
-        for field, value in zip(page.get_by_label(label, exact=True).all(), values, strict=True):
-            field.fill(value)
+    fill_option_twice(page, "Filter column", ["type", "unit"])
+    fill_option_twice(page, "Filter value", ["van", "a"])
     click_button(page, "Submit")
     expect(page.get_by_role("status")).to_contain_text(
         "Submitted 1 lane from 2 rows (1 skipped, 1 filtered out)"
@@ -144,6 +149,24 @@ def test_read_options_report_and_errors_are_visible(page, clients):
     click_button(page, "Withdraw")
     expect(page.get_by_role("region", name="Your submission")).to_contain_text("You have submitted nothing")
     assert not clients[0].get_session(session_id).has_input
+
+
+def test_repeated_options_add_cost_columns_and_read_several_sheets(page, clients, tmp_path):
+    workbook = openpyxl.Workbook()
+    for name, lanes in (("East", [MARKUP_LANE]), ("West", ["DAL-LAX", "X"])):
+        sheet = workbook.create_sheet(name)
+        for row in (["lane", "linehaul", "fuel"], *([lane, 1500, 234] for lane in lanes)):
+            sheet.append(row)
+    workbook.save(tmp_path / "costs.xlsx")
+    show_session(page, clients[0].create_session(create_spec("sheets", "2027-01")))
+    page.get_by_label("Cost file").set_input_files(tmp_path / "costs.xlsx")
+    page.get_by_text("Column mapping and read options").click()
+    page.get_by_label("Unknown lanes").select_option("skip")
+    fill_option_twice(page, "Cost column", ["linehaul", "fuel"])
+    fill_option_twice(page, "Sheet", ["East", "West"])
+    click_button(page, "Submit")
+    expect(get_rows(page, "Your submission")).to_have_text([f"{MARKUP_LANE}1,734.00", "DAL-LAX1,734.00"])
+    expect(page.get_by_role("status").locator("td")).to_contain_text(["West", "3", "X"])
 
 
 def test_limited_cost_is_listed_with_the_value_that_counts(page, clients):
