@@ -1,97 +1,58 @@
-"""Start a cluster, measure runs of concurrent sessions, check every result, and print one JSON line per run.
+"""Start a cluster, measure runs of concurrent sessions, and check every result.
 
     python -m benchmarks.burst
     python -m benchmarks.burst --hosts 10.0.0.1,10.0.0.2 --host-index 0    # and with 1 on the second host
-    python -m benchmarks.burst --runs 40,40:lead=1,40:rate=4                # options for single runs
+    python -m benchmarks.burst --runs 40,40:workload=calm,40:rate=4         # options for single runs
 
-Bytes and CPU are per node and session, from before the announcement until every node has the result.
+Each run prints one JSON line, and to stderr a summary with its timeline and traffic. Bytes and CPU are per
+node and session, from before the announcement until every node has the result. A failed check gives exit
+code 1.
 """
 
 import argparse
 import asyncio
-import copy
+import itertools
 import json
 import resource
 import signal
+import sys
 import tempfile
 import time
+from collections import Counter
 from pathlib import Path
 
 import aiohttp
 from msgspec.structs import replace
 
-from benchmarks.burst.api import NodeRequests
-from benchmarks.burst.report import build_report
+from benchmarks.burst.api import MAX_CONNECTIONS_PER_NODE, NodeRequests
+from benchmarks.burst.checks import ResultChecker
+from benchmarks.burst.faults import Cheaters
+from benchmarks.burst.options import parse_options, parse_run
+from benchmarks.burst.report import build_report, format_report
 from benchmarks.burst.run import Run
-from benchmarks.burst.workload import Workload
+from benchmarks.burst.tracing import enable_tracing
+from benchmarks.burst.workload import BenchmarkSession, Workload
 from benchmarks.rendezvous import Rendezvous
-from peermean.cluster.nodes import save_nodes
 from peermean.cluster.plan import ClusterPlan, create_plan
 from peermean.cluster.processes import Cluster, create_cluster
 
-STRATEGIES = "silent,out-of-range,max-input,drift,equivocate,withhold,slow,false-load"
-
-
-def parse_options(
-    arguments: list[str] | None = None, defaults: argparse.Namespace | None = None
-) -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    add = parser.add_argument
-    add("--nodes", type=int, default=1000)
-    add("--degree", type=int, default=8)
-    add("--lanes", type=int, default=2000)
-    add("--runs", default="40,40,40,40,1", help="sessions per run; a topic has history after its first")
-    add("--organizers", type=int, default=1)
-    add("--honest-runs", type=int, default=0, help="runs before the cheaters start to cheat")
-    add("--lead", type=float, default=7.0, help="seconds from the last submission to the first close")
-    add("--rate", type=float, default=0, help="sessions closed per second; default: all at once")
-    add(
-        "--spread",
-        type=float,
-        default=0,
-        help="seconds over which the closes are spread, after all submissions",
-    )
-    add("--dense", action="store_true", help="every member has every lane")
-    add(
-        "--session-fields", type=json.loads, default={}, help="JSON added to each session, such as statistics"
-    )
-    add("--paused-share", type=float, default=0.05)
-    add("--cheater-share", type=float, default=0.02)
-    add("--strategies", default=STRATEGIES)
-    add("--fail", choices=("host", "coordinator"), help="also stop the last host's nodes, or a coordinator")
-    add("--fail-after", type=float, default=3.0, help="seconds after the first close")
-    add("--timeout", type=float, default=300.0, help="seconds to wait for results")
-    add("--hosts", type=lambda text: tuple(text.split(",")), default=("127.0.0.1",))
-    add("--host-index", type=int, default=0)
-    add("--first-port", type=int, help="required with several hosts; the port below it is the rendezvous")
-    add("--seed", type=int, default=1)
-    add("--directory", type=Path, help="parent of the nodes' temporary directory")
-    return parser.parse_args(arguments, copy.copy(defaults))
+WARMUP_OPTIONS = {"name": "warm-up", "lead": 1.0, "rate": 0, "spread": 0, "fail": None}
 
 
 def create_benchmark_plan(options: argparse.Namespace) -> ClusterPlan:
-    strategies = options.strategies.split(",")
-    cheaters: dict[str, int] = {}
-    for number in range(round(options.cheater_share * options.nodes)):
-        strategy = strategies[number % len(strategies)]
-        cheaters[strategy] = cheaters.get(strategy, 0) + 1
+    cheater_count = round(options.cheater_share * options.nodes)
+    cheaters = Counter(itertools.islice(itertools.cycle(options.strategies.split(",")), cheater_count))
     plan = create_plan(
         options.nodes, options.degree, cheaters, options.seed, options.hosts, first_port=options.first_port
     )
     return replace(plan, organizer_count=options.organizers)
 
 
-def restart_cheaters(cluster: Cluster, strategies: dict[str, str]) -> None:
-    """Restart the nodes that are named in `strategies`, with those strategies."""
-    for node in cluster.nodes:
-        if node.name in strategies:
-            node.cheater = strategies[node.name]
-            node.send_signal(signal.SIGTERM)
-    save_nodes(cluster.directory, cluster.nodes)
-    cluster.start()
-
-
-async def measure_runs(options: argparse.Namespace, plan: ClusterPlan, cluster: Cluster) -> None:
+async def measure_runs(
+    options: argparse.Namespace, plan: ClusterPlan, cluster: Cluster, checker: ResultChecker
+) -> list[str]:
+    """Return the failed checks, which only host 0 learns."""
+    runs = [parse_run(text, options) for text in options.runs.split(",")]
     rendezvous = Rendezvous(plan.hosts, options.host_index, plan.first_port - 1)
     await rendezvous.connect()
     started_at = time.monotonic()
@@ -99,46 +60,64 @@ async def measure_runs(options: argparse.Namespace, plan: ClusterPlan, cluster: 
     await rendezvous.gather()
     if options.host_index == 0:
         print(json.dumps({"startup_seconds": round(time.monotonic() - started_at, 1)}), flush=True)
-    connector = aiohttp.TCPConnector(limit=0)
-    async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout()) as http:
-        workload = Workload(plan, options.lanes, options.dense, options.session_fields)
-        for run_index, run in enumerate(options.runs.split(",")):
-            if run_index == options.honest_runs > 0:
-                strategies = {plan.get_name(index): name for index, name in plan.strategies.items()}
-                await asyncio.to_thread(restart_cheaters, cluster, strategies)
-                await rendezvous.gather()
-            count, *settings = run.split(":")
-            run_options = parse_options([f"--{setting}" for setting in settings], options)
-            sessions = list(map(workload.create_session, range(int(count))))
-            nodes = dict(zip(plan.get_indexes(options.host_index), cluster.nodes, strict=True))
-            strategies = plan.strategies if run_index >= options.honest_runs else {}
+    cheaters = Cheaters(plan, cluster, {} if options.honest_runs else plan.strategies)
+    workload, failures = Workload(plan), []
+
+    async def measure_run(run: argparse.Namespace, sessions: list[BenchmarkSession]) -> None:
+        started_at = time.monotonic()
+        nodes = dict(zip(plan.get_indexes(options.host_index), cluster.nodes, strict=True))
+        connector = aiohttp.TCPConnector(limit=0, limit_per_host=MAX_CONNECTIONS_PER_NODE)
+        async with aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout()) as http:
             requests = NodeRequests(nodes, http)
-            figures = await Run(run_options, plan, strategies, requests, rendezvous, sessions).measure()
-            host_figures = await rendezvous.gather(figures, share=False)
-            if options.host_index == 0:
-                report = {"run": run, "lanes": options.lanes} | build_report(host_figures, plan.node_count)
+            figures = await Run(run, plan, cheaters.strategies, requests, rendezvous, sessions).measure(
+                checker
+            )
+        host_figures = await rendezvous.gather(figures, share=False)
+        if options.host_index == 0:
+            report = {"run": run.name, "lanes": run.lanes} | build_report(host_figures, plan.node_count)
+            report["wall_seconds"] = round(time.monotonic() - started_at, 1)
+            failures.extend(report["failures"])
+            print(format_report(report), file=sys.stderr, flush=True)
+            if run in runs:
                 print(json.dumps(report), flush=True)
+
+    for run_index, run in enumerate(runs):
+        if run_index > 0 and (sessions := workload.create_warmup_sessions(run)):
+            await measure_run(argparse.Namespace(**vars(run) | WARMUP_OPTIONS), sessions)
+        if run_index == options.honest_runs > 0:
+            await asyncio.to_thread(cheaters.set_strategies, plan.strategies)
+        elif run.cheaters == "unknown":
+            await asyncio.to_thread(cheaters.replace_members)
+        elif run.cheaters == "varied":
+            await asyncio.to_thread(cheaters.rotate_strategies)
+        await measure_run(run, workload.create_sessions(run))
+    return failures
 
 
 def main() -> None:
-    options = parse_options()
+    options = parse_options(__doc__)
     descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     plan = create_benchmark_plan(options)
-    with tempfile.TemporaryDirectory(dir=options.directory) as directory:
+    with ResultChecker(plan) as checker, tempfile.TemporaryDirectory(dir=options.directory) as directory:
+        signal.signal(signal.SIGTERM, lambda signal_number, _: sys.exit(128 + signal_number))
+        enable_tracing(Path(directory).absolute() / "traces")
         cluster = create_cluster(
             Path(directory), replace(plan, cheaters={}) if options.honest_runs else plan, options.host_index
         )
         try:
-            asyncio.run(measure_runs(options, plan, cluster))
+            failures = asyncio.run(measure_runs(options, plan, cluster, checker))
         finally:
             cluster.stop()
-            for node in filter(lambda node: node.log_file.exists(), cluster.nodes):
-                errors = [
-                    line for line in node.log_file.read_text().splitlines() if '"error"' in line.lower()
-                ]
-                if errors:
-                    print(node.name, errors[0])
+            _print_logged_errors(cluster)
+    sys.exit(1 if failures else 0)
+
+
+def _print_logged_errors(cluster: Cluster) -> None:
+    for node in filter(lambda node: node.log_file.exists(), cluster.nodes):
+        errors = [line for line in node.log_file.read_text().splitlines() if '"error"' in line.lower()]
+        if errors:
+            print(node.name, errors[0], file=sys.stderr)
 
 
 if __name__ == "__main__":

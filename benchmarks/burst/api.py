@@ -12,13 +12,17 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from peermean.cluster.nodes import ClusterNode
 
-RETRY_SECONDS = 0.5
+RETRY_SECONDS = 0.2
+MAX_CONNECTIONS_PER_NODE = 64
+MAX_SUBMISSIONS_PER_NODE = 2
+"""Further submissions wait without a socket, so that paused or slow nodes cannot exhaust the descriptors."""
 
 
 class NodeRequests:
     def __init__(self, nodes: Mapping[int, ClusterNode], http: aiohttp.ClientSession) -> None:
         self.nodes = nodes
         self._http = http
+        self.submission_slots = {index: asyncio.Semaphore(MAX_SUBMISSIONS_PER_NODE) for index in nodes}
 
     async def request(
         self, index: int, method: str, path: str, body: bytes | None = None
@@ -50,18 +54,21 @@ class NodeRequests:
             if status["status"] in ("done", "refused"):
                 return status
 
-    async def read_counters(self) -> Counter[str]:
-        """Return each metric, added over the nodes."""
-        totals: Counter[str] = Counter()
-        for _, content in await asyncio.gather(*(self.request(i, "GET", "/metrics") for i in self.nodes)):
+    async def read_counters(self) -> dict[int, Counter[str]]:
+        """Return the metrics of each node."""
+        counters: dict[int, Counter[str]] = {index: Counter() for index in self.nodes}
+        responses = await asyncio.gather(*(self.request(index, "GET", "/metrics") for index in self.nodes))
+        for totals, (_, content) in zip(counters.values(), responses, strict=True):
             for family in text_string_to_metric_families(content.decode()):
                 for sample in family.samples:
                     totals[sample.labels.get("event", sample.name)] += sample.value
-        return totals
+        return counters
 
-    def read_cpu_seconds(self) -> float:
-        """Return the user and system time of the nodes, which also works while they are paused."""
-        return sum(sum(psutil.Process(node.pid).cpu_times()[:2]) for node in self.nodes.values())
+    def read_cpu_seconds(self) -> Counter[int]:
+        """Return the user and system time of each node, which also works while it is paused."""
+        return Counter(
+            {index: sum(psutil.Process(node.pid).cpu_times()[:2]) for index, node in self.nodes.items()}
+        )
 
     def sample_memory_bytes(self) -> float:
         """Return the mean proportional set size of a few nodes, because reading it is costly."""

@@ -5,19 +5,26 @@ from typing import Any
 
 import numpy as np
 
+from benchmarks.burst.timeline import PERCENTILES, build_timeline, build_traffic
+
+NODE_FIGURES = ("megabytes_sent", "megabytes_received", "links", "cpu_seconds")
+MIN_SHOWN_SHARES = {"kilobytes": 0.003, "frames": 0.03}
+
 
 def build_report(host_figures: list[dict[str, Any]], node_count: int) -> dict[str, Any]:
-    """Raise AssertionError if two honest nodes have different outcomes for one session."""
+    """`failures` names each session that is wrong, or whose outcome differs between honest nodes."""
     sessions = list(zip(*(figures["sessions"] for figures in host_figures), strict=True))
     pair_count = node_count * len(sessions)
     counters: Counter[str] = Counter()
     for figures in host_figures:
         counters.update(figures["counters"])
-    latencies, refusals = [], []
+    latencies, refusals, failures = [], [], []
     for number, parts in enumerate(sessions):
         reasons = {reason for part in parts for reason in part["refusals"]}
         outcomes = reasons | {digest for part in parts for digest in part["result_digests"]}
-        assert len(outcomes) == 1, f"session {number} has the outcomes {outcomes}"
+        if len(outcomes) != 1:
+            failures.append(f"session {number} has the outcomes {outcomes}")
+        failures += [f"session {number}: {text}" for part in parts for text in part["failures"]]
         refusals += reasons
         latencies.append(np.concatenate([part["latencies"] for part in parts]) + (np.inf if reasons else 0))
 
@@ -27,14 +34,20 @@ def build_report(host_figures: list[dict[str, Any]], node_count: int) -> dict[st
     def get_milliseconds(key: str) -> float:
         return round(1000 * sum(figures[key] for figures in host_figures) / pair_count, 1)
 
+    def list_rows(key: str) -> list[Any]:
+        return [row for figures in host_figures for row in figures[key]]
+
     percentiles = np.percentile(np.concatenate(latencies), [50, 99, 100], method="higher").round(2).tolist()
     return {
         "nodes": node_count,
         "sessions": len(sessions),
         "latency_seconds": dict(zip(("p50", "p99", "max"), percentiles, strict=True)),
         "passes_per_session": round(add_sessions("pass_count") / len(sessions), 2),
+        "failures": failures,
         "refused_sessions": len(refusals),
         "live_counted_share": round(add_sessions("counted_live_count") / add_sessions("live_count"), 5),
+        "submitters_counted_share": round(add_sessions("counted_count") / add_sessions("submitter_count"), 5),
+        "rejected_submissions": sum((Counter(figures["rejections"]) for figures in host_figures), Counter()),
         "live_exclusions": Counter(
             reason for parts in sessions for part in parts for reason in part["live_exclusions"]
         ),
@@ -52,5 +65,49 @@ def build_report(host_figures: list[dict[str, Any]], node_count: int) -> dict[st
         ),
         "job_failures": counters["peermean_job_failures_total"],
         "session_medians": [round(float(np.median(values)), 1) for values in latencies],
+        "busiest_node": {name: _describe_busiest(list_rows("nodes"), name) for name in NODE_FIGURES},
+        "timeline": build_timeline(list_rows("phases")),
+        "traffic": build_traffic(list_rows("traffic"), len(list_rows("nodes")) * len(sessions)),
         "counters": {name: round(total / pair_count, 3) for name, total in sorted(counters.items()) if total},
     }
+
+
+def format_report(report: dict[str, Any]) -> str:
+    """Return the main figures, the timeline, and the traffic without its rare and small message types."""
+    lines = [
+        "== {run}: latency {latency_seconds}, {passes_per_session} passes, {refused_sessions} refused, "
+        "failures {failures}, {wall_seconds} s in all".format_map(report),
+        "Per node and session: {cpu_milliseconds} ms ({cpu_milliseconds_after_close} after the close), "
+        "{megabytes_sent} MB. Peak memory: {peak_megabytes} MB. Job failures: {job_failures}".format_map(
+            report
+        ),
+        "Counted: {live_counted_share:.2%} of live members, {submitters_counted_share:.2%} of submitters. "
+        "Excluded: {live_exclusions}. Rejected submissions: {rejected_submissions}".format_map(report),
+        "Busiest node (median): "
+        + ", ".join(
+            f"{name} {item['max']} ({item['median']})" for name, item in report["busiest_node"].items()
+        ),
+        f"Times are the percentiles {PERCENTILES}, in seconds from the first close.",
+    ]
+    for instance, phases in report["timeline"].items():
+        entries = (f"{phase} {_format_times(seconds)}" for phase, seconds in phases.items())
+        lines += [f"{instance} enters", f"  {', '.join(entries)}"]
+    totals = {unit: sum(item[unit] for item in report["traffic"].values()) for unit in MIN_SHOWN_SHARES}
+    lines.append(f"{'Per node and session':<32}{'KB':>8}{'frames':>8}  sent at")
+    lines += [
+        f"  {name:<30}{item['kilobytes']:>8.2f}{item['frames']:>8.2f}  {_format_times(item['seconds'])}"
+        for name, item in report["traffic"].items()
+        if any(item[unit] >= share * totals[unit] for unit, share in MIN_SHOWN_SHARES.items())
+    ]
+    return "\n".join(lines)
+
+
+def _format_times(seconds: list[float]) -> str:
+    return "/".join(f"{value:.2f}" for value in seconds)
+
+
+def _describe_busiest(nodes: list[dict[str, float]], name: str) -> dict[str, float]:
+    """The figures are totals over the run, of honest nodes."""
+    busiest = max(nodes, key=lambda node: node[name])
+    median = float(np.median([node[name] for node in nodes]))
+    return {"index": busiest["index"], "max": round(busiest[name], 2), "median": round(median, 2)}

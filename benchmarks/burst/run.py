@@ -4,25 +4,28 @@ import argparse
 import asyncio
 import contextlib
 import hashlib
-import json
 import time
 from collections import Counter
 from typing import Any
 
+import msgspec
 import psutil
 
 from benchmarks.burst.api import NodeRequests
-from benchmarks.burst.pauses import Pause, apply_pauses, find_paused_nodes, plan_pauses
-from benchmarks.burst.workload import BenchmarkSession, check_result
+from benchmarks.burst.checks import ResultChecker
+from benchmarks.burst.faults import choose_failed_nodes, plan_faults
+from benchmarks.burst.pauses import Pause, apply_pauses, find_paused_nodes
+from benchmarks.burst.timeline import merge_traces
+from benchmarks.burst.tracing import TraceSettings, collect_traces
+from benchmarks.burst.workload import BenchmarkSession
 from benchmarks.rendezvous import Rendezvous
 from peermean.cluster.plan import ClusterPlan
-from peermean.protocol.core.quorum import get_leader
-from peermean.protocol.instance.composition import InstanceKey
-from peermean.protocol.sessions.outcome import decode_outcome
+from peermean.statistics.results import SessionResult
 
 SUBMISSION_LEAD_SECONDS = 15.0
-FAILURE_SECONDS = 60.0
-CONCURRENT_SUMMARIES = 4
+CONCURRENT_DOWNLOADS = 4
+MIN_RESOLUTION_SECONDS = 0.05
+MAX_INTERVAL_COUNT = 200
 
 
 class Run:
@@ -41,55 +44,77 @@ class Run:
         self._requests = requests
         self._rendezvous = rendezvous
         self._sessions = sessions
-        self._honest_nodes = [index for index in requests.nodes if index not in plan.strategies]
-        self._next_key = InstanceKey(0, 0)
+        self._honest_nodes = {
+            index: node for index, node in requests.nodes.items() if index not in strategies
+        }
         self._pauses: list[Pause] = []
         self._statuses: dict[tuple[int, int], dict[str, Any]] = {}
         self._memory_samples: list[float] = []
+        self._rejections: Counter[int] = Counter()
+        self._download_slots = asyncio.Semaphore(CONCURRENT_DOWNLOADS)
 
-    async def measure(self) -> dict[str, Any]:
-        """Return this host's raw figures. With a rate, sessions close one after another, else all at once."""
-        requests, rate = self._requests, self._options.rate
-        if self._options.fail == "coordinator":
-            self._next_key = await self._predict_next_key()
+    async def measure(self, checker: ResultChecker) -> dict[str, Any]:
+        """Return this host's raw figures."""
+        options, requests, session_count = self._options, self._requests, len(self._sessions)
+        duration_seconds = session_count / options.rate if options.rate else options.spread
+        resolution_seconds = max(duration_seconds / MAX_INTERVAL_COUNT, MIN_RESOLUTION_SECONDS)
+        await self._rendezvous.gather()
+        await collect_traces(
+            self._honest_nodes, TraceSettings(resolution_seconds, options.round_trip_ms / 2000)
+        )
         counters_before = await requests.read_counters()
         cpu_before = requests.read_cpu_seconds()
-        await self._rendezvous.gather()
-        if not rate:
-            for session in self._sessions:
-                await self._announce(session)
-            for session in self._sessions:
-                await self._submit(session)
-        lead_seconds = SUBMISSION_LEAD_SECONDS if rate else self._options.lead
-        interval_seconds = 1 / rate if rate else self._options.spread / len(self._sessions)
-        await self._rendezvous.gather()
-        start = (await self._rendezvous.gather(time.time()))[0]
-        for number, session in enumerate(self._sessions):
-            session.closed_at = start + lead_seconds + number * interval_seconds
-        cpu_figures = await self._run_sessions(start + min(lead_seconds / 2, 1))
+        await self._schedule_sessions(duration_seconds / session_count)
+        figures: dict[str, Any] = await self._run_sessions()
         try:
             await asyncio.gather(*map(self._wait_for_node, self._honest_nodes))
         except TimeoutError as error:
             raise RuntimeError(f"unfinished sessions: {await self._describe_unfinished()}") from error
-        cpu_figures["cpu_seconds"] = requests.read_cpu_seconds() - cpu_before
+        cpu_seconds = requests.read_cpu_seconds() - cpu_before
         counters = await requests.read_counters()
-        counters.subtract(counters_before)
+        counters = {index: totals - counters_before[index] for index, totals in counters.items()}
         await self._rendezvous.gather()
-        figures = {"counters": counters, "memory_samples": self._memory_samples, **cpu_figures}
-        numbers, summaries = range(len(self._sessions)), []
-        for first in numbers[::CONCURRENT_SUMMARIES]:
-            summaries += await asyncio.gather(*map(self._summarize, numbers[first:][:CONCURRENT_SUMMARIES]))
-        return figures | {"sessions": summaries}
+        traces = await collect_traces(self._honest_nodes, TraceSettings())
+        figures |= merge_traces(traces, self._pauses, self._sessions[0].closed_at, resolution_seconds)
+        figures["nodes"] = [
+            {
+                "index": index,
+                "megabytes_sent": counters[index]["peermean_peer_bytes_sent_total"] / 1e6,
+                "megabytes_received": counters[index]["peermean_peer_bytes_received_total"] / 1e6,
+                "links": len(trace.peers),
+                "cpu_seconds": cpu_seconds[index],
+            }
+            for index, trace in traces.items()
+        ]
+        return figures | {
+            "cpu_seconds": cpu_seconds.total(),
+            "counters": sum(counters.values(), Counter()),
+            "memory_samples": self._memory_samples,
+            "rejections": self._rejections,
+            "sessions": await asyncio.gather(
+                *(self._summarize(number, checker) for number in range(session_count))
+            ),
+        }
 
-    async def _predict_next_key(self) -> InstanceKey:
-        """Return the instance that the next close starts, from the outcome of the latest session."""
-        index = self._honest_nodes[0]
-        listed = (await self._requests.request_json(index, "GET", "/v1/sessions"))["sessions"]
-        if not listed:
-            return InstanceKey(0, 0)
-        _, outcome = await self._requests.request(index, "GET", f"/v1/sessions/{listed[-1]['id']}/outcome")
-        key = InstanceKey.from_consensus_id(decode_outcome(outcome).certificate.consensus_id)
-        return InstanceKey(key.batch_number + 1, 0)
+    async def _schedule_sessions(self, interval_seconds: float) -> None:
+        """Fix the times of the closes and faults. Without a rate, first announce and submit everything."""
+        options, plan = self._options, self._plan
+        failed_nodes = await choose_failed_nodes(options, plan, self._requests, min(self._honest_nodes))
+        await self._rendezvous.gather()
+        if not options.rate:
+            for session in self._sessions:
+                await self._announce(session)
+            await asyncio.gather(*map(self._submit, self._sessions))
+        lead_seconds = SUBMISSION_LEAD_SECONDS if options.rate else options.lead
+        await self._rendezvous.gather()
+        start = (await self._rendezvous.gather(time.time()))[0]
+        for number, session in enumerate(self._sessions):
+            session.closed_at = start + lead_seconds + number * interval_seconds
+        candidates = [
+            index for index in range(plan.organizer_count, plan.node_count) if index not in self._strategies
+        ]
+        first_pause_at = start + min(lead_seconds / 2, 1)
+        self._pauses = plan_faults(options, candidates, failed_nodes, self._sessions, first_pause_at)
 
     async def _announce(self, session: BenchmarkSession) -> None:
         if session.organizer in self._requests.nodes:
@@ -102,9 +127,12 @@ class Run:
     async def _submit(self, session: BenchmarkSession) -> None:
         async def submit_file(index: int) -> None:
             path = f"/v1/sessions/{session.session_id}/input"
-            status, _ = await self._requests.request(index, "PUT", path, session.market.get_csv(index))
+            async with self._requests.submission_slots[index]:
+                status, _ = await self._requests.request(index, "PUT", path, session.market.get_csv(index))
             if status == 200:
                 session.submitters.add(index)
+            else:
+                self._rejections[status] += 1
 
         submitters = [index for index in self._requests.nodes if self._strategies.get(index) != "silent"]
         await asyncio.gather(*map(submit_file, submitters))
@@ -120,27 +148,8 @@ class Run:
                 session.organizer, "POST", f"/v1/sessions/{session.session_id}/close"
             )
 
-    def _plan_faults(self, start: float) -> list[Pause]:
-        options, plan = self._options, self._plan
-        candidates = [
-            index for index in range(plan.organizer_count, plan.node_count) if index not in plan.strategies
-        ]
-        duration_seconds = self._sessions[-1].closed_at - start + options.timeout
-        paused_count = round(options.paused_share * plan.node_count)
-        pauses = plan_pauses(candidates, paused_count, start, duration_seconds, self._sessions[0].session_id)
-        failed_nodes = []
-        if options.fail == "host":
-            failed_nodes = list(plan.get_indexes(len(plan.hosts) - 1))
-        elif options.fail == "coordinator":
-            failed_nodes = [
-                get_leader(plan.roster, self._next_key.compute_rotation_seed(plan.roster), "manifest", 0)
-            ]
-        failed_at = self._sessions[0].closed_at + options.fail_after
-        return pauses + [Pause(failed_at, failed_at + FAILURE_SECONDS, index) for index in failed_nodes]
-
-    async def _run_sessions(self, start: float) -> dict[str, float]:
+    async def _run_sessions(self) -> dict[str, float]:
         """Apply the faults until every node that has not been paused has every result."""
-        self._pauses = self._plan_faults(start)
         faults = asyncio.create_task(apply_pauses(self._pauses, self._requests.nodes))
         sampler = asyncio.create_task(self._sample_memory())
         async with asyncio.TaskGroup() as tasks:
@@ -152,7 +161,7 @@ class Run:
             await self._wait_for_live_nodes()
             await self._rendezvous.gather()
             figures = {
-                "cpu_seconds_after_close": self._requests.read_cpu_seconds() - cpu_before,
+                "cpu_seconds_after_close": (self._requests.read_cpu_seconds() - cpu_before).total(),
                 "host_cpu_seconds_after_close": _read_host_cpu_seconds() - host_cpu_before,
             }
             sampler.cancel()
@@ -204,42 +213,44 @@ class Run:
             self._memory_samples.append(await asyncio.to_thread(self._requests.sample_memory_bytes))
             await asyncio.sleep(2)
 
-    async def _summarize(self, number: int) -> dict[str, Any]:
-        session = self._sessions[number]
+    async def _summarize(self, number: int, checker: ResultChecker) -> dict[str, Any]:
+        """Every host compares the results of its nodes, and one checks the figures."""
+        session, requests = self._sessions[number], self._requests
         statuses = {index: self._statuses[index, number] for index in self._honest_nodes}
+        pauses = [pause for pause in self._pauses if pause.node in statuses]
         live_nodes = [
             index
             for index, status in statuses.items()
-            if index not in find_paused_nodes(self._pauses, session.closed_at, status["finished_at"])
+            if index not in find_paused_nodes(pauses, session.closed_at, status["finished_at"])
         ]
-        path = f"/v1/sessions/{session.session_id}/result"
+        path = f"/v1/sessions/{session.session_id}"
         done_nodes = [index for index, status in statuses.items() if status["status"] == "done"]
-        responses = await asyncio.gather(
-            *(self._requests.request(index, "GET", path) for index in done_nodes)
-        )
-        bodies = {body for _, body in responses}
+        async with self._download_slots:
+            downloads = (requests.request(index, "GET", f"{path}/result") for index in done_nodes)
+            bodies = {body for _, body in await asyncio.gather(*downloads)}
         counted: set[int] = set()
         exclusions: dict[str, str] = {}
-        pass_count = 0
+        pass_count, failures = 0, []
         for body in bodies:
-            result = json.loads(body)
-            counted.update(map(self._plan.roster.get_index, result["counted"]))
-            exclusions = result["excluded"]
+            result = msgspec.json.decode(body, type=SessionResult)
+            counted.update(map(self._plan.roster.get_index, result.counted))
+            exclusions = result.excluded
             if number % len(self._plan.hosts) == self._options.host_index:
-                _, outcome = await self._requests.request(
-                    done_nodes[0], "GET", path.replace("result", "outcome")
-                )
-                liars = {index for index, strategy in self._strategies.items() if strategy == "max-input"}
-                check_result(self._plan, session, result, outcome, liars)
-                pass_count = result["protections"]["pass_count"]
-        live_submitters = session.submitters.intersection(live_nodes)
+                _, outcome = await requests.request(done_nodes[0], "GET", f"{path}/outcome")
+                failures += await checker.list_failures(session.market, result, outcome, self._strategies)
+                pass_count = result.protections.pass_count
+        submitters = session.submitters.intersection(statuses)
+        live_submitters = submitters.intersection(live_nodes)
         return {
             "latencies": [statuses[index]["finished_at"] - session.closed_at for index in live_nodes],
             "result_digests": [hashlib.sha256(body).hexdigest() for body in bodies],
             "refusals": Counter(
                 status["reason"] for status in statuses.values() if status["status"] != "done"
             ),
+            "failures": failures[:1],
             "pass_count": pass_count,
+            "submitter_count": len(submitters),
+            "counted_count": len(submitters & counted),
             "live_count": len(live_submitters),
             "counted_live_count": len(live_submitters & counted),
             "live_exclusions": [

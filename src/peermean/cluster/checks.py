@@ -21,12 +21,17 @@ def find_session_failures(
     get_submission: Callable[[int], Submission],
     roster: Roster | None = None,
     added_identities: Mapping[int, Identity] | None = None,
+    strategies: Mapping[int, str] | None = None,
 ) -> Iterator[Failure]:
-    """`roster` is a later version than the plan's, with `added_identities` after the plan's members."""
+    """`roster` is a later version than the plan's, with `added_identities` after the plan's members.
+
+    `strategies` replaces the plan's cheaters.
+    """
+    strategies = plan.strategies if strategies is None else strategies
     roster = roster or plan.roster
     last_pass, contributions = LastPass(roster, outcome), []
     for member in last_pass.counted:
-        if plan.strategies.get(member) == "max-input":
+        if strategies.get(member) == "max-input":
             contributions.append(last_pass.layout.create_extreme_contribution())
             continue
         identity = (added_identities or {}).get(member) or plan.get_identity(member)

@@ -1,0 +1,59 @@
+"""Checks results against the members' data, in worker processes."""
+
+import asyncio
+import multiprocessing
+import os
+from concurrent.futures import ProcessPoolExecutor
+
+import numpy as np
+
+from peermean.cluster.checks import find_session_failures
+from peermean.cluster.plan import ClusterPlan
+from peermean.statistics.results import SessionResult
+from peermean.testing.freight import Market
+
+MAX_WORKER_COUNT = 8
+COMMON_LANE_CARRIER_COUNT = 8
+MAX_WITHHELD_SHARE = 0.03
+MIN_SAMPLE_SIZE = 200
+"""Members omit themselves at random, so fewer common lanes than this get the same allowance."""
+_FIGURES = ("mean", "weighted_mean", "trimmed_mean", "median", "price")
+
+_plan: ClusterPlan
+
+
+class ResultChecker(ProcessPoolExecutor):
+    """Create it before any thread or socket: the workers are forked, to inherit the roster and kernels."""
+
+    def __init__(self, plan: ClusterPlan) -> None:
+        worker_count = min(os.cpu_count() or 1, MAX_WORKER_COUNT)
+        super().__init__(worker_count, multiprocessing.get_context("fork"), _set_plan, (plan,))
+        _ = plan.roster
+        self.submit(int).result()
+
+    async def list_failures(
+        self, market: Market, result: SessionResult, outcome: bytes, strategies: dict[int, str]
+    ) -> list[str]:
+        return await asyncio.wrap_future(self.submit(_list_failures, market, result, outcome, strategies))
+
+
+def _set_plan(plan: ClusterPlan) -> None:
+    global _plan
+    _plan = plan
+
+
+def _list_failures(
+    market: Market, result: SessionResult, outcome: bytes, strategies: dict[int, str]
+) -> list[str]:
+    failures = find_session_failures(_plan, outcome, result, market.get_submission, strategies=strategies)
+    descriptions = [description for _, description in failures]
+    counted = map(_plan.roster.get_index, result.counted)
+    counts = market.compute_expected(
+        index for index in counted if strategies.get(index) != "max-input"
+    ).counts
+    is_withheld = np.array([not any(getattr(lane, name) for name in _FIGURES) for lane in result.lanes])
+    is_common = counts >= COMMON_LANE_CARRIER_COUNT
+    withheld_count = is_withheld[is_common].sum()
+    if withheld_count > MAX_WITHHELD_SHARE * max(is_common.sum(), MIN_SAMPLE_SIZE):
+        descriptions.append(f"{withheld_count} of {is_common.sum()} common lanes are withheld")
+    return descriptions

@@ -1,0 +1,64 @@
+"""The benchmark's options. An entry of `--runs` overrides those of a run, as in `40:workload=calm:lead=1`."""
+
+import argparse
+import copy
+import json
+from pathlib import Path
+
+from benchmarks.burst.workload import WORKLOADS
+
+STRATEGIES = "silent,out-of-range,max-input,drift,equivocate,withhold,slow,false-load"
+
+
+def parse_options(description: str) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=description, formatter_class=argparse.RawTextHelpFormatter, parents=[_create_run_parser()]
+    )
+    add = parser.add_argument_group("cluster").add_argument
+    add("--nodes", type=int, default=1000)
+    add("--degree", type=int, default=8)
+    add("--runs", default="40,40,40,40,1", help="sessions per run; in the first run, every topic is new")
+    add("--organizers", type=int, default=3)
+    add("--honest-runs", type=int, default=0, help="runs before the cheaters start to cheat")
+    add("--cheater-share", type=float, default=0.02)
+    add("--strategies", default=STRATEGIES)
+    add("--hosts", type=lambda text: tuple(text.split(",")), default=("127.0.0.1",))
+    add("--host-index", type=int, default=0)
+    add("--first-port", type=int, help="required with several hosts; the port below it is the rendezvous")
+    add("--seed", type=int, default=1)
+    add("--directory", type=Path, help="parent of the nodes' temporary directory")
+    return parser.parse_args()
+
+
+def parse_run(text: str, defaults: argparse.Namespace) -> argparse.Namespace:
+    """Return `defaults` with the settings of `text`, an entry of `--runs`."""
+    session_count, *settings = text.split(":")
+    options = _create_run_parser().parse_args([f"--{setting}" for setting in settings], copy.copy(defaults))
+    options.name, options.session_count = text, int(session_count)
+    return options
+
+
+def _create_run_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(add_help=False)
+    add = parser.add_argument_group("all runs, or one entry of --runs").add_argument
+    add("--workload", choices=WORKLOADS, default="realistic")
+    add("--lanes", type=int, default=2000)
+    add("--dense", action="store_true", help="every member has every lane")
+    add("--session-fields", type=json.loads, default={}, help="JSON added to each session")
+    add("--lead", type=float, default=7.0, help="seconds from the last submission to the first close")
+    add("--rate", type=float, default=0, help="sessions closed per second; default: all at once")
+    add("--spread", type=float, default=0, help="seconds over which the closes are spread")
+    add("--round-trip-ms", type=float, default=0, help="delays every frame, but no handshake, by half of it")
+    add("--paused-share", type=float, default=0.05)
+    add(
+        "--cheaters",
+        choices=("same", "unknown", "varied"),
+        default="same",
+        help="before the run, other members become the cheaters, or each changes its strategy",
+    )
+    add("--fail", choices=("host", "region", "coordinator"), help="the nodes that are also stopped")
+    add("--fail-share", type=float, default=0.25, help="share of the nodes in the region: the last hosts")
+    add("--fail-after", type=float, default=3.0, help="seconds after the first close; may be negative")
+    add("--fail-seconds", type=float, default=60.0, help="duration, unless the live nodes finish earlier")
+    add("--timeout", type=float, default=300.0, help="seconds to wait for results")
+    return parser

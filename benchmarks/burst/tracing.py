@@ -1,0 +1,137 @@
+"""Records when each honest node enters a phase, and what it sends.
+
+The launcher loads `TracingEngine`. On `DUMP_SIGNAL`, a node writes its trace to the trace directory, reads
+the settings from there, and starts a new trace.
+"""
+
+import asyncio
+import os
+import pkgutil
+import signal
+import time
+from collections.abc import Callable, Mapping
+from functools import cache
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from peermean.cluster.launcher import DEFAULT_ENGINE, ENGINE_VARIABLE
+from peermean.cluster.nodes import ClusterNode
+from peermean.protocol.core.frames import decode_frame
+from peermean.protocol.core.step import Message
+
+DUMP_SIGNAL = signal.SIGUSR2
+DUMP_TIMEOUT_SECONDS = 60.0
+_DIRECTORY_VARIABLE = "PEERMEAN_TRACE_DIRECTORY"
+_BASE_ENGINE_VARIABLE = "PEERMEAN_TRACED_ENGINE"
+_SETTINGS_FILE_NAME = "settings"
+
+
+class TraceSettings(msgspec.Struct):
+    resolution_seconds: float = 1.0
+    delay_seconds: float = 0.0
+
+
+class Trace(msgspec.Struct):
+    phases: list[tuple[str, str, float]] = []
+    """The instance, the phase, and the Unix time at which the node entered it."""
+    traffic: dict[tuple[str, int], list[int]] = {}
+    """Frames and bytes, by message type and Unix time in units of `resolution_seconds`."""
+    peers: set[int] = set()
+
+
+def enable_tracing(directory: Path) -> None:
+    """Apply to the nodes that this process starts later, on top of any engine that it has selected."""
+    directory.mkdir()
+    os.environ[_DIRECTORY_VARIABLE] = str(directory)
+    os.environ[_BASE_ENGINE_VARIABLE] = os.environ.get(ENGINE_VARIABLE, DEFAULT_ENGINE)
+    os.environ[ENGINE_VARIABLE] = f"{__name__}:TracingEngine"
+    paths = [str(Path(__file__).parents[2]), os.environ.get("PYTHONPATH")]
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, paths))
+
+
+async def collect_traces(nodes: Mapping[int, ClusterNode], settings: TraceSettings) -> dict[int, Trace]:
+    """Return the traces of the honest `nodes` since the previous call, and apply `settings`."""
+    directory = Path(os.environ[_DIRECTORY_VARIABLE])
+    (directory / _SETTINGS_FILE_NAME).write_bytes(msgspec.msgpack.encode(settings))
+    for node in nodes.values():
+        node.send_signal(DUMP_SIGNAL)
+    traces = {}
+    async with asyncio.timeout(DUMP_TIMEOUT_SECONDS):
+        for index, node in nodes.items():
+            while not (path := directory / node.name).exists():
+                await asyncio.sleep(0.02)
+            traces[index] = msgspec.msgpack.decode(path.read_bytes(), type=Trace)
+            path.unlink()
+    return traces
+
+
+class _Tracer:
+    """The state of one node process."""
+
+    def __init__(self) -> None:
+        self.trace = Trace()
+        self._settings = TraceSettings()
+
+    def wrap_sender(self, send_frame: Callable[[int, bytes], None]) -> Callable[[int, bytes], None]:
+        loop = asyncio.get_running_loop()
+
+        def send_traced_frame(peer: int, data: bytes) -> None:
+            key = _get_type_name(data), round(time.time() / self._settings.resolution_seconds)
+            totals = self.trace.traffic.setdefault(key, [0, 0])
+            totals[0] += 1
+            totals[1] += len(data)
+            self.trace.peers.add(peer)
+            if self._settings.delay_seconds:
+                loop.call_later(self._settings.delay_seconds, send_frame, peer, data)
+            else:
+                send_frame(peer, data)
+
+        return send_traced_frame
+
+    def dump_trace(self, name: str) -> None:
+        directory = Path(os.environ[_DIRECTORY_VARIABLE])
+        settings = (directory / _SETTINGS_FILE_NAME).read_bytes()
+        self._settings = msgspec.msgpack.decode(settings, type=TraceSettings)
+        partial_file = directory / f"{name}.partial"
+        partial_file.write_bytes(msgspec.msgpack.encode(self.trace))
+        partial_file.rename(directory / name)
+        self.trace = Trace()
+
+
+def _get_type_name(data: bytes) -> str:
+    frame = decode_frame(data)
+    body = getattr(frame, "body", None)
+    # A message is a MessagePack array whose first element is its tag.
+    return type(frame).__name__ if body is None else _get_message_name(type(frame), memoryview(body)[1])
+
+
+@cache
+def _get_message_name(frame_type: type, tag: int) -> str:
+    message_types = [Message]
+    for message_type in message_types:
+        message_types += message_type.__subclasses__()
+    name = next((kind.__name__ for kind in message_types if kind.__struct_config__.tag == tag), str(tag))
+    return f"{frame_type.__name__}/{name}".removeprefix("Direct/")
+
+
+_tracer = _Tracer()
+_base_engine: Any = pkgutil.resolve_name(os.environ.get(_BASE_ENGINE_VARIABLE, DEFAULT_ENGINE))
+
+
+class _TracingInstance(_base_engine.instance_class):
+    def __setattr__(self, name: str, value: object) -> None:
+        super().__setattr__(name, value)
+        if name == "phase":
+            instance = f"{self.key} of {len(self.parts)} sessions"
+            _tracer.trace.phases.append((instance, str(value), time.time()))
+
+
+class TracingEngine(_base_engine):
+    instance_class = _TracingInstance
+
+    def __init__(self, roster: Any, identity: Any, host: Any, *arguments: Any, **keywords: Any) -> None:
+        host.send_frame = _tracer.wrap_sender(host.send_frame)
+        asyncio.get_running_loop().add_signal_handler(DUMP_SIGNAL, _tracer.dump_trace, identity.name)
+        super().__init__(roster, identity, host, *arguments, **keywords)

@@ -1,0 +1,59 @@
+"""The burst benchmark builds the documented workload, and runs on real node processes."""
+
+import argparse
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from benchmarks.burst.options import parse_run
+from benchmarks.burst.workload import Workload
+from peermean.cluster.plan import create_plan
+
+
+def test_realistic_burst_has_new_lanes_rises_new_topics_and_prices():
+    workload = Workload(create_plan(24, seed=1, first_port=12_000, organizer_count=3))
+    options = parse_run("40:lanes=200", argparse.Namespace())
+    first, second = workload.create_sessions(options), workload.create_sessions(options)
+    continued = [
+        (old.market, new.market)
+        for old, new in zip(first, second, strict=True)
+        if json.loads(old.document)["topic"] == json.loads(new.document)["topic"]
+    ]
+    assert [len(set(new.lane_names) - set(old.lane_names)) for old, new in continued] == [2] * 38
+    rising_counts = [(new.base_costs > 1.4 * old.base_costs).sum() for old, new in continued]
+    assert sorted(rising_counts) == [0] * 28 + [6] * 10
+    assert sum("objective" in json.loads(session.document) for session in second) == 4
+    assert {session.organizer for session in second} == {0, 1, 2}
+    assert workload.create_warmup_sessions(options) == []
+    assert len(workload.create_warmup_sessions(parse_run("40:workload=prices", options))) == 36
+
+
+def test_runs_report_a_timeline_and_the_traffic_by_type(tmp_path):
+    runs = "3,3:cheaters=unknown:fail=region:fail-share=0.1:fail-after=-0.5"
+    options = f"--nodes 20 --lanes 100 --lead 1 --paused-share 0 --cheater-share 0.05 --runs {runs}".split()
+    output = subprocess.run(
+        [
+            sys.executable,
+            "-m",
+            "benchmarks.burst",
+            *options,
+            "--strategies=max-input",
+            "--directory",
+            tmp_path,
+        ],
+        cwd=Path(__file__).parents[2],
+        stdout=subprocess.PIPE,
+        check=True,
+    ).stdout
+    _, first, second = map(json.loads, output.splitlines())
+    assert first["failures"] == second["failures"] == []
+    assert 0 < second["submitters_counted_share"] <= round(18 / 19, 5)
+    assert all("finished" in phases for phases in first["timeline"].values())
+    assert len(first["timeline"]) > 0
+    kilobytes = sum(item["kilobytes"] for item in first["traffic"].values())
+    assert kilobytes == pytest.approx(1000 * first["megabytes_sent"], rel=0.25)
+    assert not any(name.rpartition("/")[2].isdecimal() for name in first["traffic"])
+    assert first["busiest_node"]["links"]["max"] >= 8
