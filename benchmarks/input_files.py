@@ -1,12 +1,15 @@
 """Time and peak memory of uploads to a real node, and how long its event loop stalls meanwhile.
 
 Run `python -m benchmarks.input_files`. Memory is the growth of the node's RSS, and the worker's peak RSS.
-The stall is the slowest `GET /health` during the upload.
+The stall is the slowest `GET /health` during the upload. Accepted files are also timed through raw HTTP
+and the command line.
 """
 
 import contextlib
 import io
 import random
+import subprocess
+import sys
 import tempfile
 import time
 import zipfile
@@ -14,6 +17,8 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import httpx
+import msgspec
 import psutil
 
 from peermean.cluster.plan import create_plan
@@ -71,6 +76,22 @@ def measure_worker_rss(node: psutil.Process) -> int:
     return 0
 
 
+def time_other_interfaces(node, session_id: str, file: Path, options: ReadOptions) -> str:
+    query = msgspec.to_builtins(options)
+    headers = {"Authorization": f"Bearer {node.token}"}
+    with httpx.Client(base_url=node.api_url, headers=headers, timeout=120, trust_env=False) as http:
+        start = time.perf_counter()
+        http.post(
+            f"/v1/sessions/{session_id}/preview", params=query, content=file.read_bytes()
+        ).raise_for_status()
+        http_seconds = time.perf_counter() - start
+    command = [Path(sys.executable).with_name("peermean"), "session", "submit", session_id, file, "--dry-run"]
+    flags = [f"--{name.replace('_', '-')}={value}" for name, value in query.items()]
+    start = time.perf_counter()
+    subprocess.run([*command, "-c", node.config_file, *flags], check=True, stdout=subprocess.DEVNULL)
+    return f"HTTP {http_seconds:.3f} s, command line {time.perf_counter() - start:.3f} s"
+
+
 def main() -> None:
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(1) as executor:
         cluster = create_cluster(Path(directory), create_plan(10, seed=1))
@@ -99,6 +120,10 @@ def main() -> None:
                     f"node +{(node_rss - initial_rss) / 1e6:.0f} MB, worker {worker_rss / 1e6:.0f} MB, "
                     f"stall {stall_seconds * 1e3:.0f} ms, {error or 'accepted'}"
                 )
+                if error is None:
+                    file = Path(directory) / "upload"
+                    file.write_bytes(data)
+                    print(f"    {time_other_interfaces(cluster.nodes[0], session_id, file, options)}")
         finally:
             cluster.stop()
 

@@ -66,7 +66,7 @@ def is_placeholder(cell: Cell) -> bool:
     """Whether `cell` states that there is no amount, as `-`, `$-` and `N/A` do."""
     if isinstance(cell, Number):
         return cell.value == 0 and cell.format.shows_zero_as_dash
-    match = _PLACEHOLDER.fullmatch(cell) if len(cell) <= MAX_CELL_LENGTH else None
+    match = _PLACEHOLDER.fullmatch(cell) if len(cell) <= MAX_CELL_LENGTH and not cell[-1:].isdigit() else None
     return match is not None and _has_valid_currency(match)
 
 

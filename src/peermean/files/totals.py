@@ -94,10 +94,13 @@ def _has_own_load_id(record: Record, records: Sequence[Record]) -> bool:
 
 def _find_unmarked_sum(records: Sequence[Record]) -> tuple[Record, int] | None:
     """Return a record that is the sum of all records before it or after it, and their count."""
+    max_total = 2 * max(record.cost for record in records)
     for ordered in (records, reversed(records)):
         total, count = Decimal(0), 0
         for record in ordered:
-            if abs(total - record.cost) <= _TOLERANCE * count and is_sum(record.cost, [Run(total, count)]):
+            if total > max_total:
+                break
+            if is_sum(record.cost, [Run(total, count)]):
                 return record, count
             total += record.cost
             count += record.cost != 0

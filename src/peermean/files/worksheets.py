@@ -19,7 +19,7 @@ from xml.parsers import expat
 from msgspec.structs import replace
 from openpyxl.cell.read_only import ReadOnlyCell
 from openpyxl.reader.excel import ExcelReader
-from openpyxl.worksheet._reader import FORMULA_TAG, WorkSheetParser
+from openpyxl.worksheet._reader import FORMULA_TAG, INLINE_STRING, WorkSheetParser
 from openpyxl.worksheet.cell_range import CellRange
 
 from peermean.errors import InvalidInputError, LimitExceededError
@@ -95,6 +95,11 @@ def parse_number_format(code: str) -> NumberFormat:
 
 class _CellParser(WorkSheetParser):
     def parse_cell(self, element: Element) -> Any:
+        inline = element.find(INLINE_STRING)
+        if inline is not None and len(inline) == 1 and inline[0].tag.endswith("}t"):
+            # Plain text: openpyxl would build a rich text object, which takes longer than the rest.
+            element.remove(inline)
+            return dict(super().parse_cell(element)) | {"value": inline[0].text or "", "is_formula": False}
         cell: dict[str, Any] = dict(super().parse_cell(element))
         cell["is_formula"] = element.find(FORMULA_TAG) is not None
         return cell
