@@ -23,3 +23,26 @@ column, which matched the split pattern as a pair of one. After that fix, 40,000
 
 Still undetected: an unquoted decimal comma before a numeric column; a surcharge with an unknown label, no load number and an amount inside the range;
 a formula's stale result other than 0; a matrix of miles whose title does not say so.
+
+174 generated variants of a matrix (CSV and xlsx) and of an export with mixed rates gave no misread. Four ordinary matrices were refused (a column of
+remarks, or the origins in the last column), and are now accepted. Fixing those exposed a misread that no variant had: a second matrix with an empty corner
+and other columns lost its header as "a note".
+
+## python-calamine
+
+| | python-calamine 0.12 | openpyxl 3.1, through `worksheets.py` |
+|---|---|---|
+| The cells of 100,000 rows, three runs | 0.22 to 0.36 s | 4.3 to 4.8 s |
+| Strict Open XML | Read | Read after replacing the namespaces (20 lines) |
+| Hidden rows and columns | Not reported | Reported |
+| A formula without a result, or with the placeholder 0 | An empty cell, which means "not served", or 0 | Detected |
+| Number formats: currency, percentage, displayed decimals, a date's text | Not reported | Reported |
+
+It is 12 to 20 times faster, but the last three rows are wrong costs, and recovering them needs the same pass over the XML. So openpyxl stays, and `.xls` and
+`.ods` are still refused by name.
+
+## Speed
+
+The new checks raised the CPU time for a CSV of 200,000 loads from 1.2 to 2.0 s to 2.7 to 2.9 s, in two alternating runs on an overloaded host. The profile is
+flat. Plain `lane,cost` files, which come in bursts, do not take this path. For workbooks, openpyxl spent 14% of the profile on rich text objects for plain
+inline strings, which the reader now takes directly.

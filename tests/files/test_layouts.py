@@ -167,13 +167,14 @@ def test_saved_cost_column_carries_over_unless_it_names_another_period(column):
     "data",
     [
         "From/To,PDX,SLC,SEA\nSEA,1412.5,,0\nDEN,-,880,\n",
+        "SLC,Remarks,PDX,Origin\n,new,1412.5,SEA\nSLC,Remarks,PDX,Origin\n880,,,DEN\n",
         "Rates\n;SEA;DEN\nPDX;1412,50;\nSLC;;880\n",
         "Origin,PDX,SLC,Grand Total\nSEA,1412.5,,1412.5\nDEN,,880,880\nGrand Total,1412.5,880,2292.5\n",
         create_workbook(
             [["Rates"], [None, None, "PDX", "SLC"], [None, "SEA", 1412.5], [None, "DEN", None, 880]]
         ),
     ],
-    ids=["origin rows", "destination rows", "pivot table", "xlsx"],
+    ids=["origin rows", "remarks and pages", "destination rows", "pivot table", "xlsx"],
 )
 def test_matrix_of_origins_by_destinations(data):
     assert read_costs(data) == EXPECTED_COSTS
@@ -190,6 +191,7 @@ def test_matrix_with_both_directions_needs_its_orientation():
 @pytest.mark.parametrize(
     ("text", "message"),
     [
+        (",PDX,SLC\nSEA,700,\n,SLC,PDX\nDEN,,1900\n", "row 3 may be the header of a second matrix"),
         ("Miles,PDX\nSEA,174\n", "has 'Miles' in its title"),
         ("Origin,PDX,SLC\nSEA,1,412.5,\n", "row 2: the header has 3 fields"),
         ("Origin,PDX,SLC\nSEA,700,900\n", "lane 'SEA-SLC'.* not in the session's catalog"),

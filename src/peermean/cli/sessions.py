@@ -24,6 +24,7 @@ from peermean.cli.common import (
 from peermean.cli.progress import describe_state, watch_session
 from peermean.client import Client, check_not_refused
 from peermean.errors import ConflictError, InvalidInputError, NotFoundError
+from peermean.files.cells import format_row_number
 from peermean.files.options import ReadOptions, get_option_descriptions, parse_option_pairs
 from peermean.files.previews import ReadReport, SubmissionPreview
 from peermean.statistics.contribution import Limit
@@ -249,12 +250,16 @@ def _print_report(report: ReadReport) -> None:
         lines.append(f"Left out {_format_count(report.filtered_row_count, 'row')} by filter or date.")
     if report.empty_row_count:
         lines.append(f"Left out {_format_count(report.empty_row_count, 'row')} with an empty cost.")
-    skipped = [f"row {item.row} ({item.text}): {item.reason}" for item in report.skipped_rows]
+    skipped = [
+        f"row {format_row_number(item.row, item.sheet)} ({item.text}): {item.reason}"
+        for item in report.skipped_rows
+    ]
     lines += _format_list(
         f"Skipped {_format_count(report.skipped_row_count, 'row')}", skipped, report.skipped_row_count
     )
     outliers = [
-        f"row {item.row}, lane {item.lane!r}: cost {item.cost:,.10g}, median {item.median:,.10g} "
+        f"row {format_row_number(item.row, item.sheet)}, lane {item.lane!r}: "
+        f"cost {item.cost:,.10g}, median {item.median:,.10g} "
         f"({'counted' if item.is_counted else 'skipped'})"
         for item in report.outliers
     ]

@@ -19,8 +19,8 @@ _SPLIT_THOUSANDS = re.compile(r"\D{0,4}[1-9][0-9]{0,2},[0-9]{3}(?:\.[0-9]+)?\D{0
 _SPLIT_DECIMALS = re.compile(r"\D{0,4}[0-9][0-9. \u00a0]*,[0-9]{1,2}\D{0,4}")
 _NON_NUMERIC = re.compile(r"[^0-9.]|\.(?![0-9])|(?<![0-9])\.")
 _MAX_SAMPLE_SIZE = 1000
-_NOTE_COLUMN = re.compile(r"notes?|comments?|remarks?")
-_TEXT_COLUMN = re.compile(rf"|{_NOTE_COLUMN.pattern}|description|customer|currency")
+NOTE_COLUMN = re.compile(r"notes?|comments?|remarks?")
+_TEXT_COLUMN = re.compile(rf"|{NOTE_COLUMN.pattern}|description|customer|currency")
 
 
 def describe_misaligned_row(row_number: int, cells: Sequence[Cell], width: int) -> str:
@@ -41,7 +41,7 @@ class AlignmentChecker:
         self._is_next_column_text = self._is_next_column_unused and bool(
             _TEXT_COLUMN.fullmatch(next_names[0])
         )
-        self._is_next_column_note = self._is_next_column_text and bool(_NOTE_COLUMN.fullmatch(next_names[0]))
+        self._is_next_column_note = self._is_next_column_text and bool(NOTE_COLUMN.fullmatch(next_names[0]))
         self._intact_costs: list[float] = []
         self._split_costs: list[tuple[int, Sequence[Cell], float, float]] = []
         self._lengths: set[int] = set()

@@ -6,11 +6,11 @@ from dataclasses import dataclass
 from itertools import islice, pairwise
 
 from peermean.errors import InvalidInputError
-from peermean.files.alignment import describe_misaligned_row
+from peermean.files.alignment import NOTE_COLUMN, describe_misaligned_row
 from peermean.files.cells import Cell, Grid, HiddenCells, Row, normalize_column_name
 from peermean.files.headers import MAX_HEADER_ROW
 from peermean.files.lanes import LaneMatcher
-from peermean.files.numbers import is_number
+from peermean.files.numbers import is_number, is_placeholder
 
 _ROW_AXIS = re.compile(r"(?P<origin>origins?|orig|from|o)\b|(?:destinations?|dest|to)\b")
 _OTHER_QUANTITY = re.compile(r"\b(?:miles?|mileage|km|distances?|transit|volumes?|rpm|cwt)\b", re.I)
@@ -30,22 +30,38 @@ class _Matrix:
     def read_rows(self) -> Iterator[Row]:
         ends = ["origin", "destination"] if self.has_origin_rows else ["destination", "origin"]
         yield self.header_row_number, [*ends, "cost"]
-        for row_number, cells in self.grid.read_rows():
-            texts = _strip_cells(cells)
-            if row_number <= self.header_row_number or not any(texts[self.label_index + 1 :]):
-                continue
-            if any(texts[len(self.names) :]) or (self.grid.delimiter and len(cells) != len(self.names)):
-                raise InvalidInputError(describe_misaligned_row(row_number, cells, len(self.names)))
+        indexes = _list_cost_indexes(self.names, self.label_index)
+        for row_number, cells, texts in self._read_data_rows(indexes):
             label = texts[self.label_index]
-            for index in range(self.label_index + 1, min(len(cells), len(self.names))):
+            for index in indexes:
                 is_diagonal_filler = label == self.names[index] and not re.search("[1-9]", texts[index])
                 if texts[index] and not is_diagonal_filler:
                     yield row_number, [label, self.names[index], cells[index]]
 
+    def _read_data_rows(self, indexes: list[int]) -> Iterator[tuple[int, Sequence[Cell], list[str]]]:
+        """Yield each row's number, cells and padded texts. No amount may follow a header with other names."""
+        width, other_header_row_number = len(self.names), None
+        for row_number, cells in self.grid.read_rows():
+            texts = _strip_cells(cells) + [""] * (width - len(cells))
+            values = [texts[index] for index in indexes if texts[index]]
+            if row_number <= self.header_row_number or not values or texts == self.names:
+                continue
+            if any(texts[width:]) or (self.grid.delimiter and len(cells) != width):
+                raise InvalidInputError(describe_misaligned_row(row_number, cells, width))
+            has_amounts = any(map(is_number, values)) or all(map(is_placeholder, values))
+            if not has_amounts or texts[self.label_index] == self.names[self.label_index]:
+                other_header_row_number = row_number
+            elif other_header_row_number:
+                raise InvalidInputError(
+                    f"row {other_header_row_number} may be the header of a second matrix, with other "
+                    "columns; give both the same columns, or remove that row"
+                )
+            yield row_number, cells, texts
+
     def find_hidden_cells(self) -> HiddenCells:
         """A hidden column of the matrix hides a part of the cost column."""
         hidden = self.grid.find_hidden_cells()
-        indexes = range(self.label_index + 1, len(self.names))
+        indexes = _list_cost_indexes(self.names, self.label_index)
         return HiddenCells(hidden.row_numbers, {2 for index in indexes if index in hidden.column_indexes})
 
 
@@ -54,12 +70,13 @@ def unpivot_matrix(grid: Grid, lanes: LaneMatcher) -> Grid | None:
     rows = [(number, _strip_cells(cells)) for number, cells in islice(grid.scan_rows(), MAX_HEADER_ROW)]
     rows = [(number, texts) for number, texts in rows if any(texts)]
     for index, ((row_number, names), (_, next_texts)) in enumerate(pairwise(rows)):
-        label_index = next(column for column, text in enumerate(next_texts) if text)
-        columns = list(filter(None, names[label_index + 1 :]))[:_MAX_SCANNED_COLUMN_COUNT]
+        label_index = _find_label_index(names, next_texts)
+        indexes = _list_cost_indexes(names, label_index)[:_MAX_SCANNED_COLUMN_COUNT]
+        columns = [names[column] for column in indexes if names[column]]
         labels = {
             texts[label_index]
             for _, texts in rows[index + 1 :]
-            if any(map(is_number, texts[label_index + 1 :]))
+            if label_index < len(texts) and any(map(is_number, texts))
         }
         orientations = {
             has_origin_rows
@@ -92,6 +109,18 @@ def unpivot_matrix(grid: Grid, lanes: LaneMatcher) -> Grid | None:
         matrix = _Matrix(grid, row_number, names, label_index, orientations.pop())
         return Grid(matrix.read_rows, matrix.read_rows, matrix.find_hidden_cells, grid.title)
     return None
+
+
+def _find_label_index(names: list[str], first_row: list[str]) -> int:
+    """Return the column that is named as an axis, or else the first with a value."""
+    indexes = [index for index, name in enumerate(names) if name.lower() in ("origin", "destination")]
+    return indexes[0] if indexes else next(index for index, text in enumerate(first_row) if text)
+
+
+def _list_cost_indexes(names: list[str], label_index: int) -> list[int]:
+    is_last = label_index == len(names) - 1
+    indexes = range(label_index) if is_last else range(label_index + 1, len(names))
+    return [index for index in indexes if not NOTE_COLUMN.fullmatch(names[index].lower())]
 
 
 def _strip_cells(cells: Sequence[Cell]) -> list[str]:
