@@ -8,6 +8,7 @@ import signal
 
 import httpx
 import openpyxl
+from msgspec import UNSET
 from playwright.sync_api import expect
 
 from peermean.testing.freight import generate_market
@@ -81,7 +82,11 @@ def test_session_from_announcement_to_result(page, clients):
     page.once("dialog", lambda dialog: dialog.accept())
     click_button(page, "Close the session")
     lane = clients[0].wait_for_result(session_id, TIMEOUT_SECONDS).lanes[0]
-    bounds = [f"{value:,.2f}" for value in (lane.influence, lane.lower, lane.upper)]
+    bounds = [
+        f"{value:,.2f}"
+        for value in (lane.influence, lane.liar_bound, lane.lower, lane.upper)
+        if value is not UNSET
+    ]
     rows = get_rows(page, "Lanes")
     expect(rows.first.locator("td")).to_have_text([MARKUP_LANE, "8", "1,100.00", "1,800.00", "+63.6%"])
     page.get_by_label("Show bounds").check()

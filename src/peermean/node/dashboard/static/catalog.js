@@ -72,7 +72,7 @@ function describeProtection({ mode, noise }) {
   const text =
     mode === "exact"
       ? "Exact figures. Comparing two results over unchanged costs can reveal yours."
-      : "Extreme costs are limited and members get secret random weights, so figures are estimates.";
+      : "Extreme costs are limited and each node adds secret noise, so figures are estimates.";
   return noise
     ? `${text} Each member adds noise of up to ${+(100 * noise).toPrecision(6)}% of a lane's range.`
     : text;

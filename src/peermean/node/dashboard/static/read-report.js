@@ -56,8 +56,8 @@ export function createReadReport(spec, report) {
     ],
     report.lane_count_without_band > 0 &&
       createNote(
-        `${formatCount(report.lane_count_without_band, "lane")} without history may be limited to a band `,
-        "that the session finds. This page shows that after the result.",
+        `${formatCount(report.lane_count_without_band, "lane")} without history may be limited too, `,
+        "if your cost is far from the others. This page shows that after the result.",
       ),
     savedOptions.length > 0 &&
       createNote(`Read with this topic's saved options. ${savedOptions.join("; ")}.`),
