@@ -44,11 +44,11 @@ def create_session(kind: str, lane_count: int, seed: int) -> Session:
     mode = "exact" if kind == "exact" else "protected"
     spec = decode_spec(json.dumps(market.get_spec_document(f"topic {seed}", "1", mode=mode)))
     submissions = [market.get_submission(member) for member in range(SIMULATED_MEMBER_COUNT)]
-    topic = Topic(MEMBER_COUNT, is_first_session=False)
+    topic = Topic(MEMBER_COUNT)
     if kind == "history":
         topic.run_session(spec, submissions)
     history = topic.history
-    total = topic.run_session(spec, submissions).passes[0].total
+    total = topic.run_session(spec, submissions).totals.total
     submission = generate_market(MEMBER_COUNT, lane_count, seed).get_submission(seed)
     return Session(spec, history, submission, total)
 
@@ -62,8 +62,11 @@ def run_batch(sessions: list[Session], durations: dict[str, list[float]]) -> Bat
 
     seed = os.urandom(32)
     with measure_step("Layouts"):
-        plans = [Plan(session.spec, MEMBER_COUNT, 5, session.history, False) for session in sessions]
-        layouts = [plan.build_next_layout([]) for plan in plans]
+        plans = [
+            Plan(session.spec, MEMBER_COUNT, 5, session.history, Topic.persistent_noise)
+            for session in sessions
+        ]
+        layouts = [plan.layout for plan in plans]
     with measure_step("Compile"):
         batch = BatchLayout(layouts)
         _ = batch.circuit.constraint_system
@@ -95,9 +98,7 @@ def run_batch(sessions: list[Session], durations: dict[str, list[float]]) -> Bat
             opened_groups |= groups
     with measure_step("Finish"):
         for index, plan in enumerate(plans):
-            passes = [batch.extract_totals(index, total, opened_groups)]
-            if plan.build_next_layout(passes) is None:
-                plan.summarize_history(passes)
+            plan.summarize_history(batch.extract_totals(index, total, opened_groups), MEMBER_COUNT)
     return batch
 
 

@@ -209,9 +209,7 @@ def measure_opening(network, total, paused=None, is_suspected=True):
 def create_batch(session_count, lane_count):
     """Return the layout and the total of protected sessions that have history."""
     sessions = [create_session("history", lane_count, seed) for seed in range(session_count)]
-    layouts = [
-        Plan(item.spec, MEMBER_COUNT, 5, item.history, False).build_next_layout([]) for item in sessions
-    ]
+    layouts = [Plan(item.spec, MEMBER_COUNT, 5, item.history, 0).layout for item in sessions]
     batch = BatchLayout(layouts)
     total = np.zeros(batch.length, np.uint32)
     for index, session in enumerate(sessions):

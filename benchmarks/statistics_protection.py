@@ -19,7 +19,7 @@ from peermean.statistics.plan import Plan
 from peermean.statistics.spec import decode_encoded_spec, decode_spec, encode_spec
 from peermean.testing.freight import generate_market
 from peermean.testing.topic import Topic
-from tests.statistics.liars import claim_maximum, list_strategies, list_strongest_strategies, run_periods
+from tests.statistics.liars import claim_maximum, list_strategies, run_periods
 from tests.statistics.markets import SESSIONS, compute_errors, generate_table
 from tests.statistics.subtraction import attack_member
 
@@ -95,9 +95,7 @@ def measure_market(member_count, seed, spread, min_count, max_count):
     cells = [member_count, seed, f"{spread:.0%}", int(np.median(table.present.sum(axis=0)))]
     cells.append(format_errors(compute_errors(honest["mean"][-1], table.compute_statistic())))
     for kind, liar_count in (("mean", 1), ("mean", 2), ("weighted price", 1)):
-        runs = [
-            run_periods(table, kind, item, liar_count) for item in list_strongest_strategies(kind != "mean")
-        ]
+        runs = [run_periods(table, kind, item, liar_count) for item in list_strategies(kind != "mean")]
         for results, reference in zip(zip(*runs, strict=True), honest[kind], strict=True):
             quantiles = [np.quantile(compute_errors(item, reference), (0.5, 0.95)) for item in results]
             cells.append("{:.2f} ({:.1f})".format(*np.max(quantiles, axis=0)))

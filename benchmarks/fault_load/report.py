@@ -80,7 +80,7 @@ def _summarize_wave(
     for session_id in results:
         session = checker.history.sessions[session_id]
         if outcome := session.outcome and decode_outcome(session.outcome):
-            instances[outcome.progress.passes[-1].instance_id].append(session.organizer)
+            instances[outcome.progress.opening.instance_id].append(session.organizer)
     return {
         "done": Counter(checker.sessions[session_id].kind for session_id in results),
         "with_history": sum(result["history_session"] is not None for result in results.values()),

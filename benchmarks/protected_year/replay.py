@@ -7,13 +7,13 @@ import numpy as np
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.dealing.input_secrets import derive_input_secrets
-from peermean.protocol.sessions.contributions import LastPass
+from peermean.protocol.sessions.contributions import OpenedSession
 from peermean.statistics.submission import Submission
 from peermean.testing.topic import Topic
 
 
-def get_figure_name(last_pass: LastPass) -> str:
-    return "mean" if last_pass.spec.objective is None else "price"
+def get_figure_name(opened: OpenedSession) -> str:
+    return "mean" if opened.spec.objective is None else "price"
 
 
 class Replay(Topic):
@@ -22,20 +22,19 @@ class Replay(Topic):
     def replay_session(
         self,
         roster: Roster,
-        last_pass: LastPass,
+        opened: OpenedSession,
         submissions: Mapping[int, Submission],
         identities: Mapping[int, Identity],
     ) -> np.ndarray:
-        """Return the prices, or else the means, of those `submissions` that `last_pass` counts."""
-        self._passes, self._identities = last_pass.part.progress.passes, identities
+        """Return the prices, or else the means, of those `submissions` that `opened` counts."""
+        self._opening, self._identities = opened.part.opening, identities
         self.member_count = len(roster.members)
-        self.is_first_session = not last_pass.part.plan.has_noise(len(self._passes) - 1)
-        counted = submissions.keys() & last_pass.counted
+        counted = submissions.keys() & opened.counted
         rows = [submissions[member] if member in counted else None for member in range(self.member_count)]
-        session = self.run_session(last_pass.spec, rows)
-        return session.get_column(get_figure_name(last_pass))
+        session = self.run_session(opened.spec, rows)
+        return session.get_column(get_figure_name(opened))
 
-    def derive_secrets(self, pass_index: int, member: int) -> tuple[bytes, bytes]:
-        """If liars change the number of passes, the last passes differ in noise, which adds to the shift."""
-        result = self._passes[min(pass_index, len(self._passes) - 1)]
-        return derive_input_secrets(self._identities[member], result.instance_id, result.session_index)
+    def derive_secrets(self, member: int) -> tuple[bytes, bytes]:
+        return derive_input_secrets(
+            self._identities[member], self._opening.instance_id, self._opening.session_index
+        )

@@ -2,7 +2,6 @@
 
 import warnings
 from collections.abc import Iterator
-from types import SimpleNamespace
 
 import numpy as np
 
@@ -86,7 +85,7 @@ def describe_lanes(year: Year) -> Row:
     """The targets are for lanes on which one liar moves a plain mean by 12.5%."""
     record = year.records["drifting"][0]
     counts, lanes = count_carriers(record), select_lanes(record)
-    maximums = record.last_pass.spec.maximums / CENTS_PER_DOLLAR
+    maximums = record.opened.spec.maximums / CENTS_PER_DOLLAR
     shifts = ((maximums / compute_true_means(record) - 1) / (counts + 1))[lanes]
     measured = f"{lanes.sum():,}; {np.median(counts[lanes]):g}; {np.median(shifts):.1%}"
     return "Measured lanes; their median of carriers; shift of a plain mean by one liar", measured, "12.5%"
@@ -123,14 +122,9 @@ def list_attack_rows(year: Year) -> Iterator[Row]:
     ):
         pair = [records[month] for month in months]
         references, costs = CENTS_PER_DOLLAR * compute_true_means(pair[1]), pair[0].costs[member]
-        parts = [item.last_pass.part for item in pair]
+        parts = [item.opened.part for item in pair]
         with warnings.catch_warnings(action="ignore"):
-            observations = np.stack(
-                [
-                    read_observations(SimpleNamespace(plan=item.plan, passes=item.totals), references)
-                    for item in parts
-                ]
-            )
+            observations = np.stack([read_observations(item, references) for item in parts])
         lanes = select_lanes(pair[1]) & ~np.isnan(get_column(pair[0], "mean") + get_column(pair[1], "mean"))
         deviations = (costs / references - 1)[lanes]
         score = score_attack(
@@ -159,7 +153,7 @@ def list_coverage_rows(years: list[Year]) -> Iterator[Row]:
         str(((means < lower - 1e-6) | (means > upper + 1e-6)).sum()),
         "0",
     )
-    length = years[0].records["drifting"][-1].last_pass.layout.length
+    length = years[0].records["drifting"][-1].opened.layout.length
     yield (
         f"Field elements for {years[0].settings.lanes:,} lanes with history",
         f"{length:,}",

@@ -23,7 +23,7 @@ from peermean.cluster.checks import find_session_failures
 from peermean.cluster.plan import LOOPBACK_HOST, allocate_ports, create_plan
 from peermean.cluster.processes import LAUNCHER_ENVIRONMENT, create_cluster
 from peermean.errors import NotFoundError, UnavailableError
-from peermean.protocol.sessions.contributions import LastPass
+from peermean.protocol.sessions.contributions import OpenedSession
 from peermean.statistics.results import SessionResult
 from peermean.testing.freight import MAX_VOLUME, Market, generate_market
 
@@ -55,7 +55,7 @@ class SessionRecord:
     """`costs` and `volumes` have a row per member, with NaN except on the lanes of counted honest ones."""
 
     result: SessionResult
-    last_pass: LastPass
+    opened: OpenedSession
     costs: np.ndarray
     volumes: np.ndarray
     liar_count: int
@@ -195,9 +195,9 @@ class Year:
             raise AssertionError(f"{topic} {result.period}: {failures[:3]}")
         if result.history_session != (records[-1].result.id if records else None):
             raise AssertionError(f"{topic} {result.period} does not use the previous period as its history")
-        last_pass = LastPass(self._roster, outcome)
+        opened = OpenedSession(self._roster, outcome)
         costs, volumes = np.full((2, self.settings.nodes + 1, self.settings.lanes), np.nan)
-        for member in submissions.keys() & last_pass.counted:
+        for member in submissions.keys() & opened.counted:
             submission = submissions[member]
             costs[member] = np.where(submission.present, submission.costs, np.nan)
             volumes[member] = np.where(submission.present, submission.volumes, np.nan)
@@ -207,21 +207,19 @@ class Year:
         ):
             raise AssertionError(f"the new member contributed no lane to {topic} {result.period}")
         self.input_count += len(submitters)
-        self.excluded_count += len(submissions.keys() - last_pass.counted)
-        liar_count = len(self._plan.strategies.keys() & last_pass.counted)
+        self.excluded_count += len(submissions.keys() - opened.counted)
+        liar_count = len(self._plan.strategies.keys() & opened.counted)
         identities = {
             member: self._added_identities.get(member) or self._plan.get_identity(member)
             for member in submitters
         }
-        figures = self._replays[topic].replay_session(self._roster, last_pass, submissions, identities)
-        published = np.array([getattr(lane, get_figure_name(last_pass)) for lane in result.lanes], np.float64)
+        figures = self._replays[topic].replay_session(self._roster, opened, submissions, identities)
+        published = np.array([getattr(lane, get_figure_name(opened)) for lane in result.lanes], np.float64)
         if not self._plan.strategies and not np.allclose(figures, published, equal_nan=True):
             raise AssertionError(
                 f"the replay of {topic} {result.period} differs from the result without liars"
             )
-        records.append(
-            SessionRecord(result, last_pass, costs, volumes, liar_count, duration_seconds, figures)
-        )
+        records.append(SessionRecord(result, opened, costs, volumes, liar_count, duration_seconds, figures))
 
     def _add_member(self, resources: contextlib.ExitStack) -> None:
         member, port = self.new_member, allocate_ports(2)

@@ -140,7 +140,7 @@ def test_twelve_members_form_an_alliance_and_replace_one(tmp_path, search_path):
     assert output.count("About 12 of 12 members have submitted") == 2
     assert "Fetched and verified: 1." in output
     first_result = load_shared_result(directory, "01", [f"carrier-{number:02}" for number in range(1, 13)])
-    assert [(lane["count"], lane["mean"]) for lane in first_result["lanes"]] == [(12, 1065), (4, None)]
+    assert [lane["mean"] for lane in first_result["lanes"]] == [pytest.approx(1065, rel=0.1), None]
 
     costs = {f"carrier-{number:02}": 1100 + 10 * number for number in range(1, 14) if number != 7}
     second_result = load_shared_result(directory, "02", list(costs))

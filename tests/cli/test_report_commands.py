@@ -75,6 +75,7 @@ def test_comparison_has_own_cost_difference_change_and_rates(session_ids):
         "count": 7,
         "attributes": {"equipment": "Dry van", "miles": 500},
         "benchmark": 1214.2857,
+        "margin": 0,
         "benchmark_per_unit": 2.428571,
         "previous_benchmark": 1100,
         "change_percent": 10.39,

@@ -53,9 +53,9 @@ def test_session_from_announcement_to_verified_export(cluster, tmp_path):
     session_id = run_command("session", "create", "session.json").strip()
     prefix = session_id[:8]
     assert run_command("session", "template", prefix).split()[1] == "CHI-ATL,,400.00,60000.00"
-    for index, node in enumerate([node for node in cluster.nodes if not node.cheater][:5]):
+    for index, node in enumerate([node for node in cluster.nodes if not node.cheater][:10]):
         node.create_client().wait_for_announcement(session_id, TIMEOUT_SECONDS)
-        (tmp_path / "costs.csv").write_text(f"Lane;Rate\nCHI-ATL;{1000 + 100 * index},50\n")
+        (tmp_path / "costs.csv").write_text(f"Lane;Rate\nCHI-ATL;{1110 + 20 * index},50\n")
         submit = (
             "session",
             "submit",
@@ -74,7 +74,8 @@ def test_session_from_announcement_to_verified_export(cluster, tmp_path):
     run_command("session", "close", prefix)
 
     table = run_command("session", "result", prefix, "--timeout", TIMEOUT_SECONDS).splitlines()
-    assert table[1].split()[:3] == ["CHI-ATL", "5", "1,200.50"]
+    lane, count, mean = table[1].replace(",", "").split()[:3]
+    assert (lane, 5 <= int(count) <= 10, float(mean)) == ("CHI-ATL", True, pytest.approx(1200, rel=0.12))
     assert table[2].split()[:3] == ["ATL-CHI", "0", "-"]
     assert json.loads(run_command("session", "status", prefix, "--json"))["status"] == "done"
     assert f"{session_id[:12]}  dry-van  2027-01  yes" in run_command("session", "list")
@@ -82,7 +83,11 @@ def test_session_from_announcement_to_verified_export(cluster, tmp_path):
     proposal = json.loads(run_command("session", "propose-ranges", prefix, "--period", "2027-02"))
     assert (proposal["period"], proposal["lanes"][0]) == (
         "2027-02",
-        {"lane": "CHI-ATL", "min": 600, "max": 2410},
+        {
+            "lane": "CHI-ATL",
+            "min": pytest.approx(float(mean) / 2, abs=10),
+            "max": pytest.approx(2 * float(mean), abs=10),
+        },
     )
 
     for name in ("result.outcome", "result.json", "result.csv", "result.xlsx"):
@@ -90,7 +95,7 @@ def test_session_from_announcement_to_verified_export(cluster, tmp_path):
     verify = ("verify", "result.outcome", "--roster", cluster.directory / "rosters")
     for name in ("result.json", "result.csv"):
         assert run_command(*verify, "--result", name).startswith("Valid")
-        (tmp_path / name).write_text((tmp_path / name).read_text().replace("1200.5", "1200.6"))
+        (tmp_path / name).write_text((tmp_path / name).read_text().replace(mean[:5], f"1{mean[:5]}"))
         assert "differs" in run_command(*verify, "--result", name, expected_code=ExitCode.FAILURE)
     assert run_command(*verify, "--result", "result.xlsx").startswith("Valid")
     outcome = tmp_path / "result.outcome"

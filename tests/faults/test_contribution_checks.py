@@ -7,9 +7,9 @@ from functools import cache
 
 import pytest
 
-from peermean.protocol.sessions.contributions import LastPass
+from peermean.protocol.sessions.contributions import OpenedSession
 from peermean.statistics.curves import tabulate_curves
-from peermean.statistics.protected.encoding import BandEncoding
+from peermean.statistics.protected.layout import ProtectedLayout
 from peermean.testing.freight import MAX_VOLUME, generate_market
 from peermean.testing.history import History
 from peermean.testing.simulated_client import SimulatedClient, create_spec
@@ -131,19 +131,19 @@ def test_wrong_report_to_the_owner_is_reported():
 
 @pytest.mark.parametrize("field", ["costs", "volumes"])
 def test_encoder_that_distorts_inputs_is_reported_although_the_sums_match(monkeypatch, field):
-    compute_levels = BandEncoding.compute_levels
+    compute_levels = ProtectedLayout._compute_levels
 
     def distort_levels(self, submission, *secrets):
         values = getattr(submission, field)
-        return compute_levels(self, replace(submission, **{field: values - values // 20}), *secrets)
+        return compute_levels(self, replace(submission, **{field: values - values // 4}), *secrets)
 
-    monkeypatch.setattr(BandEncoding, "compute_levels", distort_levels)
-    assert "contribution" in list_failed_checks(run_periods("protected", 1))
+    monkeypatch.setattr(ProtectedLayout, "_compute_levels", distort_levels)
+    assert "contribution" in list_failed_checks(run_periods("protected", 2))
 
 
 def test_session_without_its_outcome_does_not_pass():
     history, session = copy_history("protected")
-    assert LastPass(history._roster, session.outcome).layout.encoding.is_noisy
+    assert OpenedSession(history._roster, session.outcome).layout.persistent_noise
     session.outcome = None
     assert list_failed_checks(history) == ["exactness"]
 

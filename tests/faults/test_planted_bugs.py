@@ -116,7 +116,7 @@ def test_second_opening_is_detected_although_no_owner_reads_the_first(has_bug):
         simulation.wait_until_final(item.id, simulation.list_live_members())
     violations = [item for item in history.find_violations() if item.session_id == session.id]
     subjects = [item.description.partition(" is certified twice")[0] for item in violations]
-    assert subjects == (["the opening 0", "the result"] if has_bug else [])
+    assert subjects == (["the opening", "the result"] if has_bug else [])
 
 
 def test_half_counted_input_is_detected(monkeypatch):

@@ -39,8 +39,8 @@ def past():
 def fetch_results(past, neighbor_names):
     """Return the report and the archive of a member of version 2."""
     decoded = decode_outcome(past.outcome)
-    (last_pass,) = decoded.progress.passes
-    progress = replace(decoded.progress, passes=(replace(last_pass, total=last_pass.total[::-1]),))
+    opening = decoded.progress.opening
+    progress = replace(decoded.progress, opening=replace(opening, total=opening.total[::-1]))
 
     async def send_request(name, request, _):
         is_liar = name in LIAR_NAMES

@@ -52,8 +52,8 @@ def test_each_session_of_an_instance_counts_its_own_members(simulation):
         result = session.wait_for_result(MEMBERS)
         assert session.list_counted(result) == list(submitters[index])
         assert list(result.excluded.values()) == ["no input"] * (len(MEMBERS) - len(submitters[index]))
-        (pass_result,) = decode_outcome(read_outcome(simulation, session)).progress.passes
-        assert pass_result.session_index == index
+        opening = decode_outcome(read_outcome(simulation, session)).progress.opening
+        assert opening.session_index == index
     (instance,) = recorder.list_instances(sessions[0].id)
     assert len(instance.parts) == len(sessions)
 
@@ -66,7 +66,7 @@ def test_session_with_too_few_inputs_is_refused_alone_and_its_counts_stay_masked
     assert len(other.wait_for_result(MEMBERS).counted) == len(MEMBERS)
     progress = decode_outcome(read_outcome(simulation, refused)).progress
     assert progress.refusal.startswith("too few inputs: 4 of the required 5 (")
-    assert progress.passes == ()
+    assert progress.opening is None
     (instance,) = recorder.list_instances(refused.id)
     layout, batch_totals = instance.context.layout, instance._totals
     totals = layout.extract_totals(0, batch_totals.total, batch_totals.opened_groups)
@@ -86,7 +86,7 @@ def test_session_that_waits_for_an_absent_input_delays_no_other(simulation):
     assert delayed.list_counted(delayed.wait_for_result(MEMBERS)) == list(range(5))
 
 
-def test_modes_and_pass_counts_mix_in_one_batch(simulation):
+def test_modes_mix_in_one_batch(simulation):
     recorder = InstanceRecorder(simulation)
     protected = [
         FreightSession(simulation, index, lane_count, dense=True, mode="protected")
@@ -99,7 +99,7 @@ def test_modes_and_pass_counts_mix_in_one_batch(simulation):
     for session in protected:
         simulation.wait_until_final(session.id, MEMBERS)
         result, expected = simulation.get_result(0, session.id), session.market.compute_expected(MEMBERS)
-        assert result.protections.pass_count > 1
+        assert result.protections.pass_count == 1
         means = [expected.get_mean(index) for index in range(len(result.lanes))]
         assert [lane.mean for lane in result.lanes] == pytest.approx(means, rel=0.1)
 
@@ -126,7 +126,7 @@ def test_outcome_discloses_no_other_session(simulation):
     own, other = (read_outcome(simulation, session) for session in sessions)
     assert len(decode_outcome(own).certificate.digests) == 2
     progress = decode_outcome(other).progress
-    total = np.frombuffer(progress.passes[0].total, "<u4")
+    total = np.frombuffer(progress.opening.total, "<u4")
     secrets = [progress.session_id, *map(encode_vector, total[total > 2**16])]
     assert all(secret in other and secret not in own for secret in secrets)
 
@@ -136,7 +136,7 @@ def test_full_batch_of_small_sessions_has_a_small_proof(mode, min_session_count)
     fields = {"mode": mode, "statistics": ["weighted_mean"], "max_volume": 10**5}
     spec = decode_spec(json.dumps(generate_market(12, 20, 0).get_spec_document("freight", "1", **fields)))
     specs = select_sessions([(spec, estimate_load(spec))] * 200)
-    layout = BatchLayout([Plan(spec, 1000, 5, b"", False).build_next_layout([]) for spec in specs])
+    layout = BatchLayout([Plan(spec, 1000, 5, b"", 0.04).layout for spec in specs])
     assert min_session_count <= len(specs) <= 128
     assert layout.circuit.parameters.proof_size < 2_500_000
 

@@ -159,10 +159,7 @@ def test_next_period_uses_the_history_and_a_member_without_it_fetches_it(simulat
     second.close()
     assert len(second.wait_for_result(MEMBERS).counted) == len(MEMBERS)
     progresses = read_progress(simulation, first), read_progress(simulation, second)
-    assert [(item.history_id.hex(), item.is_first_session) for item in progresses] == [
-        ("", True),
-        (first.id, False),
-    ]
+    assert [item.history_id.hex() for item in progresses] == ["", first.id]
 
 
 def test_organizer_cannot_claim_old_history_or_a_first_session(simulation):
@@ -176,20 +173,7 @@ def test_organizer_cannot_claim_old_history_or_a_first_session(simulation):
     deliver_frames(simulation, 1, close, sign_seal(simulation.roster, identity, 2, (close.session_id,)))
     third.wait_for_result(MEMBERS)
     progress = read_progress(simulation, third)
-    assert (progress.history_id.hex(), progress.is_first_session) == (sessions[1].id, False)
-
-
-def test_two_sessions_that_claim_to_be_first_both_finish_with_noise(simulation):
-    sessions, identity = [FreightSession(simulation, number) for number in range(2)], simulation.identities[0]
-    for member in MEMBERS:
-        number = member % 2
-        close = sign_close(identity, Close(bytes.fromhex(sessions[number].id), number, b"", True))
-        deliver_frames(
-            simulation, member, close, sign_seal(simulation.roster, identity, number, (close.session_id,))
-        )
-    for session in sessions:
-        assert len(session.wait_for_result(MEMBERS).counted) == len(MEMBERS)
-        assert not read_progress(simulation, session).is_first_session
+    assert progress.history_id.hex() == sessions[1].id
 
 
 def test_result_of_few_members_is_no_history():

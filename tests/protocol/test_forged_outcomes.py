@@ -47,13 +47,13 @@ def outcome(injector):
     return decode_outcome(injector.node.engine.owner.get_outcome(injector.session.id))
 
 
-def change_pass(outcome, **changes):
-    return replace(outcome.progress, passes=(replace(outcome.progress.passes[0], **changes),))
+def change_opening(outcome, **changes):
+    return replace(outcome.progress, opening=replace(outcome.progress.opening, **changes))
 
 
 def raise_prices(outcome):
-    return change_pass(
-        outcome, prices=(PRICE_FACTOR * np.frombuffer(outcome.progress.passes[0].prices, "<f8")).tobytes()
+    return change_opening(
+        outcome, prices=(PRICE_FACTOR * np.frombuffer(outcome.progress.opening.prices, "<f8")).tobytes()
     )
 
 
@@ -91,8 +91,8 @@ def test_other_roster_id_is_rejected(outcome):
 def test_altered_prices_bands_or_members_are_rejected(outcome):
     for progress in (
         raise_prices(outcome),
-        change_pass(outcome, prices=b""),
-        change_pass(outcome, exclusions=()),
+        change_opening(outcome, prices=b""),
+        change_opening(outcome, exclusions=()),
         replace(outcome.progress, history=b"other bands"),
     ):
         assert_rejected(outcome, "does not match its certificate", progress=progress)
@@ -104,8 +104,8 @@ def test_altered_prices_need_a_quorum(outcome):
     )
 
 
-def test_earlier_pass_is_no_outcome(outcome):
-    assert_rejected(sign_progress(outcome, replace(outcome.progress, is_final=False)), "not the final one")
+def test_undecided_session_is_no_outcome(outcome):
+    assert_rejected(sign_progress(outcome, replace(outcome.progress, opening=None)), "not the final one")
 
 
 def test_result_does_not_transfer_to_another_announcement(outcome):
@@ -142,7 +142,7 @@ def test_verify_command_rejects_a_changed_sum(outcome, tmp_path):
     save_roster(ROSTER, roster_file)
     outcome_file.write_bytes(encode(outcome))
     verify_result(outcome_file, roster_file)
-    progress = change_pass(outcome, total=b"\1\0\0\0" + outcome.progress.passes[0].total[4:])
+    progress = change_opening(outcome, total=b"\1\0\0\0" + outcome.progress.opening.total[4:])
     outcome_file.write_bytes(encode(replace(outcome, progress=progress)))
     with pytest.raises(VerificationError, match="does not match its certificate"):
         verify_result(outcome_file, roster_file)

@@ -21,7 +21,7 @@ from tests.protocol.injection_harness import (
     sign_quorum,
 )
 
-PROGRESS = SessionProgress(bytes(32), b"", b"", 0, False, refusal="too few inputs", is_final=True)
+PROGRESS = SessionProgress(bytes(32), b"", b"", 0, refusal="too few inputs")
 
 
 def sign_result(consensus_id, sessions):
@@ -35,7 +35,7 @@ def test_result_with_other_sessions_or_of_another_instance_is_rejected():
     assert verify_instance_result(ROSTER, CONSENSUS_ID, encode(result)) == result
     for forged_result in (
         replace(result, sessions=()),
-        replace(result, sessions=(replace(PROGRESS, is_final=False),)),
+        replace(result, sessions=(replace(PROGRESS, refusal=None),)),
         sign_result(InstanceKey(0, 1).compute_consensus_id(ROSTER), (PROGRESS,)),
     ):
         with pytest.raises(ProtocolViolationError, match="does not match its certificate"):

@@ -11,7 +11,7 @@ from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
 MEMBERS = range(12)
-SECOND_PASS = InstanceKey(0, 1)
+INSTANCE_KEY = InstanceKey(0, 0)
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
@@ -19,7 +19,7 @@ def test_restart_after_fetching_one_outcome_of_a_batch_opens_no_other_again(seed
     simulation = Simulation(len(MEMBERS), seed)
     roster, transmit = simulation.roster, simulation.transmit
     fetched, hidden = (FreightSession(simulation, period, dense=True, mode="protected") for period in (0, 1))
-    collector = get_leader(roster, SECOND_PASS.compute_rotation_seed(roster), "manifest", 0)
+    collector = get_leader(roster, INSTANCE_KEY.compute_rotation_seed(roster), "manifest", 0)
     others = [member for member in MEMBERS if member != collector]
 
     def reveals_certificate(frame, destination):
@@ -29,7 +29,7 @@ def test_restart_after_fetching_one_outcome_of_a_batch_opens_no_other_again(seed
             return False
         message = decode_message(frame.body)
         is_result_vote = isinstance(message, Vote) and message.role == "result"
-        return frame.instance_id.startswith(SECOND_PASS.compute_consensus_id(roster)) and (
+        return frame.instance_id.startswith(INSTANCE_KEY.compute_consensus_id(roster)) and (
             isinstance(message, ResultAnnouncement)
             or (is_result_vote and getattr(frame, "destination", destination) != collector)
         )

@@ -8,7 +8,8 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
-from peermean.statistics.protected.band_layout import BandLayout
+from peermean.statistics.protected.layout import ProtectedLayout
+from peermean.statistics.protected.opening import merge_columns
 from peermean.testing.topic import Topic
 
 
@@ -23,21 +24,23 @@ class AttackScore:
 
 def read_observations(session, references):
     """Return the count, the sum of the relative deviations from `references`, and every other sum."""
-    layout, totals = session.plan.get_last_layout(session.passes), session.passes[-1]
-    if not isinstance(layout, BandLayout):
+    layout, totals = session.plan.layout, session.totals
+    if not isinstance(layout, ProtectedLayout):
         counts = session.get_column("count")
         return np.stack([counts, counts * (100 * session.get_column("mean") / references - 1)])
-    encoding, inside_counts = layout.encoding, layout.read_counts(totals.total)
-    sums = layout.vector.read_sums(totals.total, totals.opened_groups)
-    shifts = encoding.bands.centers / references - 1
-    deviations = sums.pop("cost") / encoding.cost_scale.multipliers / references
-    widths = encoding.cost_scale.limits / references
-    counts = inside_counts + sums["outside"]
-    rows = [counts, deviations + shifts * inside_counts / (1 - encoding.omission_rates), sums.pop("outside")]
-    rows += [shifts * counts, widths * counts]
-    for name, values in sums.items():
-        rows += [values / 2 ** encoding.summands[name].bit_count * factor for factor in (1, widths)]
-    return np.stack(rows)
+
+    def read_class(item):
+        sums, lane_references = item.sums, references[item.lanes]
+        knots = sums.lane_class.knots / lane_references
+        rows = [item.counts, sums.counts * (sums.plain_means / lane_references - 1) * item.is_published]
+        # The summed excess of the costs over each threshold shows on which side of it the member is.
+        rows += [
+            (np.diff(np.maximum(knots, x), axis=0) * sums.segments).sum(axis=0) for x in (0.7, 1, 1.3, 1.7)
+        ]
+        rows += [sums.total_weights * (sums.weighted_means - sums.means) / lane_references]
+        return np.stack(rows)
+
+    return merge_columns(layout.open_classes(totals.total, totals.opened_groups), read_class)
 
 
 def predict_held_out(features, targets):

@@ -33,8 +33,10 @@ def test_result_json_has_the_documented_fields():
     present = [[True, index < 4] for index in range(5)]
     submissions = create_submissions([[cost * 100_000] * 2 for cost in range(1, 6)], present=present)
     assert msgspec.to_builtins(aggregate_submissions(spec, submissions).decode_lanes(2)) == [
-        {"lane": "L0", "count": 5, "mean": 3000, "influence": 750, "lower": 1000, "upper": 14_200 / 3},
-        {"lane": "L1", "count": 4, "mean": None, "influence": None, "lower": None, "upper": None},
+        {"lane": "L0", "count": 5, "mean": 3000, "influence": 750, "lower": 1000, "upper": 14_200 / 3}
+        | {"margin": 0, "liar_bound": 2000, "withheld_reason": None},
+        {"lane": "L1", "count": 4, "mean": None, "influence": None, "lower": None, "upper": None}
+        | {"margin": None, "liar_bound": None, "withheld_reason": "too_few_contributors"},
     ]
 
 
@@ -166,4 +168,4 @@ def test_results_are_bit_identical_on_every_machine():
     )
     costs = 100_000 + np.arange(17 * 9).reshape(17, 9) ** 3 % 150_001
     lanes = aggregate_submissions(spec, create_submissions(costs, costs % 97 + 1)).decode_lanes()
-    assert hashlib.sha256(msgspec.json.encode(lanes)).hexdigest()[:16] == "8c27380c3986270f"
+    assert hashlib.sha256(msgspec.json.encode(lanes)).hexdigest()[:16] == "c8a5bb67abf23fba"

@@ -47,8 +47,8 @@ def test_unchanged_files_give_a_protected_result_in_every_period(kind, is_linked
         assert all(simulation.get_result(member, session_id) == result for member in range(LIAR))
         verify_outcome(simulation.roster, simulation.nodes[ABSENT].engine.owner.get_outcome(session_id))
         assert simulation.roster.members[LIAR].name in result.counted
-        assert result.protections.pass_count == (1 if period else 2)
-        assert result.protections.has_random_weights == (period > 0)
+        assert result.protections.pass_count == 1
+        assert result.protections.has_random_weights
         errors = compute_errors(get_column(result.lanes, SESSIONS[kind][0]), table.compute_statistic(kind))
         assert len(errors) == spec.lane_count
         assert np.median(errors) < max_error

@@ -1,4 +1,4 @@
-"""What an organizer's choice of objective or range gains in a protected session."""
+"""What an organizer's choice of range and its colluders gain in a protected session."""
 
 from dataclasses import replace
 
@@ -7,38 +7,15 @@ import pytest
 
 from peermean.errors import InvalidInputError
 from peermean.membership.policy import SessionPolicy
+from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.policy import check_policy
-from peermean.statistics.protected.encoding import SLOPE_POINT_COUNT
-from peermean.statistics.spec import Objective
+from peermean.statistics.protected.inputs import MemberInputs
+from peermean.statistics.protected.opening import merge_columns
+from peermean.statistics.spec import SessionSpec
 from peermean.testing.topic import Topic
-from tests.statistics.liars import BandLiar, run_periods
-from tests.statistics.markets import PENALTY, compute_errors, generate_table
-from tests.statistics.support import create_spec
-
-
-def measure_highest_cost_error():
-    """Derive each lane's highest cost from a first session's slopes. Return the median error in percent."""
-    table = generate_table()
-    spec = table.create_spec("unweighted price", objective=Objective("quadratic", PENALTY))
-    session = Topic().run_session(spec, table.create_submissions(spec))
-    layout, totals = session.plan.get_last_layout(session.passes), session.passes[-1]
-    sums, encoding = layout.vector.read_sums(totals.total, totals.opened_groups), layout.encoding
-    slopes = encoding.slope_units * [sums[f"slope {index}"] for index in range(SLOPE_POINT_COUNT)]
-    grid, counts = (
-        encoding.compute_grid(SLOPE_POINT_COUNT),
-        layout.read_counts(totals.total) + sums["outside"],
-    )
-    cost_sums = counts * encoding.bands.centers + sums["cost"] / encoding.cost_scale.multipliers
-    estimates = grid + (counts * grid - cost_sums - slopes) / (PENALTY - 1)
-    second_highest, highest = np.sort(table.costs * table.present, axis=0)[-2:]
-    is_alone = (second_highest < grid) & (grid < highest) & (highest < grid[-1])
-    return np.median(compute_errors(estimates, highest).reshape(grid.shape)[is_alone])
-
-
-def test_penalty_in_a_first_session_hides_the_highest_cost(monkeypatch):
-    assert measure_highest_cost_error() > 1
-    monkeypatch.setattr("peermean.statistics.protected.encoding._PENALTY_JITTER", 0)
-    assert measure_highest_cost_error() < 0.01
+from tests.statistics.liars import Liar, run_periods
+from tests.statistics.markets import compute_errors, generate_table
+from tests.statistics.support import create_spec, create_submissions
 
 
 def test_very_wide_range_is_accepted_only_if_protected_and_not_negative():
@@ -48,15 +25,71 @@ def test_very_wide_range_is_accepted_only_if_protected_and_not_negative():
             check_policy(create_spec([bounds], mode=mode), SessionPolicy(allow_exact=True), 1000)
 
 
-@pytest.mark.parametrize("direction", [1, -1])
-def test_very_wide_range_does_not_let_a_liar_displace_the_bands(direction):
-    table = generate_table()
+@pytest.mark.parametrize("factor", [1e9, -1])
+def test_very_wide_range_does_not_let_a_liar_displace_the_mean(factor):
+    table = generate_table(lane_count=600)
     table = replace(table, ranges=np.full_like(table.ranges, (0, 10**11)))
-    strategy = BandLiar(direction, is_counted=True), BandLiar(direction)
+    strategy = Liar(factor), Liar(factor)
     (honest,), (attacked,) = (
-        run_periods(table, "mean", strategy, liar_count, period_count=1, is_first_session=False)
-        for liar_count in (0, 1)
+        run_periods(table, "mean", strategy, liar_count, period_count=1) for liar_count in (0, 1)
     )
     shifts = compute_errors(attacked, honest)
     assert len(shifts) > 0.99 * len(table.ranges)
     assert np.quantile(shifts, 0.95) < 7
+
+
+def estimate_lone_costs(topic, spec, submission, session_count):
+    """Four colluders subtract their own inputs from each sum, and steer the center onto their estimate."""
+    estimates = [np.full(spec.lane_count, 190_000.0)]
+    for _ in range(session_count):
+        liar = Liar(1, references=np.nanmean(estimates, axis=0))
+        session = topic.run_session(spec, [submission], [liar] * 4)
+        layout, totals = session.plan.layout, session.totals
+        classes = layout.open_classes(totals.total, totals.opened_groups)
+        own_costs = layout.describe_levels(layout.create_levels(liar.references), None).costs
+        sums = merge_columns(
+            classes, lambda item: np.where(item.is_published, 5 * item.sums.plain_means, np.nan)
+        )
+        estimates.append(sums - 4 * own_costs)
+    return np.nanmean(estimates[1:], axis=0)
+
+
+@pytest.mark.parametrize(("persistent_noise", "min_error", "max_error"), [(0.04, 2.3, 4), (0, 0, 0.6)])
+def test_colluders_cannot_average_away_the_persistent_factor(persistent_noise, min_error, max_error):
+    spec = create_spec([(400, 6000)] * 10, mode="protected")
+    (submission,) = create_submissions([np.linspace(150_000, 230_000, 10)])
+    topics = (Topic(seed=seed, persistent_noise=persistent_noise) for seed in range(40))
+    estimates = np.array([estimate_lone_costs(topic, spec, submission, 40) for topic in topics])
+    assert min_error < np.median(compute_errors(estimates, submission.costs)) < max_error
+
+
+def compute_inputs(cost, bounds=(400, 6000), name="CHI-ATL", secret=b"secret", **fields):
+    spec = SessionSpec(**{"topic": "t", "period": "p", **fields}, lanes=(LaneSpec(name, *bounds),))
+    return MemberInputs.from_submission(spec, create_submissions([[cost]])[0], secret, 0.04).costs.item()
+
+
+def test_the_persistent_factor_ignores_what_an_organizer_chooses():
+    expected = compute_inputs(190_000)
+    assert 190_000 != expected != compute_inputs(190_000, secret=b"other")
+    for options in ({"topic": "x"}, {"period": "x"}, {"bounds": (0, 100)}, {"name": "chi > atl"}):
+        assert compute_inputs(190_000, **options) == expected
+
+
+def test_a_cost_that_few_decimals_make_recognizable_does_not_reveal_its_factor():
+    assert compute_inputs(2, (0, 9), decimals=0) == 2
+
+
+@pytest.mark.parametrize("bounds", [(400, 1500), (2400, 9000)])
+def test_a_range_neither_changes_the_public_counts_nor_publishes_a_clamped_mean(bounds):
+    costs, present = np.full((15, 2), 190_000), [[True, index == 1] for index in range(15)]
+    costs[0] = 50 * sum(bounds)
+    clamped, ordinary = (
+        Topic(20).run_session(
+            create_spec([ends] * 2, mode="protected"), create_submissions(costs, present=present)
+        )
+        for ends in (bounds, (400, 9000))
+    )
+    counts = [item.plan.layout.read_counts(item.totals.total).tolist() for item in (clamped, ordinary)]
+    assert counts[0] == counts[1]
+    assert [lane.withheld_reason for lane in clamped.lanes] == ["outside_band", "too_few_contributors"]
+    assert clamped.totals.opened_groups.tolist() == [True, False]

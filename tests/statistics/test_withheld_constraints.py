@@ -17,8 +17,8 @@ def compute_prices(penalty=1, **objective_fields):
     present = np.ones(COSTS.shape, bool)
     present[2:, 2] = False
     result = aggregate_submissions(spec, create_submissions(COSTS, None, present))
-    protections = Plan(spec, 1000, 5, b"", False).describe_protections(
-        [PassTotals(result.total, result.opened_groups)]
+    protections = Plan(spec, 1000, 5, b"", 0).describe_protections(
+        PassTotals(result.total, result.opened_groups)
     )
     return get_column(result.decode_lanes(), "price")[:2], list(protections.unapplied_constraints)
 

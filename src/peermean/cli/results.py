@@ -197,20 +197,16 @@ def _warn_about_limits(client: Client, session_id: str) -> None:
 
 def _verify_history(verified: "VerifiedOutcome", previous_file: Path, roster_path: Path) -> None:
     """Raise VerificationError unless the history of `verified` summarizes the outcome in `previous_file`."""
-    from peermean.protocol.sessions.history import summarize_session
-
-    if verified.outcome is None or not verified.outcome.progress.history_id:
+    if verified.decoded is None or not verified.decoded.progress.history_id:
         raise VerificationError("the session has no history, so no earlier outcome determines its bands")
-    progress = verified.outcome.progress
+    progress = verified.decoded.progress
     roster, previous = _verify_outcome(read_file(previous_file), roster_path, f"the outcome {previous_file}")
-    if previous.outcome is None or previous.session_id != progress.history_id:
+    if previous.session_id != progress.history_id:
         raise VerificationError(
             f"the history is that of session {progress.history_id.hex()}, "
             f"but {previous_file} is the outcome of session {previous.session_id.hex()}"
         )
-    record = summarize_session(
-        roster, previous.outcome.announcement.sequence, previous.outcome.create_part(roster)
-    )
+    record = previous.summarize_history(roster)
     if record is None or record.summary != progress.history:
         raise VerificationError(f"the session's history is not the summary of {previous_file}")
 

@@ -7,7 +7,7 @@ import msgspec
 from peermean.cluster.plan import ClusterPlan
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
-from peermean.protocol.sessions.contributions import LastPass
+from peermean.protocol.sessions.contributions import OpenedSession
 from peermean.statistics.results import SessionResult
 from peermean.statistics.submission import Submission
 from peermean.testing.contribution_checks import check_figures, check_submission
@@ -29,13 +29,13 @@ def find_session_failures(
     """
     strategies = plan.strategies if strategies is None else strategies
     roster = roster or plan.roster
-    last_pass, contributions = LastPass(roster, outcome), []
-    for member in last_pass.counted:
+    opened, contributions = OpenedSession(roster, outcome), []
+    for member in opened.counted:
         if strategies.get(member) == "max-input":
-            contributions.append(last_pass.layout.create_extreme_contribution())
+            contributions.append(opened.layout.create_extreme_contribution())
             continue
         identity = (added_identities or {}).get(member) or plan.get_identity(member)
         submission = get_submission(member)
-        contributions.append(last_pass.compute_contribution(identity, submission))
-        yield from check_submission(last_pass, submission, contributions[-1])
-    yield from check_figures(roster, last_pass, msgspec.to_builtins(result.lanes), contributions)
+        contributions.append(opened.compute_contribution(identity, submission))
+        yield from check_submission(opened, submission, contributions[-1])
+    yield from check_figures(roster, opened, msgspec.to_builtins(result.lanes), contributions)

@@ -72,13 +72,19 @@ class Identity:
         """Return this identity or the retired one that has `signing_key`."""
         if signing_key == self.signing_key:
             return self
-        retired = (Identity(self.name, seed) for seed in self._retired_seeds)
+        seeds = self._retired_seeds
+        retired = (Identity(self.name, seed, seeds[index + 1 :]) for index, seed in enumerate(seeds))
         return next((identity for identity in retired if identity.signing_key == signing_key), None)
 
     @property
     def signing_key(self) -> bytes:
         """The public Ed25519 key."""
         return self._signing_key.public_key
+
+    @cached_property
+    def noise_secret(self) -> bytes:
+        """Derives from the oldest seed, because factors that changed with each key could be averaged."""
+        return compute_digest("noise secret", (self._seed, *self._retired_seeds)[-1])
 
     @cached_property
     def exchange_key(self) -> bytes:

@@ -1,14 +1,17 @@
 """Computes the figures that `results` defines, as one array over all lanes for each field."""
 
 from collections.abc import Callable
+from itertools import repeat
 
 import numpy as np
 
-from peermean.statistics.results import LaneResult
+from peermean.statistics.results import LaneResult, WithheldReason
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
 
 Interval = tuple[FloatArray, FloatArray]
 Columns = dict[str, FloatArray]
+
+LIAR_BOUND_COUNT = 2
 
 
 def describe_statistic(
@@ -37,15 +40,18 @@ def describe_statistic(
 
 
 def build_lane_results(
-    names: list[str], counts: IntegerArray, is_published: BooleanArray, columns: Columns
+    names: list[str],
+    counts: IntegerArray,
+    is_published: BooleanArray,
+    columns: Columns,
+    withheld_reasons: list[WithheldReason | None] | None = None,
 ) -> list[LaneResult]:
-    """Return `columns` by lane, with None on withheld lanes and for NaN. Adding 0.0 turns -0.0 into 0.0."""
-    fields = LaneResult.__struct_fields__[2:]
-    last_index = max(map(fields.index, columns))
-    figures = [
-        np.where(is_published & ~np.isnan(columns[field]), columns[field] + 0.0, np.array(None)).tolist()
-        if field in columns
-        else [default] * len(names)
-        for field, default in zip(fields[: last_index + 1], LaneResult.__struct_defaults__, strict=False)
-    ]
-    return list(map(LaneResult, names, counts.tolist(), *figures))
+    """Return `columns` by lane, with None on withheld lanes and for NaN. Adding 0 turns -0.0 into 0.0."""
+    figures = {
+        field: np.where(is_published & ~np.isnan(column), column + 0, np.array(None)).tolist()
+        for field, column in columns.items()
+    }
+    figures["withheld_reason"] = withheld_reasons
+    defaults = zip(LaneResult.__struct_fields__[2:], LaneResult.__struct_defaults__, strict=True)
+    values = [figures.get(field) or repeat(default) for field, default in defaults]
+    return list(map(LaneResult, names, counts.tolist(), *values))

@@ -15,27 +15,19 @@ LimitedField = Literal["cost", "volume", "slope"]
 
 @dataclass(frozen=True, eq=False, repr=False)
 class Contribution:
-    """A member's values in one pass, in catalog order. They are meaningful on the `present` lanes only.
+    """A member's values in catalog order. They are meaningful on the `present` lanes only.
 
-    `costs` are in units of 10^-decimals, after noise and limits, and `centers` are public. Over the counted
-    members, a published lane has
-
-        count = min(floor(sum(counts)), member_count)
-        mean = center + sum(cost - center) / sum(weights)
-
-    and every other statistic is that of the `costs` and `volumes` of the members whose `counts` are not 0.
-    A weighted mean divides by at least the lane's entry in `volume_caps`. `slopes` has a row per lane with
-    the slopes of the member's cost at `slope_prices`.
+    `costs` are in units of 10^-decimals, after noise and rounding. `counts` is 0 where the member omitted
+    itself from the lane, and otherwise 1. `slopes` has, by catalog index, the slopes of the member's curve at
+    `slope_prices`. `volume_caps` is NaN on a lane without a band, where every volume is 1.
     """
 
     present: BooleanArray
     counts: FloatArray
-    weights: FloatArray
-    centers: FloatArray
     costs: FloatArray
     volumes: FloatArray
-    slopes: FloatArray | None = None
-    slope_prices: FloatArray | None = None
+    slopes: FloatArray | dict[int, FloatArray] | None = None
+    slope_prices: FloatArray | dict[int, FloatArray] | None = None
     volume_caps: FloatArray | None = None
 
 

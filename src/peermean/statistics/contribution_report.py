@@ -8,9 +8,8 @@ from peermean.statistics.contribution import Limit
 class ContributedLane(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     """What entered the sums of one lane, after noise and limits. Costs and prices are not in fixed point.
 
-    Over the counted members, `mean = center + sum(cost - center) / sum(weight)`, and the lane's count is
-    `sum(count)` rounded down. A `count` of 0 means that the node omitted itself at random from the count
-    and from every statistic but the mean. An exact session has no band, and its `center` is 0.
+    `count` and `weight` are 0 if the node omitted itself from the lane at random, and otherwise 1. A `cost`
+    beyond the band counts in full only if many others are there too. Without a band, `center` is 0.
     """
 
     lane: str
@@ -29,10 +28,7 @@ class ContributedLane(msgspec.Struct, frozen=True, omit_defaults=True, gc=False)
 
 
 class ContributionReport(msgspec.Struct, frozen=True):
-    """What this member contributed to a result, and the `limits` that applied. Confidential.
-
-    `lanes` omits the submitted lanes that had no band, because those are withheld.
-    """
+    """What this member contributed to a result, and the `limits` that applied. Confidential."""
 
     id: str
     lanes: list[ContributedLane]

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from peermean.crypto.circuit import Circuit, CircuitBuilder, Witness
 from peermean.crypto.field import FieldVector
 from peermean.statistics.channels import Placement
-from peermean.statistics.columns import Columns, build_lane_results, describe_statistic
+from peermean.statistics.columns import LIAR_BOUND_COUNT, Columns, build_lane_results, describe_statistic
 from peermean.statistics.component import Component, Inputs, LayoutDraft, Totals
 from peermean.statistics.constraints import PriceConstraints, find_exposing_couplings
 from peermean.statistics.contribution import Contribution, Limit
@@ -39,11 +39,20 @@ BLINDING_GROUP = -2
 
 
 class Layout(ABC):
-    """The vector of one pass. `position_groups` has the group of each of its `length` elements."""
+    """The vector of a session. `position_groups` has the group of each of its `length` elements.
+
+    `previous_prices` has the topic's last published price of each lane in fixed-point units, or NaN.
+    """
 
     def __init__(
-        self, spec: SessionSpec, circuit: Circuit, position_groups: NDArray[np.int32], group_count: int
+        self,
+        spec: SessionSpec,
+        circuit: Circuit,
+        position_groups: NDArray[np.int32],
+        group_count: int,
+        previous_prices: FloatArray | None,
     ) -> None:
+        self.previous_prices = previous_prices
         self.spec = spec
         self.circuit = circuit
         self.length = circuit.output_length
@@ -52,15 +61,15 @@ class Layout(ABC):
 
     @property
     def needs_price_agreement(self) -> bool:
-        """Whether the pass ends with prices from a solver, on which the nodes must agree."""
-        return False
+        """Whether the session ends with prices from a solver, on which the nodes must agree."""
+        return self.spec.objective is not None and self._constraints.row_count > 0
 
     def build_witness(
         self, submission: Submission | None, random_seed: bytes, member_secret: bytes = b""
     ) -> Witness:
         """Encode a valid `submission` for `circuit`, or None for `circuit.empty_circuit`.
 
-        `random_seed` is secret and fresh for each session and pass. `member_secret` is the member's
+        `random_seed` is secret and fresh for each session. `member_secret` is the member's
         long-term secret.
         """
         if submission is None:
@@ -84,6 +93,23 @@ class Layout(ABC):
     @abstractmethod
     def select_groups(self, partial_sum: FieldVector, opened_groups: BooleanArray) -> BooleanArray:
         """Return the groups to open next, given the sum with `opened_groups` unmasked; none at the end."""
+
+    @abstractmethod
+    def decode_lanes(
+        self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes = b""
+    ) -> list[LaneResult]:
+        """Return the results after the last stage.
+
+        `prices` is the agreed proposal. Without one, the prices of linked lanes are withheld.
+        """
+
+    @abstractmethod
+    def create_extreme_contribution(self) -> Contribution:
+        """Return what `create_extreme_witness` encodes."""
+
+    @abstractmethod
+    def list_limits(self, submission: Submission) -> list[Limit]:
+        """Return the values of `submission` that this session limits, leaving noise aside."""
 
     def list_unapplied_constraints(self, total: FieldVector, opened_groups: BooleanArray) -> tuple[str, ...]:
         if not self.needs_price_agreement:
@@ -110,33 +136,8 @@ class Layout(ABC):
         self, submission: Submission, random_seed: bytes, member_secret: bytes
     ) -> Witness: ...
 
-    def _read_cost(self, total: FieldVector, opened_groups: BooleanArray) -> SummedCost:
-        raise ValueError("the pass has no objective")
-
-
-class PublishingLayout(Layout):
-    """A pass from whose sums the result can follow."""
-
-    @property
-    def needs_price_agreement(self) -> bool:
-        return self.spec.objective is not None and self._constraints.row_count > 0
-
     @abstractmethod
-    def decode_lanes(
-        self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes = b""
-    ) -> list[LaneResult]:
-        """Return the results after the last stage.
-
-        `prices` is the agreed proposal. Without one, the prices of linked lanes are withheld.
-        """
-
-    @abstractmethod
-    def create_extreme_contribution(self) -> Contribution:
-        """Return what `create_extreme_witness` encodes."""
-
-    @abstractmethod
-    def list_limits(self, submission: Submission) -> list[Limit]:
-        """Return the values of `submission` that this pass limits, leaving noise aside."""
+    def _read_cost(self, total: FieldVector, opened_groups: BooleanArray) -> SummedCost: ...
 
     @cached_property
     def _constraints(self) -> PriceConstraints:
@@ -150,11 +151,26 @@ class PublishingLayout(Layout):
         solution = decode_solution(self._constraints, prices) if prices else None
         return self._read_cost(total, opened_groups).compute_columns(solution, byzantine_bound)
 
+    def _update_prices(self, cost: SummedCost, prices: bytes) -> FloatArray:
+        """Return `previous_prices` for the next session."""
+        published = cost.compute_prices(decode_solution(self._constraints, prices) if prices else None)
+        return (
+            published
+            if self.previous_prices is None
+            else np.where(np.isnan(published), self.previous_prices, published)
+        )
 
-class ExactLayout(PublishingLayout):
+
+class ExactLayout(Layout):
     """A deterministic function of a valid specification and the roster's parameters."""
 
-    def __init__(self, spec: SessionSpec, member_count: int, contributor_threshold: int) -> None:
+    def __init__(
+        self,
+        spec: SessionSpec,
+        member_count: int,
+        contributor_threshold: int,
+        previous_prices: FloatArray | None = None,
+    ) -> None:
         self.spec = spec
         self._contributor_threshold = max(contributor_threshold, 1)
         builder = CircuitBuilder()
@@ -168,7 +184,7 @@ class ExactLayout(PublishingLayout):
         position_groups[circuit.blinding_positions] = BLINDING_GROUP
         for channel in channels:
             position_groups[channel.positions] = channel.slot * spec.lane_count + channel.lanes
-        super().__init__(spec, circuit, position_groups, draft.slot_count * spec.lane_count)
+        super().__init__(spec, circuit, position_groups, draft.slot_count * spec.lane_count, previous_prices)
 
     def compute_contribution(
         self, submission: Submission, random_seed: bytes, member_secret: bytes
@@ -177,7 +193,7 @@ class ExactLayout(PublishingLayout):
         ones = inputs.present.astype(np.float64)
         costs, volumes = inputs.costs.astype(np.float64), inputs.volumes.astype(np.float64)
         prices = None if inputs.slopes is None else compute_grid(self.spec, inputs.slopes.shape[1]).T
-        return Contribution(inputs.present, ones, ones, 0 * ones, costs, volumes, inputs.slopes, prices)
+        return Contribution(inputs.present, ones, costs, volumes, inputs.slopes, prices)
 
     def create_extreme_witness(self) -> Witness:
         return self._encode_submission(create_extreme_submission(self.spec), b"", b"")
@@ -199,21 +215,28 @@ class ExactLayout(PublishingLayout):
     def decode_lanes(
         self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes = b""
     ) -> list[LaneResult]:
+        totals, counts = self._read_totals(total, opened_groups), self.read_counts(total)
+        columns = self._compute_columns(totals, byzantine_bound, prices)
+        if (mean := self._read_averages(totals).get("mean")) is not None:
+            interval = mean.compute_interval(np.minimum(LIAR_BOUND_COUNT, totals.counts - 1))
+            columns["liar_bound"] = np.abs(interval - mean.compute_values()).max(axis=0) / self.spec.scale
+            columns["margin"] = 2 * self.spec.noise_amplitudes / np.sqrt(3 * totals.counts) / self.spec.scale
+        reasons = np.where(counts < self._contributor_threshold, "too_few_contributors", "exposing_coupling")
+        reasons = np.where(totals.is_published, np.array(None), reasons)
+        return build_lane_results(
+            self.spec.lane_names, counts, totals.is_published, columns, reasons.tolist()
+        )
+
+    def decode_legacy_lanes(
+        self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes
+    ) -> list[LaneResult]:
+        """Return the results with only the fields of outcome formats 1 and 2."""
         totals = self._read_totals(total, opened_groups)
-        averages = self._read_averages(totals)
-        columns: Columns = {}
-        for name, average in averages.items():
-            values, compute_interval = average.compute_values(), average.compute_interval
-            columns |= describe_statistic(
-                name, values, compute_interval, totals.counts, byzantine_bound, has_tolerance=False
-            )
-        if self._buckets is not None:
-            columns |= self._buckets.compute_columns(totals, byzantine_bound)
-        columns |= self._compute_price_columns(total, opened_groups, byzantine_bound, prices)
-        columns = {name: column / self.spec.scale for name, column in columns.items()}
-        # One division instead of two, so that a mean is the correctly rounded quotient.
-        columns |= {name: average.compute_values(self.spec.scale) for name, average in averages.items()}
+        columns = self._compute_columns(totals, byzantine_bound, prices)
         return build_lane_results(self.spec.lane_names, self.read_counts(total), totals.is_published, columns)
+
+    def read_next_prices(self, total: FieldVector, opened_groups: BooleanArray, prices: bytes) -> FloatArray:
+        return self._update_prices(self._read_cost(total, opened_groups), prices)
 
     def read_centers(self, total: FieldVector, opened_groups: BooleanArray) -> FloatArray:
         """Return each lane's most robust typical cost, or NaN. A liar steers weighted figures too far."""
@@ -223,6 +246,24 @@ class ExactLayout(PublishingLayout):
         if centers is None and self._means is not None and "mean" in self.spec.statistics:
             centers = self._means.read_mean(totals).compute_values()
         return np.where(totals.is_published, np.nan if centers is None else centers, np.nan)
+
+    def _compute_columns(self, totals: Totals, byzantine_bound: int, prices: bytes) -> Columns:
+        averages = self._read_averages(totals)
+        columns: Columns = {}
+        for name, average in averages.items():
+            values, compute_interval = average.compute_values(), average.compute_interval
+            columns |= describe_statistic(
+                name, values, compute_interval, totals.counts, byzantine_bound, has_tolerance=False
+            )
+        if self._buckets is not None:
+            columns |= self._buckets.compute_columns(totals, byzantine_bound)
+        columns |= self._compute_price_columns(
+            totals.vector, totals.is_opened.ravel(), byzantine_bound, prices
+        )
+        columns = {name: column / self.spec.scale for name, column in columns.items()}
+        # One division instead of two, so that a mean is the correctly rounded quotient.
+        columns |= {name: average.compute_values(self.spec.scale) for name, average in averages.items()}
+        return columns
 
     def _encode_submission(self, submission: Submission, random_seed: bytes, member_secret: bytes) -> Witness:
         inputs = self._limit_inputs(submission, LaneRandomness(random_seed, self.spec))

@@ -62,12 +62,18 @@ class SummedCost(ABC):
     def list_unapplied_constraints(self) -> list[str]:
         return self._constraints.list_unapplied_rows(self._totals.is_published)
 
+    def compute_prices(self, solution: Solution | None) -> FloatArray:
+        """Return NaN on the withheld lanes, and without a `solution` on the linked ones."""
+        prices = np.clip(
+            self._estimate_minimizers(), self._constraints.min_prices, self._constraints.max_prices
+        )
+        prices[self._linked] = np.nan if solution is None else solution.prices
+        return np.where(self._totals.is_published, prices, np.nan)
+
     def compute_columns(self, solution: Solution | None, byzantine_bound: int) -> Columns:
         """Return the `price` columns. Without a `solution`, they are NaN on the linked lanes."""
         bounds = self._constraints.min_prices, self._constraints.max_prices
-        prices = np.clip(self._estimate_minimizers(), *bounds)
-        if solution is not None:
-            prices[self._linked] = solution.prices
+        prices = self.compute_prices(solution)
         margins = ROUNDING_TOLERANCE * np.maximum(np.abs(self._spec.minimums), np.abs(self._spec.maximums))
 
         def compute_interval(liar_counts: IntegerArray) -> Interval:

@@ -17,10 +17,19 @@ import msgspec
 from msgspec import UNSET, UnsetType
 
 Figure = float | UnsetType | None
-WithheldReason = Literal["too_few_contributors", "outside_band", "exposing_coupling", "invalid_totals"]
+WithheldReason = Literal[
+    "too_few_contributors",
+    "contributors_lost",
+    "outside_band",
+    "too_many_contributors",
+    "exposing_coupling",
+    "invalid_totals",
+]
 WITHHELD_DESCRIPTIONS: dict[WithheldReason, str] = {
     "too_few_contributors": "too few contributors",
-    "outside_band": "costs left the band or the range",
+    "contributors_lost": "earlier contributors were absent or far outside the band",
+    "outside_band": "most costs were far outside the band, or outside the range",
+    "too_many_contributors": "far more contributors than its vector was sized for",
     "exposing_coupling": "its coupling would expose a few contributors",
     "invalid_totals": "no valid inputs give its totals",
 }
@@ -72,7 +81,7 @@ class LaneResult(msgspec.Struct, frozen=True, gc=False):
     liar_bound: Figure = UNSET
     """The largest distance from `mean` to the mean of the honest contributions, with up to 2 liars."""
     outside_count: int | UnsetType | None = UNSET
-    """The number of contributors whose costs were limited."""
+    """The number of contributors whose costs were limited. An exact session does not have it."""
     withheld_reason: WithheldReason | UnsetType | None = UNSET
     """None on a published lane."""
 

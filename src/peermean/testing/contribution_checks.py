@@ -10,49 +10,39 @@ from typing import Any
 import numpy as np
 
 from peermean.membership.roster import Roster
-from peermean.protocol.sessions.contributions import LastPass
+from peermean.protocol.sessions.contributions import OpenedSession
 from peermean.statistics.contribution import Contribution
-from peermean.statistics.protected.band_layout import BandLayout
-from peermean.statistics.protected.bands import PERSISTENT_NOISE_AMPLITUDE
-from peermean.statistics.protected.misses import find_collapsed_lanes
+from peermean.statistics.protected.layout import ProtectedLayout
 from peermean.statistics.spec import BooleanArray, FloatArray
 from peermean.statistics.submission import Submission
-from peermean.testing.contributions import check_contributions
+from peermean.testing.contributions import LaneContributions, check_contributions, split_contributions
 from peermean.testing.lane_checks import Failure, find_published_lanes
 from peermean.testing.reference import SOLVER_TOLERANCE, compute_linked_prices
 
 _MARGIN_UNITS = 1e-6
+# The largest persistent factor in its standard deviations, and the largest fresh one.
+_MAX_PERSISTENT_DEVIATIONS, _MAX_FRESH_AMPLITUDE = 2.45, 0.07
 
 
 def check_submission(
-    last_pass: LastPass, submission: Submission, contribution: Contribution
+    opened: OpenedSession, submission: Submission, contribution: Contribution
 ) -> Iterator[Failure]:
     """Yield a failure if `contribution` is not `submission` after noise and limits."""
-    spec, layout = last_pass.spec, last_pass.layout
-    deviations = np.clip(submission.costs, spec.minimums, spec.maximums) - contribution.centers
-    ends = np.stack([deviations - spec.noise_amplitudes, deviations + spec.noise_amplitudes])
-    volumes = np.minimum(1 if submission.volumes is None else submission.volumes, spec.max_volume or 1)
-    volume_ends = np.broadcast_to(volumes, ends.shape)
-    is_expected = submission.present
-    cost_steps = volume_steps = np.zeros(spec.lane_count)
-    if isinstance(layout, BandLayout):
-        encoding = layout.encoding
-        is_expected = is_expected & encoding.bands.has_band
-        signs = encoding.is_noisy * np.array([[-1.0], [1.0]])
-        factors = 1 + signs * encoding.bands.compute_noise_amplitudes()
-        cost_factors, scale = factors * (1 + signs * PERSISTENT_NOISE_AMPLITUDE), encoding.cost_scale
-        ends = np.clip(np.vstack([row * cost_factors for row in ends]), -scale.limits, scale.limits)
-        cost_steps = encoding.is_noisy / scale.multipliers
-        if spec.needs_volumes and submission.volumes is not None:
-            scale = encoding.weight_scales["volume"]
-            volume_ends = np.minimum(submission.volumes * factors, scale.limits) * (contribution.counts > 0)
-            volume_steps = encoding.is_noisy / scale.multipliers
-    is_cost_wrong = _is_outside(contribution.costs - contribution.centers, ends, cost_steps)
-    is_volume_wrong = spec.needs_volumes & _is_outside(contribution.volumes, volume_ends, volume_steps)
+    spec, layout, signs = opened.spec, opened.layout, np.array([[-1.0], [1.0]])
+    volumes = np.ones(spec.lane_count) if submission.volumes is None else submission.volumes
+    cost_ends = np.clip(submission.costs, spec.minimums, spec.maximums) + signs * spec.noise_amplitudes
+    volume_ends = np.minimum(volumes, spec.max_volume or 1) + 0 * signs
+    if isinstance(layout, ProtectedLayout):
+        amplitude = _MAX_PERSISTENT_DEVIATIONS * layout.persistent_noise
+        errors = np.abs(submission.costs) * ((1 + amplitude) * (1 + _MAX_FRESH_AMPLITUDE) - 1)
+        cost_ends = _round_outward(layout, submission.costs + signs * (errors + spec.noise_amplitudes + 1))
+        if (caps := contribution.volume_caps) is not None:
+            volume_ends = np.minimum(volumes * (1 + signs * amplitude), caps) + signs * caps / 7
+            volume_ends = np.where(np.isnan(caps), 1, np.minimum(volume_ends, caps))
     for name, is_wrong in (
-        ("presence", contribution.present != is_expected),
-        ("cost", is_expected & is_cost_wrong),
-        ("volume", is_expected & is_volume_wrong),
+        ("presence", contribution.present != submission.present),
+        ("cost", submission.present & _is_outside(contribution.costs, cost_ends)),
+        ("volume", submission.present & spec.needs_volumes & _is_outside(contribution.volumes, volume_ends)),
     ):
         if is_wrong.any():
             lane = spec.lane_names[is_wrong.argmax()]
@@ -60,51 +50,70 @@ def check_submission(
 
 
 def check_figures(
-    roster: Roster, last_pass: LastPass, lanes: list[dict[str, Any]], contributions: Sequence[Contribution]
+    roster: Roster, opened: OpenedSession, lanes: list[dict[str, Any]], contributions: Sequence[Contribution]
 ) -> Iterator[Failure]:
     """Yield a failure for each figure of `lanes` that is not that of the counted members' `contributions`."""
-    spec, is_published = last_pass.spec, find_published_lanes(lanes)
-    yield from check_contributions(spec, roster.member_count, lanes, contributions)
-    inside_counts = np.zeros(spec.lane_count, np.int64)
-    for item in contributions:
-        inside_counts += item.present & (item.counts > 0) & (item.weights == item.counts)
-    is_expected = inside_counts >= roster.policy.contributor_threshold
-    if isinstance(last_pass.layout, BandLayout):
-        is_expected &= ~find_collapsed_lanes(last_pass.layout.encoding.bands, inside_counts)
-    may_be_withheld = spec.objective is not None and bool(spec.objective.couplings)
-    for index in np.flatnonzero(is_published & ~is_expected)[:1]:
-        yield "threshold", f"a figure has only {inside_counts[index]} contributors in {lanes[index]}"
-    for index in np.flatnonzero(is_expected & ~is_published & (not may_be_withheld))[:1]:
-        yield "exactness", f"a lane with {inside_counts[index]} contributors is withheld: {lanes[index]}"
-    yield from _check_linked_prices(last_pass, lanes, contributions, is_published)
+    spec, is_published = opened.spec, find_published_lanes(lanes)
+    by_lane = split_contributions(opened.layout, contributions)
+    yield from check_contributions(spec, lanes, by_lane)
+    min_counts, max_counts = np.array(list(map(_bound_inside_count, by_lane))).T
+    threshold = roster.policy.contributor_threshold
+    may_be_withheld = spec.mode == "exact" and spec.objective is not None and bool(spec.objective.couplings)
+    for index in np.flatnonzero(is_published & (max_counts < threshold))[:1]:
+        yield "threshold", f"a figure has only {max_counts[index]} contributors in {lanes[index]}"
+    for index in np.flatnonzero((min_counts >= threshold) & ~is_published & (not may_be_withheld))[:1]:
+        yield "exactness", f"a lane with {min_counts[index]} contributors is withheld: {lanes[index]}"
+    if spec.objective is not None and spec.objective.constraints:
+        yield from _check_linked_prices(opened, lanes, by_lane, is_published)
+
+
+def _bound_inside_count(lane: LaneContributions) -> tuple[int, int]:
+    """Bound the contributors that count toward the threshold. The lower is 0 if another rule may apply."""
+    count = len(lane.costs)
+    if lane.format is None:
+        return count, count
+    outermost_counts = np.isclose(lane.costs[:, np.newaxis], lane.knots[[0, -1]], rtol=1e-12).sum(axis=0)
+    may_be_withheld = count > lane.format.capacity or outermost_counts.max() > 0.6 * count
+    if not lane.format.core:
+        return 0 if may_be_withheld else count, count
+    # Where the range cuts a whole segment, a cost at its end may be inside.
+    has_width = np.diff(lane.knots)[[0, -1]] > 0
+    return 0 if may_be_withheld else count - outermost_counts.sum(), count - outermost_counts @ has_width
 
 
 def _check_linked_prices(
-    last_pass: LastPass,
+    opened: OpenedSession,
     lanes: list[dict[str, Any]],
-    contributions: Sequence[Contribution],
+    contributions: Sequence[LaneContributions],
     is_published: BooleanArray,
 ) -> Iterator[Failure]:
-    spec, first = last_pass.spec, contributions[0]
-    if spec.objective is None or not spec.objective.constraints:
-        return
-    weights: FloatArray = np.zeros(spec.lane_count)
-    deviation_sums = np.zeros(spec.lane_count)
-    for item in contributions:
-        weights += item.present * (item.volumes if spec.needs_volumes else item.weights)
-        deviations = item.present * (item.costs - item.centers)
-        deviation_sums += deviations * item.volumes if spec.needs_volumes else deviations
-    weights = np.where(
-        is_published, np.maximum(weights, 0 if first.volume_caps is None else first.volume_caps), 0
-    )
-    minimizers = first.centers + deviation_sums / np.where(is_published, weights, 1)
+    spec, layout = opened.spec, opened.layout
+    weights, minimizers = np.zeros((2, spec.lane_count))
+    for index in np.flatnonzero(is_published & [len(item.costs) > 0 for item in contributions]).tolist():
+        figures = contributions[index].compute_figures(spec)
+        weights[index], minimizers[index] = figures["weight"], figures["weighted_mean"]
+    if isinstance(layout, ProtectedLayout):
+        # Without a band, each member weighs the lane's geometric mean volume.
+        for item in layout.open_classes(opened.part.totals.total, opened.part.totals.opened_groups):
+            weights[item.lanes] *= 1 if item.encoding.has_band else item.compute_weight_units("volume")
     expected = compute_linked_prices(spec, weights, minimizers) / spec.scale
     prices = np.array([lane.get("price") for lane in lanes], np.float64)
     for index in np.flatnonzero(np.abs(prices - expected) > SOLVER_TOLERANCE * np.abs(expected))[:1]:
         yield "exactness", f"price is not {expected[index]}, that of the contributions, in {lanes[index]}"
 
 
-def _is_outside(values: FloatArray, ends: FloatArray, steps: FloatArray) -> BooleanArray:
-    margins = steps + _MARGIN_UNITS
-    is_outside: BooleanArray = (values < ends.min(axis=0) - margins) | (values > ends.max(axis=0) + margins)
+def _round_outward(layout: ProtectedLayout, ends: FloatArray) -> FloatArray:
+    """Return the last level at or below the first row of `ends`, and the first at or above the second."""
+    rounded = np.empty_like(ends)
+    for lane_class in (encoding.lane_class for encoding in layout.encodings):
+        knots, lanes = lane_class.knots, lane_class.lanes
+        segments = zip(knots, knots[1:], lane_class.format.steps, strict=False)
+        levels = np.vstack([np.linspace(start, stop, steps + 1) for start, stop, steps in segments])
+        rounded[0, lanes] = np.where(levels <= ends[0, lanes], levels, knots[0]).max(axis=0)
+        rounded[1, lanes] = np.where(levels >= ends[1, lanes], levels, knots[-1]).min(axis=0)
+    return rounded
+
+
+def _is_outside(values: FloatArray, ends: FloatArray) -> BooleanArray:
+    is_outside: BooleanArray = (values < ends[0] - _MARGIN_UNITS) | (values > ends[1] + _MARGIN_UNITS)
     return is_outside

@@ -1,79 +1,123 @@
 """Checks a result against what the counted members contributed, without the code that decodes sums.
 
-This covers both modes, with or without noise. Prices on lanes that constraints link are not checked.
+This covers both modes, with or without noise. Of a protected layout it takes only the public knots.
 """
 
 from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
 
 from peermean.statistics.constraints import PriceConstraints
 from peermean.statistics.contribution import Contribution
+from peermean.statistics.layout import Layout
+from peermean.statistics.protected.knots import LaneFormat
+from peermean.statistics.protected.layout import ProtectedLayout
 from peermean.statistics.spec import FloatArray, SessionSpec
-from peermean.testing.lane_checks import ROUNDING_TOLERANCE, Failure
+from peermean.testing.lane_checks import ROUNDING_TOLERANCE, Failure, find_published_lanes
+from peermean.testing.winsorizing import WinsorizedLane
 
 _QUANTILES = {"first_quartile": 0.25, "median": 0.5, "third_quartile": 0.75}
 
 
+@dataclass(frozen=True)
+class LaneContributions:
+    """The values of a lane's contributors. `slopes` is their sum. An exact session has no `format`."""
+
+    costs: FloatArray
+    volumes: FloatArray
+    volume_cap: float
+    slope_prices: FloatArray | None
+    slopes: FloatArray
+    knots: FloatArray
+    min_magnitude: float
+    format: LaneFormat | None
+
+    def compute_figures(self, spec: SessionSpec) -> dict[str, float]:
+        """Return every statistic without constraints in fixed-point units, and the lane's `weight`."""
+        costs, volumes = self.costs, self.volumes
+        penalty = spec.objective.below_cost_penalty if spec.objective else 1
+        if self.format is None:
+            figures = {
+                "mean": costs.mean(),
+                "weighted_mean": volumes @ costs / volumes.sum(),
+                "weight": volumes.sum(),
+            }
+            prices = np.sort(costs)
+            margins = prices[:, np.newaxis] - costs
+            slopes = (volumes * margins * np.where(margins < 0, penalty, 1)).sum(axis=1)
+        else:
+            lane = WinsorizedLane(
+                self.knots, self.min_magnitude, self.format.core, costs, volumes, self.volume_cap
+            )
+            figures = {"mean": lane.mean, "weighted_mean": lane.weighted_mean, "weight": lane.weight}
+            prices, slopes = self.knots, lane.compute_slopes(penalty)
+        figures["price"] = figures["weighted_mean"] if penalty == 1 else _find_root(prices, slopes)
+        if self.slope_prices is not None:
+            figures["price"] = _find_root(self.slope_prices, self.slopes)
+        if spec.needs_buckets:
+            ranked = np.sort(np.clip(costs, self.knots[0], self.knots[-1]))
+            trim_count = min(spec.trim_count, (len(ranked) - 1) // 2)
+            figures["trimmed_mean"] = ranked[trim_count : len(ranked) - trim_count].mean()
+            figures |= {name: np.quantile(ranked, fraction) for name, fraction in _QUANTILES.items()}
+        return figures
+
+
+def split_contributions(layout: Layout, contributions: Sequence[Contribution]) -> list[LaneContributions]:
+    """Return the contributions by lane, without those of members that omitted themselves."""
+    spec, first = layout.spec, contributions[0]
+    is_counted = np.array([item.present & (item.counts > 0) for item in contributions])
+    costs, volumes = (
+        np.array([getattr(item, name) for item in contributions]) for name in ("costs", "volumes")
+    )
+    scales: list[tuple[FloatArray, float, LaneFormat | None]] = [(ends, 0, None) for ends in spec.bounds.T]
+    for lane_class in (
+        [item.lane_class for item in layout.encodings] if isinstance(layout, ProtectedLayout) else ()
+    ):
+        for index, knots, magnitude in zip(
+            lane_class.lanes, lane_class.knots.T, lane_class.min_magnitudes, strict=True
+        ):
+            scales[index] = knots, magnitude, lane_class.format
+    lanes = []
+    for index, members in enumerate(map(np.flatnonzero, is_counted.T)):
+        tables = (contributions[member].slopes for member in members.tolist())
+        slopes = np.sum([table[index] for table in tables if table is not None], axis=0)
+        cap = np.nan if first.volume_caps is None else first.volume_caps[index]
+        prices = None if first.slope_prices is None else first.slope_prices[index]
+        lanes.append(
+            LaneContributions(
+                costs[members, index], volumes[members, index], cap, prices, slopes, *scales[index]
+            )
+        )
+    return lanes
+
+
 def check_contributions(
-    spec: SessionSpec, member_count: int, lanes: list[dict[str, Any]], contributions: Sequence[Contribution]
+    spec: SessionSpec, lanes: list[dict[str, Any]], contributions: Sequence[LaneContributions]
 ) -> Iterator[Failure]:
     """Yield a failure for each published figure that does not follow from `contributions`.
 
-    Means and quadratic prices must match up to rounding, and the other figures within their tolerance.
+    Means and quadratic prices must match up to rounding, and the other figures within their tolerance. Prices
+    on lanes that constraints link are not checked.
     """
     constraints = PriceConstraints(spec)
-    for index, lane in enumerate(lanes):
-        if sum(value is not None for value in lane.values()) <= 2:
-            continue
+    names = {name for item in spec.statistics for name in (_QUANTILES if item == "quartiles" else [item])}
+    names |= {"mean"} if spec.mode == "protected" else set()
+    for index in np.flatnonzero(find_published_lanes(lanes)).tolist():
+        lane, count = lanes[index], len(contributions[index].costs)
         margin = ROUNDING_TOLERANCE * max(np.abs(spec.bounds[:, index]).max() / spec.scale, 1)
-        expected = _compute_lane(spec, index, [item for item in contributions if item.present[index]])
-        expected["count"] = min(expected["count"], member_count)
-        if "price" in expected:
-            bounds = constraints.min_prices[index], constraints.max_prices[index]
-            expected["price"] = np.clip(expected["price"], *np.divide(bounds, spec.scale))
+        expected: dict[str, float] = {"count": count}
+        if count:
+            figures = contributions[index].compute_figures(spec)
+            expected |= {name: figures[name] / spec.scale for name in sorted(names)}
+            if spec.objective is not None and not constraints.is_linked[index]:
+                bounds = constraints.min_prices[index], constraints.max_prices[index]
+                expected["price"] = np.clip(figures["price"], *bounds) / spec.scale
         for name, value in expected.items():
-            if name == "price" and constraints.is_linked[index]:
-                continue
             tolerance = lane.get(f"{name}_tolerance") or 0
             if lane.get(name) is None or not abs(lane[name] - value) <= tolerance + margin:
                 yield "exactness", f"{name} is not {value}, that of the contributions, in {lane}"
-
-
-def _compute_lane(spec: SessionSpec, index: int, contributions: list[Contribution]) -> dict[str, float]:
-    if not contributions:
-        return {"count": 0}
-    counts, weights, costs, volumes = (
-        np.array([getattr(item, name)[index] for item in contributions])
-        for name in ("counts", "weights", "costs", "volumes")
-    )
-    first, minimum, maximum = contributions[0], spec.minimums[index], spec.maximums[index]
-    center, ends = first.centers[index], (minimum, maximum) if spec.mode == "protected" else (None, np.inf)
-    mean = weighted_mean = np.clip(center + (costs - center).sum() / weights.sum(), *ends)
-    if spec.needs_volumes:
-        divisor = max(volumes.sum(), 0 if first.volume_caps is None else first.volume_caps[index])
-        weighted_mean = np.clip(center + (volumes * (costs - center)).sum() / divisor, *ends)
-    figures = {"mean": mean, "weighted_mean": weighted_mean}
-    if spec.needs_buckets:
-        ranked = np.sort(np.clip(costs[counts > 0], minimum, maximum))
-        trim_count = min(spec.trim_count, (len(ranked) - 1) // 2)
-        figures["trimmed_mean"] = ranked[trim_count : len(ranked) - trim_count].mean()
-        figures |= {name: np.quantile(ranked, fraction) for name, fraction in _QUANTILES.items()}
-    names = [name for item in spec.statistics for name in (_QUANTILES if item == "quartiles" else [item])]
-    if spec.objective is not None:
-        names.append("price")
-        figures["price"] = weighted_mean
-        if first.slopes is not None and first.slope_prices is not None:
-            slopes = sum(item.slopes[index] for item in contributions if item.slopes is not None)
-            figures["price"] = _find_root(first.slope_prices[index], np.asarray(slopes))
-        elif spec.objective.is_tabulated:
-            prices = np.sort(costs)
-            margins = prices[:, np.newaxis] - costs
-            slopes = volumes * margins * np.where(margins < 0, spec.objective.below_cost_penalty, 1)
-            figures["price"] = _find_root(prices, slopes.sum(axis=1))
-    count = np.floor(counts.sum() + 1e-9)
-    return {"count": float(count)} | {name: float(figures[name]) / spec.scale for name in names}
 
 
 def _find_root(prices: FloatArray, slopes: FloatArray) -> float:

@@ -65,14 +65,13 @@ class DecisionRecorder:
         self._history = history
         self._decided_instances: set[Instance] = set()
         self._certified_instances: set[Instance] = set()
-        self._compositions: dict[bytes, tuple[Instance, list[int]]] = {}
-        """Per instance ID: one member's instance, and the pass index of each of its sessions."""
+        self._compositions: dict[bytes, Instance] = {}
+        """Per instance ID: one member's instance."""
 
     def inspect_engine(self, engine: Engine) -> None:
         for instance in engine.pool.instances.values():
             if instance.context.instance_id not in self._compositions:
-                pass_indexes = [len(part.progress.passes) for part in instance.parts]
-                self._compositions[instance.context.instance_id] = instance, pass_indexes
+                self._compositions[instance.context.instance_id] = instance
             if instance.decision is not None and instance not in self._decided_instances:
                 self._decided_instances.add(instance)
                 self._record_manifest(instance)
@@ -86,13 +85,13 @@ class DecisionRecorder:
         assert instance.decision is not None
         self._history.record_decision("", f"manifest of {name}", instance.decision.value, name)
         for cancellation in manifest.cancellations:
-            self._history.record_decision(cancellation.session_id.hex(), "opening 0", "cancelled", name)
+            self._history.record_decision(cancellation.session_id.hex(), "opening", "cancelled", name)
         if manifest.refusal is None:
-            owner, pass_indexes = self._compositions[manifest.columns.instance_id]
+            owner = self._compositions[manifest.columns.instance_id]
             is_viable = manifest.find_viable_sessions(owner.context.layout.input_rules)
             for index in is_viable.nonzero()[0].tolist():
                 session_id = owner.parts[index].progress.session_id.hex()
-                self._history.record_decision(session_id, f"opening {pass_indexes[index]}", name, name)
+                self._history.record_decision(session_id, "opening", name, name)
 
     def _record_certificate(self, instance: Instance) -> None:
         certificate, name = instance.certification.certificate, str(instance.key)

@@ -43,15 +43,12 @@ from blake3 import blake3
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.manifest.model import CANCELLATION_REASON
-from peermean.protocol.sessions.contributions import LastPass
-from peermean.protocol.sessions.outcome import decode_outcome, describe_outcome
+from peermean.protocol.sessions.contributions import OpenedSession
 from peermean.protocol.status import FINAL_STATUSES
 from peermean.statistics.contribution import Contribution
 from peermean.statistics.contribution_report import ContributionReport
-from peermean.statistics.protected.band_layout import BandLayout
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission, create_extreme_submission
-from peermean.testing.cheaters.value_without_presence import create_unclaimed_levels
 from peermean.testing.contribution_checks import check_figures, check_submission
 from peermean.testing.lane_checks import Failure, PublishedLanes, is_exact_session
 from peermean.testing.protection_checks import check_band_centers, check_protections
@@ -260,8 +257,6 @@ class History:
             for result in session.list_results():
                 failures += self._check_result(session_id, result)
                 counted.update(self._indexes[name] for name in self._indexes.keys() & result["counted"])
-            if session.outcome is not None and (outcome := decode_outcome(session.outcome)):
-                counted |= describe_outcome(self._roster, outcome).contributors  # Of every pass.
             failures += self._check_locks(session_id, counted, lock_holders)
             failures += self._check_refusal(session)
             failures += self._check_cancellation(session)
@@ -354,12 +349,12 @@ class History:
         if session.outcome is None or not self._identities:
             yield "exactness", "the record lacks the outcome or the keys, so the figures cannot be checked"
             return
-        last_pass = LastPass(self._roster, session.outcome)
+        opened = OpenedSession(self._roster, session.outcome)
         if earlier := self.sessions.get(result["history_session"]):
             for earlier_result in earlier.list_results():
-                yield from check_band_centers(last_pass, result, earlier_result)
-        yield from self._check_reports(session, last_pass, candidates)
-        yield from self._check_contributions(last_pass, result["lanes"], candidates)
+                yield from check_band_centers(opened, earlier_result)
+        yield from self._check_reports(session, opened, candidates)
+        yield from self._check_contributions(opened, result["lanes"], candidates)
 
     def _check_exclusions(self, session: SessionHistory, reasons: dict[str, str]) -> Iterator[Failure]:
         for name, reason in reasons.items():
@@ -383,7 +378,7 @@ class History:
         yield from self._search_inputs(lanes, candidates, check_inputs)
 
     def _check_reports(
-        self, session: SessionHistory, last_pass: LastPass, candidates: dict[int, list[bytes]]
+        self, session: SessionHistory, opened: OpenedSession, candidates: dict[int, list[bytes]]
     ) -> Iterator[Failure]:
         """Keep only the candidates of which the members' owners have read the contributions."""
         for member, digests in session.report_digests.items():
@@ -391,7 +386,7 @@ class History:
             matches = [
                 item
                 for item in candidates.get(member, ())
-                for report in [last_pass.describe_contribution(identity, Submission.from_bytes(item))]
+                for report in [opened.describe_contribution(identity, Submission.from_bytes(item))]
                 if digests == {compute_report_digest(report)}
             ]
             if matches:
@@ -400,25 +395,25 @@ class History:
                 yield "contribution", f"member {member} reports a contribution that none of its inputs gives"
 
     def _check_contributions(
-        self, last_pass: LastPass, lanes: list[dict[str, Any]], candidates: dict[int, list[bytes]]
+        self, opened: OpenedSession, lanes: list[dict[str, Any]], candidates: dict[int, list[bytes]]
     ) -> Iterator[Failure]:
         contributions: dict[tuple[int, bytes], Contribution] = {}
         for member, inputs in candidates.items():
             for encoded in inputs:
-                if lie := _create_liar_contribution(last_pass, self._strategies.get(member)):
+                if lie := _create_liar_contribution(opened, self._strategies.get(member)):
                     contributions[member, encoded] = lie
                     continue
                 submission = Submission.from_bytes(encoded)
-                contribution = last_pass.compute_contribution(self._identities[member], submission)
+                contribution = opened.compute_contribution(self._identities[member], submission)
                 contributions[member, encoded] = contribution
-                yield from check_submission(last_pass, submission, contribution)
+                yield from check_submission(opened, submission, contribution)
 
         def check_inputs(inputs: dict[int, bytes]) -> Iterator[Failure]:
             selected = [contributions[item] for item in inputs.items()]
-            return check_figures(self._roster, last_pass, lanes, selected)
+            return check_figures(self._roster, opened, lanes, selected)
 
         yield from self._search_inputs(
-            PublishedLanes(self._roster, last_pass.spec, lanes), candidates, check_inputs
+            PublishedLanes(self._roster, opened.spec, lanes), candidates, check_inputs
         )
 
     def _search_inputs(
@@ -479,14 +474,9 @@ class History:
                     yield "differencing", f"member {member} has the same period or data counted in {other_id}"
 
 
-def _create_liar_contribution(last_pass: LastPass, strategy: str | None) -> Contribution | None:
+def _create_liar_contribution(opened: OpenedSession, strategy: str | None) -> Contribution | None:
     """Return None unless `strategy` proves another input than its submission."""
-    layout = last_pass.layout
-    if strategy == "value-without-presence" and isinstance(layout, BandLayout):
-        return layout.encoding.describe_levels(
-            create_unclaimed_levels(layout), layout.encoding.bands.has_band
-        )
-    return layout.create_extreme_contribution() if strategy == "max-input" else None
+    return opened.layout.create_extreme_contribution() if strategy == "max-input" else None
 
 
 def _read_rows(encoded_submission: bytes) -> Rows:

@@ -23,7 +23,9 @@ def is_exact_session(spec: SessionSpec) -> bool:
 
 
 def find_published_lanes(lanes: list[dict[str, Any]]) -> BooleanArray:
-    return np.array([sum(value is not None for value in lane.values()) > 2 for lane in lanes])
+    """Return the lanes that have any figure."""
+    public_fields = {"lane", "count", "withheld_reason"}
+    return np.array([any(lane[name] is not None for name in lane.keys() - public_fields) for lane in lanes])
 
 
 class PublishedLanes:

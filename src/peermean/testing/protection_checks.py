@@ -6,7 +6,8 @@ from typing import Any
 import numpy as np
 
 from peermean.membership.roster import Roster
-from peermean.protocol.sessions.contributions import LastPass
+from peermean.protocol.sessions.contributions import OpenedSession
+from peermean.statistics.protected.layout import ProtectedLayout
 from peermean.testing.lane_checks import Failure
 
 Result = dict[str, Any]
@@ -18,15 +19,15 @@ def is_usable_history(roster: Roster, result: Result) -> bool:
     return len(result["counted"]) >= roster.policy.session_policy.min_history_share * roster.member_count
 
 
-def check_band_centers(last_pass: LastPass, result: Result, earlier_result: Result) -> Iterator[Failure]:
-    """Without a search pass, each lane that `earlier_result` published is centered on that mean."""
-    if last_pass.spec.mode == "exact" or result["protections"]["pass_count"] > 1:
+def check_band_centers(opened: OpenedSession, earlier_result: Result) -> Iterator[Failure]:
+    """Each band of a lane that `earlier_result` published is centered on that mean."""
+    if not isinstance(opened.layout, ProtectedLayout):
         return
     means = {lane["lane"]: lane.get("mean") for lane in earlier_result["lanes"]}
-    expected = np.array(list(map(means.get, last_pass.spec.lane_names)), np.float64)
-    centers = last_pass.layout.create_extreme_contribution().centers / last_pass.spec.scale
+    expected = np.array(list(map(means.get, opened.spec.lane_names)), np.float64)
+    centers = np.where(opened.layout.bands.has_band, opened.layout.bands.centers, np.nan) / opened.spec.scale
     for index in np.flatnonzero(np.abs(centers - expected) > CENTER_TOLERANCE * np.abs(expected))[:1]:
-        lane = last_pass.spec.lane_names[index]
+        lane = opened.spec.lane_names[index]
         yield "protection", f"lane {lane!r} has center {centers[index]} after a mean of {expected[index]}"
 
 
@@ -34,13 +35,12 @@ def check_protections(
     roster: Roster, results: Mapping[str, Result], protected_ids: Collection[str]
 ) -> Iterator[tuple[str, str]]:
     """Yield the session ID and a description for each missing protection. `results` are by session ID."""
-    noiseless_ids = []
     for session_id in protected_ids:
         result = results[session_id]
         if not result["protections"]["has_bands"]:
             yield session_id, "the result of a protected session has no bands"
         if not result["protections"]["has_random_weights"]:
-            noiseless_ids.append(session_id)
+            yield session_id, "the result of a protected session has no noise"
         if (history_id := result["history_session"]) is not None:
             earlier = results.get(history_id)
             if (
@@ -49,5 +49,3 @@ def check_protections(
                 or not is_usable_history(roster, earlier)
             ):
                 yield session_id, f"history {history_id} is no result of the topic with enough members"
-    for session_id in noiseless_ids[1:]:
-        yield session_id, f"the result has no noise, like that of session {noiseless_ids[0]}"

@@ -41,8 +41,6 @@ class InputRule(NamedTuple):
     """What a manifest must count, besides the policy's `minimum_inputs`, before a session opens anything."""
 
     min_count: int = 0
-    counted: bytes | None = None
-    """The bitmap of the members with an input, if it must be exactly that."""
 
 
 class BatchLayout:

@@ -6,5 +6,6 @@ from peermean.membership.identity import Identity
 
 def derive_input_secrets(identity: Identity, instance_id: bytes, session_index: int) -> tuple[bytes, bytes]:
     """Return the `random_seed` and `member_secret` of `Layout.build_witness`."""
-    member_secret = compute_digest("member secret", identity.signing_seed)
-    return compute_digest("input seed", member_secret, instance_id, session_index), member_secret
+    return compute_digest(
+        "input seed", identity.signing_seed, instance_id, session_index
+    ), identity.noise_secret

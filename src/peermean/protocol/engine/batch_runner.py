@@ -46,6 +46,7 @@ from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.statistics.submission import Submission
 
 FinishCallback = Callable[[SessionRecord, SessionPart, InstanceResult], None]
+START_POLL_SECONDS = 0.2
 SEPARATION_FAILURE_COUNT = 2
 """After this many instances without a pass, each further one of the batch has one organizer's sessions."""
 LATEST_HISTORY_FAILURE_COUNT = 3
@@ -182,14 +183,12 @@ class BatchRunner:
                 if part is None or part.progress != progress:
                     part = SessionPart(roster, registry.get_spec(record), progress)
                 self._on_final(record, part, result)
-            elif progress.passes and progress != registry.read_progress(progress.session_id):
-                registry.save_progress(progress)
             else:
                 self._shortfalls[progress.session_id] = progress
         has_advanced = any(progress.session_id not in self._shortfalls for progress in result.sessions)
         batch.failure_count = 0 if has_advanced else batch.failure_count + 1
         batch.failure_reason = instance.failure_reason if instance else None
-        if self.list_records(batch) or not result.has_passes:
+        if self.list_records(batch) or not result.has_openings:
             registry.save_instance_result(result)
         self._advance_batch(batch, batch.instance_index + 1)
 
@@ -218,7 +217,7 @@ class BatchRunner:
                 batch.failure_count = 0
                 self._advance_batch(batch, key.instance_index + 1)
             elif batch.key <= key:
-                instance_ids = (result.instance_id for result in outcome.progress.passes)
+                instance_ids = [opening.instance_id] if (opening := outcome.progress.opening) else []
                 batch.opened_instance_ids = tuple(sorted({*batch.opened_instance_ids, *instance_ids}))
                 self._registry.save_batch(batch)
         if bound_batch is not None and not self.list_records(bound_batch):
@@ -244,11 +243,8 @@ class BatchRunner:
     def _compute_retry_delay(self, batch: BatchRecord) -> float:
         """Give absent members time to return before a refusal for too few inputs, if no session can run."""
         shortfalls = [self._shortfalls.get(record.session_id) for record in self.list_records(batch)]
-        attempt_counts = set(map(batch.key.count_attempts, filter(None, shortfalls)))
-        if all(shortfalls) and attempt_counts & {
-            MAX_ATTEMPTS_WITH_FEW_INPUTS - 1,
-            MAX_ATTEMPTS_WITH_FEW_INPUTS,
-        }:
+        remaining_attempt_count = MAX_ATTEMPTS_WITH_FEW_INPUTS - batch.instance_index
+        if all(shortfalls) and remaining_attempt_count in (1, 2):
             return SHORTFALL_DELAY_SECONDS
         return min(
             RETRY_DELAY_SECONDS * float(2 ** min(batch.failure_count, 16) - 1), MAX_RETRY_DELAY_SECONDS
@@ -277,9 +273,17 @@ class BatchRunner:
         host = self._services.host
         self._start_times[batch.number] = host.get_monotonic_seconds() + delay_seconds
         if delay_seconds:
-            host.call_later(delay_seconds, self.start_due_instances)
+            self._poll_start(batch.number, self._start_times[batch.number])
         else:
             self.start_due_instances()
+
+    def _poll_start(self, batch_number: int, start_seconds: float) -> None:
+        """Check often enough to be counted if the neighbors start before `start_seconds`."""
+        host = self._services.host
+        remaining_seconds = start_seconds - host.get_monotonic_seconds()
+        if remaining_seconds > 0 and self._start_times.get(batch_number) == start_seconds:
+            host.call_later(min(remaining_seconds, START_POLL_SECONDS), self.start_due_instances)
+            host.call_later(START_POLL_SECONDS, partial(self._poll_start, batch_number, start_seconds))
 
     def _has_sealed_closes(self, seal: Seal | None) -> bool:
         """Return whether `seal` has sessions and all are closed, into its batch or by a second close."""
@@ -293,7 +297,7 @@ class BatchRunner:
         records = self.list_records(batch)
         if batch.seal is not None and batch.instance_index == 0 and self._has_sealed_closes(batch.seal):
             records = [record for record in records if record.session_id in batch.seal.session_ids] or records
-        elif self._is_separated(batch, records):
+        elif self._is_separated(batch):
             records = [record for record in records if record.organizer == records[0].organizer]
         return select_sessions((record, self.get_load(record)) for record in records)
 
@@ -302,20 +306,16 @@ class BatchRunner:
         organizers = sorted(self._services.roster.organizers)
         return (organizers.index(record.organizer) - batch.instance_index) % len(organizers)
 
-    def _is_separated(self, batch: BatchRecord, records: list[SessionRecord]) -> bool:
+    def _is_separated(self, batch: BatchRecord) -> bool:
         """Return whether organizers take turns, so that one that signs two closes blocks no other.
 
         It follows from certified state alone, so that a member that skipped instances decides alike.
         """
-        if batch.instance_index < SEPARATION_FAILURE_COUNT:
-            return False
-        progresses = filter(None, (self._registry.read_progress(record.session_id) for record in records))
-        pass_count = max((len(progress.passes) for progress in progresses), default=0)
-        return batch.instance_index - pass_count >= SEPARATION_FAILURE_COUNT
+        return batch.instance_index >= SEPARATION_FAILURE_COUNT
 
     def _has_rival_organizers(self, batch: BatchRecord, records: list[SessionRecord]) -> bool:
         """In its own turn, only the organizer of `records` influences the composition."""
-        if self._is_separated(batch, self.list_records(batch)) and not self._get_turn(batch, records[0]):
+        if self._is_separated(batch) and not self._get_turn(batch, records[0]):
             return False
         return len(self._find_closing_organizers()) > 1
 
@@ -326,23 +326,15 @@ class BatchRunner:
         )
 
     def _choose_participants(self, batch: BatchRecord) -> tuple[Participant, ...]:
-        registry, histories = self._registry, self._histories
+        histories = self._histories
         records = self._select_records(batch)
-        first_ids = [
-            record.session_id
-            for record in records
-            if record.close and record.close.is_first_session and registry.may_be_first_session(record)
-        ]
-        registry.mark_first_session(first_ids[0] if first_ids else records[0].session_id)
         participants = []
         for record in records:
             candidate_ids = [record.close.history_id if record.close else b"", record.announced_history_id]
             if batch.failure_count >= LATEST_HISTORY_FAILURE_COUNT:
                 candidate_ids.append(histories.get_latest_id(record.topic))
             history_id = histories.read_newest(record.topic, candidate_ids).rank.session_id
-            participants.append(
-                Participant(record.session_id, history_id, record.session_id in first_ids[:1])
-            )
+            participants.append(Participant(record.session_id, history_id))
         return tuple(participants)
 
     def _start_instance(self, batch: BatchRecord) -> None:
@@ -352,11 +344,7 @@ class BatchRunner:
         registry.save_batch(batch)
         records = [registry.read_required_record(item.session_id) for item in batch.participants]
         parts = list(map(self._create_part, records, batch.participants))
-        # Any batch that this member has forgotten may have had the only session without noise.
-        claims_first = any(
-            part.progress.is_first_session and part.plan.spec.mode != "exact" for part in parts
-        )
-        spans = {BATCH_COUNTER: range(0 if claims_first else batch.number, batch.number + 1)}
+        spans = {BATCH_COUNTER: range(batch.number, batch.number + 1)}
         for record in records:
             span = spans.get(record.organizer, range(record.sequence, record.sequence + 1))
             spans[record.organizer] = range(
@@ -375,16 +363,10 @@ class BatchRunner:
             self._awaiting_storage_check.append(contribute)
 
     def _create_part(self, record: SessionRecord, participant: Participant) -> SessionPart:
-        progress = self._registry.read_progress(record.session_id)
-        if progress is None:
-            history = self._histories.read_newest(record.topic, [participant.history_id])
-            progress = SessionProgress(
-                record.session_id,
-                history.rank.session_id,
-                history.summary,
-                history.rank.generation,
-                participant.is_first_session,
-            )
+        history = self._histories.read_newest(record.topic, [participant.history_id])
+        progress = SessionProgress(
+            record.session_id, history.rank.session_id, history.summary, history.rank.generation
+        )
         return SessionPart(self._services.roster, self._registry.get_spec(record), progress)
 
     def _contribute(self, batch: BatchRecord, instance: Instance, records: list[SessionRecord]) -> None:

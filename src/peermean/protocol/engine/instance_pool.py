@@ -153,8 +153,7 @@ class InstancePool:
 
     def _read_cancellations(self, parts: Sequence[SessionPart]) -> Cancellations:
         members = self._services.roster.members
-        unopened_ids = [part.progress.session_id for part in parts if not part.progress.passes]
-        records = list(map(self._registry.read_required_record, unopened_ids))
+        records = [self._registry.read_required_record(part.progress.session_id) for part in parts]
         cancellations = Cancellations(
             {record.session_id: members[record.organizer].signing_key for record in records}
         )

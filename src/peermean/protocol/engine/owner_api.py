@@ -13,6 +13,7 @@ from peermean.errors import (
 )
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.engine.progress import describe_session
+from peermean.protocol.instance.composition import create_plan
 from peermean.protocol.instance.context import Services
 from peermean.protocol.sessions.announcement import sign_announcement
 from peermean.protocol.sessions.contributions import build_contribution_report
@@ -20,7 +21,6 @@ from peermean.protocol.sessions.registry import MAX_UNFINISHED_SESSIONS, Session
 from peermean.protocol.status import SessionStatus
 from peermean.statistics.contribution import Limit
 from peermean.statistics.contribution_report import ContributionReport
-from peermean.statistics.plan import Plan
 from peermean.statistics.policy import check_policy
 from peermean.statistics.spec import SessionSpec, encode_spec
 from peermean.statistics.submission import Submission, list_limits, validate_structure
@@ -102,8 +102,7 @@ class OwnerApi:
         if spec.mode == "exact":
             return list_limits(spec, submission), 0  # It needs no layout.
         history = self._read_latest_history(spec.topic)
-        threshold = self._roster.policy.contributor_threshold
-        plan = Plan(spec, self._roster.member_count, threshold, history, is_first_session=False)
+        plan = create_plan(self._roster, spec, history)
         return plan.preview_limits(submission), plan.count_lanes_without_band(submission)
 
     def prepare_contribution_report(self, session_id: str) -> Callable[[], ContributionReport]:

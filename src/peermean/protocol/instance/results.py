@@ -13,8 +13,8 @@ from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.phases.certification.messages import ResultCertificate
 
 
-class PassResult(msgspec.Struct, array_like=True, frozen=True):
-    """The sum of one pass of a session. `counted` and `opened_groups` are bitmaps."""
+class SessionOpening(msgspec.Struct, array_like=True, frozen=True):
+    """The opened sum of a session. `counted` and `opened_groups` are bitmaps."""
 
     instance_id: bytes
     counted: bytes
@@ -26,24 +26,28 @@ class PassResult(msgspec.Struct, array_like=True, frozen=True):
     session_index: int
     """Its index in the instance. With `instance_id`, it selects the members' input secrets."""
 
+    @property
+    def input_count(self) -> int:
+        return int.from_bytes(self.counted).bit_count()
+
 
 class SessionProgress(msgspec.Struct, array_like=True, frozen=True):
-    """Everything besides the specification that determines a session's next pass, or its result."""
+    """Everything besides the specification that determines a session's vector and its result."""
 
     session_id: bytes
     history_id: bytes
     """The earlier session that `history` summarizes. Both are empty if there is none."""
     history: bytes
     history_generation: int
-    is_first_session: bool
-    passes: tuple[PassResult, ...] = ()
+    opening: SessionOpening | None = None
     refusal: str | None = None
-    is_final: bool = False
-    first_noisy_pass_index: int | None = None
-    """Set if a first session got noise, because a later pass would have counted other members."""
+
+    @property
+    def is_final(self) -> bool:
+        return self.opening is not None or self.refusal is not None
 
     def compute_digest(self) -> bytes:
-        return compute_digest("session progress", self)
+        return compute_digest("session progress 3", self)
 
 
 class InstanceResult(msgspec.Struct, array_like=True, frozen=True):
@@ -53,8 +57,8 @@ class InstanceResult(msgspec.Struct, array_like=True, frozen=True):
     sessions: tuple[SessionProgress, ...]
 
     @property
-    def has_passes(self) -> bool:
-        return any(progress.passes for progress in self.sessions)
+    def has_openings(self) -> bool:
+        return any(progress.opening for progress in self.sessions)
 
 
 def verify_instance_result(roster: Roster, consensus_id: bytes, data: bytes) -> InstanceResult:

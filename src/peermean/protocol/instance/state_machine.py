@@ -34,7 +34,7 @@ from peermean.protocol.instance.composition import (
     compute_instance_id,
 )
 from peermean.protocol.instance.context import InstanceContext, Services
-from peermean.protocol.instance.results import InstanceResult, PassResult, SessionProgress
+from peermean.protocol.instance.results import InstanceResult, SessionOpening, SessionProgress
 from peermean.protocol.instance.transitions import Event, Phase, get_next_phase
 from peermean.protocol.liveness.rollback_detector import SequenceSpans
 from peermean.protocol.manifest.model import CANCELLATION_REASON, Manifest
@@ -93,7 +93,7 @@ def decode_message(body: msgspec.Raw | bytes) -> Message:
 
 
 class Instance:
-    """Runs one pass of each of `parts`, through the phases in `transitions`.
+    """Adds up the vectors of `parts`, through the phases in `transitions`.
 
     A member that restarts runs the same sequence again on what it stored and what its peers resend.
     """
@@ -135,7 +135,7 @@ class Instance:
         context = self.context = self.context_class(
             services, key, instance_id, spans, layout, priority, self.dispatch
         )
-        context.is_retry = key.instance_index > max(len(part.progress.passes) for part in parts)
+        context.is_retry = key.instance_index > 0
         self.contribution = self.contribution_class(context, self._handle_report)
         self.agreement = self.agreement_class(context, self.contribution, self._handle_decision)
         self.opening = self.opening_class(context, self.contribution.records, self._handle_value)
@@ -275,9 +275,7 @@ class Instance:
             self.failure_reason = manifest.refusal
             # These depend on the decision alone, so members with different compositions certify the same.
             self._advanced_sessions = [
-                SessionProgress(
-                    item.session_id, b"", b"", 0, False, refusal=CANCELLATION_REASON, is_final=True
-                )
+                SessionProgress(item.session_id, b"", b"", 0, refusal=CANCELLATION_REASON)
                 for item in manifest.cancellations
             ]
             self._certify_parts(Event.NOTHING_OPENED)
@@ -299,7 +297,7 @@ class Instance:
         """Return whether to refuse a session with too few inputs, instead of retrying it."""
         roster, manifest = self.context.roster, self._manifest
         max_input_count = manifest.count_inputs(session_index) + roster.member_count - manifest.entry_count
-        attempt_count = self.key.count_attempts(self.parts[session_index].progress)
+        attempt_count = self.key.instance_index + 1
         return max_input_count < minimum or attempt_count >= MAX_ATTEMPTS_WITH_FEW_INPUTS
 
     def _handle_value(self, vertex: int) -> None:
@@ -335,15 +333,13 @@ class Instance:
         self._advance_parts(Event.PASS_COMPLETED)
 
     def _advance_parts(self, event: Event) -> None:
-        """Add a pass to each viable session. Give each other one noise, refuse it, or leave it unchanged."""
+        """Add its opening to each viable session. Refuse each other one, or leave it unchanged."""
         manifest, rules = self._manifest, self.context.layout.input_rules
         is_viable = manifest.find_viable_sessions(rules)
         for index, part in enumerate(self.parts):
             minimum = manifest.get_min_input_count(rules[index])
             if is_viable[index]:
-                self._add_pass(index, part)
-            elif manifest.count_inputs(index) >= minimum:
-                part.enable_noise()
+                self._add_opening(index, part)
             elif self._is_shortfall_final(index, minimum):
                 part.refuse_session(manifest.describe_shortfall(index, minimum))
             else:
@@ -351,12 +347,12 @@ class Instance:
             self._advanced_sessions.append(part.progress)
         self._certify_parts(event)
 
-    def _add_pass(self, session_index: int, part: SessionPart) -> None:
+    def _add_opening(self, session_index: int, part: SessionPart) -> None:
         manifest, batch_totals = self._manifest, self._totals
         totals = self.context.layout.extract_totals(
             session_index, batch_totals.total, batch_totals.opened_groups
         )
-        result = PassResult(
+        opening = SessionOpening(
             self.context.instance_id,
             encode_bitmap(manifest.get_counted_mask(session_index)),
             tuple(manifest.get_exclusions(session_index).items()),
@@ -365,7 +361,7 @@ class Instance:
             b"" if self.price_decision is None else self.price_decision.value,
             session_index,
         )
-        part.add_pass(result, totals)
+        part.add_opening(opening)
 
     def _certify_parts(self, event: Event) -> None:
         if self._apply_event(event):

@@ -182,11 +182,7 @@ class Manifest:
     def find_viable_sessions(self, rules: Sequence[InputRule]) -> NDArray[np.bool_]:
         """Return whether each session meets its rule. Nothing of the others is opened."""
         return np.array(
-            [
-                self.count_inputs(index) >= self.get_min_input_count(rule)
-                and (rule.counted is None or rule.counted == encode_bitmap(self.get_counted_mask(index)))
-                for index, rule in enumerate(rules)
-            ]
+            [self.count_inputs(index) >= self.get_min_input_count(rule) for index, rule in enumerate(rules)]
         )
 
     def describe_shortfall(self, session_index: int, minimum: int) -> str:

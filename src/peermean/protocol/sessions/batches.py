@@ -29,11 +29,10 @@ class SessionLoad(NamedTuple):
 
 
 class Participant(msgspec.Struct, array_like=True, frozen=True):
-    """A session of an instance, with the choices that this member made for its first pass."""
+    """A session of an instance, with the history that this member chose for it."""
 
     session_id: bytes
     history_id: bytes
-    is_first_session: bool
 
 
 class BatchRecord(msgspec.Struct):

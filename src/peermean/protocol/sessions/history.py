@@ -119,13 +119,14 @@ def _get_latest_key(topic_digest: bytes) -> str:
     return f"{LOCK_PREFIX}history/{topic_digest.hex()}/latest"
 
 
+def is_usable_history(roster: Roster, input_count: int) -> bool:
+    return input_count / roster.member_count >= roster.policy.session_policy.min_history_share
+
+
 def summarize_session(roster: Roster, sequence: int, part: SessionPart) -> HistoryRecord | None:
     """Return the history that the finished session of `part` leaves, if it is usable."""
-    progress = part.progress
-    if progress.refusal is not None:
-        return None
-    counted_share = int.from_bytes(progress.passes[-1].counted).bit_count() / roster.member_count
-    if counted_share < roster.policy.session_policy.min_history_share:
+    progress, opening = part.progress, part.progress.opening
+    if opening is None or not is_usable_history(roster, opening.input_count):
         return None
     rank = HistoryRank(progress.history_generation + 1, sequence, progress.session_id)
-    return HistoryRecord(rank, part.plan.summarize_history(part.totals))
+    return HistoryRecord(rank, part.plan.summarize_history(part.totals, opening.input_count, opening.prices))

@@ -15,12 +15,12 @@ from peermean.protocol.core.batch_layout import decode_sessions
 from peermean.protocol.core.certificates import EntryCertificate, verify_entry_certificate
 from peermean.protocol.core.dealers import get_member
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.instance.results import PassResult
+from peermean.protocol.instance.results import SessionOpening
 
 _decoder = msgspec.msgpack.Decoder(EntryCertificate)
 
 
-def list_proven_omissions(roster: Roster, result: PassResult, proofs: Iterable[bytes]) -> dict[int, str]:
+def list_proven_omissions(roster: Roster, result: SessionOpening, proofs: Iterable[bytes]) -> dict[int, str]:
     """Return each member for which one of `proofs` is valid, with the reason that `result` gives."""
     exclusions, omissions = dict(result.exclusions), {}
     for proof in proofs:

@@ -12,14 +12,21 @@ from peermean.protocol.core.frames import encode
 from peermean.protocol.core.quorum import decode_bitmap
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.instance.composition import SessionPart
-from peermean.protocol.instance.results import PassResult, SessionProgress
+from peermean.protocol.instance.results import SessionOpening, SessionProgress
 from peermean.protocol.phases.certification.messages import ResultCertificate
+from peermean.protocol.sessions import version2
 from peermean.protocol.sessions.announcement import Announcement, verify_announcement
+from peermean.protocol.sessions.history import (
+    HistoryRank,
+    HistoryRecord,
+    is_usable_history,
+    summarize_session,
+)
 from peermean.protocol.sessions.omissions import list_proven_omissions
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import decode_encoded_spec
 
-OUTCOME_FORMAT_VERSION = 2
+OUTCOME_FORMAT_VERSION = 3
 
 
 class Outcome(msgspec.Struct):
@@ -34,7 +41,7 @@ class Outcome(msgspec.Struct):
     certificate: ResultCertificate
     format_version: int = OUTCOME_FORMAT_VERSION
     omission_proofs: tuple[bytes, ...] = ()
-    """For the last pass; see `omissions`. Verification drops them, so a member stores only its own."""
+    """See `omissions`. Verification drops them, so a member stores only its own."""
 
     def create_part(self, roster: Roster) -> SessionPart:
         return SessionPart(roster, decode_encoded_spec(self.announcement.encoded_spec), self.progress)
@@ -49,26 +56,49 @@ class VerifiedOutcome:
     session_id: bytes
     refusal: str | None
     contributors: frozenset[int]
-    """The members with an input in any pass."""
+    """The members with an input in an opened sum."""
     encoded: bytes
-    outcome: Outcome | None
+    decoded: Outcome | version2.Outcome | None
     """None for format version 1."""
+
+    @property
+    def outcome(self) -> Outcome | None:
+        """None for the earlier format versions."""
+        return self.decoded if isinstance(self.decoded, Outcome) else None
 
     def find_exclusion_reason(self, roster: Roster, member: int) -> str | None:
         """Return why the result does not count `member`, or None if it does. `refusal` must be None."""
-        if self.outcome is None:
+        if self.decoded is None:
             return version1.compute_result(roster, self.encoded).excluded.get(roster.members[member].name)
-        return dict(self.outcome.progress.passes[-1].exclusions).get(member)
+        return dict(_get_opening(self.decoded).exclusions).get(member)
+
+    def summarize_history(self, roster: Roster) -> HistoryRecord | None:
+        """Return the history that the session leaves, if it is usable."""
+        outcome = self.decoded
+        if isinstance(outcome, Outcome):
+            return summarize_session(roster, outcome.announcement.sequence, outcome.create_part(roster))
+        if (
+            outcome is None
+            or self.refusal
+            or not is_usable_history(roster, _get_opening(outcome).input_count)
+        ):
+            return None
+        rank = HistoryRank(
+            outcome.progress.history_generation + 1, outcome.announcement.sequence, self.session_id
+        )
+        return HistoryRecord(rank, outcome.read_session(roster).summarize_history())
 
 
-def decode_outcome(data: bytes) -> Outcome | None:
+def decode_outcome(data: bytes) -> Outcome | version2.Outcome | None:
     """Return None for format version 1, which the package `version1` reads."""
     format_version = decode_peer_data(data, msgspec.msgpack.Decoder(_FormatVersion), "outcome").format_version
-    if format_version not in (1, OUTCOME_FORMAT_VERSION):
+    if format_version == OUTCOME_FORMAT_VERSION:
+        return decode_peer_data(data, msgspec.msgpack.Decoder(Outcome), "outcome")
+    if format_version == 2:
+        return decode_peer_data(data, msgspec.msgpack.Decoder(version2.Outcome), "outcome")
+    if format_version != 1:
         raise ProtocolViolationError(f"unsupported outcome format version {format_version}")
-    return (
-        None if format_version == 1 else decode_peer_data(data, msgspec.msgpack.Decoder(Outcome), "outcome")
-    )
+    return None
 
 
 class _AnnouncedSession(msgspec.Struct):
@@ -76,7 +106,7 @@ class _AnnouncedSession(msgspec.Struct):
 
 
 def read_announcement(data: bytes) -> tuple[int, bytes]:
-    """Return the organizer and the encoded specification of a verified outcome of either format version."""
+    """Return the organizer and the encoded specification of a verified outcome of any format version."""
     announcement = msgspec.msgpack.decode(data, type=_AnnouncedSession).announcement
     return announcement.organizer, announcement.encoded_spec
 
@@ -99,15 +129,16 @@ def verify_outcome(roster: Roster, data: bytes) -> VerifiedOutcome:
     return describe_outcome(roster, msgspec.structs.replace(outcome, omission_proofs=()))
 
 
-def describe_outcome(roster: Roster, outcome: Outcome) -> VerifiedOutcome:
+def describe_outcome(roster: Roster, outcome: Outcome | version2.Outcome) -> VerifiedOutcome:
     """Return what `verify_outcome` returns, for an outcome that this member has derived itself."""
     progress = outcome.progress
-    contributors = frozenset().union(*(list_counted(roster, result) for result in progress.passes))
+    openings = outcome.progress.passes if isinstance(outcome, version2.Outcome) else [progress.opening]
+    contributors = frozenset().union(*(list_counted(roster, opening) for opening in openings if opening))
     return VerifiedOutcome(progress.session_id, progress.refusal, contributors, encode(outcome), outcome)
 
 
-def list_counted(roster: Roster, result: PassResult) -> list[int]:
-    counted: list[int] = decode_bitmap(result.counted, roster.member_count).nonzero()[0].tolist()
+def list_counted(roster: Roster, opening: SessionOpening) -> list[int]:
+    counted: list[int] = decode_bitmap(opening.counted, roster.member_count).nonzero()[0].tolist()
     return counted
 
 
@@ -116,22 +147,32 @@ def compute_result(roster: Roster, data: bytes) -> SessionResult:
     outcome = decode_outcome(data)
     if outcome is None:
         return version1.compute_result(roster, data)
-    progress = outcome.progress
-    if progress.refusal is not None:
-        raise ConflictError(f"the session was refused: {progress.refusal}")
-    part, last_pass = outcome.create_part(roster), progress.passes[-1]
-    names = [member.name for member in roster.members]
+    progress, opening = outcome.progress, _get_opening(outcome)
+    if isinstance(outcome, version2.Outcome):
+        session, openings = outcome.read_session(roster), outcome.progress.passes
+        lanes, protections = (
+            session.decode_lanes(roster.byzantine_bound, opening.prices),
+            session.describe_protections(),
+        )
+    else:
+        part, openings = outcome.create_part(roster), (opening,)
+        lanes = part.plan.decode_lanes(part.totals, roster.byzantine_bound, opening.prices)
+        protections = part.plan.describe_protections(part.totals)
+    spec, names = (
+        decode_encoded_spec(outcome.announcement.encoded_spec),
+        [member.name for member in roster.members],
+    )
     *earlier_counted, counted = (
-        [names[member] for member in list_counted(roster, result)] for result in progress.passes
+        [names[member] for member in list_counted(roster, item)] for item in openings
     )
     return SessionResult(
         id=progress.session_id.hex(),
-        topic=part.plan.spec.topic,
-        period=part.plan.spec.period,
+        topic=spec.topic,
+        period=spec.period,
         counted=counted,
-        excluded={names[member]: reason for member, reason in last_pass.exclusions},
-        lanes=part.plan.decode_lanes(part.totals, roster.byzantine_bound, last_pass.prices),
-        protections=part.plan.describe_protections(part.totals),
+        excluded={names[member]: reason for member, reason in opening.exclusions},
+        lanes=lanes,
+        protections=protections,
         history_session=progress.history_id.hex() or None,
         counted_in_earlier_passes=earlier_counted,
     )
@@ -140,12 +181,18 @@ def compute_result(roster: Roster, data: bytes) -> SessionResult:
 def describe_omissions(roster: Roster, data: bytes) -> dict[str, str]:
     """Return the members whose omission a verified outcome proves, with the reason that the result gives."""
     outcome = decode_outcome(data)
-    if outcome is None or not outcome.progress.passes:
+    if outcome is None or outcome.progress.opening is None:
         return {}
-    omissions = list_proven_omissions(roster, outcome.progress.passes[-1], outcome.omission_proofs)
+    omissions = list_proven_omissions(roster, outcome.progress.opening, outcome.omission_proofs)
     return {roster.members[member].name: reason for member, reason in omissions.items()}
 
 
 def render_result(roster: Roster, data: bytes) -> bytes:
     """Return the result as JSON, byte for byte the same on every member."""
     return msgspec.json.encode(compute_result(roster, data))
+
+
+def _get_opening(outcome: Outcome | version2.Outcome) -> SessionOpening:
+    if outcome.progress.opening is None:
+        raise ConflictError(f"the session was refused: {outcome.progress.refusal}")
+    return outcome.progress.opening

@@ -218,7 +218,7 @@ class Registry:
         for index in range(batch.instance_index):
             consensus_id = batch.key._replace(instance_index=index).compute_consensus_id(self._roster)
             stored = self.read_result(consensus_id)
-            if stored and msgspec.msgpack.decode(stored, type=InstanceResult).has_passes:
+            if stored and msgspec.msgpack.decode(stored, type=InstanceResult).has_openings:
                 self._host.delete_prefix(_get_instance_key(consensus_id))
 
     def may_be_first_session(self, record: SessionRecord) -> bool:

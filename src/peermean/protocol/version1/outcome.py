@@ -66,7 +66,7 @@ def compute_result(roster: Roster, data: bytes) -> SessionResult:
         period=layout.spec.period,
         counted=[roster.members[member].name for member in manifest.counted],
         excluded=manifest.describe_exclusions(),
-        lanes=layout.decode_lanes(total, opened_groups, roster.byzantine_bound, prices),
+        lanes=layout.decode_legacy_lanes(total, opened_groups, roster.byzantine_bound, prices),
     )
 
 

@@ -1,211 +1,119 @@
-"""The statistics that follow from the sums of a pass over bands.
+"""The statistics of one class of lanes besides the price, in fixed-point units.
 
-`influence` bounds what one member can have changed in this pass, and `tolerance` the distance to the
-statistic of the contributed values. `lower` and `upper` enclose the mean of the honest members' true costs.
-The other statistics of the true inputs can lie anywhere in the range, because weights are capped and nobody
-knows how many members omitted themselves, so the range is their interval.
+`influence` is what one member can have changed in this session, and `tolerance` the distance to the statistic
+of the contributed values. `lower` and `upper` enclose the mean of the honest members' true costs. The other
+statistics of the true inputs can lie anywhere in the range, because weights are capped and nobody knows how
+many members omitted themselves, so the range is their interval.
 """
-
-from dataclasses import dataclass, replace
-from functools import cached_property
 
 import numpy as np
 
-from peermean.statistics.columns import Columns, Interval
-from peermean.statistics.component import Totals
-from peermean.statistics.constraints import PriceConstraints
-from peermean.statistics.prices import QuadraticCost, SummedCost, TabulatedCost
-from peermean.statistics.protected.encoding import OUTSIDE_WEIGHT, SLOPE_POINT_COUNT, BandEncoding
+from peermean.statistics.columns import LIAR_BOUND_COUNT, Columns, Interval
+from peermean.statistics.protected.encoding import ClassEncoding
+from peermean.statistics.protected.inputs import MAX_PERSISTENT_DEVIATIONS
+from peermean.statistics.protected.knots import add_rows
+from peermean.statistics.protected.sums import ClassSums
 from peermean.statistics.ranks import describe_ranks
-from peermean.statistics.slope_table import SlopeTable
-from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
+from peermean.statistics.spec import FloatArray
 
-# Keeps a count that is an integer in exact arithmetic from being rounded down.
-COUNT_MARGIN = 1e-6
-
-
-@dataclass(frozen=True)
-class BandAverage:
-    """`centers` plus `deviation_sums / weights`, kept within the band and the range.
-
-    One member adds at most `max_deviations` to the dividend, and `max_weights` to the divisor.
-    """
-
-    spec: SessionSpec
-    centers: FloatArray
-    deviation_sums: FloatArray
-    weights: FloatArray
-    max_deviations: FloatArray
-    max_weights: FloatArray
-    bounds: Interval
-
-    @property
-    def sums(self) -> FloatArray:
-        return self.centers * self.weights + self.deviation_sums
-
-    def compute_values(self, scale: int = 1) -> FloatArray:
-        return np.clip(self.sums / (self.weights * scale), self.bounds[0] / scale, self.bounds[1] / scale)
-
-    def compute_liar_weights(self, liar_counts: IntegerArray) -> FloatArray:
-        return np.minimum(liar_counts * self.max_weights, self.weights * (1 - 2**-20))
-
-    def compute_liar_gradients(self, liar_counts: IntegerArray) -> FloatArray:
-        reaches = np.maximum(self.spec.maximums - self.centers, self.centers - self.spec.minimums)
-        return liar_counts * self.max_deviations + self.compute_liar_weights(liar_counts) * reaches
-
-    def compute_interval(self, liar_counts: IntegerArray) -> Interval:
-        """Bound the value without the liars' levels, whether or not they claimed a weight."""
-        divisors = np.stack([self.weights, self.weights - self.compute_liar_weights(liar_counts)])
-        lower = ((self.deviation_sums - liar_counts * self.max_deviations) / divisors).min(axis=0)
-        upper = ((self.deviation_sums + liar_counts * self.max_deviations) / divisors).max(axis=0)
-        return np.clip(self.centers + lower, *self.bounds), np.clip(self.centers + upper, *self.bounds)
-
-    def compute_influences(self) -> FloatArray:
-        values = self.compute_values()
-        lower, upper = self.compute_interval(np.ones(len(values), np.int64))
-        return np.maximum(values - lower, upper - values)
+# Per contributor, relative to the square of the mean.
+_OMISSION_VARIANCE = 0.0005
+# The margin includes these shares of what winsorizing changed, and of the distance that the lane has moved.
+_WINSORIZED_SHARE, _MOVE_SHARE = 0.8, 0.03
 
 
-class _BandTabulatedCost(TabulatedCost):
-    """A liar's slopes are bounded at each grid price, so its effect follows from the same interpolation."""
+def compute_columns(
+    encoding: ClassEncoding, sums: ClassSums, persistent_noise: float, member_count: int, byzantine_bound: int
+) -> Columns:
+    spec, bounds = encoding.spec, sums.lane_class.bounds
+    without_one, without_liars = (
+        [sums.remove_members(count, are_highest) for are_highest in (True, False)]
+        for count in (1, LIAR_BOUND_COUNT)
+    )
 
-    def _bound_minimizers(self, liar_counts: IntegerArray) -> Interval:
-        if not liar_counts.any():
-            return super()._bound_minimizers(liar_counts)
-        table = self._table
-        lower, upper = (
-            replace(table, slopes=np.maximum.accumulate(table.slopes - liar_counts * slopes))
-            for slopes in (table.min_member_slopes, table.max_member_slopes)
-        )
-        return lower.estimate_minimizers(), upper.estimate_minimizers()
+    def compute_distances(values: FloatArray, alternatives: list[FloatArray]) -> FloatArray:
+        distances: FloatArray = np.abs(np.array(alternatives) - values).max(axis=0)
+        return distances
 
-    def _estimate_minimizers(self) -> FloatArray:
-        return self._table.estimate_minimizers()
+    columns = {
+        "mean": np.clip(sums.means, *bounds),
+        "influence": compute_distances(sums.means, [item.means for item in without_one]),
+        "liar_bound": compute_distances(sums.means, [item.plain_means for item in without_liars]),
+        "margin": _compute_margins(encoding, sums, persistent_noise),
+    }
+    # The fraction by which the noise can have changed a cost.
+    amplitudes = (1 + MAX_PERSISTENT_DEVIATIONS * persistent_noise) * (1 + encoding.noise_amplitudes) - 1
+    columns["lower"], columns["upper"] = _bound_true_means(
+        encoding, sums, amplitudes, member_count, byzantine_bound
+    )
+    if "weighted_mean" in spec.statistics:
+        alternatives = [item.weighted_means for item in without_one]
+        columns["weighted_mean"] = np.clip(sums.weighted_means, *bounds)
+        columns["weighted_mean_influence"] = compute_distances(sums.weighted_means, alternatives)
+        columns["weighted_mean_lower"], columns["weighted_mean_upper"] = bounds
+    return columns | (_compute_rank_columns(encoding, sums) if spec.needs_buckets else {})
 
-    @cached_property
-    def _root_bounds(self) -> Interval:
-        return self._table.prices[0], self._table.prices[-1]
+
+def count_limited_members(sums: ClassSums) -> FloatArray:
+    """Return the number of contributors at an outermost knot, or beyond a segment that was winsorized."""
+    changes = sums.winsorized - sums.segments
+    is_lowered, is_raised = changes < -1e-9, changes > 1e-9
+    is_lowered[-1] = is_raised[0] = True
+    above, below = np.ceil(sums.segments * is_lowered), np.ceil((sums.counts - sums.segments) * is_raised)
+    counts: FloatArray = np.minimum(above.max(axis=0) + below.max(axis=0), sums.counts)
+    return counts
 
 
-class BandSums:
-    """The opened sums of one pass. `totals.counts` are the public counts."""
+def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise: float) -> FloatArray:
+    lane_class, counts, means = sums.lane_class, sums.counts, sums.means
+    factor_variances = persistent_noise * persistent_noise + np.square(encoding.noise_amplitudes) / 3
+    variances = (
+        counts * (factor_variances + _OMISSION_VARIANCE) * np.square(lane_class.compute_magnitudes(means))
+    )
+    variances += counts * np.square(encoding.spec.noise_amplitudes[lane_class.lanes].astype(np.float64)) / 3
+    # Rounding adds a sixth of a squared step for each member in a segment, whose number is estimated.
+    padded = np.vstack([counts, sums.winsorized, 0 * counts])
+    occupancies = np.maximum(padded[:-2] - padded[2:], 0) / np.where(lane_class.steps > 3, 1, 2)
+    occupancies = np.minimum(occupancies, 2 * np.minimum(sums.segments, counts - sums.segments))
+    variances += add_rows(occupancies * np.square(lane_class.widths / lane_class.steps)) / 6
+    margins: FloatArray = 2 * np.sqrt(variances) / counts + _WINSORIZED_SHARE * np.abs(
+        sums.plain_means - means
+    )
+    return margins + encoding.has_band * _MOVE_SHARE * np.abs(means - encoding.centers)
 
-    def __init__(
-        self, encoding: BandEncoding, member_count: int, totals: Totals, sums: dict[str, FloatArray]
-    ) -> None:
-        self._encoding, self._spec = encoding, encoding.spec
-        self._member_count = member_count
-        self.totals = totals
-        self.sums = sums
 
-    @cached_property
-    def mean(self) -> BandAverage:
-        encoding, spec, rates = self._encoding, self._spec, 1 - self._encoding.omission_rates
-        return BandAverage(
-            spec,
-            encoding.bands.centers,
-            self.sums["cost"] / encoding.cost_scale.multipliers,
-            (self.totals.counts + OUTSIDE_WEIGHT * self.sums["outside"]) / rates,
-            encoding.cost_scale.provable_limits,
-            (1 + OUTSIDE_WEIGHT) / rates,
-            (spec.minimums.astype(np.float64), spec.maximums.astype(np.float64)),
-        )
+def _bound_true_means(
+    encoding: ClassEncoding, sums: ClassSums, amplitudes: FloatArray, member_count: int, byzantine_bound: int
+) -> Interval:
+    """Undo the liars, the rounding, the outermost knots, the noise and the omissions, each at its worst."""
+    lane_class, counts, segments = sums.lane_class, sums.counts, sums.segments
+    minimums, maximums = lane_class.bounds
+    lowest, highest = (sums.remove_members(byzantine_bound, are_highest) for are_highest in (True, False))
+    # A member that rounded within a segment has filled the one before it, and not entered the next.
+    padded = np.vstack([counts, segments, 0 * counts])
+    rounded_up = np.minimum(padded[:-2], segments * lane_class.steps) - padded[2:]
+    rounded_down = padded[:-2] - np.maximum(padded[2:], counts - (counts - segments) * lane_class.steps)
+    step_sizes, noise = (
+        lane_class.widths / lane_class.steps,
+        encoding.spec.noise_amplitudes[lane_class.lanes] + 1,
+    )
+    excess = add_rows(rounded_up * step_sizes) + (counts - segments[0]) * (lane_class.knots[0] - minimums)
+    deficit = add_rows(rounded_down * step_sizes) + segments[-1] * (maximums - lane_class.knots[-1])
+    # A cost's magnitude is at most the cost plus twice the magnitude of a negative minimum.
+    slack = noise + 2 * amplitudes * np.maximum(-minimums, 0)
+    lower = np.maximum((lowest.plain_means - excess / lowest.counts - slack) / (1 + amplitudes), minimums)
+    upper = np.minimum((highest.plain_means + deficit / highest.counts + slack) / (1 - amplitudes), maximums)
+    known_shares = (counts > byzantine_bound) * lowest.counts / (lowest.counts + member_count - counts)
+    return minimums + known_shares * (lower - minimums), maximums - known_shares * (maximums - upper)
 
-    @cached_property
-    def weighted_mean(self) -> BandAverage:
-        """The divisor is at least one cap, so a liar cannot push the value beyond the band's edge."""
-        encoding = self._encoding
-        if not encoding.has_products:
-            return self.mean
-        costs, volumes = encoding.cost_scale, encoding.weight_scales["volume"]
-        product_units = encoding.product_divisor / (costs.multipliers * volumes.multipliers)
-        return replace(
-            self.mean,
-            deviation_sums=self.sums["product"] * product_units,
-            weights=np.maximum(self.sums["volume"] / volumes.multipliers, volumes.limits),
-            max_deviations=-encoding.summands["product"].minimum * product_units,
-            max_weights=volumes.provable_limits,
-        )
 
-    def compute_columns(self, byzantine_bound: int) -> Columns:
-        """Return every statistic but the price, in units of cost."""
-        spec = self._spec
-        columns = self._compute_rank_columns() if spec.needs_buckets else {}
-        if "mean" in spec.statistics:
-            columns["influence"] = self.mean.compute_influences()
-            columns["lower"], columns["upper"] = self._bound_true_means(byzantine_bound)
-        if "weighted_mean" in spec.statistics:
-            columns["weighted_mean_influence"] = self.weighted_mean.compute_influences()
-            columns["weighted_mean_lower"], columns["weighted_mean_upper"] = self.mean.bounds
-        columns = {name: column / spec.scale for name, column in columns.items()}
-        # One division instead of two, so that a mean without noise is the correctly rounded quotient.
-        if "mean" in spec.statistics:
-            columns["mean"] = self.mean.compute_values(spec.scale)
-        if "weighted_mean" in spec.statistics:
-            columns["weighted_mean"] = self.weighted_mean.compute_values(spec.scale)
-        return columns
-
-    def read_cost(self, constraints: PriceConstraints) -> SummedCost:
-        if self._encoding.has_slopes:
-            return _BandTabulatedCost(self._spec, constraints, self.totals, self._read_slope_table())
-        return QuadraticCost(self._spec, constraints, self.totals, self.weighted_mean)
-
-    def _bound_true_means(self, byzantine_bound: int) -> Interval:
-        """A member outside the public count may have any cost in the range. Liars may be in that count."""
-        encoding, mean, inside_counts = self._encoding, self.mean, self.totals.counts
-        minimums, maximums = mean.bounds
-        unknown_counts = self._member_count - inside_counts if encoding.is_noisy else self.sums["outside"]
-        slack = byzantine_bound * mean.max_deviations + inside_counts * encoding.compute_noise_errors()
-        # Noise can move an unknown member's contribution away from its cost, by up to the band's width.
-        margins = (encoding.is_noisy or self._spec.noise > 0) * mean.max_deviations
-        lower, upper = maximums, minimums
-        for known_counts in (inside_counts, np.maximum(inside_counts - byzantine_bound, 1)):
-            for counts in (0, unknown_counts):
-                lowest_sums = mean.deviation_sums - slack + counts * (minimums - mean.centers - margins)
-                highest_sums = mean.deviation_sums + slack + counts * (maximums - mean.centers + margins)
-                lower = np.minimum(lower, mean.centers + lowest_sums / (known_counts + counts))
-                upper = np.maximum(upper, mean.centers + highest_sums / (known_counts + counts))
-        is_bounded = inside_counts > byzantine_bound
-        lower, upper = np.clip(lower, minimums, maximums), np.clip(upper, minimums, maximums)
-        return np.where(is_bounded, lower, minimums), np.where(is_bounded, upper, maximums)
-
-    def _compute_rank_columns(self) -> Columns:
-        spec = self._spec
-        above = np.stack([self.sums[f"edge {index}"] for index in range(spec.bucket_count)])
-        counts = np.maximum(above[0], 1)
-        below = np.vstack([np.zeros_like(counts), counts - above[1:], counts])
-        edges = np.clip(self._encoding.compute_grid(spec.bucket_count + 1), spec.minimums, spec.maximums)
-        columns = describe_ranks(spec, edges, (below, below), 0, 0)
-        for suffix, ends in zip(("_lower", "_upper"), self.mean.bounds, strict=True):
-            columns |= {name: ends for name in columns if name.endswith(suffix)}
-        return columns
-
-    def _read_slope_table(self) -> SlopeTable:
-        """Return the table over the band, with one more row at each end that reaches past the range."""
-        encoding, spec, units = self._encoding, self._spec, self._encoding.slope_units
-        names = [f"slope {index}" for index in range(SLOPE_POINT_COUNT)]
-        grid = encoding.compute_grid(SLOPE_POINT_COUNT)
-        first, last = np.minimum(grid[0], spec.minimums) - 1, np.maximum(grid[-1], spec.maximums) + 1
-        penalty = spec.objective.below_cost_penalty if spec.objective else 1
-
-        def extend_slopes(slopes: FloatArray, rises: FloatArray) -> FloatArray:
-            """Beyond the band, a penalty's slope is linear, and a curve's is taken to be."""
-            curvatures = rises / (grid[-1] - grid[0])
-            below = slopes[0] - penalty * curvatures * (grid[0] - first)
-            return np.vstack([below, slopes, slopes[-1] + curvatures * (last - grid[-1])])
-
-        # Liars and rounding can break the convexity that the honest members' sum has.
-        slopes = np.maximum.accumulate(units * [self.sums[name] for name in names])
-        lowest = units * [[encoding.summands[name].minimum] for name in names]
-        highest = units * [[encoding.summands[name].maximum] for name in names]
-        max_rises = highest[-1] - lowest[0] / penalty
-        return SlopeTable(
-            prices=np.vstack([first, grid, last]),
-            slopes=extend_slopes(slopes, np.maximum(slopes[-1] - slopes[0] / penalty, units[0])),
-            is_opened=np.ones((SLOPE_POINT_COUNT + 2, spec.lane_count), bool),
-            rounding_errors=np.zeros(spec.lane_count),
-            min_member_slopes=np.minimum(extend_slopes(lowest, max_rises), extend_slopes(lowest, -max_rises)),
-            max_member_slopes=np.maximum(
-                extend_slopes(highest, max_rises), extend_slopes(highest, -max_rises)
-            ),
-        )
+def _compute_rank_columns(encoding: ClassEncoding, sums: ClassSums) -> Columns:
+    """Every segment has one step, so each contribution is a knot. Its bucket reaches halfway to the next."""
+    lane_class, counts = sums.lane_class, sums.counts
+    knots = lane_class.knots
+    edges = np.vstack([knots[0], knots[:-1] + lane_class.widths / 2, knots[-1]])
+    below = np.vstack([0 * counts, counts - sums.segments, counts])
+    columns = describe_ranks(encoding.spec, edges, (below, below), 0, 0)
+    for suffix, ends in zip(("_lower", "_upper"), lane_class.bounds, strict=True):
+        columns |= {name: ends for name in columns if name.endswith(suffix)}
+    return columns

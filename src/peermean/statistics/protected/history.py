@@ -5,9 +5,8 @@ wider one. The first entries are the lanes of the session's catalog, in order. T
 catalogs.
 """
 
-from dataclasses import replace
 from functools import cached_property
-from typing import Any, Literal
+from typing import Final, Literal
 
 import msgspec
 import numpy as np
@@ -22,28 +21,25 @@ from peermean.statistics.spec import BooleanArray, SessionSpec
 MAX_AGE = 12
 _MAX_RETIRED_LANE_COUNT = 50_000
 _KEY_SIZE = 8
+_MAX_PEAK_COUNT = 255
 _MAX_COUNT = float(np.finfo(np.float16).max)
-_MAX_STRETCH = 2**15
 # `center` is in units of cost, so an entry outlives a change of `decimals`.
-_ENTRY_TYPE = np.dtype(
-    [
-        ("key", "<u8"),
-        ("center", "<f4"),
-        ("count", "<f2"),
-        ("inside_count", "<u2"),
-        ("stretch", "<f2"),
-        ("age", "u1"),
-    ]
-)
+_COMMON_FIELDS = [("key", "<u8"), ("center", "<f4"), ("count", "<f2")]
+_ENTRY_TYPES = {
+    1: np.dtype([*_COMMON_FIELDS, ("unused", "V4"), ("age", "u1")]),
+    2: np.dtype([*_COMMON_FIELDS, ("peak_count", "u1"), ("age", "u1")]),
+}
+_VERSION: Final = 2
 
 
 class _EncodedHistory(msgspec.Struct, array_like=True):
-    """`caps` has a float32 per entry for each kind of weight."""
+    """`caps` has a float32 per entry for each kind of weight, and `prices` a float64 unless it is empty."""
 
-    version: Literal[1]
+    version: Literal[1, 2]
     catalog_digest: bytes
     entries: bytes
     caps: dict[WeightName, bytes]
+    prices: bytes = b""
 
 
 _decoder = msgspec.msgpack.Decoder(_EncodedHistory)
@@ -54,9 +50,10 @@ class History:
 
     def __init__(self, spec: SessionSpec, encoded: bytes) -> None:
         self._spec = spec
-        stored = _decoder.decode(encoded) if encoded else _EncodedHistory(1, b"", b"", {})
-        # A blank entry at index -1 stands for the unknown lanes.
-        self._entries = np.frombuffer(stored.entries + bytes(_ENTRY_TYPE.itemsize), _ENTRY_TYPE)
+        stored = _decoder.decode(encoded) if encoded else _EncodedHistory(_VERSION, b"", b"", {})
+        self._entries = _decode_entries(stored)
+        self._prices = np.full(len(self._entries), np.nan)
+        self._prices[: len(stored.prices) // 8] = np.frombuffer(stored.prices, "<f8")
         self._caps = {name: np.frombuffer(data + bytes(4), "<f4") for name, data in stored.caps.items()}
         self._catalog_digest = compute_digest("catalog", spec.lane_names, self._bounds.tobytes())
         self._has_same_catalog = stored.catalog_digest == self._catalog_digest
@@ -67,37 +64,24 @@ class History:
                 indexes = {key: index for index, key in enumerate(self._entries["key"][:-1].tolist())}
                 self._indexes[:] = [indexes.get(key, -1) for key in self._keys.tolist()]
 
-    @property
-    def is_known(self) -> BooleanArray:
-        """Whether each lane was in an earlier catalog, with or without a band."""
-        return self._indexes >= 0
-
     def read_bands(self) -> Bands:
-        spec = self._spec
-
-        def read_column(column: NDArray[Any]) -> NDArray[np.float64]:
-            return column[self._indexes].astype(np.float64)
-
-        centers = np.rint(read_column(self._entries["center"]) * spec.scale)
+        spec, entries = self._spec, self._entries[self._indexes]
         return Bands(
-            np.clip(centers, spec.minimums, spec.maximums),
-            read_column(self._entries["count"]),
-            read_column(self._entries["inside_count"]),
-            np.maximum(read_column(self._entries["stretch"]), 1),
-            {name: read_column(caps) for name, caps in self._caps.items()},
+            np.clip(np.rint(entries["center"].astype(np.float64) * spec.scale), spec.minimums, spec.maximums),
+            entries["count"].astype(np.float64),
+            entries["peak_count"].astype(np.float64),
+            {name: caps[self._indexes].astype(np.float64) for name, caps in self._caps.items()},
+            self._prices[self._indexes] * spec.scale,
         )
 
     def encode_update(self, bands: Bands, is_confirmed: BooleanArray) -> bytes:
         """Return the history after a session that ended with `bands` and opened the lanes `is_confirmed`."""
         ages = np.where(is_confirmed, 0, np.minimum(self._entries["age"][self._indexes] + 1, MAX_AGE))
-        is_expired = ages >= MAX_AGE
-        bands = replace(bands.remove_lanes(is_expired), stretches=np.where(is_expired, 1, bands.stretches))
-        entries = np.zeros(self._spec.lane_count, _ENTRY_TYPE)
+        entries = np.zeros(self._spec.lane_count, _ENTRY_TYPES[_VERSION])
         entries["key"], entries["age"] = self._keys, ages
         entries["center"] = bands.centers / self._spec.scale
-        entries["count"] = np.minimum(bands.counts, _MAX_COUNT)
-        entries["inside_count"] = np.minimum(np.rint(bands.inside_counts), _MAX_COUNT)
-        entries["stretch"] = np.minimum(bands.stretches, _MAX_STRETCH)
+        entries["count"] = np.minimum(bands.counts, _MAX_COUNT) * (ages < MAX_AGE)
+        entries["peak_count"] = np.minimum(np.rint(bands.peak_counts), _MAX_PEAK_COUNT)
         is_retired = self._entries["age"] + 1 < MAX_AGE
         is_retired[self._indexes] = is_retired[-1] = False
         retired_indexes = np.flatnonzero(is_retired)[:_MAX_RETIRED_LANE_COUNT]
@@ -107,8 +91,16 @@ class History:
         for name in sorted(bands.caps):
             stored_caps = self._caps.get(name, np.zeros(len(self._entries)))
             caps[name] = np.append(bands.caps[name], stored_caps[retired_indexes]).astype("<f4").tobytes()
-        encoded = _EncodedHistory(1, self._catalog_digest, entries.tobytes() + retired.tobytes(), caps)
-        return msgspec.msgpack.encode(encoded)
+        prices = np.append(bands.prices / self._spec.scale, self._prices[retired_indexes])
+        # The bits of a computed NaN differ between machines.
+        is_unknown = np.isnan(prices)
+        encoded_prices = (
+            b"" if is_unknown.all() else np.where(is_unknown, np.nan, prices).astype("<f8").tobytes()
+        )
+        encoded_entries = entries.tobytes() + retired.tobytes()
+        return msgspec.msgpack.encode(
+            _EncodedHistory(_VERSION, self._catalog_digest, encoded_entries, caps, encoded_prices)
+        )
 
     @cached_property
     def _bounds(self) -> NDArray[np.float64]:
@@ -125,3 +117,17 @@ class History:
             for name, bounds in zip(self._spec.lane_names, ranges, strict=True)
         ]
         return np.frombuffer(b"".join(keys), "<u8")
+
+
+def _decode_entries(stored: _EncodedHistory) -> NDArray[np.void]:
+    """Return the entries in the current version, with a blank one at index -1 for the unknown lanes."""
+    entry_type = _ENTRY_TYPES[stored.version]
+    entries = np.frombuffer(stored.entries + bytes(entry_type.itemsize), entry_type)
+    if stored.version == _VERSION:
+        return entries
+    converted = np.zeros(len(entries), _ENTRY_TYPES[_VERSION])
+    for name in ("key", "center", "count", "age"):
+        converted[name] = entries[name]
+    # By default, a session serves as history if it counts half of the members.
+    converted["peak_count"] = np.minimum(2 * entries["count"].astype(np.float64), _MAX_PEAK_COUNT)
+    return converted

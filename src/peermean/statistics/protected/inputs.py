@@ -1,5 +1,10 @@
-"""A submission as the quantities that protected passes work with, before bands and their noise."""
+"""A submission after the member's persistent noise, from which everything that it contributes derives.
 
+The noise depends only on the member's secret and the lane's name, and precedes every limit that an organizer
+chooses. No number of sessions therefore reveals more than these values.
+"""
+
+import math
 from dataclasses import dataclass
 from typing import Self
 
@@ -9,43 +14,67 @@ from peermean.statistics.grids import compute_grid
 from peermean.statistics.protected.bands import (
     BASE_HALF_WIDTH,
     WeightName,
-    compute_magnitudes,
+    compute_min_magnitudes,
     list_weight_ranges,
 )
+from peermean.statistics.randomness import derive_persistent_offsets
 from peermean.statistics.slope_table import SlopeTable
-from peermean.statistics.spec import BooleanArray, FloatArray, SessionSpec
+from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 from peermean.statistics.submission import Submission
+
+# The largest values of the two uniform parts of a factor, in its standard deviations. The first part is
+# common to all of a member's lanes, so that averaging over lanes does not remove it.
+_COMMON_AMPLITUDE, _LANE_AMPLITUDE = math.sqrt(3 * 9 / 16), math.sqrt(3 * 7 / 16)
+MAX_PERSISTENT_DEVIATIONS = _COMMON_AMPLITUDE + _LANE_AMPLITUDE
 
 
 @dataclass(frozen=True, repr=False)
 class MemberInputs:
-    """`costs` are clamped to the range where not `is_in_range`. `curves` are the member's own slopes.
+    """`costs` may be outside the range. `curve_prices` and `curve_slopes` tabulate curves of steepness 1.
 
     A curve's steepness is its larger absolute slope at one base half-width from its minimizer.
     """
 
     present: BooleanArray
-    is_in_range: BooleanArray
     costs: FloatArray
     weights: dict[WeightName, FloatArray]
-    curves: SlopeTable | None
+    curve_prices: FloatArray
+    curve_slopes: FloatArray
 
     @classmethod
-    def from_submission(cls, spec: SessionSpec, submission: Submission) -> Self:
-        present = submission.present
-        costs = np.clip(submission.costs, spec.minimums, spec.maximums).astype(np.float64)
-        weights: dict[WeightName, FloatArray] = {}
-        curves = None
+    def from_submission(
+        cls, spec: SessionSpec, submission: Submission, member_secret: bytes, persistent_noise: float
+    ) -> Self:
+        present, ranges = submission.present, list_weight_ranges(spec)
+        common_offsets, lane_offsets = derive_persistent_offsets(member_secret, spec, present)
+        deviations = _COMMON_AMPLITUDE * common_offsets + _LANE_AMPLITUDE * lane_offsets
+        cost_factors, volume_factors, steepness_factors = 1 + persistent_noise * deviations
+        true_costs = np.where(present, submission.costs, 0).astype(np.float64)
+        # Without rounding, a cost of a few units would be recognizable, and so would its factor.
+        costs = np.rint(true_costs * cost_factors)
+        weights: dict[WeightName, FloatArray] = {name: np.ones(spec.lane_count) for name in ranges}
+        prices = slopes = np.zeros((0, spec.lane_count))
         if spec.needs_volumes and submission.volumes is not None:
-            weights["volume"] = submission.volumes.astype(np.float64)
+            weights["volume"] = np.where(present, submission.volumes * volume_factors, 1)
         if spec.needs_curves and submission.slopes is not None:
             slopes = np.where(present, submission.slopes.T, 0.0)
-            zeros = np.zeros(spec.lane_count)
-            grid = compute_grid(spec, len(slopes))
-            curves = SlopeTable(grid, slopes, np.ones(slopes.shape, bool), zeros, zeros, zeros)
-            distances = np.maximum(BASE_HALF_WIDTH * compute_magnitudes(spec, costs), 1)
-            ends = curves.evaluate_slopes(np.stack([costs - distances, costs + distances]))
-            weights["steepness"] = np.abs(ends).max(axis=0)
-        for name, (minimum, _) in list_weight_ranges(spec).items():
-            weights[name] = np.maximum(np.where(present, weights.get(name, minimum), minimum), minimum)
-        return cls(present, costs == submission.costs, costs, weights, curves)
+            prices = compute_grid(spec, len(slopes))
+            distances = BASE_HALF_WIDTH * np.maximum(np.abs(true_costs), compute_min_magnitudes(spec))
+            ends = _evaluate_slopes(
+                prices, slopes, np.stack([true_costs - distances, true_costs + distances])
+            )
+            steepness = np.maximum(np.abs(ends).max(axis=0), ranges["steepness"][0])
+            weights["steepness"] = steepness * steepness_factors
+            prices, slopes = prices * cost_factors, slopes / steepness
+        return cls(present, costs, weights, prices, slopes)
+
+    def evaluate_curves(self, lanes: IntegerArray, prices: FloatArray) -> FloatArray:
+        """Return the slopes at `prices`, which have a column for each of `lanes`."""
+        if not len(self.curve_slopes):
+            return np.zeros_like(prices)
+        return _evaluate_slopes(self.curve_prices[:, lanes], self.curve_slopes[:, lanes], prices)
+
+
+def _evaluate_slopes(grid: FloatArray, slopes: FloatArray, prices: FloatArray) -> FloatArray:
+    zeros = np.zeros(grid.shape[1])
+    return SlopeTable(grid, slopes, np.ones(slopes.shape, bool), zeros, zeros, zeros).evaluate_slopes(prices)

@@ -1,157 +1,187 @@
-"""The vector of a protected pass: on each lane one public bit, and bounded integers that open together.
+"""The vector of one class of lanes, and the constraints that make it one member's input.
 
-The circuit only proves that digits are bits. It has no per-lane constant, because every value is scaled to
-its lane before it is encoded.
+On each lane the witness has a bit `counted`, and binary digits for each segment, weight and slope. The proof
+shows that all digits are 0 unless the member is counted, and that a segment's digits are 0 unless the
+segment before it is full. A counted member therefore has exactly one level.
+
+The only public sum counts the members strictly between the outermost knots of a band. On a grid it counts all
+of them, or an organizer could locate a lone member's cost by moving the range. The other sums are mixed-radix
+digits of the lane's elements, which open together.
 """
 
-from collections.abc import Mapping
-from dataclasses import dataclass
-from typing import Self
+from dataclasses import dataclass, replace
+from functools import lru_cache
 
 import numpy as np
-from numpy.typing import NDArray
 
-from peermean.crypto.circuit import Block, CircuitBuilder, Witness
-from peermean.crypto.expression import Variable
-from peermean.crypto.field import MODULUS, FieldVector
-from peermean.statistics.channels import compute_capacity, compute_counter_multipliers
-from peermean.statistics.gadgets import assign_digits
-from peermean.statistics.layout import BLINDING_GROUP, PUBLIC_GROUP
-from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
+from peermean.crypto.circuit import Block
+from peermean.crypto.constraint_system import BlockDefinition
+from peermean.crypto.expression import Expression
+from peermean.crypto.field import MODULUS, FieldMatrix, FieldVector
+from peermean.statistics.channels import compute_counter_multipliers
+from peermean.statistics.layout import PUBLIC_GROUP
+from peermean.statistics.protected.bands import WeightName
+from peermean.statistics.protected.knots import LaneClass, LaneFormat
+from peermean.statistics.spec import BooleanArray, IntegerArray
 
-# Each counter in an element takes a block of its own, and so a row of the proof.
-_MAX_COUNTERS_PER_ELEMENT = 4
+SLOPE_STEPS = 15
+# Each public counter in an element takes a block of its own, and so its own rows of the proof.
+_MAX_COUNTERS_PER_ELEMENT, _MIN_PACKED_LANE_COUNT = 3, 128
 
-
-@dataclass(frozen=True)
-class Summand:
-    """An integer with 2^`bit_count` consecutive values from `minimum`, which is at most 0.
-
-    The digits that are set in `-minimum` weigh negatively, so zero digits encode 0. A summand of one bit
-    with a `parent` can be 1 only where that earlier summand is 1.
-    """
-
-    bit_count: int
-    minimum: int = 0
-    parent: str | None = None
-
-    @classmethod
-    def create_signed(cls, bit_count: int) -> Self:
-        return cls(bit_count, -(1 << (bit_count - 1)))
-
-    @property
-    def maximum(self) -> int:
-        return self.minimum + (1 << self.bit_count) - 1
+FieldName = tuple[str, int]
+"""A kind of sum, and the index of its segment or knot."""
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, repr=False)
 class Levels:
-    """One member's public bit and the value of each summand, on every lane of the vector."""
+    """One member's integers on the lanes of a class. `slopes` has a row per knot, or none."""
 
-    flags: BooleanArray
-    values: dict[str, IntegerArray]
+    is_counted: BooleanArray
+    costs: IntegerArray
+    weights: dict[WeightName, IntegerArray]
+    slopes: IntegerArray
 
 
 @dataclass(frozen=True)
-class _Limb:
-    """The digits of summand `name` from `shift` on. Their sum over all members has `radix` values."""
-
-    name: str
-    shift: int
-    minimum_sum: int
+class _Field:
+    name: FieldName
+    maximum: int
     radix: int
     multiplier: int
 
 
-class PackedVector:
-    """Packs the summands into as few elements as hold their sums over `member_count` members."""
+class _Statement:
+    """The constraints and outputs of one lane of `lane_format`."""
 
-    def __init__(self, lane_count: int, member_count: int, summands: Mapping[str, Summand]) -> None:
-        self.summands = summands
-        self._lane_count = lane_count
-        self._member_count = member_count
-        self._digits: dict[str, list[Variable]] = {}
-        self._elements: list[list[_Limb]] = []
-        multipliers = compute_counter_multipliers(member_count)[:_MAX_COUNTERS_PER_ELEMENT]
-        self._counter_length = -(-lane_count // len(multipliers))
-        builder = CircuitBuilder()
-        block = builder.add_block(lane_count)
-        for name, summand in summands.items():
-            self._add_summand(builder, block, name, summand)
-        self._flags: list[tuple[Variable, slice, int]] = []
-        for start, multiplier in zip(range(0, lane_count, self._counter_length), multipliers, strict=False):
-            lanes = slice(start, min(start + self._counter_length, lane_count))
-            flag = _add_bit(builder.add_block(lanes.stop - start))
-            builder.add_output(flag * multiplier, 0)
-            self._flags.append((flag, lanes, multiplier))
-        self.circuit = builder.build()
-        self.position_groups: NDArray[np.int32] = np.concatenate(
+    def __init__(self, lane_format: LaneFormat) -> None:
+        self._block, self._capacity = Block(0, 1), lane_format.capacity
+        self.definition = self._block.definition
+        self.elements: list[list[_Field]] = []
+        self.outputs: list[Expression] = []
+        counted = self._block.add_variable()
+        self._block.require_zero(counted * (counted - 1))
+        segments: list[Expression] = []
+        previous: Expression = counted
+        for previous_steps, steps in zip((1, *lane_format.steps), lane_format.steps, strict=False):
+            segments.append(self._add_integer(steps, previous if previous_steps == 1 else counted))
+            if previous_steps > 1:
+                self._block.require_zero(segments[-1] * (previous - previous_steps))
+            previous = segments[-1]
+        self.public_bit = segments[0] - segments[-1] if lane_format.core else counted
+        # Members at an outermost knot are in no other field, so the public count bounds the inner segments.
+        fields = [
+            (("segment", index), segments[index] - steps * segments[-1], steps)
+            for index, steps in list(enumerate(lane_format.steps))[1:-1]
+        ]
+        fields += [(("lowest", 0), counted - segments[0], 1), (("highest", 0), segments[-1], 1)]
+        for name in lane_format.weight_names:
+            weight = self._add_integer(lane_format.weight_steps, counted)
+            fields.append(((name, 0), weight, lane_format.weight_steps))
+            for index in lane_format.core if name == "volume" else ():
+                product = self._block.derive_variable(weight * segments[index])
+                fields.append(
+                    (("product", index), product, lane_format.weight_steps * lane_format.steps[index])
+                )
+        for index in range(len(segments) + 1) if lane_format.has_slopes else ():
+            fields.append((("slope", index), self._add_integer(SLOPE_STEPS, counted), SLOPE_STEPS))
+        for field in sorted(fields, key=lambda field: -field[2]):
+            self._add_field(*field)
+        starts, levels = np.cumsum((0, *lane_format.steps)), np.arange(sum(lane_format.steps) + 1)
+        self.level_digits = np.vstack(
             [
-                np.full(self._counter_length, PUBLIC_GROUP),
-                np.tile(np.arange(lane_count), len(self._elements)),
-                np.full(len(self.circuit.blinding_positions), BLINDING_GROUP),
-            ],
-            dtype=np.int32,
+                _split_digits(np.clip(levels - start, 0, steps), steps)
+                for start, steps in zip(starts, lane_format.steps, strict=False)
+            ]
         )
 
-    def build_witness(self, levels: Levels) -> Witness:
-        witness = self.circuit.create_witness()
-        for flag, lanes, _ in self._flags:
-            witness[flag] = levels.flags[lanes]
-        for name, summand in self.summands.items():
-            values = levels.values[name]
-            if values.min() < summand.minimum or values.max() > summand.maximum:
-                raise ValueError(f"summand {name!r} is outside {summand.minimum} to {summand.maximum}")
-            assign_digits(witness, self._digits[name], (values - summand.minimum) ^ -summand.minimum)
-        return witness
+    def _add_integer(self, maximum: int, gate: Expression) -> Expression:
+        """Return an integer up to `maximum`, which is 2^k - 1. It is 0 unless the bit `gate` is 1."""
+        digits = self._block.add_variables(maximum.bit_length())
+        for digit in digits:
+            self._block.require_zero(digit * (digit - gate))
+        first, *others = (digit * (1 << index) for index, digit in enumerate(digits))
+        return sum(others, first)
 
-    def read_counts(self, total: FieldVector) -> IntegerArray:
-        """Return the sum of the public bits on each lane."""
-        elements = total[: self._counter_length].astype(np.int64)
-        counters = [elements // multiplier % (self._member_count + 1) for _, _, multiplier in self._flags]
-        return np.concatenate(counters)[: self._lane_count]
-
-    def read_sums(self, total: FieldVector, is_opened: BooleanArray) -> dict[str, FloatArray]:
-        """Return the sum of each summand, exact below 2^53, or 0 on a lane that is still masked."""
-        sums = {name: np.zeros(self._lane_count) for name in self.summands}
-        for index, limbs in enumerate(self._elements):
-            start = self._counter_length + index * self._lane_count
-            elements = np.where(is_opened, total[start : start + self._lane_count], 0).astype(np.int64)
-            elements = (elements - sum(limb.minimum_sum * limb.multiplier for limb in limbs)) % MODULUS
-            for limb in limbs:
-                limb_sums = elements // limb.multiplier % limb.radix + limb.minimum_sum
-                sums[limb.name] += limb_sums * float(1 << limb.shift)
-        return sums
-
-    def _add_summand(self, builder: CircuitBuilder, block: Block, name: str, summand: Summand) -> None:
-        parent = None if summand.parent is None else self._digits[summand.parent][0]
-        digits = self._digits[name] = [_add_bit(block, parent) for _ in range(summand.bit_count)]
-        limb_bit_count = (compute_capacity(self._member_count) + 1).bit_length() - 1
-        for stop in range(summand.bit_count, 0, -limb_bit_count):
-            shift = max(stop - limb_bit_count, 0)
-            mask = (1 << (stop - shift)) - 1
-            negative_bits = -summand.minimum >> shift & mask
-            radix = self._member_count * mask + 1
-            element_index, multiplier = self._find_element(radix)
-            limb = _Limb(name, shift, -negative_bits * self._member_count, radix, multiplier)
-            self._elements[element_index].append(limb)
-            first, *others = [
-                digit * ((-multiplier if negative_bits >> index & 1 else multiplier) << index)
-                for index, digit in enumerate(digits[shift:stop])
-            ]
-            builder.add_output(sum(others, first), self._counter_length + element_index * self._lane_count)
-
-    def _find_element(self, radix: int) -> tuple[int, int]:
-        """Return the first element with room for `radix` more values, and the multiplier of that room."""
-        for index, limbs in enumerate(self._elements):
-            multiplier = limbs[-1].multiplier * limbs[-1].radix
+    def _add_field(self, name: FieldName, value: Expression, maximum: int) -> None:
+        """Put the sum of `value` in the first element that has room for it."""
+        radix = self._capacity * maximum + 1
+        for index, fields in enumerate(self.elements):
+            multiplier = fields[-1].multiplier * fields[-1].radix
             if multiplier * radix <= MODULUS:
-                return index, multiplier
-        self._elements.append([])
-        return len(self._elements) - 1, 1
+                fields.append(_Field(name, maximum, radix, multiplier))
+                self.outputs[index] += value * multiplier
+                return
+        if radix > MODULUS:
+            raise ValueError(f"the sum of {self._capacity} values up to {maximum} exceeds an element")
+        self.elements.append([_Field(name, maximum, radix, 1)])
+        self.outputs.append(value)
 
 
-def _add_bit(block: Block, parent: Variable | None = None) -> Variable:
-    bit = block.add_variable()
-    block.require_zero(bit * (bit - (1 if parent is None else parent)))
-    return bit
+_compile_statement = lru_cache(maxsize=64)(_Statement)
+
+
+class ClassVector:
+    """The positions from `offset` up to `end`: the public counters, then each element of every lane."""
+
+    def __init__(self, lane_class: LaneClass, member_count: int, offset: int) -> None:
+        self._format, self._lanes = lane_class.format, lane_class.lanes
+        self._statement = _compile_statement(lane_class.format)
+        self._member_count = member_count
+        lane_count = len(self._lanes)
+        counter_count = _MAX_COUNTERS_PER_ELEMENT if lane_count >= _MIN_PACKED_LANE_COUNT else 1
+        self._multipliers = compute_counter_multipliers(member_count)[:counter_count]
+        block_size = -(-lane_count // len(self._multipliers))
+        self._blocks = [
+            slice(start, min(start + block_size, lane_count)) for start in range(0, lane_count, block_size)
+        ]
+        self._counters = slice(offset, offset + block_size)
+        self.end = self._counters.stop + len(self._statement.elements) * lane_count
+
+    def list_position_groups(self) -> IntegerArray:
+        counter_groups = np.full(self._counters.stop - self._counters.start, PUBLIC_GROUP)
+        return np.concatenate([counter_groups, *[self._lanes] * len(self._statement.elements)])
+
+    def build_blocks(self) -> list[BlockDefinition]:
+        statement, definition, blocks = self._statement, self._statement.definition, []
+        for lanes, multiplier in zip(self._blocks, self._multipliers, strict=True):
+            offsets = range(self._counters.stop + lanes.start, self.end, len(self._lanes))
+            outputs = [(self._counters.start, statement.public_bit * multiplier)]
+            outputs += zip(offsets, statement.outputs, strict=True)
+            blocks.append(replace(definition, lane_count=lanes.stop - lanes.start, outputs=outputs))
+        return blocks
+
+    def build_witness_blocks(self, levels: Levels) -> list[FieldMatrix]:
+        rows = [np.ones((1, len(self._lanes)), np.uint32), self._statement.level_digits.take(levels.costs, 1)]
+        for name in self._format.weight_names:
+            rows.append(_split_digits(levels.weights[name], self._format.weight_steps))
+            # The prover computes the products.
+            rows.append(np.zeros((len(self._format.core) * (name == "volume"), len(self._lanes)), np.uint32))
+        rows += [_split_digits(slopes, SLOPE_STEPS) for slopes in levels.slopes]
+        witness = np.concatenate(rows) * levels.is_counted.astype(np.uint32)
+        return [witness[:, lanes] for lanes in self._blocks]
+
+    def read_public_counts(self, total: FieldVector) -> IntegerArray:
+        elements = total[self._counters].astype(np.int64)
+        counters = [elements // multiplier % (self._member_count + 1) for multiplier in self._multipliers]
+        return np.concatenate(counters)[: len(self._lanes)]
+
+    def read_fields(self, total: FieldVector) -> tuple[dict[FieldName, IntegerArray], BooleanArray]:
+        """Return each field's sum, with `count`, and whether every sum is possible for `count` members."""
+        rows = total[self._counters.stop : self.end].reshape(-1, len(self._lanes)).astype(np.int64)
+        sums = {}
+        for remainders, fields in zip(rows, self._statement.elements, strict=True):
+            for field in reversed(fields):
+                sums[field.name] = remainders // field.multiplier
+                remainders -= sums[field.name] * field.multiplier
+        counts = sums["count", 0] = self.read_public_counts(total)
+        if self._format.core:
+            counts += sums["lowest", 0] + sums["highest", 0]
+        is_valid = counts <= self._member_count
+        for fields in self._statement.elements:
+            for field in fields:
+                is_valid &= sums[field.name] <= counts * field.maximum
+        return sums, is_valid
+
+
+def _split_digits(values: IntegerArray, maximum: int) -> FieldMatrix:
+    return (values >> np.arange(maximum.bit_length())[:, np.newaxis] & 1).astype(np.uint32)

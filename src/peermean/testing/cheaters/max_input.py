@@ -1,6 +1,6 @@
 """Follows the protocol and claims the largest cost and weight that it can prove on every lane.
 
-No protocol can tell this from an honest input. The result's `influence`, `lower` and `upper` bound it.
+No protocol can tell this from an honest input. The result's `liar_bound`, `lower` and `upper` bound it.
 """
 
 from collections.abc import Sequence

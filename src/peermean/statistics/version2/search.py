@@ -14,18 +14,15 @@ from typing import Self
 
 import numpy as np
 
-from peermean.statistics.protected.bands import Bands
-from peermean.statistics.protected.inputs import MemberInputs
-from peermean.statistics.protected.packing import Summand
-from peermean.statistics.protected.search_scale import (
+from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
+from peermean.statistics.version2.bands import Bands
+from peermean.statistics.version2.packing import Summand
+from peermean.statistics.version2.search_scale import (
     QuantityName,
     Window,
     create_windows,
-    draw_offsets,
     estimate_bands,
 )
-from peermean.statistics.randomness import LaneRandomness
-from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 
 # A cosine and a sine share one field element for up to 1,400 members.
 COORDINATE = Summand.create_signed(5)
@@ -68,14 +65,6 @@ class Search:
     def find_unfinished_lanes(self) -> BooleanArray:
         """Return the lanes that need another round after this one."""
         return self.list_pairs()["fine cost"][1] > _MAX_FINE_PERIOD
-
-    def compute_levels(self, inputs: MemberInputs, randomness: LaneRandomness) -> dict[str, IntegerArray]:
-        offsets, levels = draw_offsets(self.spec, self.windows, inputs, randomness), {}
-        for pair, (name, periods) in self.list_pairs().items():
-            angles = 2 * np.pi * offsets[name] / periods
-            for label, values in ((f"{pair} cosine", np.cos(angles)), (f"{pair} sine", np.sin(angles))):
-                levels[label] = randomness.round_values(f"search {label}", COORDINATE.maximum * values)
-        return levels
 
     def narrow(self, sums: Mapping[str, FloatArray], counts: IntegerArray) -> "Search":
         """Return the search after a round with `sums` of levels. `counts` is 0 where nothing was opened."""

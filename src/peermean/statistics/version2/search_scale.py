@@ -10,10 +10,8 @@ from typing import Literal
 
 import numpy as np
 
-from peermean.statistics.protected.bands import Bands, WeightName, compute_target_fills, list_weight_ranges
-from peermean.statistics.protected.inputs import MemberInputs
-from peermean.statistics.randomness import LaneRandomness
 from peermean.statistics.spec import FloatArray, SessionSpec
+from peermean.statistics.version2.bands import Bands, WeightName, compute_target_fills, list_weight_ranges
 
 QuantityName = Literal["cost"] | WeightName
 
@@ -44,27 +42,6 @@ def create_windows(spec: SessionSpec) -> dict[QuantityName, Window]:
         weight_ends = _compute_logarithms(np.array(ends, np.float64))[:, np.newaxis]
         windows[name] = create_window(weight_ends + np.zeros(spec.lane_count), _WEIGHT_NOISE_AMPLITUDE)
     return windows
-
-
-def draw_offsets(
-    spec: SessionSpec,
-    windows: Mapping[QuantityName, Window],
-    inputs: MemberInputs,
-    randomness: LaneRandomness,
-) -> dict[QuantityName, FloatArray]:
-    """Return a member's noisy distances from the windows' midpoints.
-
-    The noise is added after clamping, so a sum says little about any member even if all the others are
-    clamped, or beside the published mean of the same costs.
-    """
-    offsets = {}
-    for name, window in windows.items():
-        values = (
-            _scale_costs(spec, inputs.costs) if name == "cost" else _compute_logarithms(inputs.weights[name])
-        )
-        noise = window.noise_amplitude * randomness.draw_offsets(f"search {name}")
-        offsets[name] = np.clip(values - window.midpoints, -window.radii, window.radii) + noise
-    return offsets
 
 
 def estimate_bands(

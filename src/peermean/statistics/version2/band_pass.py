@@ -2,22 +2,18 @@
 
 import numpy as np
 
-from peermean.crypto.circuit import Witness
 from peermean.crypto.field import FieldVector
 from peermean.statistics.columns import build_lane_results
 from peermean.statistics.component import Totals
-from peermean.statistics.constraints import find_exposing_couplings
-from peermean.statistics.contribution import Contribution, Limit
-from peermean.statistics.layout import PublishingLayout
-from peermean.statistics.prices import SummedCost
-from peermean.statistics.protected.bands import Bands, compute_target_fills
-from peermean.statistics.protected.encoding import BandEncoding
-from peermean.statistics.protected.figures import COUNT_MARGIN, BandSums
-from peermean.statistics.protected.misses import find_collapsed_lanes, find_lanes_to_retry
-from peermean.statistics.protected.packing import Levels, PackedVector
+from peermean.statistics.constraints import PriceConstraints
+from peermean.statistics.joint_problem import decode_solution
 from peermean.statistics.results import LaneResult
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
-from peermean.statistics.submission import Submission
+from peermean.statistics.version2.bands import Bands, compute_target_fills
+from peermean.statistics.version2.encoding import BandEncoding
+from peermean.statistics.version2.figures import COUNT_MARGIN, BandSums
+from peermean.statistics.version2.misses import find_lanes_to_retry
+from peermean.statistics.version2.packing import PackedVector
 
 # A band widens or narrows by this factor per session if the share of clamped members is beyond these limits.
 _STRETCH_FACTOR = 1.5
@@ -33,7 +29,7 @@ _COUNT_MEMORY, _MAX_COUNT_LAG = 0.7, 2
 _ORDINARY_STEP = 0.1
 
 
-class BandLayout(PublishingLayout):
+class BandPass:
     """Only the lanes `is_retriable` can cause another pass."""
 
     def __init__(
@@ -51,26 +47,8 @@ class BandLayout(PublishingLayout):
         self._member_count = member_count
         self._contributor_threshold = contributor_threshold
         self._is_retriable = is_retriable
-        super().__init__(spec, self.vector.circuit, self.vector.position_groups, spec.lane_count)
-
-    def compute_contribution(
-        self, submission: Submission, random_seed: bytes, member_secret: bytes
-    ) -> Contribution:
-        levels = self.encoding.compute_levels(submission, random_seed, member_secret)
-        return self.encoding.describe_levels(levels, submission.present)
-
-    def create_extreme_levels(self) -> Levels:
-        return self.encoding.create_extreme_levels()
-
-    def create_extreme_witness(self) -> Witness:
-        return self.vector.build_witness(self.create_extreme_levels())
-
-    def create_extreme_contribution(self) -> Contribution:
-        levels = self.create_extreme_levels()
-        return self.encoding.describe_levels(levels, levels.flags)
-
-    def list_limits(self, submission: Submission) -> list[Limit]:
-        return self.encoding.list_limits(submission)
+        self.spec, self.group_count = spec, spec.lane_count
+        self._constraints = PriceConstraints(spec)
 
     def read_counts(self, partial_sum: FieldVector) -> IntegerArray:
         return self.vector.read_counts(partial_sum)
@@ -80,21 +58,19 @@ class BandLayout(PublishingLayout):
         counts, threshold = self.read_counts(partial_sum), self._contributor_threshold
         return find_lanes_to_retry(self._bands, counts, threshold, self.encoding.is_noisy, self._is_retriable)
 
-    def select_groups(self, partial_sum: FieldVector, opened_groups: BooleanArray) -> BooleanArray:
-        if opened_groups.any() or self.find_missed_lanes(partial_sum).any():
-            return np.zeros(self.group_count, bool)
-        counts = self.read_counts(partial_sum)
-        is_opened = (counts >= self._contributor_threshold) & ~find_collapsed_lanes(self._bands, counts)
-        if not self.encoding.is_noisy:
-            is_opened[find_exposing_couplings(self.spec, counts, self._contributor_threshold)] = False
-        return is_opened
+    def list_unapplied_constraints(self, total: FieldVector, opened_groups: BooleanArray) -> tuple[str, ...]:
+        return tuple(
+            self._constraints.list_unapplied_rows(self._read_totals(total, opened_groups).is_published)
+        )
 
-    def decode_lanes(
+    def decode_legacy_lanes(
         self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes = b""
     ) -> list[LaneResult]:
         sums = self._read_sums(total, opened_groups)
-        columns = self._compute_price_columns(total, opened_groups, 0, prices)
-        if columns:
+        columns = {}
+        if self.spec.objective is not None:
+            solution = decode_solution(self._constraints, prices) if prices else None
+            columns = sums.read_cost(self._constraints).compute_columns(solution, 0)
             is_unsolved = np.isnan(columns["price"])
             columns["price_lower"] = np.where(is_unsolved, np.nan, self._constraints.min_prices)
             columns["price_upper"] = np.where(is_unsolved, np.nan, self._constraints.max_prices)
@@ -133,9 +109,6 @@ class BandLayout(PublishingLayout):
             bands = bands.replace_lanes(is_found, found)
         return bands
 
-    def _encode_submission(self, submission: Submission, random_seed: bytes, member_secret: bytes) -> Witness:
-        return self.vector.build_witness(self.encoding.compute_levels(submission, random_seed, member_secret))
-
     def _estimate_counts(self, total: FieldVector, sums: BandSums) -> FloatArray:
         counts = (self.read_counts(total) + sums.sums["outside"]) / (1 - self.encoding.omission_rates)
         return np.minimum(np.floor(counts + COUNT_MARGIN), self._member_count)
@@ -148,6 +121,3 @@ class BandLayout(PublishingLayout):
     def _read_sums(self, total: FieldVector, opened_groups: BooleanArray) -> BandSums:
         totals, sums = self._read_totals(total, opened_groups), self.vector.read_sums(total, opened_groups)
         return BandSums(self.encoding, self._member_count, totals, sums)
-
-    def _read_cost(self, total: FieldVector, opened_groups: BooleanArray) -> SummedCost:
-        return self._read_sums(total, opened_groups).read_cost(self._constraints)

@@ -10,12 +10,12 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from peermean.crypto.field import FieldVector
-from peermean.statistics.protected.band_layout import BandLayout
-from peermean.statistics.protected.bands import Bands, list_weight_ranges
-from peermean.statistics.protected.history import History
-from peermean.statistics.protected.search import Search
-from peermean.statistics.protected.search_layout import SearchLayout
 from peermean.statistics.spec import BooleanArray, SessionSpec
+from peermean.statistics.version2.band_pass import BandPass
+from peermean.statistics.version2.bands import Bands, list_weight_ranges
+from peermean.statistics.version2.history import History
+from peermean.statistics.version2.search import Search
+from peermean.statistics.version2.search_pass import SearchPass
 
 MAX_PASS_COUNT = 5
 # A band that held a share s of its expected members is widened by this factor over s, and at least doubled.
@@ -36,26 +36,24 @@ class PassState:
     index: int = 0
     next_round: Search | None = None
 
-    def build_layout(self) -> SearchLayout | BandLayout:
+    def build_layout(self) -> SearchPass | BandPass:
         if not self.is_pending.any():
             return self.build_band_layout()
         search = self.next_round or Search.from_ranges(self.spec)
-        return SearchLayout(
-            search, self.is_pending, self.member_count, self.contributor_threshold, self.is_noisy
-        )
+        return SearchPass(search, self.is_pending, self.member_count, self.is_noisy)
 
-    def build_band_layout(self) -> BandLayout:
+    def build_band_layout(self) -> BandPass:
         # Searching again takes two more passes, and widening a band takes one.
         is_retriable = np.where(self.was_searched, self.bands.has_band, self.index + 2 < MAX_PASS_COUNT)
         is_retriable &= self.index + 1 < MAX_PASS_COUNT
         arguments = self.member_count, self.contributor_threshold, self.bands, self.is_noisy, is_retriable
-        return BandLayout(self.spec, *arguments)
+        return BandPass(self.spec, *arguments)
 
     def advance(
-        self, layout: SearchLayout | BandLayout, total: FieldVector, opened_groups: BooleanArray
+        self, layout: SearchPass | BandPass, total: FieldVector, opened_groups: BooleanArray
     ) -> "PassState | None":
         """Return the state after the pass over `layout`, or None if that pass was the last."""
-        if isinstance(layout, SearchLayout):
+        if isinstance(layout, SearchPass):
             return self._apply_search(layout, total, opened_groups)
         is_missed = layout.find_missed_lanes(total)
         if not is_missed.any():
@@ -67,7 +65,7 @@ class PassState:
         return replace(self, bands=bands, is_pending=is_missed & ~self.was_searched, index=self.index + 1)
 
     def _apply_search(
-        self, layout: SearchLayout, total: FieldVector, opened_groups: BooleanArray
+        self, layout: SearchPass, total: FieldVector, opened_groups: BooleanArray
     ) -> "PassState":
         search, counts = layout.read_search(total, opened_groups)
         found = search.estimate_bands(self.bands, np.floor(counts / (1 - layout.omission_rate)))

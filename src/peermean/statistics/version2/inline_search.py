@@ -7,12 +7,10 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from peermean.statistics.protected.bands import Bands
-from peermean.statistics.protected.inputs import MemberInputs
-from peermean.statistics.protected.packing import Summand
-from peermean.statistics.protected.search_scale import Window, create_windows, draw_offsets, estimate_bands
-from peermean.statistics.randomness import LaneRandomness
 from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
+from peermean.statistics.version2.bands import Bands
+from peermean.statistics.version2.packing import Summand
+from peermean.statistics.version2.search_scale import Window, create_windows, estimate_bands
 
 # Values tend to lie near the middle of a window up to this radius, so its ends are compressed against liars:
 # a position u counts as u / sqrt(1 + _BEND * u^2).
@@ -27,16 +25,6 @@ class InlineSearch:
         self._spec = spec
         self._summands = summands
         self._windows = create_windows(spec)
-
-    def compute_levels(self, inputs: MemberInputs, randomness: LaneRandomness) -> dict[str, IntegerArray]:
-        levels: dict[str, IntegerArray] = {}
-        for name, offsets in draw_offsets(self._spec, self._windows, inputs, randomness).items():
-            window = self._windows[name]
-            fractions, bends = offsets / (window.radii + window.noise_amplitude), _compute_bends(window)
-            fractions = np.clip(fractions * np.sqrt((1 + bends) / (1 + bends * np.square(fractions))), -1, 1)
-            fractions = fractions if name == "cost" else (1 + fractions) / 2
-            levels[name] = randomness.round_values(f"search {name}", fractions * self._summands[name].maximum)
-        return levels
 
     def estimate_bands(
         self, sums: dict[str, FloatArray], summed_counts: IntegerArray, previous: Bands, counts: FloatArray

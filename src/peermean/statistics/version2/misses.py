@@ -6,8 +6,8 @@ that fails alone and is too thin to tell is withheld, and finds its band within 
 
 import numpy as np
 
-from peermean.statistics.protected.bands import Bands
 from peermean.statistics.spec import BooleanArray, IntegerArray
+from peermean.statistics.version2.bands import Bands
 
 # One lane has collapsed if its deficit exceeds both this share and this many square roots of its expectation.
 _LANE_DEFICIT_SHARE, _LANE_DEFICIT_ROOTS = 0.45, 3.0

@@ -1,0 +1,134 @@
+"""The summed cost of a protected session's objective, assembled from the classes of its lanes."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from functools import cached_property
+
+import numpy as np
+
+from peermean.statistics.columns import Interval
+from peermean.statistics.component import Totals
+from peermean.statistics.constraints import PriceConstraints
+from peermean.statistics.prices import QuadraticCost, SummedCost, TabulatedCost
+from peermean.statistics.protected.opening import OpenedClass, merge_columns
+from peermean.statistics.protected.sums import ClassSums
+from peermean.statistics.slope_table import SlopeTable
+from peermean.statistics.spec import FloatArray, IntegerArray, Objective, SessionSpec
+
+
+def build_cost(
+    spec: SessionSpec, constraints: PriceConstraints, totals: Totals, classes: Sequence[OpenedClass]
+) -> SummedCost:
+    if spec.objective is not None and spec.objective.is_tabulated:
+        return _WinsorizedCost(spec, constraints, totals, _build_table(spec.objective, classes))
+    return QuadraticCost(spec, constraints, totals, _WinsorizedAverage(spec, classes))
+
+
+class _WinsorizedAverage:
+    """The weighted means as the minimizers of parabolas. Liar counts are 0 or 1."""
+
+    def __init__(self, spec: SessionSpec, classes: Sequence[OpenedClass]) -> None:
+        self._spec, self._classes = spec, classes
+        self._units = merge_columns(classes, lambda item: item.compute_weight_units("volume"))
+        self._values: FloatArray = merge_columns(classes, lambda item: item.sums.weighted_means)
+        self.weights = self._units * merge_columns(classes, lambda item: item.sums.total_weights)
+        self.sums = self.weights * self._values
+
+    def compute_values(self) -> FloatArray:
+        return self._values
+
+    def compute_interval(self, liar_counts: IntegerArray) -> Interval:
+        lower, upper = self._interval_without_one if liar_counts.any() else (self._values, self._values)
+        return np.minimum(lower, self._values), np.maximum(upper, self._values)
+
+    def compute_liar_weights(self, liar_counts: IntegerArray) -> FloatArray:
+        weights: FloatArray = np.minimum(liar_counts * self._units, self.weights * (1 - 2**-20))
+        return weights
+
+    def compute_liar_gradients(self, liar_counts: IntegerArray) -> FloatArray:
+        (lower, upper), values = self.compute_interval(liar_counts), self._values
+        reaches = np.maximum(self._spec.maximums - values, values - self._spec.minimums)
+        shifts = np.maximum(values - lower, upper - values)
+        gradients: FloatArray = self.weights * shifts + self.compute_liar_weights(liar_counts) * reaches
+        return gradients
+
+    @cached_property
+    def _interval_without_one(self) -> Interval:
+        return (
+            merge_columns(self._classes, lambda item: item.sums.remove_members(1, True).weighted_means),
+            merge_columns(self._classes, lambda item: item.sums.remove_members(1, False).weighted_means),
+        )
+
+
+class _WinsorizedCost(TabulatedCost):
+    """A liar's slopes are bounded at each knot, so its effect follows from the same interpolation."""
+
+    def _bound_minimizers(self, liar_counts: IntegerArray) -> Interval:
+        if not liar_counts.any():
+            return super()._bound_minimizers(liar_counts)
+        table = self._table
+        lower, upper = (
+            replace(table, slopes=np.maximum.accumulate(table.slopes - liar_counts * slopes))
+            for slopes in (table.min_member_slopes, table.max_member_slopes)
+        )
+        return lower.estimate_minimizers(), upper.estimate_minimizers()
+
+    def _estimate_minimizers(self) -> FloatArray:
+        return self._table.estimate_minimizers()
+
+    @cached_property
+    def _root_bounds(self) -> Interval:
+        return self._table.prices[0], self._table.prices[-1]
+
+
+def _build_table(objective: Objective, classes: Sequence[OpenedClass]) -> SlopeTable:
+    row_count = max(len(item.sums.lane_class.prices) for item in classes) + 2
+
+    def tabulate_class(item: OpenedClass) -> FloatArray:
+        """Return the prices, extended past the range, and the slopes of all and without either extreme."""
+        lane_class, sums = item.sums.lane_class, item.sums
+        knots, (minimums, maximums) = lane_class.prices, lane_class.bounds
+        padding_count = row_count - len(knots) - 1
+        fractions = np.arange(1, padding_count + 1)[:, np.newaxis] / padding_count
+        padding = knots[-1] + fractions * (np.maximum(maximums - knots[-1], 0) + 1)
+        prices = np.vstack([np.minimum(knots[0], minimums) - 1, knots, padding])
+        variants = sums, sums.remove_members(1, True), sums.remove_members(1, False)
+        if objective.type == "curve":
+            units, tables = (
+                item.compute_weight_units("steepness"),
+                [_extend_curves(v, prices) for v in variants],
+            )
+        else:
+            units = item.compute_weight_units("volume")
+            tables = [
+                _tabulate_penalty(variant, prices, objective.below_cost_penalty) for variant in variants
+            ]
+        return np.array([prices, *(units * table for table in tables)])
+
+    prices, slopes, *alternatives = merge_columns(classes, tabulate_class)
+    return SlopeTable(
+        prices,
+        slopes,
+        is_opened=np.ones(prices.shape, bool),
+        rounding_errors=np.zeros(prices.shape[1]),
+        min_member_slopes=np.minimum(slopes - np.maximum(*alternatives), 0),
+        max_member_slopes=np.maximum(slopes - np.minimum(*alternatives), 0),
+    )
+
+
+def _tabulate_penalty(sums: ClassSums, prices: FloatArray, penalty: float) -> FloatArray:
+    """The segments above a knot add up to the mean excess of the costs over it."""
+    lane_class, means = sums.lane_class, sums.weighted_means
+    excesses = np.zeros_like(prices)
+    parts = lane_class.widths * sums.weighted_shares
+    excesses[1 : len(parts) + 1] = np.add.accumulate(parts[::-1])[::-1]
+    slopes: FloatArray = prices - means - (penalty - 1) * np.maximum(excesses, means - prices)
+    return sums.total_weights * slopes
+
+
+def _extend_curves(sums: ClassSums, prices: FloatArray) -> FloatArray:
+    """Continue the slopes in a straight line beyond the knots. Liars can break their order."""
+    slopes, knots = np.maximum.accumulate(sums.slopes), sums.lane_class.prices
+    curvatures = np.maximum(slopes[-1] - slopes[0], 1) / (knots[-1] - knots[0])
+    above = slopes[-1] + curvatures * (prices[len(knots) + 1 :] - knots[-1])
+    return np.vstack([slopes[0] + curvatures * (prices[0] - knots[0]), slopes, above])

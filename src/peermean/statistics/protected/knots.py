@@ -1,0 +1,208 @@
+"""Divides each lane's costs into segments, and the lanes into classes with one vector format each.
+
+A lane with a band has a *core* of finely divided segments around its center, and coarse outer segments. A
+lane without one has a grid over its whole range. A member contributes one *level*: the number of steps
+below its cost, counted through all segments.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from peermean.statistics.protected.bands import (
+    MIN_MAGNITUDE,
+    Bands,
+    WeightName,
+    compute_half_widths,
+    compute_min_magnitudes,
+    compute_powers,
+    list_weight_ranges,
+)
+from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
+
+# A smaller catalog affords more segments, which follow larger moves.
+_SMALL_LANE_COUNT = 500
+# The outer knots, relative to the edge of the core.
+_SHORT_RATIOS = (1.3, 1.85)
+_MEDIUM_RATIOS = (1.14, 1.3, 1.55, 1.85)
+_LONG_RATIOS = (*_MEDIUM_RATIOS, 2.3, 3.0, 4.0)
+# The sums of this many contributors fit in one element if the core has 7 steps.
+_COMPACT_CAPACITY, _MAX_COMPACT_PEAK_COUNT = 48, 32
+_PRICE_SEGMENT_COUNT = 6
+
+# The ratio of adjacent grid knots, and the largest one at the low end of a range with too few knots.
+_GRID_RATIO, _COARSE_GRID_RATIO = 1.18, 2.7
+_GRID_SIZES = (18, 24, 36, 54, 81, 162)
+_MAX_GRID_SEGMENTS, _MIN_LIMITED_GRID_SIZE = 81_000, 54
+
+
+@dataclass(frozen=True)
+class LaneFormat:
+    """`steps` has the step count of each segment: 2^k - 1, and 1 in the first and the last segment.
+
+    The sums of a lane are readable if it has at most `capacity` contributors. `core` is empty for a grid.
+    """
+
+    steps: tuple[int, ...]
+    core: range
+    capacity: int
+    weight_names: tuple[WeightName, ...]
+    has_slopes: bool
+
+    @property
+    def weight_steps(self) -> int:
+        """A weight is a share of its cap. On a grid there is no cap yet, and it is a logarithm."""
+        return 7 if self.core else 15
+
+
+@dataclass(frozen=True)
+class LaneClass:
+    """The catalog indexes `lanes`. `prices` has a row per knot, ascends strictly and may exceed `bounds`."""
+
+    format: LaneFormat
+    lanes: IntegerArray
+    prices: FloatArray
+    bounds: FloatArray
+    min_magnitudes: FloatArray
+
+    @cached_property
+    def knots(self) -> FloatArray:
+        knots: FloatArray = np.minimum(np.maximum(self.prices, self.bounds[0]), self.bounds[1])
+        return knots
+
+    @cached_property
+    def widths(self) -> FloatArray:
+        return self.knots[1:] - self.knots[:-1]
+
+    @cached_property
+    def steps(self) -> FloatArray:
+        return np.array(self.format.steps, np.float64)[:, np.newaxis]
+
+    @property
+    def core_rows(self) -> slice:
+        return slice(self.format.core.start, self.format.core.stop)
+
+    def compute_band_ends(self, centers: FloatArray, counts: FloatArray) -> FloatArray:
+        """Return the two ends of the core of a band around `centers`."""
+        offsets = _compute_band_offsets(counts, (), 1, self.bounds[0] < 0)
+        return np.clip(centers + offsets * self.compute_magnitudes(centers), *self.bounds)
+
+    def compute_magnitudes(self, costs: FloatArray) -> FloatArray:
+        return np.maximum(np.abs(costs), self.min_magnitudes)
+
+    def locate_costs(self, costs: FloatArray) -> FloatArray:
+        """Return the fractional level of each cost. A cost at an end of the range is inside the knots."""
+        offsets = costs - self.knots[:-1]
+        is_above = offsets >= self.widths
+        is_above[-1] &= offsets[-1] > 0
+        shares = np.maximum(np.minimum(offsets / np.maximum(self.widths, 1e-9), 1), is_above)
+        return add_rows(shares * self.steps)
+
+    def compute_shares(self, levels: IntegerArray) -> FloatArray:
+        """Return the share of each segment that lies below `levels`."""
+        return np.clip((levels - np.cumsum(self.steps, axis=0)) / self.steps + 1, 0, 1)
+
+    def integrate_shares(self, shares: FloatArray) -> FloatArray:
+        """Return the mean of the costs whose mean shares are `shares`."""
+        means: FloatArray = self.knots[0] + add_rows(self.widths * shares)
+        return means
+
+
+def add_rows(rows: FloatArray) -> FloatArray:
+    """Add in order. `np.sum` leaves the order to the implementation."""
+    total: FloatArray = sum(rows[1:], rows[0])
+    return total
+
+
+def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands) -> list[LaneClass]:
+    bounds, min_magnitudes = spec.bounds.astype(np.float64), compute_min_magnitudes(spec)
+    extras = tuple(list_weight_ranges(spec)), spec.needs_curves
+    classes = []
+    for is_selected, ratios, steps, capacity in _list_band_formats(spec, member_count, bands):
+        if len(lanes := np.flatnonzero(is_selected & bands.has_band)):
+            core = range(len(ratios), len(steps) - len(ratios))
+            centers, is_signed = bands.centers[lanes], spec.minimums[lanes] < 0
+            offsets = _compute_band_offsets(bands.counts[lanes], ratios, len(core), is_signed)
+            prices = centers + offsets * np.maximum(np.abs(centers), min_magnitudes[lanes])
+            lane_format = LaneFormat(steps, core, capacity, *extras)
+            classes.append(
+                LaneClass(lane_format, lanes, prices, bounds.take(lanes, 1), min_magnitudes[lanes])
+            )
+    for lanes, size in _list_grid_sizes(bounds, np.flatnonzero(~bands.has_band)):
+        lane_format, lane_bounds = (
+            LaneFormat((1,) * size, range(0), member_count, *extras),
+            bounds.take(lanes, 1),
+        )
+        prices = _compute_grid(lane_bounds, size)
+        classes.append(LaneClass(lane_format, lanes, prices, lane_bounds, min_magnitudes[lanes]))
+    return classes
+
+
+def _list_band_formats(
+    spec: SessionSpec, member_count: int, bands: Bands
+) -> Iterator[tuple[BooleanArray | bool, tuple[float, ...], tuple[int, ...], int]]:
+    """Yield the lanes, the outer ratios, the steps and the capacity of each format."""
+    has_table = spec.objective is not None and spec.objective.is_tabulated
+    if spec.needs_buckets or has_table or spec.lane_count <= _SMALL_LANE_COUNT:
+        ratios = _LONG_RATIOS if spec.lane_count <= _SMALL_LANE_COUNT else _MEDIUM_RATIOS
+        core_steps = (3,) * _PRICE_SEGMENT_COUNT if has_table else (31,)
+        core_steps, outer_steps = (
+            (1,) * spec.bucket_count if spec.needs_buckets else core_steps,
+            (1,) * len(ratios),
+        )
+        yield True, ratios, outer_steps + core_steps + outer_steps, member_count
+        return
+    is_compact = (bands.peak_counts <= _MAX_COMPACT_PEAK_COUNT) | (member_count <= _COMPACT_CAPACITY)
+    yield is_compact, _SHORT_RATIOS, (1, 1, 7, 1, 1), min(member_count, _COMPACT_CAPACITY)
+    yield ~is_compact, _SHORT_RATIOS, (1, 1, 31, 3, 1), member_count
+
+
+def _compute_band_offsets(
+    counts: FloatArray, ratios: tuple[float, ...], core_count: int, is_signed: BooleanArray
+) -> FloatArray:
+    """Return each knot's relative distance from the center. Costs that can be negative get symmetric ones."""
+    upper_edges = 1 + compute_half_widths(counts)
+    roots = np.sqrt(np.sqrt(upper_edges))
+    # The power -11/8 makes the core about symmetric, and keeps it positive.
+    lower_edges = 1 / (upper_edges * roots * np.sqrt(roots))
+    factors = np.array([1, *ratios])[:, np.newaxis]
+    upper = upper_edges * factors - 1
+    lower = np.where(is_signed, -upper, lower_edges / factors - 1)
+    fractions = np.arange(1, core_count)[:, np.newaxis] / core_count
+    return np.vstack([lower[::-1], lower[0] + fractions * (upper[0] - lower[0]), upper])
+
+
+def _list_grid_sizes(bounds: FloatArray, lanes: IntegerArray) -> Iterator[tuple[IntegerArray, int]]:
+    """Yield at most two classes, because each takes its own rows of the proof."""
+    if not len(lanes):
+        return
+    minimums, maximums = bounds[:, lanes]
+    reaches = np.cumprod(np.full(_GRID_SIZES[-1], _GRID_RATIO))[np.array(_GRID_SIZES[:-1]) - 3]
+    indexes = np.searchsorted(reaches, (maximums + MIN_MAGNITUDE) / (np.abs(minimums) + MIN_MAGNITUDE))
+    indexes[minimums < 0] = 2
+    if (indexes == 0).any():
+        yield lanes[indexes == 0], _GRID_SIZES[0]
+    if wide_count := int(np.count_nonzero(indexes)):
+        max_size = max(_MAX_GRID_SEGMENTS // wide_count, _MIN_LIMITED_GRID_SIZE)
+        yield lanes[indexes > 0], max(size for size in _GRID_SIZES[: indexes.max() + 1] if size <= max_size)
+
+
+def _compute_grid(bounds: FloatArray, size: int) -> FloatArray:
+    """Return geometric knots, or linear ones for negative costs. The first and last are outside the range."""
+    minimums, maximums = bounds[0], np.maximum(bounds[1], bounds[0] + 1)
+    starts = np.maximum(minimums, 0) + MIN_MAGNITUDE
+    stops = starts + (maximums - minimums)
+    ratios = np.minimum(compute_powers(stops / starts, 1 / (size - 2)), _GRID_RATIO)
+    coarse_powers = np.cumprod(np.full(size, _COARSE_GRID_RATIO))
+    prices = np.empty((size + 1, len(starts)))
+    for row in range(size - 2, 1, -1):
+        stops = stops / ratios
+        prices[row] = np.minimum(stops, starts * coarse_powers[row - 2]) - MIN_MAGNITUDE
+    if (is_linear := minimums < 0).any():
+        fractions = np.arange(-1, size)[:, np.newaxis] / (size - 2)
+        prices[:, is_linear] = minimums[is_linear] + fractions * (maximums - minimums)[is_linear]
+    prices[1], prices[-2] = minimums, maximums
+    prices[0], prices[-1] = 2 * prices[1] - prices[2], 2 * prices[-2] - prices[-3]
+    return prices

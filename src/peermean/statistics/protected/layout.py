@@ -1,0 +1,204 @@
+"""The vector of a protected session. One stage opens the lanes with a sufficient public count."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from operator import attrgetter
+
+import numpy as np
+
+from peermean.crypto.circuit import BLINDING_LENGTH, Circuit, Witness
+from peermean.crypto.field import FieldVector
+from peermean.statistics.columns import Columns, build_lane_results
+from peermean.statistics.component import Totals
+from peermean.statistics.contribution import Contribution, Limit
+from peermean.statistics.layout import BLINDING_GROUP, Layout
+from peermean.statistics.prices import SummedCost
+from peermean.statistics.protected.bands import Bands, WeightName, list_weight_ranges
+from peermean.statistics.protected.costs import build_cost
+from peermean.statistics.protected.encoding import ClassEncoding
+from peermean.statistics.protected.figures import compute_columns, count_limited_members
+from peermean.statistics.protected.inputs import MemberInputs
+from peermean.statistics.protected.knots import classify_lanes
+from peermean.statistics.protected.opening import OpenedClass, compute_next_bands, merge_columns
+from peermean.statistics.protected.packing import SLOPE_STEPS, ClassVector, Levels
+from peermean.statistics.randomness import LaneRandomness
+from peermean.statistics.results import LaneResult
+from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
+from peermean.statistics.submission import Submission, limit_submission, list_changes
+
+
+class ProtectedLayout(Layout):
+    """`persistent_noise` is the standard deviation of each member's persistent factor."""
+
+    def __init__(
+        self,
+        spec: SessionSpec,
+        member_count: int,
+        contributor_threshold: int,
+        bands: Bands,
+        persistent_noise: float,
+    ) -> None:
+        for name in list_weight_ranges(spec):
+            bands = bands.remove_lanes(bands.get_caps(name) == 0)
+        self.bands, self.persistent_noise = bands, persistent_noise
+        self._member_count = member_count
+        self._contributor_threshold = max(contributor_threshold, 1)
+        self.encodings: list[ClassEncoding] = []
+        self._vectors: list[ClassVector] = []
+        offset = 0
+        for lane_class in classify_lanes(spec, member_count, bands):
+            self.encodings.append(ClassEncoding(spec, lane_class, bands, contributor_threshold))
+            self._vectors.append(ClassVector(lane_class, member_count, offset))
+            offset = self._vectors[-1].end
+        circuit = Circuit([block for vector in self._vectors for block in vector.build_blocks()], offset)
+        groups = [vector.list_position_groups() for vector in self._vectors]
+        position_groups = np.concatenate([*groups, np.full(BLINDING_LENGTH, BLINDING_GROUP)], dtype=np.int32)
+        super().__init__(spec, circuit, position_groups, spec.lane_count, bands.prices)
+
+    def compute_contribution(
+        self, submission: Submission, random_seed: bytes, member_secret: bytes
+    ) -> Contribution:
+        return self.describe_levels(
+            self._compute_levels(submission, random_seed, member_secret), submission.present
+        )
+
+    def create_levels(self, costs: FloatArray | float, weight_share: float = 1) -> list[Levels]:
+        """Return the levels of a liar that claims `costs`, and `weight_share` of the largest weight."""
+        costs = np.broadcast_to(costs, self.spec.lane_count)
+        return [item.create_levels(costs[item.lane_class.lanes], weight_share) for item in self.encodings]
+
+    def encode_levels(self, levels: Sequence[Levels]) -> Witness:
+        witness = Witness(())
+        for vector, class_levels in zip(self._vectors, levels, strict=True):
+            witness.blocks += vector.build_witness_blocks(class_levels)
+        return witness
+
+    def describe_levels(self, levels: Sequence[Levels], is_present: BooleanArray) -> Contribution:
+        counts, costs, volumes = np.ones((3, self.spec.lane_count))
+        slopes: dict[int, FloatArray] = {}
+        prices: dict[int, FloatArray] = {}
+        for encoding, item in zip(self.encodings, levels, strict=True):
+            lane_class, lanes = encoding.lane_class, encoding.lane_class.lanes
+            counts[lanes] = item.is_counted
+            costs[lanes] = lane_class.integrate_shares(lane_class.compute_shares(item.costs))
+            if encoding.has_band and "volume" in item.weights:
+                volumes[lanes] = (
+                    encoding.caps["volume"] * item.weights["volume"] / lane_class.format.weight_steps
+                )
+            if lane_class.format.has_slopes:
+                rows = (2 * item.slopes / SLOPE_STEPS - 1) * (
+                    encoding.caps["steepness"] if encoding.has_band else 1
+                )
+                slopes |= dict(zip(lanes.tolist(), rows.T, strict=True))
+                prices |= dict(zip(lanes.tolist(), lane_class.prices.T, strict=True))
+        caps = self.get_caps("volume") if self.spec.needs_volumes else None
+        return Contribution(is_present, counts, costs, volumes, slopes or None, prices or None, caps)
+
+    def create_extreme_witness(self) -> Witness:
+        return self.encode_levels(self.create_levels(np.inf))
+
+    def create_extreme_contribution(self) -> Contribution:
+        return self.describe_levels(self.create_levels(np.inf), np.ones(self.spec.lane_count, bool))
+
+    def get_band_ends(self, classes: Sequence[OpenedClass] = ()) -> FloatArray:
+        """Return the ends of each band. A lane without one has its range, or a band around its mean."""
+        ends = self.spec.bounds.astype(np.float64)
+        for lane_class in (encoding.lane_class for encoding in self.encodings if encoding.has_band):
+            ends[:, lane_class.lanes] = lane_class.knots[
+                [lane_class.format.core.start, lane_class.format.core.stop]
+            ]
+        for item in (item for item in classes if not item.encoding.has_band):
+            applied_ends = item.sums.lane_class.compute_band_ends(item.sums.means, item.sums.counts)
+            ends[:, item.lanes[item.is_published]] = applied_ends[:, item.is_published]
+        return ends
+
+    def get_caps(self, name: WeightName) -> FloatArray:
+        """Return NaN on a lane without a band, where all members weigh the same."""
+        caps = np.clip(self.bands.get_caps(name), *list_weight_ranges(self.spec)[name])
+        return np.where(self.bands.has_band, caps, np.nan)
+
+    def list_limits(self, submission: Submission, classes: Sequence[OpenedClass] = ()) -> list[Limit]:
+        """A cost beyond the band counts for more than this if many other costs are there too."""
+        spec, slopes = self.spec, submission.slopes
+        costs = np.clip(submission.costs, *np.rint(self.get_band_ends(classes)).astype(np.int64))
+        volumes = limit_submission(spec, submission).volumes
+        if volumes is not None and spec.needs_volumes:
+            volumes = np.fmin(volumes, np.ceil(self.get_caps("volume"))).astype(np.int64)
+        if slopes is not None and spec.needs_curves:
+            steepness = MemberInputs.from_submission(spec, submission, b"", 0).weights["steepness"]
+            slopes = slopes * np.fmin(self.get_caps("steepness") / steepness, 1)[:, np.newaxis]
+        return list_changes(spec, submission, Submission(submission.present, costs, volumes, slopes))
+
+    def read_counts(self, partial_sum: FieldVector) -> IntegerArray:
+        counts = np.empty(self.spec.lane_count, np.int64)
+        for encoding, vector in zip(self.encodings, self._vectors, strict=True):
+            counts[encoding.lane_class.lanes] = vector.read_public_counts(partial_sum)
+        return counts
+
+    def select_groups(self, partial_sum: FieldVector, opened_groups: BooleanArray) -> BooleanArray:
+        return (self.read_counts(partial_sum) >= self._contributor_threshold) & ~opened_groups
+
+    def open_classes(self, total: FieldVector, opened_groups: BooleanArray) -> list[OpenedClass]:
+        pairs = zip(self.encodings, self._vectors, strict=True)
+        return [OpenedClass(*pair, self.bands, total, opened_groups) for pair in pairs]
+
+    def decode_lanes(
+        self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes = b""
+    ) -> list[LaneResult]:
+        classes = self.open_classes(total, opened_groups)
+        columns: Columns = self._compute_price_columns(total, opened_groups, 0, prices)
+        if columns:
+            is_unsolved = np.isnan(columns["price"])
+            columns["price_lower"] = np.where(is_unsolved, np.nan, self._constraints.min_prices)
+            columns["price_upper"] = np.where(is_unsolved, np.nan, self._constraints.max_prices)
+        reasons = np.full(self.spec.lane_count, None)
+        for item in classes:
+            arguments = self.persistent_noise, self._member_count, byzantine_bound
+            for name, column in compute_columns(item.encoding, item.sums, *arguments).items():
+                columns.setdefault(name, np.empty(self.spec.lane_count))[item.lanes] = column
+            for reason, is_withheld in reversed(item.withheld.items()):
+                reasons[item.lanes[is_withheld]] = reason
+        columns = {name: column / self.spec.scale for name, column in columns.items()}
+        columns["outside_count"] = merge_columns(
+            classes, lambda item: count_limited_members(item.sums).astype(int)
+        )
+        counts, is_published = (
+            merge_columns(classes, attrgetter(name)) for name in ("counts", "is_published")
+        )
+        return build_lane_results(self.spec.lane_names, counts, is_published, columns, reasons.tolist())
+
+    def read_next_bands(
+        self, total: FieldVector, opened_groups: BooleanArray, prices: bytes, turnout: float
+    ) -> Bands:
+        """Return the bands for the topic's next session. `turnout` is the share of members with an input."""
+        classes = self.open_classes(total, opened_groups)
+        bands = compute_next_bands(self.bands, classes, turnout)
+        if self.spec.objective is None:
+            return bands
+        return replace(
+            bands, prices=self._update_prices(self._build_cost(total, opened_groups, classes), prices)
+        )
+
+    def _compute_levels(
+        self, submission: Submission, random_seed: bytes, member_secret: bytes
+    ) -> list[Levels]:
+        if not member_secret:
+            raise ValueError("a protected session needs a non-empty member_secret")
+        inputs = MemberInputs.from_submission(self.spec, submission, member_secret, self.persistent_noise)
+        randomness = LaneRandomness(random_seed, self.spec)
+        return [encoding.compute_levels(inputs, randomness) for encoding in self.encodings]
+
+    def _encode_submission(self, submission: Submission, random_seed: bytes, member_secret: bytes) -> Witness:
+        return self.encode_levels(self._compute_levels(submission, random_seed, member_secret))
+
+    def _read_cost(self, total: FieldVector, opened_groups: BooleanArray) -> SummedCost:
+        return self._build_cost(total, opened_groups, self.open_classes(total, opened_groups))
+
+    def _build_cost(
+        self, total: FieldVector, opened_groups: BooleanArray, classes: list[OpenedClass]
+    ) -> SummedCost:
+        counts, is_published = (
+            merge_columns(classes, attrgetter(name)) for name in ("counts", "is_published")
+        )
+        totals = Totals(total, opened_groups[np.newaxis], is_published, np.where(is_published, counts, 1))
+        return build_cost(self.spec, self._constraints, totals, classes)

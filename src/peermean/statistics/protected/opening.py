@@ -1,0 +1,116 @@
+"""Decides which opened lanes of a class are published, and what the next session learns from them."""
+
+from collections.abc import Callable, Sequence
+from operator import methodcaller
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from peermean.crypto.field import FieldVector
+from peermean.statistics.protected.bands import (
+    Bands,
+    WeightName,
+    compute_powers,
+    compute_target_fills,
+    list_weight_ranges,
+)
+from peermean.statistics.protected.encoding import ClassEncoding
+from peermean.statistics.protected.packing import ClassVector
+from peermean.statistics.protected.sums import ClassSums
+from peermean.statistics.results import WithheldReason
+from peermean.statistics.spec import BooleanArray, FloatArray
+
+# With a larger share of the contributors at an outermost knot, the mean could be anywhere beyond it.
+_MAX_OUTERMOST_SHARE = 0.6
+# A lane that stays closed with at most this share of its contributors inside loses its band.
+_LOST_SHARE = 0.6
+_MAX_CAP_CHANGE = 2
+# The weight of the previous count in the next one, so that a few omissions do not give a lane a thin lane's
+# band. The lag is limited, because a count that is too high means too little noise.
+_COUNT_MEMORY, _MAX_COUNT_LAG = 0.7, 2
+# A peak count falls by at most this factor per session, so liars cannot overflow a lane by taking turns.
+_PEAK_DECAY = 0.95
+
+
+class OpenedClass:
+    """`withheld` has the lanes to which each reason applies. The first reason takes precedence."""
+
+    def __init__(
+        self,
+        encoding: ClassEncoding,
+        vector: ClassVector,
+        bands: Bands,
+        total: FieldVector,
+        opened_groups: BooleanArray,
+    ) -> None:
+        self.encoding, lane_class = encoding, encoding.lane_class
+        self.lanes, capacity = lane_class.lanes, lane_class.format.capacity
+        is_opened, public_counts = opened_groups[self.lanes], vector.read_public_counts(total)
+        fields, is_valid = vector.read_fields(total)
+        sums = self.sums = ClassSums.from_fields(lane_class, fields, is_opened & is_valid)
+        is_valid &= is_opened & sums.is_consistent
+        self.counts = np.where(is_valid, fields["count", 0], public_counts)
+        outermost_counts = np.maximum(sums.counts - sums.segments[0], sums.segments[-1])
+        is_lost = ~is_opened & encoding.has_band & (public_counts <= _LOST_SHARE * bands.counts[self.lanes])
+        self.withheld: dict[WithheldReason, BooleanArray] = {
+            "too_many_contributors": self.counts > capacity,
+            "invalid_totals": is_opened & ~is_valid,
+            "outside_band": is_valid & (outermost_counts > _MAX_OUTERMOST_SHARE * sums.counts),
+            "contributors_lost": is_lost,
+            "too_few_contributors": ~is_opened,
+        }
+        self.is_published: BooleanArray = ~np.logical_or.reduce(list(self.withheld.values()))
+
+    def compute_weight_units(self, name: WeightName) -> FloatArray:
+        """Return the weight that adds 1 to the sums: the cap, or on a grid the geometric mean."""
+        if name not in self.sums.weights:
+            return np.ones(len(self.lanes))
+        if self.encoding.has_band:
+            return self.encoding.caps[name]
+        minimum, maximum = list_weight_ranges(self.encoding.spec)[name]
+        ratios = np.full(len(self.lanes), maximum / minimum)
+        return minimum * compute_powers(ratios, self.sums.weights[name] / self.sums.counts)
+
+    def compute_next_caps(self, name: WeightName) -> FloatArray:
+        ratios = 1 / compute_target_fills(self.sums.counts)
+        if not self.encoding.has_band:
+            # Fits weights whose logarithms have a standard deviation of about 1.5.
+            return self.compute_weight_units(name) * np.square(ratios) / 2
+        changes = ratios * self.sums.weights[name] / self.sums.counts
+        return self.compute_weight_units(name) * np.clip(changes, 1 / _MAX_CAP_CHANGE, _MAX_CAP_CHANGE)
+
+
+def merge_columns(
+    classes: Sequence[OpenedClass], read: Callable[[OpenedClass], NDArray[Any]]
+) -> NDArray[Any]:
+    """Return the columns that `read` gives for each class, in catalog order."""
+    columns = np.concatenate(list(map(read, classes)), axis=-1)
+    merged = np.empty_like(columns)
+    merged[..., np.concatenate([item.lanes for item in classes])] = columns
+    return merged
+
+
+def compute_next_bands(bands: Bands, classes: Sequence[OpenedClass], turnout: float) -> Bands:
+    """`turnout` is the share of the members that had an input."""
+    is_published = merge_columns(classes, lambda item: item.is_published)
+    counts = merge_columns(classes, lambda item: item.counts)
+    lags = bands.has_band * np.clip(_COUNT_MEMORY * (bands.counts - counts), -_MAX_COUNT_LAG, _MAX_COUNT_LAG)
+    caps = {
+        name: np.where(
+            is_published,
+            merge_columns(classes, methodcaller("compute_next_caps", name)),
+            bands.get_caps(name),
+        )
+        for name in classes[0].sums.weights
+    }
+    is_lost = merge_columns(
+        classes, lambda item: item.withheld["outside_band"] | item.withheld["contributors_lost"]
+    )
+    return Bands(
+        np.where(is_published, np.rint(merge_columns(classes, lambda item: item.sums.means)), bands.centers),
+        np.where(is_published, counts + lags, bands.counts),
+        np.maximum(counts / turnout, np.floor(_PEAK_DECAY * bands.peak_counts)),
+        bands.caps | caps,
+        bands.prices,
+    ).remove_lanes(is_lost)

@@ -1,0 +1,156 @@
+"""The opened sums of one class of lanes, and the winsorized distribution of costs that follows from them.
+
+As W-MSR drops the most extreme neighbors, this subtracts members from the minority side of each segment that
+is far from the lane's typical cost. A few liars then count as if they were at the edge of the band, while a
+market that moves is followed.
+"""
+
+from dataclasses import dataclass, replace
+from functools import cached_property
+from typing import Self
+
+import numpy as np
+
+from peermean.statistics.protected.bands import WeightName, compute_half_widths, compute_target_fills
+from peermean.statistics.protected.knots import LaneClass
+from peermean.statistics.protected.packing import SLOPE_STEPS, FieldName
+from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
+
+# Between these distances, in half-widths, the subtracted count rises to the smaller of the next two values.
+_NEAR_START, _NEAR_STOP = 0.7, 1.25
+_NEAR_COUNT, _NEAR_SHARE = 12, 0.45
+# Between these it rises to almost half of the contributors.
+_FAR_START, _FAR_STOP, _FAR_SHARE = 2.0, 2.5, 0.49
+_PRELIMINARY_SHARE = 1 / 3
+# A minority counts in full again once it is this many times larger than its excess over the subtracted count.
+_RECOVERY_SLOPE = 2
+# Equal weights are added until the total is this share of the intended one, which limits a liar's part of it.
+_MIN_WEIGHT_SHARE = 0.6
+
+
+@dataclass(frozen=True)
+class ClassSums:
+    """Each contributor adds from 0 to 1 to every entry, except to `slopes`, where it adds from -1 to 1.
+
+    `segments` sums the share of each segment below the cost, and `products` the share times the volume on
+    each segment of the core. `counts` is at least 1.
+    """
+
+    lane_class: LaneClass
+    counts: FloatArray
+    segments: FloatArray
+    weights: dict[WeightName, FloatArray]
+    products: FloatArray
+    slopes: FloatArray
+
+    @classmethod
+    def from_fields(
+        cls, lane_class: LaneClass, fields: dict[FieldName, IntegerArray], is_read: BooleanArray
+    ) -> Self:
+        """The other lanes than `is_read` get one contributor at level 0."""
+        lane_format = lane_class.format
+
+        def read_rows(kind: str) -> FloatArray:
+            rows = [fields[name] for name in sorted(fields) if name[0] == kind]
+            return np.array(rows, np.float64).reshape(-1, len(is_read)) * is_read
+
+        (counts,), highest = read_rows("count"), read_rows("highest")
+        inner = read_rows("segment") / lane_class.steps[1:-1] + highest
+        products = read_rows("product") / lane_format.weight_steps
+        return cls(
+            lane_class,
+            np.maximum(counts, 1),
+            np.concatenate([counts - read_rows("lowest"), inner, highest]),
+            {name: read_rows(name)[0] / lane_format.weight_steps for name in lane_format.weight_names},
+            products / lane_class.steps[lane_class.core_rows][: len(products)],
+            read_rows("slope") * (2 / SLOPE_STEPS) - counts,
+        )
+
+    @property
+    def is_consistent(self) -> BooleanArray:
+        """Whether segments fill in order, and products are within both of their factors."""
+        is_consistent: BooleanArray = np.logical_and.reduce(np.ceil(self.segments[1:]) <= self.segments[:-1])
+        if len(self.products):
+            limits = np.minimum(self.segments[self.lane_class.core_rows], self.weights["volume"])
+            is_consistent &= (self.products <= limits + 1e-9).all(axis=0)
+        return is_consistent
+
+    @cached_property
+    def winsorized(self) -> FloatArray:
+        """`segments` after moving the outlying members inward."""
+        lane_class, counts = self.lane_class, self.counts
+        preliminary = lane_class.integrate_shares(self._winsorize(_PRELIMINARY_SHARE * counts) / counts)
+        midpoints = lane_class.knots[:-1] + lane_class.widths / 2
+        # The difference over the sum approximates half of the logarithm of the ratio.
+        magnitudes = lane_class.compute_magnitudes(midpoints) + lane_class.compute_magnitudes(preliminary)
+        half_widths = compute_half_widths(counts)
+        distances = np.abs(midpoints - preliminary) / magnitudes * ((2 + half_widths) / half_widths)
+        near_counts = np.minimum(_NEAR_COUNT, _NEAR_SHARE * counts)
+        removed_counts = near_counts * _compute_ramp(distances, _NEAR_START, _NEAR_STOP)
+        removed_counts += (_FAR_SHARE * counts - near_counts) * _compute_ramp(
+            distances, _FAR_START, _FAR_STOP
+        )
+        return self._winsorize(removed_counts)
+
+    @cached_property
+    def means(self) -> FloatArray:
+        return self.lane_class.integrate_shares(self.winsorized / self.counts)
+
+    @cached_property
+    def plain_means(self) -> FloatArray:
+        return self.lane_class.integrate_shares(self.segments / self.counts)
+
+    @cached_property
+    def total_weights(self) -> FloatArray:
+        """The divisor of `weighted_shares`, in caps or in members."""
+        if not len(self.products):
+            return self.counts
+        return np.maximum(
+            self.weights["volume"], _MIN_WEIGHT_SHARE * self.counts * compute_target_fills(self.counts)
+        )
+
+    @cached_property
+    def weighted_shares(self) -> FloatArray:
+        """The mean share of each segment. Only the core is weighted by volume."""
+        shares = self.winsorized / self.counts
+        if len(self.products):
+            rows, added_weights = self.lane_class.core_rows, self.total_weights - self.weights["volume"]
+            shares[rows] = (self.products + added_weights * shares[rows]) / self.total_weights
+        return shares
+
+    @cached_property
+    def weighted_means(self) -> FloatArray:
+        return self.lane_class.integrate_shares(self.weighted_shares)
+
+    def remove_members(self, member_count: int, are_highest: bool) -> "ClassSums":
+        """Return the lowest sums (or else the highest) without up to `member_count` contributors."""
+        removed = np.minimum(member_count, self.counts - 1)
+        counts = self.counts - removed
+        weights = {name: np.maximum(values - removed, 0) for name, values in self.weights.items()}
+        if are_highest:
+            segments, products = (
+                np.maximum(self.segments - removed, 0),
+                np.maximum(self.products - removed, 0),
+            )
+        else:
+            segments, products = (
+                np.minimum(self.segments, counts),
+                np.minimum(self.products, weights.get("volume", 0)),
+            )
+        slopes = self.slopes + (removed if are_highest else -removed)
+        return replace(
+            self, counts=counts, segments=segments, weights=weights, products=products, slopes=slopes
+        )
+
+    def _winsorize(self, removed_counts: FloatArray) -> FloatArray:
+        counts, segments = self.counts, self.segments
+        minorities = np.minimum(segments, counts - segments)
+        slopes = np.maximum(_RECOVERY_SLOPE, counts / (counts - 2 * removed_counts))
+        moved = np.maximum(minorities - np.maximum(slopes * (minorities - removed_counts), 0), 0)
+        moved[self.lane_class.core_rows] = 0
+        winsorized: FloatArray = segments + np.copysign(moved, segments - counts / 2)
+        return winsorized
+
+
+def _compute_ramp(values: FloatArray, start: float, stop: float) -> FloatArray:
+    return np.minimum(np.maximum((values - start) / (stop - start), 0), 1)

@@ -1,0 +1,62 @@
+"""A plain reference for the winsorized figures of one lane, as docs/protected-sessions.md defines them."""
+
+import math
+
+import numpy as np
+
+from peermean.statistics.spec import FloatArray
+
+
+class WinsorizedLane:
+    """`core` has the segments that are never winsorized. `volume_cap` is NaN without weights."""
+
+    def __init__(
+        self,
+        knots: FloatArray,
+        min_magnitude: float,
+        core: range,
+        costs: FloatArray,
+        volumes: FloatArray,
+        volume_cap: float,
+    ) -> None:
+        self._knots, self._widths, self._core, self._count = knots, np.diff(knots), core, len(costs)
+        fills = np.clip((costs[:, np.newaxis] - knots[:-1]) / np.maximum(self._widths, 1e-9), 0, 1)
+        self._sums = fills.sum(axis=0).tolist()
+        preliminary = self._integrate(self._winsorize([self._count / 3] * len(self._widths)))
+        midpoints = knots[:-1] + self._widths / 2
+        magnitudes = np.maximum(np.abs(midpoints), min_magnitude) + max(abs(preliminary), min_magnitude)
+        half_width = max(
+            min(0.29 * math.sqrt(self._count / 20), 0.6), np.interp(self._count, (8, 10), (0.45, 0.29))
+        )
+        distances = np.abs(midpoints - preliminary) / magnitudes * (2 + half_width) / half_width
+        near_count = min(12, 0.45 * self._count)
+        removed_counts = np.interp(
+            distances, (0.7, 1.25, 2, 2.5), (0, near_count, near_count, 0.49 * self._count)
+        )
+        shares = self._shares = self._winsorize(removed_counts.tolist())
+        self.mean, self.weight = self._integrate(shares), volumes.sum()
+        if not math.isnan(volume_cap):
+            self.weight = max(
+                self.weight, 0.6 * volume_cap * np.clip(14, 0.3 * self._count, 0.8 * self._count)
+            )
+            weights = volumes + (self.weight - volumes.sum()) / self._count
+            shares[core] = weights @ fills[:, core] / self.weight
+        self.weighted_mean = self._integrate(shares)
+
+    def compute_slopes(self, penalty: float) -> FloatArray:
+        """Return the slope of the weighted cost at each knot, up to a factor."""
+        excesses = np.append(np.cumsum((self._widths * self._shares)[::-1])[::-1], 0)
+        slopes: FloatArray = self._knots - self.weighted_mean - (penalty - 1) * excesses
+        return slopes
+
+    def _integrate(self, shares: FloatArray) -> float:
+        return float(self._knots[0] + self._widths @ shares)
+
+    def _winsorize(self, removed_counts: list[float]) -> FloatArray:
+        count, shares = self._count, []
+        for index, (total, removed) in enumerate(zip(self._sums, removed_counts, strict=True)):
+            minority = min(total, count - total)
+            if index not in self._core:
+                minority = min(minority, max(minority - removed, 0) * max(2, count / (count - 2 * removed)))
+            shares.append(minority / count if total < count / 2 else 1 - minority / count)
+        return np.array(shares)

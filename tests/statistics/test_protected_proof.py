@@ -1,0 +1,107 @@
+"""The statement of a protected session: which inputs can be proved, and that their sums are readable."""
+
+import itertools
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from peermean.crypto.circuit import Circuit
+from peermean.crypto.field import MODULUS, combine_vectors
+from peermean.statistics.plan import PassTotals
+from peermean.statistics.protected.knots import LaneClass, LaneFormat
+from peermean.statistics.protected.packing import ClassVector
+from peermean.statistics.spec import STATISTIC_NAMES, Objective
+from peermean.testing.topic import Topic
+from tests.statistics.liars import Liar
+from tests.statistics.markets import generate_table
+from tests.statistics.support import create_spec, create_submissions
+from tests.statistics.test_forgeries import is_verified
+
+ALL_FIELDS = {"statistics": STATISTIC_NAMES, "max_volume": 99, "objective": Objective("curve", max_slope=99)}
+
+
+def create_plan(member_count, lane_count, has_history, carrier_count=9, **fields):
+    spec, topic = create_spec([(400, 6000)] * lane_count, mode="protected", **fields), Topic(member_count)
+    if has_history:
+        shape = carrier_count, lane_count
+        topic.run_session(spec, create_submissions(np.full(shape, 190_000), np.full(shape, 5)))
+    return topic.create_plan(spec)
+
+
+@pytest.mark.parametrize("steps", [(1, 1, 7, 1, 1), (1, 1, 7, 3, 1), (1, 3, 3, 1), (1,) * 6])
+def test_only_one_level_of_a_counted_member_satisfies_the_constraints(steps):
+    lane_class = LaneClass(LaneFormat(steps, range(1, 2), 48, (), False), np.arange(1), None, None, None)
+    vector = ClassVector(lane_class, 1000, 0)
+    circuit = Circuit(vector.build_blocks(), vector.end)
+    witness, inputs = circuit.create_witness(), []
+    for bits in itertools.product((0, 1), repeat=len(witness.blocks[0])):
+        witness.blocks[0][:, 0] = bits
+        if circuit.is_satisfied(witness):
+            output = circuit.compute_output(witness)
+            fields = {name: int(values[0]) for name, values in vector.read_fields(output)[0].items()}
+            (is_inside,) = vector.read_public_counts(output)
+            level = is_inside + sum(value for name, value in fields.items() if name[0] == "segment")
+            inputs.append((fields["count", 0], level + sum(steps) * fields["highest", 0], is_inside))
+    expected = [(1, level, 0 < level < sum(steps)) for level in range(sum(steps) + 1)]
+    assert sorted(inputs) == [(0, 0, 0), *expected]
+
+
+@pytest.mark.parametrize("has_history", [False, True])
+def test_no_digit_can_be_forged_or_set_without_the_count(has_history):
+    layout = create_plan(1000, 3, has_history, **ALL_FIELDS).layout
+    derived_rows = layout.circuit.blocks[0].derived_variables
+    assert is_verified(layout.circuit, layout.create_extreme_witness())
+    for witness, forged_digit in ((layout.create_extreme_witness(), 2), (layout.circuit.create_witness(), 1)):
+        for index, row in enumerate(witness.blocks[0]):
+            digit, row[0] = row[0], forged_digit
+            is_valid = index in derived_rows or (index, forged_digit) == (0, 1)
+            assert layout.circuit.is_satisfied(witness) == is_valid
+            row[0] = digit
+    witness.blocks[0][1, 0] = 1
+    assert not is_verified(layout.circuit, witness)
+
+
+@pytest.mark.parametrize("member_count", [9, 48, 49, 1000, 1402, 100_000])
+@pytest.mark.parametrize(("lane_count", "has_history"), [(3, False), (130, True), (600, True)])
+def test_no_sum_wraps_when_every_member_has_the_same_input(member_count, lane_count, has_history):
+    fields = {"statistics": ("weighted_mean",), "max_volume": 99}
+    layout = create_plan(member_count, lane_count, has_history, min(member_count, 48), **fields).layout
+    for cost in (0, 150_000, 270_000, 330_000, 10**6):
+        levels = layout.create_levels(cost)
+        total = combine_vectors([member_count], [layout.circuit.compute_output(layout.encode_levels(levels))])
+        expected = layout.describe_levels(levels, None).costs
+        for item in layout.open_classes(total, np.ones(lane_count, bool)):
+            assert set(item.counts) == set(item.sums.weights["volume"]) == {member_count}
+            assert item.sums.plain_means == pytest.approx(expected[item.lanes])
+            assert item.sums.weighted_means == pytest.approx(expected[item.lanes])
+
+
+def test_a_lane_with_more_contributors_than_its_capacity_is_withheld_once():
+    table, topic = generate_table(), Topic()
+    spec = table.create_spec()
+    topic.run_session(spec, table.create_submissions(spec))
+    first, second = (topic.run_session(spec, table.create_submissions(spec) * 3) for _ in range(2))
+    reasons = {(lane.count > 48, lane.withheld_reason) for lane in first.lanes}
+    assert reasons == {(False, None), (True, "too_many_contributors")}
+    assert {lane.withheld_reason for lane in second.lanes} == {None}
+
+
+def test_the_capacity_allows_for_members_that_were_absent():
+    table, topic = generate_table(), Topic(90)
+    spec = table.create_spec()
+    topic.run_session(spec, table.create_submissions(spec) + [None] * 60)
+    lanes = topic.run_session(spec, table.create_submissions(spec) * 3).lanes
+    assert {lane.withheld_reason for lane in lanes} == {None}
+
+
+@pytest.mark.parametrize(("lane_count", "has_history"), [(200, False), (200, True), (600, True)])
+def test_totals_that_no_inputs_give_are_withheld(lane_count, has_history):
+    plan = create_plan(1000, lane_count, has_history)
+    layout = plan.layout
+    total = combine_vectors([9], [layout.circuit.compute_output(Liar(1)(layout))])
+    totals = PassTotals(total, np.ones(lane_count, bool))
+    assert {lane.withheld_reason for lane in plan.decode_lanes(totals, 2)} == {None}
+    random_total = np.random.default_rng(0).integers(0, MODULUS, layout.length, np.uint32)
+    totals = replace(totals, total=np.where(layout.position_groups >= 0, random_total, total))
+    assert np.mean([lane.withheld_reason == "invalid_totals" for lane in plan.decode_lanes(totals, 2)]) > 0.99
