@@ -90,6 +90,7 @@ def test_comparison_has_own_cost_difference_change_and_rates(session_ids):
         "lane": "SEA-PDX",
         "count": 0,
         "attributes": {"equipment": "Dry van"},
+        "withheld_reason": "too_few_contributors",
     }
     row = run_command("session", "compare", session_ids["Jan"]).splitlines()[1]
     assert {"1,214.29", "1,900.00", "56.5", "10.4"} <= set(row.split())
