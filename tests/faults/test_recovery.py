@@ -221,11 +221,11 @@ def test_shares_are_erased_after_the_end_even_if_a_member_crashes_first():
 
 def test_session_closes_on_time_by_the_organizers_clock_despite_skew():
     simulation = Simulation(len(MEMBERS), seed=8)
-    for node in simulation.nodes[1:]:
-        node.clock_skew_seconds = 600.0 * (-1) ** node.index
     session = FreightSession(
         simulation, dense=True, closes_at=simulation.nodes[0].host.get_unix_seconds() + 10
     )
+    for node in simulation.nodes[1:]:
+        node.clock_skew_seconds = 600.0 * (-1) ** node.index
     simulation.run_for(5)
     assert {get_status(simulation, member, session).status for member in MEMBERS} == {"open"}
     assert session.list_counted(session.wait_for_result(MEMBERS)) == list(MEMBERS)

@@ -101,9 +101,10 @@ def test_guest_that_crashes_after_its_entry_is_opened_by_its_holders_and_proven(
     simulation = session.simulation
     session.close()
     simulation.run_for(0.03)
-    contribution, guest_id = get_instance(simulation, GUEST).contribution, get_guest_id(simulation)
-    simulation.run_until(contribution.list_guest_certificates, step_seconds=0.0005)
-    simulation.run_for(0.006)
+    guest_id, agreement = get_guest_id(simulation), get_instance(simulation, GUEST).agreement
+    instances = [get_instance(simulation, member) for member in LIVE]
+    simulation.run_until(lambda: any(item.agreement.manifest for item in instances), step_seconds=0.0005)
+    assert agreement.manifest is None  # So the guest has opened nothing itself.
     simulation.crash(GUEST)
     host = get_vertex(ROSTER, guest_id)
     instance = get_instance(simulation, host)

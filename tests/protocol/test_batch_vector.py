@@ -100,8 +100,10 @@ def test_modes_mix_in_one_batch(simulation):
         simulation.wait_until_final(session.id, MEMBERS)
         result, expected = simulation.get_result(0, session.id), session.market.compute_expected(MEMBERS)
         assert result.protections.pass_count == 1
-        means = [expected.get_mean(index) for index in range(len(result.lanes))]
-        assert [lane.mean for lane in result.lanes] == pytest.approx(means, rel=0.1)
+        for index, lane in enumerate(result.lanes):
+            # A limited outlier moves the plain mean of 12 members by more than 10%.
+            margin = lane.margin if lane.outside_count else 0
+            assert lane.mean == pytest.approx(expected.get_mean(index), rel=0.1, abs=margin)
 
 
 def test_oversized_session_and_linked_prices_run_alone(simulation, monkeypatch):

@@ -8,7 +8,7 @@ from msgspec import Meta
 
 from peermean import errors
 from peermean.files.previews import ReadReport, SubmittedLane
-from peermean.protocol.status import SessionStatus, Status
+from peermean.protocol.status import LossCause, SessionStatus, Status
 
 MAX_WAIT_SECONDS = 300.0
 DEFAULT_PERIOD_COUNT = 12
@@ -124,6 +124,19 @@ class RosterInfo(msgspec.Struct, frozen=True):
     member_count: int
 
 
+class StateLoss(msgspec.Struct, frozen=True):
+    """The node's disk failed its check at a start.
+
+    `discarded_sessions` are open, and need their input again. The standing submissions to `paused_topics`
+    resume once the owner submits to a session of the topic.
+    """
+
+    detected_at: float
+    cause: LossCause
+    discarded_sessions: list[str]
+    paused_topics: list[str]
+
+
 class NodeInfo(msgspec.Struct, frozen=True, kw_only=True):
     """The state of the node. `neighbors` maps each neighbor to its health."""
 
@@ -135,6 +148,7 @@ class NodeInfo(msgspec.Struct, frozen=True, kw_only=True):
     warnings: list[str]
     rosters: list[RosterInfo]
     neighbors: dict[str, str]
+    state_loss: StateLoss | None = None
 
 
 class MemberRecord(msgspec.Struct, frozen=True, kw_only=True):

@@ -115,7 +115,7 @@ class Automation:
             sessions.append(self._sessions.get_session(await self._sessions.announce_session(spec)))
 
     async def _submit_file(self, source: StandingSubmission, session: SessionInfo) -> None:
-        if self._sessions.is_withdrawn(session.id):
+        if self._sessions.has_owner_request(session.id):
             return
         file = get_source_file(source, session.period)
         data = file.read_bytes()

@@ -24,6 +24,7 @@ from peermean.node.scheduler import Scheduler
 from peermean.protocol.core.frames import encode
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
+from peermean.protocol.status import LossCause
 from peermean.storage.store import NEW_MEMBER_KEY, Store
 
 STARTED_KEY = "node/started"
@@ -62,6 +63,7 @@ class EngineGroup:
     ) -> None:
         self.versions: list[RosterEngine] = []
         self.status_listeners: list[Callable[[str], None]] = []
+        self.loss_listeners: list[Callable[[LossCause], None]] = []
         self.transport = Transport(
             identity,
             listen_address,
@@ -167,6 +169,11 @@ class EngineGroup:
         for listener in self.status_listeners:
             engine.owner.add_status_listener(listener)
         version = RosterEngine(roster, engine, is_drained=host.read(DRAINED_KEY) is not None)
+        if (
+            not version.is_drained
+        ):  # Otherwise its witnesses may have left, and a later version checks the disk.
+            for loss_listener in self.loss_listeners:
+                engine.owner.add_loss_listener(loss_listener)
         self._supersede_versions(roster)
         self.versions.append(version)
         self._versions_by_tag[get_roster_tag(roster)] = version

@@ -18,6 +18,7 @@ from peermean.node.memory import InstanceReclaimer
 from peermean.node.roster_watcher import RosterWatcher
 from peermean.node.schedules import ScheduleStore
 from peermean.node.sessions import SessionService
+from peermean.node.state_loss import list_loss_warnings
 from peermean.node.store_warnings import list_store_warnings
 from peermean.node.turnout import TurnoutPoll
 from peermean.node.webhooks import WebhookSender
@@ -111,18 +112,22 @@ class Node:
         incompatible_names = self.engines.transport.list_incompatible_members()
         refusals = [f"refused {name}: {VERSION_MISMATCH_MESSAGE}" for name in incompatible_names]
         failures = [*self._automation.errors.values(), *filter(None, (item.error for item in self.webhooks))]
+        state_loss = self.sessions.describe_state_loss(
+            item.topic for item in self.config.standing_submissions
+        )
         return NodeInfo(
             name=self.identity.name,
             version=SOFTWARE_VERSION,
             ready=self.get_health().status == "ready",
             is_organizer=current is not None and self.identity.name in current.roster.policy.organizers,
             storage_error=self.store.error,
-            warnings=damage + refusals + rejections + failures,
+            warnings=damage + list_loss_warnings(state_loss) + refusals + rejections + failures,
             rosters=[
                 RosterInfo(roster.version, roster.roster_id.hex(), roster.member_count)
                 for roster in self._roster_watcher.rosters
             ],
             neighbors=self.get_neighbor_health(),
+            state_loss=state_loss,
         )
 
     def _reclaim_instances(self) -> None:

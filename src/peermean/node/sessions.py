@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import time
+from collections.abc import Iterable
 from datetime import UTC, datetime
 from typing import TypeVar
 
@@ -14,6 +15,7 @@ from peermean.api.documents import (
     SessionInfo,
     SessionList,
     SessionListQuery,
+    StateLoss,
     SubmissionReceipt,
 )
 from peermean.errors import ConflictError, ForbiddenError, InvalidInputError, NotFoundError, UnavailableError
@@ -26,6 +28,7 @@ from peermean.node.archive import Archive
 from peermean.node.consent import ConsentStore
 from peermean.node.engines import EngineGroup, RosterEngine
 from peermean.node.session_pages import select_page
+from peermean.node.state_loss import StateLossTracker
 from peermean.node.uploads import UploadParser
 from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.sessions.outcome import render_result
@@ -38,6 +41,7 @@ from peermean.storage.store import Store
 ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 120
 CLOSE_FLUSH_TIMEOUT_SECONDS = 5
 """An organizer that is cut off acknowledges a durable close after this long, and sends it later."""
+WITNESS_TIMEOUT_SECONDS = 20
 _STORAGE_POLL_SECONDS = 1
 
 T = TypeVar("T")
@@ -50,6 +54,8 @@ class SessionService:
         self._engines = engines
         self._store = store
         self._consent = ConsentStore(store)
+        self._state_loss = StateLossTracker(store)
+        engines.loss_listeners.append(self._state_loss.handle_loss)
         self.archive = Archive(store)
         self.uploads = UploadParser(store)
         self._status_events: dict[str, asyncio.Event] = {}
@@ -92,6 +98,9 @@ class SessionService:
     ) -> SubmissionReceipt:
         """Submit `data` if the session has approved terms. No value is rejected for being out of range."""
         spec = self.get_spec(session_id)
+        if not self._find_version(session_id).engine.owner.is_ready:
+            raise UnavailableError("too few neighbors have confirmed that this node's store is current")
+        self._state_loss.check_standing_submission(spec.topic, session_id)
         self._consent.require_approved_terms(spec)
         parsed = await self.uploads.parse_upload(data, remove_limits(spec), options)
         # The owner's requests are numbered from 1, so one that arrives during parsing takes precedence.
@@ -111,10 +120,15 @@ class SessionService:
     async def withdraw_input(self, session_id: str, request_number: int) -> None:
         self._check_request_order(session_id, request_number).withdraw_input(session_id)
         self._applied_request_numbers[bytes.fromhex(session_id)] = request_number
-        await self.wait_until_durable()
+        await self._wait_until_witnessed(session_id)
 
-    def is_withdrawn(self, session_id: str) -> bool:
-        return self._find_version(session_id).engine.owner.is_withdrawn(session_id)
+    def has_owner_request(self, session_id: str) -> bool:
+        return self._find_version(session_id).engine.owner.has_owner_request(session_id)
+
+    def describe_state_loss(self, standing_topics: Iterable[str]) -> StateLoss | None:
+        owners = (version.engine.owner for version in self._engines.versions)
+        discarded_sessions = [session_id for owner in owners for session_id in owner.list_discarded_inputs()]
+        return self._state_loss.describe_loss(discarded_sessions, standing_topics)
 
     async def close_session(self, session_id: str) -> None:
         """End the submission window, and wait until the close has left for an honest neighbor."""
@@ -206,21 +220,38 @@ class SessionService:
         self, session_id: str, parsed: ParsedFile, allow_repeat: bool, request_number: int
     ) -> SubmissionReceipt:
         owner = self._check_request_order(session_id, request_number)
+        is_replacement = owner.may_have_earlier_input(session_id)
         owner.submit_input(session_id, parsed.submission, allow_repeat)
         spec = owner.get_spec(session_id)
-        self._consent.approve_terms(spec)
+        if request_number:
+            self._consent.approve_terms(spec)
+            self._state_loss.confirm_topic(spec.topic, self.list_sessions)
         if parsed.options_to_save is not None:
             self.uploads.save_options(spec.topic, parsed.options_to_save)
         self._applied_request_numbers[bytes.fromhex(session_id)] = request_number
         report = self._report_limits(session_id, parsed).report
-        await self.wait_until_durable()
+        await (self._wait_until_witnessed(session_id) if is_replacement else self.wait_until_durable())
         return SubmissionReceipt(
             session_id, int(parsed.submission.present.sum()), **msgspec.structs.asdict(report)
         )
 
+    async def _wait_until_witnessed(self, session_id: str) -> None:
+        """Wait until the input is durable, and no restored copy of the disk can revive an earlier one."""
+        witnessed = asyncio.Event()
+        self._find_version(session_id).engine.owner.call_when_input_witnessed(session_id, witnessed.set)
+        await self.wait_until_durable()
+        try:
+            await asyncio.wait_for(witnessed.wait(), WITNESS_TIMEOUT_SECONDS)
+        except TimeoutError:
+            raise UnavailableError(
+                f"the change is stored and in effect, but too few neighbors recorded it within "
+                f"{WITNESS_TIMEOUT_SECONDS} s, so restoring a backup could undo it; retry"
+            ) from None
+
     def _check_request_order(self, session_id: str, request_number: int) -> OwnerApi:
         """Requests are numbered on arrival, because reading and parsing their bodies can end in any order."""
         self._check_storage()
+        self._check_loaded()
         owner = self._find_version(session_id).engine.owner
         if request_number < self._applied_request_numbers.get(bytes.fromhex(session_id), 0):
             raise ConflictError(

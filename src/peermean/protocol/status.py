@@ -5,6 +5,8 @@ from typing import Literal
 import msgspec
 
 Status = Literal["open", "running", "delayed", "refused", "done"]
+LossCause = Literal["old-disk", "empty-disk", "unverified-disk"]
+"""Why a member cannot rely on its disk. It is unverified if too many neighbors have lost their own."""
 FINAL_STATUSES = ("done", "refused")
 PHASES = (
     "submission",

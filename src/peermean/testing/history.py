@@ -75,7 +75,7 @@ class SubmissionAttempt:
     allow_repeat: bool
     disk_generation: int
     response: Response = "unknown"
-    withdrawal_generation: int | None = None
+    is_withdrawn: bool = False
 
 
 def compute_report_digest(report: ContributionReport) -> str:
@@ -145,7 +145,7 @@ class History:
         for attempt in self.sessions[session_id].attempts[member]:
             attempt.response = "rejected" if attempt.response == "rejected" else "unknown"
             if is_acknowledged:
-                attempt.withdrawal_generation = self._disk_generations[member]
+                attempt.is_withdrawn = True
 
     def record_lock_conflict(self, member: int, session_id: str) -> None:
         """Note that `member` rejected a submission to another session because of the lock of `session_id`."""
@@ -442,7 +442,7 @@ class History:
         return attempt.response == "accepted" and attempt.disk_generation >= generation
 
     def _list_possible_inputs(self, session: SessionHistory, member: int) -> list[bytes]:
-        """Return the last durable submission and each one that may have replaced it, the latest first."""
+        """Return the last accepted submission and each one that may have replaced it, the latest first."""
         strategy = self._strategies.get(member)
         if strategy == "max-input" or (strategy == "value-without-presence" and session.spec.mode != "exact"):
             return [create_extreme_submission(session.spec).to_bytes()]
@@ -450,12 +450,9 @@ class History:
             return []
         inputs: dict[bytes, None] = {}
         for attempt in reversed(session.attempts[member]):
-            if (
-                attempt.response != "rejected"
-                and attempt.withdrawal_generation != self._disk_generations[member]
-            ):
+            if attempt.response != "rejected" and not attempt.is_withdrawn:
                 inputs[attempt.encoded_submission] = None
-            if self._is_durable(session, member, attempt):
+            if attempt.response == "accepted":
                 break
         return list(inputs)
 

@@ -52,7 +52,7 @@ class SimulatedClient:
         node = self._simulation.nodes[member]
 
         def send_request(acknowledge: Callable[[], bool]) -> None:
-            node.engine.owner.get_status(session_id)
+            is_replacement = node.engine.owner.may_have_earlier_input(session_id)
             attempt = self._history.record_submission(member, session_id, submissions[0])
 
             def handle_commit() -> None:
@@ -66,7 +66,10 @@ class SimulatedClient:
                 attempt.response = "rejected"
                 raise
             assert node.host is not None
-            node.host.call_when_durable(handle_commit)
+            if is_replacement:
+                node.engine.owner.call_when_input_witnessed(session_id, handle_commit)
+            else:
+                node.host.call_when_durable(handle_commit)
 
         if submissions:
             self._add_request(member, send_request)

@@ -171,6 +171,8 @@ class WitnessStore(_Frame, tag=16, frozen=True):
 
     counter: int
     record: bytes
+    needs_acknowledgement: bool = True
+    """If false, the record causes no commit of its own at the neighbor."""
 
 
 class WitnessAcknowledgement(_Frame, tag=17, frozen=True):

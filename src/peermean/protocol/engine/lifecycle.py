@@ -32,7 +32,9 @@ class SessionLifecycle:
         """Sessions whose outcome is not durable yet."""
         self.submissions = SubmissionStore(host, roster)
         self.submissions.migrate_locks(registry)
-        self.repair = StoreRepair(roster, neighbors, host, registry, services.rollback_detector)
+        self.repair = StoreRepair(
+            roster, neighbors, host, registry, self.submissions, services.rollback_detector
+        )
         self.histories = HistoryStore(host, neighbors, lambda: self.runner.start_due_instances())
         self.pool = InstancePool(services, registry, instance_class)
         self.runner: BatchRunner = BatchRunner(

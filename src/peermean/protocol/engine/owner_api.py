@@ -18,7 +18,7 @@ from peermean.protocol.instance.context import Services
 from peermean.protocol.sessions.announcement import sign_announcement
 from peermean.protocol.sessions.contributions import build_contribution_report
 from peermean.protocol.sessions.registry import MAX_UNFINISHED_SESSIONS, SessionRecord
-from peermean.protocol.status import SessionStatus
+from peermean.protocol.status import LossCause, SessionStatus
 from peermean.statistics.contribution import Limit
 from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.policy import check_policy
@@ -59,6 +59,13 @@ class OwnerApi:
         """Call `listener` with a session's ID when it is announced, closed or finished."""
         self._lifecycle.status_listeners.append(listener)
 
+    def add_loss_listener(self, listener: Callable[[LossCause], None]) -> None:
+        """Call `listener` if the disk fails its check. Its writes commit atomically with that verdict."""
+        detector = self._services.rollback_detector
+        detector.check_listeners.append(
+            lambda: listener(detector.loss_cause) if detector.loss_cause else None
+        )
+
     def announce_session(self, spec: SessionSpec, on_done: Callable[[str], None]) -> None:
         """Announce `spec`, unless it already has a session that is not refused, and report the ID."""
         identity = self._services.identity
@@ -80,11 +87,11 @@ class OwnerApi:
     ) -> None:
         record = self._find_record(session_id)
         self._check_submission_allowed(record)
-        if not record.is_open:
+        if not self._is_input_mutable(record):
             stored = self._submissions.read_submission(record)
             if stored is not None and stored.to_bytes() == submission.to_bytes():
                 return
-            raise ConflictError(f"session {session_id} is closed, so its input can no longer change")
+            raise _create_closed_error(record)
         spec = self.get_spec(session_id)
         validate_structure(spec, submission)
         if not submission.present.any():
@@ -93,8 +100,26 @@ class OwnerApi:
             self._submissions.check_locks(record, spec, submission, allow_repeat)
             return
         self._submissions.save_submission(record, spec, submission, allow_repeat)
-        record.has_input = True
-        self._registry.save_record(record)
+        self._record_input_change(record, has_input=True)
+
+    def has_owner_request(self, session_id: str) -> bool:
+        return self._submissions.has_owner_request(self._find_record(session_id))
+
+    def may_have_earlier_input(self, session_id: str) -> bool:
+        """Return whether a submission may replace one that a copy of the disk holds."""
+        return self.has_owner_request(session_id) or self._services.rollback_detector.loss_cause is not None
+
+    def call_when_input_witnessed(self, session_id: str, callback: Callable[[], None]) -> None:
+        """Call `callback` once no copy of the disk can make the session count an earlier input."""
+        if self._find_record(session_id).finished_at is None:
+            self._services.rollback_detector.record_action(callback)
+        else:
+            self._services.host.call_when_durable(callback)
+
+    def list_discarded_inputs(self) -> list[str]:
+        """Return the open sessions whose stale input has been neither replaced nor withdrawn."""
+        records = filter(self._is_input_mutable, self._registry.unfinished.values())
+        return [record.session_id.hex() for record in records if self._submissions.is_discarded(record)]
 
     def preview_limits(self, session_id: str, submission: Submission) -> tuple[list[Limit], int]:
         """Return the limited values and the number of lanes without a band, given the latest history."""
@@ -108,25 +133,20 @@ class OwnerApi:
     def prepare_contribution_report(self, session_id: str) -> Callable[[], ContributionReport]:
         """Return a function that computes this member's contribution. It may run on another thread."""
         record, outcome = self._find_record(session_id), self.get_outcome(session_id)
-        may_be_stale = self._services.rollback_detector.is_state_lost(record.organizer, record.sequence)
         if not self.is_ready:
             raise UnavailableError(_NOT_READY_MESSAGE)
-        submission = None if may_be_stale else self._submissions.read_submission(record)
+        submission = self._submissions.read_submission(record)
         return partial(build_contribution_report, self._roster, self._services.identity, outcome, submission)
 
     def withdraw_input(self, session_id: str) -> None:
         """Remove the input, so that the session does not count this member, and release its locks."""
         record = self._find_record(session_id)
         self._check_submission_allowed(record)
-        if record.is_open:
+        if self._is_input_mutable(record):
             self._submissions.withdraw_submission(record)
-            record.has_input = False
-            self._registry.save_record(record)
+            self._record_input_change(record, has_input=False)
         elif not self._submissions.is_withdrawn(record):
-            raise ConflictError(f"session {session_id} is closed, so its input can no longer change")
-
-    def is_withdrawn(self, session_id: str) -> bool:
-        return self._submissions.is_withdrawn(self._find_record(session_id))
+            raise _create_closed_error(record)
 
     def close_session(self, session_id: str) -> None:
         record = self._find_own_record(session_id, "close")
@@ -157,7 +177,9 @@ class OwnerApi:
         return self._registry.get_spec(self._find_record(session_id))
 
     def get_submission(self, session_id: str) -> Submission | None:
-        return self._submissions.read_submission(self._find_record(session_id))
+        """Until the close, this includes an input that does not count only because the disk is unverified."""
+        record = self._find_record(session_id)
+        return self._submissions.read_submission(record, includes_discarded=record.is_open)
 
     def get_status(self, session_id: str) -> SessionStatus:
         return self._describe_record(self._find_record(session_id))
@@ -216,6 +238,17 @@ class OwnerApi:
         )
         return lifecycle.repair.annotate_status(record, status)
 
+    def _is_input_mutable(self, record: SessionRecord) -> bool:
+        """`closes_at` applies by this node's clock, also if no close has arrived."""
+        is_due = record.closes_at is not None and record.closes_at <= self._services.host.get_unix_seconds()
+        return record.is_open and not is_due
+
+    def _record_input_change(self, record: SessionRecord, has_input: bool) -> None:
+        record.has_input = has_input
+        self._registry.save_record(record)
+        self._lifecycle.repair.handle_input_change(record)
+        self._services.rollback_detector.record_action(on_witnessed=None)
+
     def _check_submission_allowed(self, record: SessionRecord) -> None:
         """On an old disk, a session can look open although it has counted an earlier input."""
         if not self.accepts_submissions:
@@ -241,3 +274,10 @@ class OwnerApi:
             raise LimitExceededError(
                 f"this organizer already has {MAX_UNFINISHED_SESSIONS} unfinished sessions"
             )
+
+
+def _create_closed_error(record: SessionRecord) -> ConflictError:
+    cause = " (closes_at has passed on this node's clock)" if record.is_open else ""
+    return ConflictError(
+        f"session {record.session_id.hex()} is closed{cause}, so its input can no longer change"
+    )

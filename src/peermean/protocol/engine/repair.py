@@ -1,4 +1,7 @@
-"""Recovery from stored values that were found damaged at the start (journal/store-damage.md).
+"""Recovery from an old disk (journal/stale-inputs.md), and from damaged values (journal/store-damage.md).
+
+At each start, the inputs of open sessions are marked as unchecked, until their owner changes them or the disk
+check ends. If the disk fails the check they are discarded, because a later request may have replaced them.
 
 | Lost key      | Consequence                                                                         |
 |---------------|-------------------------------------------------------------------------------------|
@@ -22,14 +25,20 @@ from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.sessions.catch_up import MAX_OUTCOME_FETCHES
 from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.protocol.sessions.registry import Registry, SessionRecord
+from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.protocol.status import SessionStatus
 
 _SCRATCH_PREFIX = "scratch/"
 _OUTCOME_PREFIX = "outcome/"
 _SUBMISSION_PREFIX = "submission/"
+_UNCHECKED_INPUT_PREFIX = "unchecked-input/"
 _RETAINED_PREFIXES = ("node/", LOCK_PREFIX)
 _REPAIRABLE_PREFIXES = (_SCRATCH_PREFIX, _OUTCOME_PREFIX, _SUBMISSION_PREFIX, LOCK_PREFIX, LIARS_KEY)
 _LOST_SUBMISSION_REASON = "this node's submission was damaged on its disk; submit it again before the close"
+_DISCARDED_SUBMISSION_REASON = (
+    "this node discarded its submission, because its disk may lack a correction or withdrawal; "
+    "submit again before the close"
+)
 _ABSTENTION_REASON = "this node lost data after it may have joined the session, so it abstains"
 
 
@@ -49,12 +58,14 @@ class StoreRepair:
         neighbors: tuple[int, ...],
         host: Host,
         registry: Registry,
+        submissions: SubmissionStore,
         rollback_detector: RollbackDetector,
     ) -> None:
         self._roster = roster
         self._neighbors = neighbors
         self._host = host
         self._registry = registry
+        self._submissions = submissions
         self._rollback_detector = rollback_detector
         self._round_count = 0
         self._pending_requests: set[tuple[int, bytes]] = set()
@@ -72,6 +83,13 @@ class StoreRepair:
                 self._registry.save_record(record)
             if session_id not in self._registry.unfinished:
                 self._host.delete_prefix(_SUBMISSION_PREFIX + session_id.hex())
+        for record in self._registry.unfinished.values():
+            if record.is_open and record.has_input:
+                self._host.write(_UNCHECKED_INPUT_PREFIX + record.session_id.hex(), b"1")
+        self._rollback_detector.check_listeners.append(self._resolve_unchecked_inputs)
+
+    def handle_input_change(self, record: SessionRecord) -> None:
+        self._host.delete_prefix(_UNCHECKED_INPUT_PREFIX + record.session_id.hex())
 
     def handle_round(self) -> None:
         self._round_count += 1
@@ -106,12 +124,23 @@ class StoreRepair:
             reason = _ABSTENTION_REASON
         elif self._host.list_lost_keys(_SUBMISSION_PREFIX + status.id):
             reason = _LOST_SUBMISSION_REASON
+        elif self._submissions.is_discarded(record):
+            reason = _DISCARDED_SUBMISSION_REASON
         else:
             return status
         return msgspec.structs.replace(status, reason="; ".join(filter(None, (status.reason, reason))))
 
+    def _resolve_unchecked_inputs(self) -> None:
+        if (cause := self._rollback_detector.loss_cause) is not None:
+            for key in self._host.list_keys(_UNCHECKED_INPUT_PREFIX):
+                record = self._registry.read_required_record(_parse_id(key))
+                self._submissions.discard_stale_submission(record, stays_readable=cause == "unverified-disk")
+                record.has_input = False
+                self._registry.save_record(record)
+        self._host.delete_prefix(_UNCHECKED_INPUT_PREFIX)
+
     def _list_lost_ids(self, prefix: str) -> list[bytes]:
-        return sorted({bytes.fromhex(key.split("/")[1]) for key in self._host.list_lost_keys(prefix)})
+        return sorted(set(map(_parse_id, self._host.list_lost_keys(prefix))))
 
     def _find_unstarted_sequences(self, lost_ids: list[bytes]) -> set[tuple[int, int]]:
         """Return the organizers and sequence numbers in which the intact records show no action."""
@@ -121,3 +150,7 @@ class StoreRepair:
             is_open = record.is_open and record.session_id not in lost_ids
             (open_sequences if is_open else started_sequences).add((record.organizer, record.sequence))
         return open_sequences - started_sequences
+
+
+def _parse_id(key: str) -> bytes:
+    return bytes.fromhex(key.split("/")[1])

@@ -1,10 +1,14 @@
-"""Detection of a lost or rolled-back disk, so that a member never votes or deals twice.
+"""Detection of a lost or rolled-back disk, so that a member never acts twice or counts a stale input.
 
 Before an action that must not be repeated, a member stores a signed progress record at 2F + 1 neighbors: a
 counter, and the highest sequence number per organizer in which it has acted. One record covers all actions
 of a commit. On each start the member asks `degree - F` neighbors. The two sets share F + 1 members, one
 of them honest, so a disk that is behind is noticed. The member then abstains in every session that the record
 covers.
+
+Every change of an input also raises the counter. A correction or withdrawal is acknowledged to the owner only
+once it is witnessed, so a disk that passes the check holds no input that an acknowledged request has
+replaced. A first submission replaces nothing, so nobody waits for its record, which only exposes the loss.
 
 A neighbor that has itself lost data says so. If too few others remain, the member cannot check its disk, and
 abstains in every session that was announced by the time it has caught up. Abstention is permanent, so the
@@ -33,6 +37,7 @@ from peermean.protocol.core.frames import (
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.core.step import Callback, ProtocolViolationError
+from peermean.protocol.status import LossCause
 
 BATCH_COUNTER = -1
 """Stands for an organizer in the progress record, with the batch numbers as its sequence numbers."""
@@ -89,6 +94,10 @@ class RollbackDetector:
         on_ready: Callback,
     ) -> None:
         self.is_ready = False
+        self.loss_cause: LossCause | None = None
+        """Set by the check if the disk may lack something that this member has done."""
+        self.check_listeners: list[Callback] = []
+        """Called before `on_ready`. Their writes commit atomically with the end of the check."""
         self._roster = roster
         self._identity = identity
         self._own_index = roster.get_index(identity.name)
@@ -109,7 +118,7 @@ class RollbackDetector:
         self._store_frame: bytes | None = None
         self._durable_counter = self._sent_counter = 0
         self._acknowledged_counters = dict.fromkeys(self._neighbors, 0)
-        self._startup_actions: list[Callback] | None = []
+        self._startup_actions: list[Callback | None] | None = []
         """They wait until a record of this process is witnessed, which exposes every earlier disk as old."""
         self._recorded_actions: deque[tuple[int, Callback]] = deque()
 
@@ -151,10 +160,15 @@ class RollbackDetector:
         _merge_sequences(
             self._progress.joined_sequences, {organizer: span[-1] for organizer, span in spans.items()}
         )
+        self.record_action(call_unless_lost)
+
+    def record_action(self, on_witnessed: Callback | None) -> None:
+        """Expose every disk without the writes so far as old. That is certain once `on_witnessed` runs."""
         if self._startup_actions is None:
-            self._record_action(call_unless_lost)
+            self._progress.action_counter = self._progress.counter + 1
+            self._advance_counter(on_witnessed)
         else:
-            self._startup_actions.append(call_unless_lost)
+            self._startup_actions.append(on_witnessed)
 
     def handle_link_restored(self, peer: int) -> None:
         if not self.is_ready:
@@ -170,8 +184,9 @@ class RollbackDetector:
             if frame != stored:
                 self._peer_records[peer] = frame
                 self._host.write(f"{_PEERS_PREFIX}{peer}", encode(frame))
-            acknowledgement = encode(WitnessAcknowledgement(frame.counter))
-            self._job_queue.call_when_durable(lambda: self._host.send_frame(peer, acknowledgement))
+            if frame.needs_acknowledgement:
+                acknowledgement = encode(WitnessAcknowledgement(frame.counter))
+                self._job_queue.call_when_durable(lambda: self._host.send_frame(peer, acknowledgement))
 
     def handle_acknowledgement(self, peer: int, frame: WitnessAcknowledgement) -> None:
         counters = self._acknowledged_counters
@@ -238,6 +253,11 @@ class RollbackDetector:
         highest_counter = max((answer.counter for answer in reported), default=0)
         highest_action_counter = max((answer.action_counter for answer in reported), default=0)
         is_behind = self._is_behind(reported)
+        # A roster version that the member has never run also lacks an own record, and has lost nothing.
+        if is_behind and highest_counter:
+            self.loss_cause = "old-disk" if self._has_own_record else "empty-disk"
+        elif unverified_sequences is not None:
+            self.loss_cause = "unverified-disk"
         if is_behind or unverified_sequences is not None:
             for sequences in [unverified_sequences or {}, *(answer.joined_sequences for answer in reported)]:
                 _merge_sequences(progress.lost_sequences, sequences)
@@ -249,21 +269,20 @@ class RollbackDetector:
             self._peer_records.clear()
         self.is_ready = True
         self._advance_counter(self._record_startup_actions)
+        for listener in self.check_listeners:
+            listener()
         self._on_ready()
 
     def _record_startup_actions(self) -> None:
         actions, self._startup_actions = self._startup_actions, None
         for action in actions or ():
-            self._record_action(action)
+            self.record_action(action)
 
-    def _record_action(self, action: Callback) -> None:
-        self._progress.action_counter = self._progress.counter + 1
-        self._advance_counter(action)
-
-    def _advance_counter(self, on_witnessed: Callback) -> None:
+    def _advance_counter(self, on_witnessed: Callback | None) -> None:
         progress = self._progress
         progress.counter += 1
-        self._recorded_actions.append((progress.counter, on_witnessed))
+        if on_witnessed is not None:
+            self._recorded_actions.append((progress.counter, on_witnessed))
         self._host.write(_OWN_KEY, encode(progress))
         self._job_queue.call_when_durable(partial(self._handle_durable_counter, progress.counter))
 
@@ -277,7 +296,9 @@ class RollbackDetector:
         action_counter = min(counter, self._progress.action_counter)
         progress = msgspec.structs.replace(self._progress, counter=counter, action_counter=action_counter)
         signed = _SignedProgress(progress, self._identity.sign(self._compute_statement(progress)))
-        frame = self._store_frame = encode(WitnessStore(progress.counter, encode(signed)))
+        frame = self._store_frame = encode(
+            WitnessStore(counter, encode(signed), needs_acknowledgement=bool(self._recorded_actions))
+        )
         for neighbor in self._neighbors:
             self._host.send_frame(neighbor, frame)
 

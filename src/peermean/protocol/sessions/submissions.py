@@ -29,6 +29,8 @@ _SUMMARY_PREFIX = f"{LOCK_PREFIX}summary/"
 _RECENT_PREFIX = f"{LOCK_PREFIX}recent/"
 _MIGRATED_KEY = "locks-normalized"
 _WITHDRAWN = b"withdrawn"
+_DISCARDED = b"discarded"
+"""The submission follows it if the owner may still read it."""
 _OVERRIDE_HINT = (
     "Two results over the same data can reveal a member's costs; pass allow_repeat to submit anyway"
 )
@@ -101,11 +103,28 @@ class SubmissionStore:
     def is_withdrawn(self, record: SessionRecord) -> bool:
         return self._host.read(_get_submission_key(record)) == _WITHDRAWN
 
-    def read_submission(self, record: SessionRecord) -> Submission | None:
-        stored = self._host.read(_get_submission_key(record))
-        submission = Submission.from_bytes(stored) if stored and stored != _WITHDRAWN else None
+    def discard_stale_submission(self, record: SessionRecord, stays_readable: bool) -> None:
+        """Keep the locks, because the session may already count this input or a later one."""
+        key = _get_submission_key(record)
+        stored = self._host.read(key) if stays_readable else None
+        self._host.write(key, _DISCARDED + (stored or b""))
+
+    def is_discarded(self, record: SessionRecord) -> bool:
+        stored = None if record.has_input else self._host.read(_get_submission_key(record))
+        return stored is not None and stored.startswith(_DISCARDED)
+
+    def has_owner_request(self, record: SessionRecord) -> bool:
+        """Return whether the session has had a submission or a withdrawal, even one that is lost."""
+        key = _get_submission_key(record)
+        return bool(self._host.list_keys(key) or self._host.list_lost_keys(key))
+
+    def read_submission(self, record: SessionRecord, includes_discarded: bool = False) -> Submission | None:
+        stored = self._host.read(_get_submission_key(record)) or _WITHDRAWN
+        if stored in (_WITHDRAWN, _DISCARDED) or (stored.startswith(_DISCARDED) and not includes_discarded):
+            return None
+        submission = Submission.from_bytes(stored.removeprefix(_DISCARDED))
         # Version 0.1.0 stored a withdrawal as a submission without lanes.
-        return submission if submission is not None and submission.present.any() else None
+        return submission if submission.present.any() else None
 
     def find_late_conflict(self, record: SessionRecord) -> str | None:
         """Return a session whose lock was restored after `record` got its submission, unless overridden."""

@@ -1,0 +1,44 @@
+# Inputs on an old disk
+
+## Problem
+
+Nine members submitted 2,000. The tenth submitted 5,900, made a backup, withdrew and restored the backup. The mean was 2,390, without a warning.
+The [disk check](rollback.md) passed, because only votes and dealings raised the witnessed counter. The history checker missed it too: after
+a lost disk it accepted any earlier input. It now accepts none that an acknowledged request has replaced.
+
+## Detecting it
+
+| Option | Verdict |
+|---|---|
+| `node backup` marks its copy | Misses file copies and snapshots, and discards the inputs of a backup that is current |
+| Bind the store to its inode or change time | Misses snapshots of a volume or a virtual machine |
+| Ask the owner after every restart | An acknowledged input would no longer survive a crash |
+| Acknowledge every submission only once it is witnessed | Safe, but each submission costs a commit at 8 neighbors, and fails while 4 are down |
+| **Raise the counter with every change, and wait for witnesses only if it replaces something** | Chosen. A first submission costs 8 small frames and no commit elsewhere |
+
+Take a request that was acknowledged and replaced an input. Five neighbors hold a counter that was written with it or later, so every disk
+without it fails the check. That disk discards the inputs of the sessions that it shows as open, in the commit that raises its own counter,
+and nothing is dealt before the check ends. A session that the disk shows as closed had its final input already.
+
+The inputs are marked on disk at each start. A list in memory would miss a session whose outcome is fetched during a check that a crash then
+interrupts, and the owner's report would show the stale costs as the counted ones.
+
+The price: with 4 neighbors down, a correction or withdrawal takes effect but answers 503. A restore also discards the inputs that were not
+replaced. Telling them apart needs a list of sessions in the witnessed record, which would show neighbors what a member corrects.
+
+A model-made review found no way to count a replaced input from a copy of the disk, and these limits:
+
+- Two cheaters that claim to have lost their records, and one neighbor that is down for 120 s, leave an intact disk unverified at a restart. The first
+  version then erased its inputs. They still must not count, but now stay readable until the close.
+- A snapshot that resumes with its memory runs no check.
+
+## Standing submissions
+
+An old or empty disk lacks withdrawals, so a standing submission would undo them. A restored machine also brings back old cost files and rules,
+and an empty store took the next session's terms as approved. Holding back only the sessions that are open at the restart covers the first case
+alone. So each topic is paused until its owner submits to it once, and the sessions that are open at that time stay paused.
+
+## Deadline
+
+With its organizer off, a session counted an input that came 30 s after `closes_at`. Each node now applies `closes_at` by its own clock.
+An owner whose clock is ahead loses that much of the window, and the error names the clock.

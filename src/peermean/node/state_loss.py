@@ -1,0 +1,98 @@
+"""Reports an old or empty disk to the owner, and pauses the standing submissions that may be as old.
+
+Such a disk can lack a withdrawal, and its configuration and cost files may have been restored with it. A
+topic stays paused until the owner submits to one of its sessions. The sessions that were open at that time
+stay paused, because the owner may have withdrawn from them.
+"""
+
+import logging
+import time
+from collections.abc import Callable, Iterable
+from datetime import UTC, datetime
+
+import msgspec
+
+from peermean.api.documents import StateLoss
+from peermean.errors import ConflictError
+from peermean.protocol.status import LossCause, SessionStatus
+from peermean.statistics.names import normalize_name
+from peermean.storage.store import Store
+
+_KEY = "node/state-loss"
+_CAUSE_DESCRIPTIONS: dict[LossCause, str] = {
+    "old-disk": "lost state: its store is an old copy",
+    "empty-disk": "lost state: its store was empty",
+    "unverified-disk": "may have lost state: too few neighbors could confirm that its store is current",
+}
+
+logger = logging.getLogger(__name__)
+
+
+class _LossRecord(msgspec.Struct):
+    detected_at: float
+    cause: LossCause
+    paused_sessions: dict[str, list[str]] = {}
+    """For each normalized topic that the owner has confirmed, the sessions that were open at that time."""
+
+
+class StateLossTracker:
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        stored = store.read(_KEY)
+        self._record = msgspec.json.decode(stored, type=_LossRecord) if stored else None
+        self._is_detected_since_start = False
+        if store.list_lost_keys(_KEY):
+            self.handle_loss("unverified-disk")
+
+    def handle_loss(self, cause: LossCause) -> None:
+        logger.warning("node lost state; submit again to open sessions", extra={"cause": cause})
+        self._is_detected_since_start = True
+        self._record = _LossRecord(time.time(), cause)
+        self._store.write(_KEY, msgspec.json.encode(self._record))
+
+    def confirm_topic(self, topic: str, list_sessions: Callable[[], Iterable[SessionStatus]]) -> None:
+        if self._record is not None and self._is_topic_paused(topic):
+            name = normalize_name(topic)
+            self._record.paused_sessions[name] = [
+                item.id
+                for item in list_sessions()
+                if not item.is_final and normalize_name(item.topic) == name
+            ]
+            self._store.write(_KEY, msgspec.json.encode(self._record))
+
+    def check_standing_submission(self, topic: str, session_id: str) -> None:
+        paused_sessions = self._record.paused_sessions if self._record else {}
+        if self._is_topic_paused(topic) or session_id in paused_sessions.get(normalize_name(topic), ()):
+            raise ConflictError(
+                "it is paused because this node lost state; check the file and submit it yourself"
+            )
+
+    def describe_loss(
+        self, discarded_sessions: list[str], standing_topics: Iterable[str]
+    ) -> StateLoss | None:
+        """Report the latest loss until the node has restarted and nothing awaits the owner."""
+        paused_topics = list(filter(self._is_topic_paused, standing_topics))
+        if self._record is None or not (self._is_detected_since_start or discarded_sessions or paused_topics):
+            return None
+        return StateLoss(self._record.detected_at, self._record.cause, discarded_sessions, paused_topics)
+
+    def _is_topic_paused(self, topic: str) -> bool:
+        return self._record is not None and normalize_name(topic) not in self._record.paused_sessions
+
+
+def list_loss_warnings(loss: StateLoss | None) -> list[str]:
+    if loss is None:
+        return []
+    detection_time = datetime.fromtimestamp(loss.detected_at, UTC)
+    return [
+        f"this node {_CAUSE_DESCRIPTIONS[loss.cause]} (detected {detection_time:%Y-%m-%d %H:%M} UTC); "
+        "submit again to every open session",
+        *(
+            f"the submission to session {session_id} was discarded because it may be stale; submit again"
+            for session_id in loss.discarded_sessions
+        ),
+        *(
+            f"standing submissions to topic {topic!r} are paused until you submit to one of its sessions"
+            for topic in loss.paused_topics
+        ),
+    ]
