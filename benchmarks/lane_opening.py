@@ -30,7 +30,7 @@ from peermean.protocol.dealing.items import ROLE_BLOCKS, derive_block_keys
 from peermean.protocol.dealing.records import Holding
 from peermean.protocol.dealing.scheme import PublicDealing, Scheme
 from peermean.protocol.delivery.gossip import Broadcaster
-from peermean.protocol.instance.state_machine import decode_message
+from peermean.protocol.instance.endpoint import decode_message
 from peermean.protocol.phases.lane_opening import issuer, stage
 from peermean.protocol.phases.lane_opening.phase import LaneOpening
 from peermean.statistics.plan import Plan

@@ -12,7 +12,7 @@ from msgspec.msgpack import Ext, encode
 from peermean.decoding import BYTES_PER_VALUE, ProtocolViolationError, check_value_count, decode_peer_data
 from peermean.network.limits import MAX_FRAME_SIZE
 from peermean.protocol.core.frames import Frame, decode_frame
-from peermean.protocol.instance.state_machine import MESSAGE_TYPES, decode_message
+from peermean.protocol.instance.endpoint import MESSAGE_TYPES, decode_message
 from peermean.statistics.catalog import MAX_ATTRIBUTE_COUNT, LaneSpec
 from peermean.statistics.spec import Constraint, Objective, SessionSpec, encode_spec
 from peermean.statistics.validation import MAX_LANE_COUNT, MAX_TERM_COUNT, verify_encoded_spec

@@ -10,7 +10,7 @@ from peermean.cluster.nodes import save_nodes
 from peermean.cluster.plan import ClusterPlan
 from peermean.cluster.processes import Cluster
 from peermean.protocol.core.quorum import get_leader
-from peermean.protocol.instance.composition import InstanceKey
+from peermean.protocol.core.slots import compute_rotation_seed, find_slot_number
 from peermean.protocol.sessions.outcome import decode_outcome
 from peermean.testing.placement import place_cheaters
 
@@ -56,8 +56,8 @@ async def choose_failed_nodes(
         indexes = [index for host_index in range(len(plan.hosts)) for index in plan.get_indexes(host_index)]
         return indexes[round((1 - options.fail_share) * plan.node_count) :]
     if options.fail == "coordinator":
-        key = await _predict_next_key(requests, honest_index)
-        return [get_leader(plan.roster, key.compute_rotation_seed(plan.roster), "manifest", 0)]
+        slot_number = await _predict_next_slot(plan, requests, honest_index)
+        return [get_leader(plan.roster, compute_rotation_seed(plan.roster, slot_number), "manifest", 0)]
     return []
 
 
@@ -75,11 +75,10 @@ def plan_faults(
     return pauses + [Pause(failed_at, failed_at + options.fail_seconds, index) for index in failed_nodes]
 
 
-async def _predict_next_key(requests: NodeRequests, index: int) -> InstanceKey:
-    """Return the instance that the next close starts, from the outcome of the latest session."""
+async def _predict_next_slot(plan: ClusterPlan, requests: NodeRequests, index: int) -> int:
+    """Return the slot that the next close starts, from the outcome of the latest session."""
     listed = (await requests.request_json(index, "GET", "/v1/sessions"))["sessions"]
     if not listed:
-        return InstanceKey(0, 0)
+        return 0
     _, outcome = await requests.request(index, "GET", f"/v1/sessions/{listed[-1]['id']}/outcome")
-    key = InstanceKey.from_consensus_id(decode_outcome(outcome).certificate.consensus_id)
-    return InstanceKey(key.batch_number + 1, 0)
+    return find_slot_number(plan.roster, decode_outcome(outcome).certificate.consensus_id) + 1

@@ -124,7 +124,7 @@ class _TracingInstance(_base_engine.instance_class):
     def __setattr__(self, name: str, value: object) -> None:
         super().__setattr__(name, value)
         if name == "phase":
-            instance = f"{self.key} of {len(self.parts)} sessions"
+            instance = f"slot {self.context.slot_number} of {len(self.parts)} sessions"
             _tracer.trace.phases.append((instance, str(value), time.time()))
 
 

@@ -5,7 +5,7 @@ import pytest
 from benchmarks.alternatives.engines import DirectSumEngine, DirectVoteEngine
 from peermean.protocol.core.frames import Direct, Relayed, decode_frame
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import decode_message
+from peermean.protocol.instance.endpoint import decode_message
 from peermean.protocol.phases.mixing.messages import MESSAGE_TYPES as MIXING_MESSAGE_TYPES
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation

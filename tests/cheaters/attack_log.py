@@ -6,8 +6,9 @@ from contextlib import suppress
 from peermean.protocol.consensus.messages import Certificate, Phase, Proposal
 from peermean.protocol.core.frames import Direct, Gossip, ProbeFrame, Relayed, decode_frame
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.instance.state_machine import decode_message
+from peermean.protocol.instance.endpoint import decode_message
 from peermean.protocol.liveness.failure_detector import MAX_LOAD_LEVEL
+from peermean.protocol.manifest.encoding import decode_manifest
 from peermean.protocol.phases.audit.messages import Candidate, Table
 from peermean.protocol.phases.blame.messages import Accusation
 from peermean.protocol.phases.contribution.messages import Dealing
@@ -24,7 +25,6 @@ OBSERVATIONS = {
     "replay": "cannot decrypt",
     "corrupt-frames": "malformed",
     "equivocating-coordinator": "two proposals in one view",
-    "refusing-coordinator": "a refusal was proposed before view",
     "isolating-coordinator": "breaks the privacy rule",
     "false-prices": "the proposed prices are not optimal",
 }
@@ -106,6 +106,9 @@ class AttackLog:
                 return any(
                     frame.load_level == MAX_LOAD_LEVEL for frame in self._list_sent(member, ProbeFrame)
                 )
+            case "refusing-coordinator":
+                values = (proposal.value for proposal in self._list_sent(member, Proposal))
+                return any(decode_manifest(self._simulation.roster, value).is_retry for value in values)
             case "stalling-leader":
                 views = {proposal.view for proposal in self._list_sent(member, Proposal)}
                 certificates = self._list_sent(member, Certificate)

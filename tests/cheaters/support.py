@@ -1,7 +1,7 @@
 """Trials at a maximal placement, and assertions on them."""
 
 from peermean.protocol.core.frames import Direct, Gossip, Relayed, decode_frame
-from peermean.protocol.instance.state_machine import decode_message
+from peermean.protocol.instance.endpoint import decode_message
 from peermean.testing.cheaters import trials
 
 MEMBER_COUNT = 24

@@ -8,8 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.protocol.core.quorum import get_leader
+from peermean.protocol.core.slots import compute_rotation_seed
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.instance.composition import InstanceKey
 from peermean.protocol.manifest import mixing_schedule
 from peermean.protocol.manifest.mixing_graph import PROMPT_VIEW_COUNT, build_mixing_graph
 from peermean.protocol.phases.audit import auditor
@@ -165,7 +165,7 @@ def test_invalid_group_sum_requests_are_violations():
     trial = trials.Trial(MEMBER_COUNT, {}, seed=0)
     run_exact_session(trial)
     instance, bitmap = trial.get_instance(), bytes(MEMBER_COUNT // 8)
-    aggregator = Aggregator(instance.context, instance.agreement.manifest, None)
+    aggregator = Aggregator(instance.context, instance.manifest, None)
 
     for sender, request in [
         (trials.get_first_leader(ROSTER, "audit", 20), GroupSumRequest((1,), bitmap)),
@@ -179,7 +179,7 @@ def test_invalid_group_sum_requests_are_violations():
 
 def test_slow_head_is_recomputed_and_then_avoided_by_a_coordinator_that_never_waited_for_it(monkeypatch):
     monkeypatch.setattr(slow, "TIMEOUT_TICKS", {})
-    coordinator = get_leader(ROSTER, InstanceKey(1, 0).compute_rotation_seed(ROSTER), "manifest", 0)
+    coordinator = get_leader(ROSTER, compute_rotation_seed(ROSTER, 1), "manifest", 0)
     cheater = next(
         head
         for head in np.flatnonzero(_GRAPH.vertex_mask).tolist()
@@ -191,7 +191,7 @@ def test_slow_head_is_recomputed_and_then_avoided_by_a_coordinator_that_never_wa
     assert trial.get_instance().mixing.graph.vertex_mask[cheater]
     run_exact_session(trial)
 
-    manifest = trial.get_instance().agreement.manifest
+    manifest = trial.get_instance().manifest
     assert (manifest.coordinator, manifest.schedule.avoided_members) == (coordinator, (cheater,))
 
 
@@ -199,4 +199,4 @@ def test_member_whose_report_is_missing_is_no_head():
     trial = trials.Trial(MEMBER_COUNT, {HEAD: "slow"}, seed=0)
 
     assert HEAD in run_exact_session(trial).counted
-    assert trial.get_instance().agreement.manifest.schedule.avoided_members == (HEAD,)
+    assert trial.get_instance().manifest.schedule.avoided_members == (HEAD,)

@@ -25,7 +25,7 @@ def test_silent_member_sends_no_frame_and_is_excluded():
     sources = set()
     trial.simulation.frame_listeners.append(lambda source, *_: sources.add(source))
     assert run_exact_session(trial).counted == sorted(sources) == trial.list_honest_members()
-    assert trial.get_instance().decision.view > 0
+    assert trial.get_decision().view > 0
 
 
 def test_max_input_moves_the_mean_within_the_stated_interval():
@@ -83,7 +83,7 @@ def test_two_certified_dealings_count_once_and_exclude_no_user():
         message.certificate.entry.dealing_digest for source, _, message in entries if source == dealer
     }
     assert len(certified_digests) == 2
-    assert set(trial.get_instance().agreement.manifest.get_dealing_digests(dealer)) == certified_digests
+    assert set(trial.get_instance().manifest.get_dealing_digests(dealer)) == certified_digests
 
 
 @pytest.mark.parametrize("issuer", [1, COORDINATOR])
@@ -95,7 +95,7 @@ def test_entry_with_an_uncancelled_mask_is_certified_but_never_counted(issuer):
     assert list_observed(trial, "invalid dealing: a bound mask") == [issuer]
     user_entry = next(message.certificate.entry for source, _, message in entries if source == user)
     assert user_entry.used_dealings[ROSTER.neighbors[user].index(issuer)]
-    assert (trial.get_instance().decision.view > 0) == (COORDINATOR in trial.strategies)
+    assert (trial.get_decision().view > 0) == (COORDINATOR in trial.strategies)
 
 
 def test_withheld_value_is_reconstructed_and_its_states_are_recomputed():

@@ -35,7 +35,7 @@ def run_coordinator_attack(strategy, rejection):
     assert run_exact_session(trial).counted == EVERYONE
     assert COORDINATOR in list_observed(trial, rejection)
     assert set(list_observed(trial, "")).issubset(trial.strategies)
-    assert trial.get_instance().agreement.manifest.coordinator not in trial.strategies
+    assert trial.get_instance().manifest.coordinator not in trial.strategies
     values = {proposal.value for _, _, proposal in proposals if proposal.view == 0}
     return [decode_manifest(ROSTER, value) for value in values]
 
@@ -45,9 +45,13 @@ def test_equivocating_coordinator_is_replaced():
     assert sorted(len(manifest.list_counted()) for manifest in manifests) == [MEMBER_COUNT - 1, MEMBER_COUNT]
 
 
-def test_early_refusal_gets_no_votes():
-    (manifest,) = run_coordinator_attack("refusing-coordinator", "a refusal was proposed before view")
-    assert manifest.refusal.startswith("too many members absent")
+def test_needless_retry_costs_one_view_and_excludes_nobody():
+    trial = create_trial("refusing-coordinator", [COORDINATOR])
+    proposals = record_messages(trial, Proposal)
+    assert run_exact_session(trial).counted == EVERYONE
+    assert decode_manifest(ROSTER, proposals[0][2].value).is_retry
+    assert {proposal.view for _, _, proposal in proposals} == {0}
+    assert trial.get_instance().context.slot_number > 0
 
 
 def test_manifest_that_isolates_a_victim_breaks_the_privacy_rule():
@@ -70,7 +74,7 @@ def test_two_false_reports_neither_exclude_a_member_nor_replace_a_coordinator():
     assert (report.counted, report.has_direct_sum) == (EVERYONE, False)
     accusers = {source for source, _, message in reports if COORDINATOR in dict(message.complaints)}
     assert accusers == set(cheaters)
-    assert trial.get_instance().decision.view == 0
+    assert trial.get_decision().view == 0
     assert list_observed(trial, "a vote with an invalid signature") == cheaters
 
 
@@ -80,8 +84,8 @@ def test_manifest_of_a_stalling_coordinator_is_decided_in_a_later_view():
     assert run_exact_session(trial).counted == EVERYONE
     assert {message.phase for _, _, message in certificates if message.view == 0} == {Phase.PREPARE}
     instance = trial.get_instance()
-    assert instance.agreement.manifest.coordinator == COORDINATOR
-    assert instance.decision.view > 0
+    assert instance.manifest.coordinator == COORDINATOR
+    assert trial.get_decision().view > 0
 
 
 def run_auditor_attack(strategy, message_type):
@@ -124,9 +128,9 @@ def test_slow_members_exclude_nobody_and_cost_only_their_own_masks(seed):
     excuses = record_messages(trial, StallReply)
     assert run_exact_session(trial).counted == EVERYONE
     instance = trial.get_instance()
-    assert instance.decision.view == 0
+    assert trial.get_decision().view == 0
     is_used = np.zeros((MEMBER_COUNT, MEMBER_COUNT), np.bool_)
-    np.put_along_axis(is_used, ROSTER.neighbor_array, instance.agreement.manifest.used_masks[:, :8], axis=1)
+    np.put_along_axis(is_used, ROSTER.neighbor_array, instance.manifest.used_masks[:, :8], axis=1)
     honest_members = trial.list_honest_members()
     has_mask = is_used | is_used.T
     assert (has_mask[honest_members].sum(axis=1) == 8).all()
@@ -150,7 +154,7 @@ def test_late_certificate_is_awaited_only_where_it_gives_the_only_edge(monkeypat
 
     assert run_exact_session(trial).counted == EVERYONE
 
-    used_masks = trial.get_instance().agreement.manifest.used_masks
+    used_masks = trial.get_instance().manifest.used_masks
     for slot, neighbor in enumerate(ROSTER.neighbors[cheater]):
         assert used_masks[cheater, slot] == uses_masks
         assert used_masks[neighbor, ROSTER.neighbors[neighbor].index(cheater)] != uses_masks
@@ -170,10 +174,7 @@ def test_false_load_delays_a_victim_but_excludes_nobody():
     trial.simulation.frame_listeners.append(record_load)
     assert run_exact_session(trial).counted == EVERYONE
     assert {cheater, victim} <= loaded_members
-    assert (
-        trial.get_instance().agreement.manifest.used_masks[victim, ROSTER.neighbors[victim].index(cheater)]
-        == 0
-    )
+    assert trial.get_instance().manifest.used_masks[victim, ROSTER.neighbors[victim].index(cheater)] == 0
 
     loaded_members.clear()
     assert run_exact_session(trial).counted == EVERYONE

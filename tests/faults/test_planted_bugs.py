@@ -11,7 +11,7 @@ from peermean.protocol.consensus.messages import Phase, Proposal
 from peermean.protocol.consensus.replica import Consensus
 from peermean.protocol.core.frames import Direct, decode_frame
 from peermean.protocol.core.quorum import send_vote
-from peermean.protocol.instance.state_machine import decode_message
+from peermean.protocol.instance.endpoint import decode_message
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.sessions.catch_up import CatchUp
 from peermean.protocol.sessions.submissions import SubmissionStore

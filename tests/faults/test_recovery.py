@@ -3,6 +3,7 @@
 import pytest
 
 from peermean.errors import ConflictError, UnavailableError
+from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.sessions import registry
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
@@ -219,13 +220,16 @@ def test_shares_are_erased_after_the_end_even_if_a_member_crashes_first():
     assert [list_scratch_keys(simulation, member) for member in MEMBERS] == [[]] * len(MEMBERS)
 
 
-def test_session_closes_on_time_by_the_organizers_clock_despite_skew():
+def test_session_closes_on_time_despite_skew():
     simulation = Simulation(len(MEMBERS), seed=8)
     session = FreightSession(
         simulation, dense=True, closes_at=simulation.nodes[0].host.get_unix_seconds() + 10
     )
     for node in simulation.nodes[1:]:
-        node.clock_skew_seconds = 600.0 * (-1) ** node.index
+        node.clock_skew_seconds = 600.0 if node.index <= FAULT_BOUND else -600.0
     simulation.run_for(5)
-    assert {get_status(simulation, member, session).status for member in MEMBERS} == {"open"}
+    statuses = [get_status(simulation, member, session).status for member in MEMBERS]
+    assert [status == "open" for status in statuses] == [
+        node.clock_skew_seconds <= 0 for node in simulation.nodes
+    ]
     assert session.list_counted(session.wait_for_result(MEMBERS)) == list(MEMBERS)

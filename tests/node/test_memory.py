@@ -51,7 +51,8 @@ def test_ended_instance_is_garbage():
     simulation = Simulation(9, seed=1)
     session = FreightSession(simulation)
     session.close()
-    (context,) = (weakref.ref(item.context) for item in simulation.nodes[0].engine.pool.instances.values())
+    simulation.run_until(simulation.nodes[0].engine.chain.list_instances, step_seconds=0.001)
+    (context,) = (weakref.ref(item.context) for item in simulation.nodes[0].engine.chain.list_instances())
     session.wait_for_result(range(9))
     simulation.run_until(lambda: simulation.nodes[0].engine.running_instance_count == 0)
     gc.collect()
@@ -62,7 +63,8 @@ def test_finished_session_holds_no_mixing_states_or_constraints():
     simulation = Simulation(9, seed=1)
     freight = FreightSession(simulation)
     freight.close()
-    (instance,) = simulation.nodes[0].engine.pool.instances.values()
+    simulation.run_until(simulation.nodes[0].engine.chain.list_instances, step_seconds=0.001)
+    (instance,) = simulation.nodes[0].engine.chain.list_instances()
     simulation.run_until(lambda: instance.phase == "finished")
     assert instance.mixing.result is not None
     assert not instance.mixing.streams

@@ -21,7 +21,7 @@ from peermean.protocol.dealing.items import (
     split_seeds,
 )
 from peermean.protocol.dealing.scheme import PublicDealing, Scheme
-from peermean.protocol.instance.state_machine import decode_message
+from peermean.protocol.instance.endpoint import decode_message
 from peermean.protocol.phases.contribution.encryption import (
     KEYS_PURPOSE,
     SEEDS_PURPOSE,
@@ -111,7 +111,7 @@ class Recording:
 
     @cached_property
     def manifest(self):
-        return self.instance.agreement.manifest
+        return self.instance.manifest
 
     @cached_property
     def messages(self):

@@ -26,8 +26,10 @@ from peermean.protocol.core.certificates import (
 )
 from peermean.protocol.core.quorum import get_leader
 from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
+from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.agreement.messages import MESSAGE_TYPES
 from peermean.protocol.phases.agreement.phase import ManifestAgreement
+from peermean.protocol.phases.agreement.subject import SlotAgreement
 from peermean.protocol.phases.contribution.messages import EntryCertified
 from tests.protocol.harness_context import HarnessContext
 
@@ -77,6 +79,20 @@ class TableContribution:
         return self.dealings.get((dealer, digest))
 
 
+class PermissiveRules:
+    """A chain that allows every manifest."""
+
+    def complete_manifest(self, manifest, *_):
+        instance_id = b"" if manifest.is_retry else SESSION_ID
+        return Manifest(manifest.roster, msgspec.structs.replace(manifest.columns, instance_id=instance_id))
+
+    def record_cancellations(self):
+        pass
+
+    def is_allowed(self, manifest):
+        return True
+
+
 class MemoryContext(HarnessContext):
     """One incarnation of a member. Its unsynced writes and its timers die with it."""
 
@@ -87,6 +103,7 @@ class MemoryContext(HarnessContext):
         self.memory = PeerMemory()
         self.layout = SimpleNamespace(length=0)
         self.is_alive = True
+        self.manifest = None
         self.steps = ()
         self.sent = []
         self.gossip_seen = set()
@@ -168,7 +185,7 @@ class MemoryContext(HarnessContext):
 
         self.call_after_ticks(0.1, sync)
 
-    def call_when_witnessed(self, callback, is_deferrable=False):
+    def call_when_witnessed(self, callback):
         if self.own_index not in self.network.abstainers:
             self.call_when_durable(lambda: self.call_after_ticks(0.2, callback))
 
@@ -255,11 +272,22 @@ class Network:
 
     def _start_member(self, member):
         context = self.contexts[member] = MemoryContext(self, member)
-        agreement_class = self.classes.get(member, ManifestAgreement)
-        agreement = agreement_class(context, self.contributions[member], self.decisions[member].append)
-        self.agreements[member] = agreement
-        context.steps = agreement.steps
-        agreement.start()
+        custom_class = self.classes.get(member, object)
+        slot_class, instance_class = (
+            custom_class if issubclass(custom_class, base) else base
+            for base in (SlotAgreement, ManifestAgreement)
+        )
+
+        def handle_decision(decision, manifest):
+            agreement.stop(manifest)
+            self.decisions[member].append(decision)
+            context.manifest = manifest
+
+        agreement = instance_class(context, self.contributions[member])
+        slot = self.agreements[member] = slot_class(context, PermissiveRules(), handle_decision)
+        context.steps = (*agreement.steps, *slot.consensus.steps)
+        slot.consensus.start()
+        slot.attach_agreement(agreement)
         context.call_after_ticks(
             self.report_ticks.get(member, self.random.uniform(1, 2)), agreement.submit_report
         )
@@ -329,13 +357,13 @@ class Network:
 
         def is_decided():
             return all(
-                self.agreements[member].manifest for member in self.contexts if member not in self.classes
+                self.contexts[member].manifest for member in self.contexts if member not in self.classes
             )
 
         assert self.run_until(is_decided, tick_limit)
         honest_decisions = [self.decisions[member] for member in self.members if member not in self.classes]
         assert len({decision.value for decisions in honest_decisions for decision in decisions}) == 1
-        return self.agreements[self.list_honest_members()[0]].manifest
+        return self.contexts[self.list_honest_members()[0]].manifest
 
     def get_decision(self):
         return self.decisions[self.list_honest_members()[0]][0]

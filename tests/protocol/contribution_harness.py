@@ -17,7 +17,7 @@ from peermean.membership.roster import create_local_roster
 from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.certificates import verify_entry_certificate
 from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
-from peermean.protocol.instance.state_machine import MESSAGE_TYPES
+from peermean.protocol.instance.endpoint import MESSAGE_TYPES
 from peermean.protocol.manifest.model import build_manifest, get_lane_mask_centers
 from peermean.protocol.phases.contribution.messages import RoleGrant
 from peermean.protocol.phases.contribution.phase import Contribution

@@ -27,6 +27,9 @@ class HarnessContext:
     def is_suspected(self, peer):
         return self.is_down(peer)
 
+    def get_downtime_seconds(self, peer):
+        return 0
+
     def call_after_idle_ticks(self, tick_count, callback):
         self.call_after_ticks(tick_count, callback)
 

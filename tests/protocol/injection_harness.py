@@ -8,8 +8,9 @@ from peermean.protocol.consensus.decision import Decision, compute_value_digest,
 from peermean.protocol.consensus.messages import Phase
 from peermean.protocol.core.frames import Direct, encode
 from peermean.protocol.core.quorum import QuorumCertificate, encode_bitmap, get_leader
-from peermean.protocol.instance.composition import InstanceKey
-from peermean.protocol.manifest.model import ManifestColumns, Refusal
+from peermean.protocol.core.slots import compute_consensus_id, compute_rotation_seed
+from peermean.protocol.manifest.model import ManifestColumns, Retry
+from peermean.protocol.phases.composition.messages import CompositionProposal
 from peermean.testing.cheaters import trials
 from peermean.testing.instance_recorder import InstanceRecorder
 from peermean.testing.scenario import FreightSession
@@ -21,8 +22,8 @@ COORDINATOR = trials.get_first_leader(ROSTER, "manifest")
 RECEIVER = COORDINATOR
 NEIGHBOR = max(ROSTER.neighbors[RECEIVER])
 NON_NEIGHBOR = max(set(range(MEMBER_COUNT)) - {RECEIVER, *ROSTER.neighbors[RECEIVER]})
-ROTATION_SEED = InstanceKey(0, 0).compute_rotation_seed(ROSTER)
-CONSENSUS_ID = InstanceKey(0, 0).compute_consensus_id(ROSTER)
+ROTATION_SEED = compute_rotation_seed(ROSTER, 0)
+CONSENSUS_ID = compute_consensus_id(ROSTER, 0)
 STEP_SECONDS = 0.0005
 
 
@@ -30,8 +31,8 @@ def get_leader_of_view(role, view):
     return get_leader(ROSTER, ROTATION_SEED, role, view)
 
 
-def encode_refusal(entry_count=0):
-    return encode(ManifestColumns(COORDINATOR, Refusal(entry_count)))
+def encode_retry(entry_count=0):
+    return encode(ManifestColumns(COORDINATOR, Retry(entry_count)))
 
 
 def sign_quorum(digest, signers=range(MEMBER_COUNT)):
@@ -56,10 +57,7 @@ class Injector:
 
     @property
     def instance(self):
-        return (
-            self.node.engine.pool.instances.get(CONSENSUS_ID)
-            or self._recorder.list_instances(self.session.id)[0]
-        )
+        return self._recorder.list_instances(self.session.id)[0]
 
     @property
     def instance_id(self):
@@ -83,7 +81,10 @@ class Injector:
     def inject_message(self, sender, message):
         """Deliver `message`, and return the text of the receiver's new observations."""
         observation_count = len(self.get_status().observations)
-        self.inject_frame(sender, Direct(self.instance_id, msgspec.Raw(encode(message))))
+        is_for_slot = getattr(message, "role", None) == "manifest" or isinstance(message, CompositionProposal)
+        self.inject_frame(
+            sender, Direct(CONSENSUS_ID if is_for_slot else self.instance_id, msgspec.Raw(encode(message)))
+        )
         return "; ".join(item.description for item in self.get_status().observations[observation_count:])
 
     def assert_exact_result(self):

@@ -16,7 +16,7 @@ from peermean.crypto.field import MODULUS
 from peermean.membership.identity import Identity
 from peermean.membership.roster import create_local_roster
 from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
-from peermean.protocol.instance.state_machine import MESSAGE_TYPES
+from peermean.protocol.instance.endpoint import MESSAGE_TYPES
 from peermean.protocol.manifest.mixing_graph import PROMPT_VIEW_COUNT, build_mixing_graph
 from peermean.protocol.manifest.mixing_schedule import MAX_CODE, plan_graph_schedule
 from peermean.protocol.phases.audit.checks import choose_traced_positions, get_auditor

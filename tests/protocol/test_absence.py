@@ -43,7 +43,7 @@ GUEST = ISOLATED[0]
 
 
 def get_instance(simulation, member):
-    (instance,) = simulation.nodes[member].engine.pool.instances.values()
+    (instance,) = simulation.nodes[member].engine.chain.list_instances()
     return instance
 
 
@@ -66,9 +66,9 @@ def test_retry_counts_every_live_member_when_a_quarter_stops_at_the_close():
         (simulation.pause if member % 2 else simulation.crash)(member)
     session.close()
     assert session.list_counted(session.wait_for_result(LIVE)) == LIVE
-    first, retry = (instance.agreement.manifest for instance in recorder.list_instances(session.id))
-    assert first.refusal is not None
-    assert [get_member(ROSTER, guest) for guest in retry.guests] == ISOLATED
+    first, retry = recorder.list_instances(session.id)
+    assert not hasattr(first, "manifest")
+    assert [get_member(ROSTER, guest) for guest in retry.manifest.guests] == ISOLATED
     assert not list_observations(session, LIVE)
 
 
@@ -101,10 +101,9 @@ def test_guest_that_crashes_after_its_entry_is_opened_by_its_holders_and_proven(
     simulation = session.simulation
     session.close()
     simulation.run_for(0.03)
-    guest_id, agreement = get_guest_id(simulation), get_instance(simulation, GUEST).agreement
-    instances = [get_instance(simulation, member) for member in LIVE]
-    simulation.run_until(lambda: any(item.agreement.manifest for item in instances), step_seconds=0.0005)
-    assert agreement.manifest is None  # So the guest has opened nothing itself.
+    guest_id, chains = get_guest_id(simulation), [node.engine.chain for node in simulation.nodes]
+    simulation.run_until(lambda: any(chain.head.number for chain in chains), step_seconds=0.0005)
+    assert chains[GUEST].head.number == 0  # So the guest has opened nothing itself.
     simulation.crash(GUEST)
     host = get_vertex(ROSTER, guest_id)
     instance = get_instance(simulation, host)
@@ -112,7 +111,7 @@ def test_guest_that_crashes_after_its_entry_is_opened_by_its_holders_and_proven(
 
     def verify_proof(evidence):
         context = instance.context
-        manifest = instance.agreement.manifest
+        manifest = instance.manifest
         return verify_value_proof(ROSTER, context.instance_id, context.layout, manifest, host, evidence)
 
     evidence = instance.opening.get_value_proof(host)
@@ -161,7 +160,7 @@ def test_guest_with_three_accomplices_delays_the_session_instead_of_shifting_it(
     session.close()
     simulation.run_for(4)
     instance = get_instance(simulation, get_vertex(ROSTER, get_guest_id(simulation)))
-    assert GUEST in instance.agreement.manifest.list_counted()
+    assert GUEST in instance.manifest.list_counted()
     assert instance.opening.get_value(instance.context.own_index) is None
     assert simulation.get_status(0, session.id) != "done"
 
@@ -204,7 +203,7 @@ def test_manifest_with_an_uncertified_guest_entry_is_not_decided():
     recorder = InstanceRecorder(session.simulation)
     session.close()
     assert session.list_counted(session.wait_for_result([0], timeout_seconds=30)) == LIVE
-    assert recorder.list_instances(session.id)[-1].agreement.manifest.coordinator != leader
+    assert recorder.list_instances(session.id)[-1].manifest.coordinator != leader
 
 
 def test_excerpt_that_does_not_list_the_guest_has_no_binding():

@@ -3,20 +3,19 @@
 import msgspec
 import pytest
 
-from peermean.protocol.core.batch_layout import InputRule
-from peermean.protocol.phases.agreement.validation import FIRST_REFUSAL_VIEW
+from peermean.protocol.phases.agreement.messages import CertificateSet
 from peermean.protocol.phases.contribution.messages import EntryCertified
 from tests.protocol.agreement_harness import Network, create_entry, get_dealing_digest
 
 
 def pick_followers(network, count):
     """Return members that lead none of the first views."""
-    leaders = {network.get_leader(view) for view in range(FIRST_REFUSAL_VIEW + 1)}
+    leaders = {network.get_leader(view) for view in range(5)}
     return [member for member in network.members if member not in leaders][:count]
 
 
 def list_delays(network, member):
-    return [delay for step in network.agreements[member].steps if (delay := step.describe_delay())]
+    return [delay for step in network.contexts[member].steps if (delay := step.describe_delay())]
 
 
 @pytest.mark.parametrize("member_count", [9, 12, 40])
@@ -89,7 +88,9 @@ def test_member_with_a_slow_clock_is_awaited_for_a_bounded_time(report_ticks, is
 
 
 def test_coordinator_checks_no_signature_of_an_attested_certificate(monkeypatch):
-    monkeypatch.setattr("peermean.protocol.phases.agreement.evidence.verify_entry_certificate", pytest.fail)
+    monkeypatch.setattr(
+        "peermean.protocol.phases.agreement.known_certificates.verify_entry_certificate", pytest.fail
+    )
     network = Network().start()
     assert network.run_to_decision().list_counted() == list(network.members)
 
@@ -238,7 +239,8 @@ def test_abstaining_neighborhood_is_covered_by_evidence():
     network.start()
     voter = network.agreements[1].consensus.voter
     assert network.run_until(lambda: voter.lock is not None, 100)
-    assert 0 in network.agreements[1].store.entries
+    evidence = msgspec.msgpack.decode(voter.lock.certificate.evidence, type=CertificateSet)
+    assert 0 in {certificate.entry.member for certificate in evidence.entries}
     assert network.run_to_decision().list_counted() == list(network.members)
 
 
@@ -246,14 +248,14 @@ def test_manifest_shows_that_a_session_has_too_few_inputs():
     network = Network(12, empty=range(3, 12)).start()
     manifest = network.run_to_decision()
     assert manifest.describe_shortfall(0, 5).startswith("too few inputs: 3 of the required 5 (")
-    assert manifest.find_viable_sessions([InputRule()] * 2).tolist() == [False, True]
-    assert (manifest.refusal, network.get_decision().view) == (None, 0)
+    assert [manifest.count_inputs(index) for index in range(2)] == [3, 12]
+    assert (manifest.is_retry, network.get_decision().view) == (False, 0)
 
 
-def test_too_many_absent_members_are_refused():
+def test_too_many_absent_members_cause_a_retry_in_the_first_live_view():
     network = Network(120, absent=range(0, 120, 3), has_ring_masks=False).start()
-    assert "private: 40 of 120 members were absent" in network.run_to_decision().refusal
-    assert network.get_decision().view >= FIRST_REFUSAL_VIEW
+    assert "private: 40 of 120 members were absent" in network.run_to_decision().describe_retry()
+    assert all(network.get_leader(view) in network.absent for view in range(network.get_decision().view))
 
 
 def test_missing_quorum_delays_and_resumes():

@@ -21,15 +21,15 @@ from peermean.protocol.manifest.model import (
     Accusation,
     Manifest,
     ManifestColumns,
-    Refusal,
+    Retry,
     build_manifest,
     get_lane_mask_candidates,
 )
 from peermean.protocol.manifest.planning import select_lane_mask_issuers
 from peermean.protocol.phases.agreement.messages import CertificateSet
-from peermean.protocol.phases.agreement.phase import ManifestAgreement
+from peermean.protocol.phases.agreement.subject import SlotAgreement
 from peermean.protocol.phases.agreement.validation import COMMITTEE_COUNT
-from tests.protocol.agreement_harness import SESSION_ID, MemoryContext, Network, create_entry
+from tests.protocol.agreement_harness import SESSION_ID, MemoryContext, Network, PermissiveRules, create_entry
 
 NO_EVIDENCE = msgspec.msgpack.encode(CertificateSet())
 
@@ -39,17 +39,16 @@ def with_proposer(proposer_class):
         def create_proposer(self):
             return proposer_class(self.context, self.subject, self.clock, self.voter, self.publish_message)
 
-    class CheatingAgreement(ManifestAgreement):
-        def create_consensus(self):
-            return CheatingConsensus(self.context, self, self.handle_decision)
+    class CheatingAgreement(SlotAgreement):
+        consensus_class = CheatingConsensus
 
     return CheatingAgreement
 
 
 def with_manifest(alter_manifest):
-    class CheatingAgreement(ManifestAgreement):
-        def encode_proposal(self, manifest, view):
-            return encode_manifest(alter_manifest(self.context, manifest))
+    class CheatingAgreement(SlotAgreement):
+        def encode_proposal(self, manifest):
+            return super().encode_proposal(alter_manifest(self.context, manifest))
 
     return CheatingAgreement
 
@@ -59,7 +58,9 @@ def rebuild_manifest(context, entries):
     draft = build_manifest(context.roster, entries, (), None)
     issuers = select_lane_mask_issuers(context.roster, context.rotation_seed, draft.entry_mask)
     schedule = plan_schedule(context.roster, draft.dealer_mask)
-    return build_manifest(context.roster, entries, issuers, schedule, context.own_index)
+    return PermissiveRules().complete_manifest(
+        build_manifest(context.roster, entries, issuers, schedule, context.own_index)
+    )
 
 
 def list_entries(manifest):
@@ -80,7 +81,7 @@ class EquivocatingProposer(Proposer):
 
     def send_proposal(self, proposal):
         manifest = self.subject.decode_value(proposal.value)
-        if manifest.refusal is None:
+        if not manifest.is_retry:
             other = encode_manifest(rebuild_manifest(self.context, list_entries(manifest)[1:]))
             for neighbor in self.context.neighbors[::2]:
                 self.context.send(neighbor, self.sign_proposal(proposal.view, other, None))
@@ -103,8 +104,8 @@ class LateCertificateProposer(Proposer):
         self.context.call_after_ticks(delay_ticks, lambda: Proposer.send_certificate(self, certificate))
 
 
-def refuse_early(context, manifest):
-    return Manifest(context.roster, ManifestColumns(context.own_index, Refusal(0)))
+def create_retry(context):
+    return Manifest(context.roster, ManifestColumns(context.own_index, Retry(0)))
 
 
 def forge_entry(context, manifest):
@@ -144,7 +145,6 @@ def blame_other_coordinator(context, manifest):
 @pytest.mark.parametrize(
     "alter_manifest",
     [
-        refuse_early,
         forge_entry,
         isolate_victim,
         shorten_schedule,
@@ -271,7 +271,7 @@ def test_verifier_checks_the_schedule_if_no_committee_signed():
 
 def test_unauthentic_certificates_and_proposals_are_rejected():
     network = Network().start()
-    value = encode_manifest(refuse_early(network.contexts[0], None))
+    value = encode_manifest(create_retry(network.contexts[0]))
     quorum = range(network.roster.quorum)
     commit = sign_certificate(network, quorum, 0, Phase.COMMIT, value).certificate
     prepare = sign_certificate(network, quorum, 0, Phase.PREPARE, value).certificate
@@ -279,12 +279,12 @@ def test_unauthentic_certificates_and_proposals_are_rejected():
         (sign_certificate(network, quorum[1:], 0, Phase.COMMIT, value), "no valid quorum"),
         (CertifiedValue(msgspec.structs.replace(prepare, phase=Phase.COMMIT), value), "no valid quorum"),
         (msgspec.structs.replace(commit, view=1), "no valid quorum"),
-        (CertifiedValue(commit, encode_manifest(refuse_early(network.contexts[1], None))), "another value"),
+        (CertifiedValue(commit, encode_manifest(create_retry(network.contexts[1]))), "another value"),
         (Proposal("manifest", 0, value, None, bytes(64)), "invalid signature"),
     ]:
         network.contexts[1].dispatch(2, msgspec.msgpack.encode(message))
         assert violation in network.violations.pop()[2]
-    assert network.run_to_decision().refusal is None
+    assert not network.run_to_decision().is_retry
 
 
 def test_voter_obeys_both_rules_across_restarts():

@@ -9,7 +9,7 @@ from peermean.crypto.multisignatures import aggregate_signatures
 from peermean.protocol.core.frames import Direct, decode_frame
 from peermean.protocol.core.quorum import QuorumCertificate, find_uncovered_vertices
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.instance.state_machine import decode_message
+from peermean.protocol.instance.endpoint import decode_message
 from peermean.protocol.phases.audit import evidence_parts
 from peermean.protocol.phases.audit.checks import (
     compute_table_digest,
@@ -61,9 +61,7 @@ def shift_rows(certified, offsets):
 
 def verify_sum(instance, certified):
     context = instance.context
-    verify_certified_sum(
-        context.roster, context.instance_id, context.layout, instance.agreement.manifest, certified
-    )
+    verify_certified_sum(context.roster, context.instance_id, context.layout, instance.manifest, certified)
 
 
 def test_certificate_needs_a_quorum(session, instance):
@@ -100,16 +98,14 @@ def test_uncovered_vertex_needs_valid_evidence(session, instance):
     signed = sign_table(
         session, instance.certified_sum, set(range(MEMBER_COUNT)) - set(roster.neighbors[0][:6])
     )
-    vertices = find_uncovered_vertices(
-        roster, signed.certificate.quorum, instance.agreement.manifest.dealer_mask
-    )
+    vertices = find_uncovered_vertices(roster, signed.certificate.quorum, instance.manifest.dealer_mask)
     forged = replace(signed, certificate=replace(signed.certificate, evidence=(b"",) * len(vertices)))
     with pytest.raises(ProtocolViolationError, match="does not match its audit row"):
         verify_sum(instance, forged)
 
 
 def test_invalid_evidence_parts_are_violations(session, instance, monkeypatch):
-    roster, manifest = session.simulation.roster, instance.agreement.manifest
+    roster, manifest = session.simulation.roster, instance.manifest
     signers = set(range(MEMBER_COUNT)) - set(roster.neighbors[0][:6])
     certificate = sign_table(session, instance.certified_sum, signers).certificate
 

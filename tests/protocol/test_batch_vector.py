@@ -1,23 +1,29 @@
 """Several sessions in one instance."""
 
 import json
+from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 import pytest
 
 from peermean.crypto.field import encode_vector
+from peermean.membership.roster import Policy
+from peermean.protocol.chain import parts
 from peermean.protocol.core.batch_layout import BatchLayout, decode_sessions, encode_sessions
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.engine.engine import Engine
+from peermean.protocol.instance.results import SessionProgress
+from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.phase import Contribution
-from peermean.protocol.sessions.batches import estimate_load, select_sessions
+from peermean.protocol.sessions.contributions import OpenedSession
 from peermean.protocol.sessions.outcome import decode_outcome
 from peermean.statistics.layout import PUBLIC_GROUP
-from peermean.statistics.plan import Plan
 from peermean.statistics.spec import decode_spec
 from peermean.testing.cheaters.trials import PRICE_FIELDS
+from peermean.testing.contribution_checks import check_figures
 from peermean.testing.freight import generate_market
 from peermean.testing.instance_recorder import InstanceRecorder
 from peermean.testing.scenario import FreightSession
@@ -98,17 +104,24 @@ def test_modes_mix_in_one_batch(simulation):
     assert len(recorder.list_instances(exact.id)[0].parts) == 3
     for session in protected:
         simulation.wait_until_final(session.id, MEMBERS)
-        result, expected = simulation.get_result(0, session.id), session.market.compute_expected(MEMBERS)
-        assert result.protections.pass_count == 1
-        for index, lane in enumerate(result.lanes):
-            # A limited outlier moves the plain mean of 12 members by more than 10%.
-            margin = lane.margin if lane.outside_count else 0
-            assert lane.mean == pytest.approx(expected.get_mean(index), rel=0.1, abs=margin)
+        result, opened = (
+            simulation.get_result(0, session.id),
+            OpenedSession(simulation.roster, read_outcome(simulation, session)),
+        )
+        assert (result.protections.pass_count, opened.counted) == (1, list(MEMBERS))
+        contributions = [
+            opened.compute_contribution(simulation.identities[member], session.market.get_submission(member))
+            for member in MEMBERS
+        ]
+        assert all(lane.mean for lane in result.lanes)
+        assert not list(
+            check_figures(simulation.roster, opened, msgspec.to_builtins(result.lanes), contributions)
+        )
 
 
 def test_oversized_session_and_linked_prices_run_alone(simulation, monkeypatch):
-    monkeypatch.setattr("peermean.protocol.sessions.batches.MAX_BATCH_WEIGHT", 50)
-    monkeypatch.setattr("peermean.protocol.sessions.batches.MIN_EXACT_LANE_COUNT", 1)
+    monkeypatch.setattr(parts, "MAX_SLOT_ELEMENTS", 90)
+    monkeypatch.setattr(parts, "MIN_EXACT_ELEMENTS", 1)
     recorder = InstanceRecorder(simulation)
     options = [{"lane_count": 60}, {}, {"dense": True, **PRICE_FIELDS}, {}]
     sessions = [FreightSession(simulation, index, **fields) for index, fields in enumerate(options)]
@@ -137,9 +150,11 @@ def test_outcome_discloses_no_other_session(simulation):
 def test_full_batch_of_small_sessions_has_a_small_proof(mode, min_session_count):
     fields = {"mode": mode, "statistics": ["weighted_mean"], "max_volume": 10**5}
     spec = decode_spec(json.dumps(generate_market(12, 20, 0).get_spec_document("freight", "1", **fields)))
-    specs = select_sessions([(spec, estimate_load(spec))] * 200)
-    layout = BatchLayout([Plan(spec, 1000, 5, b"", 0.04).layout for spec in specs])
-    assert min_session_count <= len(specs) <= 128
+    roster = SimpleNamespace(member_count=1000, policy=Policy())
+    session_parts = [SessionPart(roster, spec, SessionProgress(b"", b"", b"", 0)) for _ in range(200)]
+    session_count = max(count for count in range(1, 200) if parts.can_share_instance(session_parts[:count]))
+    layout = BatchLayout([part.layout for part in session_parts[:session_count]])
+    assert min_session_count <= session_count <= 128
     assert layout.circuit.parameters.proof_size < 2_500_000
 
 

@@ -4,16 +4,17 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.errors import ConflictError, ForbiddenError
+from peermean.protocol.chain.rules import CANCELLATION_REASON
+from peermean.protocol.chain.slot import Slot
 from peermean.protocol.core.frames import Close, decode_frame
-from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.manifest.model import CANCELLATION_REASON
-from peermean.protocol.phases.agreement.cancellations import Cancellations
+from peermean.protocol.engine.engine import Engine
 from peermean.protocol.phases.opening.phase import Opening
 from peermean.protocol.sessions.announcement import sign_close
 from peermean.protocol.sessions.outcome import verify_outcome
+from peermean.testing.cheaters.trials import get_first_leader, get_roster
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
-from tests.protocol.test_batches import deliver_frames
+from tests.protocol.chain_support import deliver_frames
 
 MEMBERS = range(12)
 
@@ -45,8 +46,8 @@ def wait_for_refusal(simulation, session):
     return first.refusal
 
 
-def sign_cancellation(simulation, session, signer=0, batch_number=0):
-    unsigned = Close(bytes.fromhex(session.id), batch_number, b"", False, is_cancellation=True)
+def sign_cancellation(simulation, session, signer=0):
+    unsigned = Close(bytes.fromhex(session.id), is_cancellation=True)
     return sign_close(simulation.nodes[signer].engine.services.identity, unsigned)
 
 
@@ -104,20 +105,35 @@ def test_cancellation_that_races_a_close_gives_one_answer(openings):
     assert refusals == {None, CANCELLATION_REASON}
 
 
-def test_only_the_organizer_can_cancel():
-    simulation = Simulation(len(MEMBERS), seed=1)
-    session = FreightSession(simulation)
-    valid, forged = (sign_cancellation(simulation, session, signer) for signer in (0, 3))
-    close = sign_close(simulation.nodes[0].engine.services.identity, replace(valid, is_cancellation=False))
-    cancellations = Cancellations({valid.session_id: simulation.roster.members[0].signing_key})
-    assert cancellations.check_proposed((valid,))
-    assert not Cancellations({}).check_proposed((valid,))
-    for proposed in ((forged,), (close,), (replace(close, is_cancellation=True),), (valid, valid)):
-        with pytest.raises(ProtocolViolationError):
-            cancellations.check_proposed(proposed)
-    deliver_frames(simulation, 5, forged)
+@pytest.mark.parametrize("forgery", [None, "signer", "close", "flag", "repetition", "session"])
+def test_coordinator_can_add_only_the_organizers_cancellation(forgery):
+    cancellations = []
+
+    class ForgingSlot(Slot):
+        def __init__(self, *arguments):
+            super().__init__(*arguments)
+            self.rules.complete_manifest = lambda manifest, *_: self.rules._add_chain_record(
+                manifest, cancellations, ()
+            )
+
+    coordinator = get_first_leader(get_roster(len(MEMBERS)), "manifest")
+    cheaters = {coordinator: type("ForgingEngine", (Engine,), {"slot_class": ForgingSlot})}
+    simulation = Simulation(len(MEMBERS), seed=1, cheaters=cheaters)
+    session, other_session = (FreightSession(simulation, number) for number in range(2))
+    valid, close = (
+        sign_cancellation(simulation, session),
+        sign_close(simulation.identities[0], Close(bytes.fromhex(session.id))),
+    )
+    cancellations += {
+        None: [valid],
+        "signer": [sign_cancellation(simulation, session, signer=3)],
+        "close": [close],
+        "flag": [replace(close, is_cancellation=True)],
+        "repetition": [valid, valid],
+        "session": [replace(sign_cancellation(simulation, other_session), session_id=valid.session_id)],
+    }[forgery]
     session.close()
-    assert wait_for_refusal(simulation, session) is None
+    assert wait_for_refusal(simulation, session) == (None if forgery else CANCELLATION_REASON)
 
 
 def test_members_that_were_down_learn_the_cancellation_from_their_neighbors(openings):
@@ -142,9 +158,9 @@ def test_coordinator_that_ignores_the_cancellation_gets_no_votes(openings, monke
     simulation = Simulation(len(MEMBERS), seed=1)
     session = FreightSession(simulation)
     session.close()
-    instances = simulation.nodes[0].engine.pool.instances
-    simulation.run_until(lambda: bool(instances), timeout_seconds=10, step_seconds=0.0002)
-    coordinator = next(iter(instances.values())).agreement.consensus.clock.leader
+    slot = simulation.nodes[0].engine.chain.head
+    simulation.run_until(lambda: slot.instance, timeout_seconds=10, step_seconds=0.0002)
+    coordinator = slot.agreement.consensus.clock.leader
     assert coordinator != 0
     transmit = simulation.transmit
 

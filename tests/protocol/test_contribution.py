@@ -8,7 +8,6 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.crypto.field import MODULUS, add_vectors, encode_vector
-from peermean.crypto.signatures import SIGNATURE_SIZE
 from peermean.protocol.core.certificates import compute_complaint_statement, verify_receipts
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import ESCALATION_TICKS, OFFER_TIMEOUT_TICKS
@@ -35,9 +34,6 @@ from peermean.protocol.phases.contribution.messages import (
     RoleGrant,
 )
 from peermean.testing.placement import place_cheaters
-from peermean.testing.scenario import FreightSession
-from peermean.testing.simulator import Simulation
-from tests.privacy.recording import Recording
 from tests.protocol.contribution_harness import (
     ROTATION_SEED,
     SESSION_ID,
@@ -356,26 +352,6 @@ def test_holder_signs_nothing_before_its_write_is_durable():
         sender for sender, _, _ in network.get_sent_messages(DealingReceipt | EntryReceipt)
     }
     assert len(network.get_entries()) == 16
-
-
-def test_concurrent_instances_share_the_signatures_of_their_receipts(monkeypatch):
-    monkeypatch.setattr("peermean.protocol.sessions.batches.MAX_BATCH_SESSIONS", 1)
-    simulation = Simulation(12, seed=1)
-    sessions = [FreightSession(simulation, number) for number in range(4)]
-    recording = Recording(sessions[0])
-    for node in simulation.nodes:
-        node.max_commit_seconds = 0.05
-    for session in sessions:
-        session.close()
-    for session in sessions:
-        assert not session.wait_for_result(range(12)).excluded
-    signatures = [
-        message.signature[:SIGNATURE_SIZE]
-        for messages in recording.messages.values()
-        for message in messages
-        if isinstance(message, DealingReceipt | EntryReceipt)
-    ]
-    assert len(set(signatures)) < len(signatures) / 2
 
 
 def test_restarted_member_reports_its_stored_entry():

@@ -26,7 +26,7 @@ from tests.protocol.injection_harness import (
     NEIGHBOR,
     ROSTER,
     Injector,
-    encode_refusal,
+    encode_retry,
     sign_quorum,
 )
 
@@ -168,20 +168,20 @@ def test_member_that_catches_up_does_not_store_altered_prices(outcome):
     ],
 )
 def test_invalid_accusation_is_rejected(injector, accusations, violation):
-    columns = injector.instance.agreement.manifest.columns
+    columns = injector.instance.manifest.columns
     assert_manifest_rejected(encode(replace(columns, accusations=accusations)), violation)
 
 
 def test_refusal_with_impossible_counts_is_rejected():
-    assert_manifest_rejected(encode_refusal(entry_count=MEMBER_COUNT + 1), "impossible")
+    assert_manifest_rejected(encode_retry(entry_count=MEMBER_COUNT + 1), "impossible")
 
 
 def test_second_encoding_of_a_manifest_is_rejected(injector):
-    value = encode([*msgspec.msgpack.decode(injector.instance.decision.value), "ignored field"])
+    value = encode([*msgspec.msgpack.decode(encode(injector.instance.manifest.columns)), "ignored field"])
     assert_manifest_rejected(value, "not canonical")
 
 
 def test_schedule_with_a_negative_band_is_rejected(injector):
-    columns = injector.instance.agreement.manifest.columns
+    columns = injector.instance.manifest.columns
     schedule = replace(columns.schedule, bands=(*columns.schedule.bands[:-1], -1))
     assert_manifest_rejected(encode(replace(columns, schedule=schedule)), "a schedule band")

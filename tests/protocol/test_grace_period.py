@@ -65,14 +65,34 @@ def test_nobody_waits_unless_a_member_left_recently(absent):
     assert seconds < LONG_GRACE_SECONDS / 10
 
 
-def test_long_grace_period_delays_no_other_session():
+def test_grace_period_of_600_seconds_delays_no_other_session():
     simulation = Simulation(MEMBER_COUNT, seed=1)
-    waiting_session = FreightSession(simulation, 0, grace_seconds=LONG_GRACE_SECONDS)
-    session = FreightSession(simulation, 1)
+    waiting_session = FreightSession(simulation, 0, grace_seconds=600)
+    sessions = [FreightSession(simulation, number) for number in range(1, 4)]
     simulation.pause(MEMBER)
     waiting_session.close()
-    run_session(session, simulation.list_live_members())
-    assert simulation.get_status(0, waiting_session.id) == "running"
+    for session in sessions:
+        assert run_session(session, simulation.list_live_members())[1] < 4
+    assert (
+        "its grace period has not ended"
+        in simulation.nodes[0].engine.owner.get_status(waiting_session.id).reason
+    )
+    simulation.run_for(100)
+    simulation.resume(MEMBER)
+    assert waiting_session.list_counted(waiting_session.wait_for_result(EVERYONE, 40)) == EVERYONE
+
+
+@pytest.mark.parametrize("fault", ["pause", "restart"])
+@pytest.mark.parametrize("hop_count", range(0, 24, 3))
+def test_member_that_fails_in_any_phase_and_returns_in_time_is_counted(fault, hop_count):
+    simulation = Simulation(MEMBER_COUNT, seed=hop_count)
+    session = FreightSession(simulation, grace_seconds=LONG_GRACE_SECONDS)
+    stop, start = (
+        (simulation.pause, simulation.resume) if fault == "pause" else (simulation.crash, simulation.restart)
+    )
+    simulation.call_later(hop_count * simulation.max_delay_seconds / 2, lambda: stop(MEMBER))
+    simulation.call_later(6, lambda: start(MEMBER))
+    assert run_session(session, EVERYONE)[0] == EVERYONE
 
 
 def test_default_is_not_encoded_and_other_values_are_bounded():

@@ -1,50 +1,57 @@
-"""A member that is behind accepts only the certified result of its own instance."""
+"""A member accepts only certified decisions and results."""
 
 import pytest
 from msgspec.structs import replace
 
-from peermean.protocol.core.frames import encode
-from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.instance.composition import InstanceKey
-from peermean.protocol.instance.results import InstanceResult, SessionProgress, verify_instance_result
+from peermean.protocol.chain.checkpoint import ChainRecord, Checkpoint
+from peermean.protocol.chain.replica import NumberedDecision
+from peermean.protocol.consensus.messages import Phase
+from peermean.protocol.core.frames import Finished, OutcomeReply, encode
+from peermean.protocol.manifest.model import ManifestColumns, Retry
 from peermean.protocol.phases.certification.messages import (
     ResultAnnouncement,
     ResultCertificate,
     compute_result_statement,
 )
+from peermean.protocol.phases.composition.messages import Composition
 from tests.protocol.injection_harness import (
     CONSENSUS_ID,
     MEMBER_COUNT,
     NEIGHBOR,
     ROSTER,
     Injector,
+    sign_decision,
     sign_quorum,
 )
 
-PROGRESS = SessionProgress(bytes(32), b"", b"", 0, refusal="too few inputs")
+RECORD = ChainRecord(Checkpoint(retry_count=1), Composition(), (), (), (), ())
+VALUE = encode(ManifestColumns(0, Retry(0), chain_record=encode(RECORD)))
 
 
-def sign_result(consensus_id, sessions):
-    digests = tuple(progress.compute_digest() for progress in sessions)
-    quorum = sign_quorum(compute_result_statement(ROSTER, consensus_id, digests))
-    return InstanceResult(ResultCertificate(consensus_id, digests, quorum), sessions)
-
-
-def test_result_with_other_sessions_or_of_another_instance_is_rejected():
-    result = sign_result(CONSENSUS_ID, (PROGRESS,))
-    assert verify_instance_result(ROSTER, CONSENSUS_ID, encode(result)) == result
-    for forged_result in (
-        replace(result, sessions=()),
-        replace(result, sessions=(replace(PROGRESS, refusal=None),)),
-        sign_result(InstanceKey(0, 1).compute_consensus_id(ROSTER), (PROGRESS,)),
-    ):
-        with pytest.raises(ProtocolViolationError, match="does not match its certificate"):
-            verify_instance_result(ROSTER, CONSENSUS_ID, encode(forged_result))
+@pytest.mark.parametrize("forgery", [None, "later slot", "negative slot", "phase", "role", "quorum", "value"])
+def test_fetched_decision_needs_the_commit_certificate_of_its_slot(forgery):
+    decision = sign_decision(
+        CONSENSUS_ID,
+        "prices" if forgery == "role" else "manifest",
+        VALUE + b"\0" * (forgery == "value"),
+        phase=Phase.PREPARE if forgery == "phase" else Phase.COMMIT,
+        signers=range(ROSTER.quorum - (forgery == "quorum")),
+    )
+    fetched = NumberedDecision(
+        {"later slot": 1, "negative slot": -1}.get(forgery, 0), replace(decision, value=VALUE)
+    )
+    injector = Injector()
+    injector.inject_frame(NEIGHBOR, Finished(CONSENSUS_ID))
+    assert injector.inject_frame(NEIGHBOR, OutcomeReply(CONSENSUS_ID, encode(fetched))) == bool(forgery)
+    assert injector.node.engine.chain.head.number == (0 if forgery else 1)
+    injector.simulation.run_for(1)
+    injector.assert_exact_result()
 
 
 @pytest.mark.parametrize("collector", [-1, MEMBER_COUNT])
 def test_result_announcement_needs_a_member_as_its_collector(collector):
     injector = Injector().run_to_phase("contribution")
-    message = ResultAnnouncement(collector, sign_result(CONSENSUS_ID, ()).certificate)
+    quorum = sign_quorum(compute_result_statement(ROSTER, CONSENSUS_ID, ()))
+    message = ResultAnnouncement(collector, ResultCertificate(CONSENSUS_ID, (), quorum))
     assert "wrong collector" in injector.inject_message(NEIGHBOR, message)
     injector.assert_exact_result()

@@ -26,7 +26,7 @@ from tests.protocol.injection_harness import (
     RECEIVER,
     ROSTER,
     Injector,
-    encode_refusal,
+    encode_retry,
     get_leader_of_view,
     sign_decision,
 )
@@ -50,8 +50,8 @@ def injector():
     injector.assert_exact_result()
 
 
-def certify_refusal(injector, view=0, phase=Phase.PREPARE_AGAIN):
-    value = encode_refusal()
+def certify_retry(injector, view=0, phase=Phase.PREPARE_AGAIN):
+    value = encode_retry()
     quorum = sign_decision(CONSENSUS_ID, ROLE, value, view, phase).certificate
     return Certificate(ROLE, view, phase, compute_value_digest(value), quorum)
 
@@ -132,7 +132,7 @@ def test_dealing_certificate_needs_distinct_neighbors(injector, signers, signed_
     ],
 )
 def test_malformed_certificate_is_rejected_despite_a_quorum(injector, view, phase, evidence, violation):
-    certificate = replace(certify_refusal(injector, view, phase), evidence=evidence)
+    certificate = replace(certify_retry(injector, view, phase), evidence=evidence)
     assert violation in injector.inject_message(NEIGHBOR, certificate)
 
 
@@ -145,8 +145,8 @@ def test_malformed_certificate_is_rejected_despite_a_quorum(injector, view, phas
     ],
 )
 def test_proposal_needs_an_earlier_certificate_of_its_value(injector, certified_view, changes, violation):
-    view, value = 1, encode_refusal()
-    justification = replace(certify_refusal(injector, certified_view), **changes)
+    view, value = 1, encode_retry()
+    justification = replace(certify_retry(injector, certified_view), **changes)
     statement = compute_proposal_statement(
         CONSENSUS_ID, ROLE, view, compute_value_digest(value), justification
     )

@@ -8,9 +8,9 @@ from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.delivery.early_messages import MAX_BYTES_PER_SENDER, EarlyMessageBuffer
 from peermean.protocol.liveness.rollback_detector import MAX_RECORD_BYTES, Progress
 from peermean.protocol.phases.mixing.messages import MixingState
-from peermean.protocol.sessions.announcement import sign_announcement, sign_close, sign_seal
-from peermean.protocol.sessions.catch_up import MAX_REQUESTS_PER_ROUND
-from peermean.protocol.sessions.registry import MAX_FORKED_SESSIONS, MAX_UNFINISHED_SESSIONS
+from peermean.protocol.sessions.announcement import sign_announcement, sign_close
+from peermean.protocol.sessions.catch_up import MAX_LISTED_SESSIONS, MAX_REQUESTS_PER_ROUND
+from peermean.protocol.sessions.registry import MAX_FORKED_SESSIONS
 from peermean.statistics.spec import encode_spec
 from tests.protocol.injection_harness import (
     IDENTITIES,
@@ -24,7 +24,7 @@ from tests.protocol.injection_harness import (
 
 UNKNOWN_ID = bytes(32)
 INVENTORY = frames.Inventory(
-    announcement_counts={0: 1}, open_ids=(), closed_ids=(), consensus_ids=(), forked_ids=()
+    announcement_counts={0: 1}, open_ids=(), closed_ids=(), slot_numbers=(), forked_ids=()
 )
 
 
@@ -35,7 +35,7 @@ INVENTORY = frames.Inventory(
         (frames.RouteUpdate(()), {"unusable_members": tuple(range(ROSTER.member_count))}),
         (frames.WitnessStore(0, b""), {"record": bytes(MAX_RECORD_BYTES + 1)}),
         (INVENTORY, {"announcement_counts": {NEIGHBOR: 1}}),
-        (INVENTORY, {"open_ids": (UNKNOWN_ID,) * (MAX_UNFINISHED_SESSIONS + 1)}),
+        (INVENTORY, {"open_ids": (UNKNOWN_ID,) * (MAX_LISTED_SESSIONS + 1)}),
         (INVENTORY, {"forked_ids": (UNKNOWN_ID,) * (MAX_FORKED_SESSIONS + 1)}),
     ],
 )
@@ -47,22 +47,6 @@ def test_frame_past_a_limit_is_rejected(valid_frame, changes):
 
 def test_history_is_served_to_neighbors_only():
     assert Injector().inject_frame(NON_NEIGHBOR, frames.HistoryRequest(UNKNOWN_ID, b""))
-
-
-@pytest.mark.parametrize(("history_id", "is_rejected"), [(UNKNOWN_ID, False), (UNKNOWN_ID + b"\0", True)])
-def test_close_with_a_long_history_id_is_rejected(history_id, is_rejected):
-    injector = Injector()
-    close = sign_close(IDENTITIES[0], frames.Close(injector.session_id, 0, history_id, False))
-    assert injector.inject_frame(NEIGHBOR, close) == is_rejected
-
-
-def test_seal_with_a_malformed_session_id_is_rejected():
-    injector = Injector()
-    injector.inject_frame(
-        NEIGHBOR, sign_close(IDENTITIES[0], frames.Close(injector.session_id, 0, b"", False))
-    )
-    assert injector.inject_frame(NEIGHBOR, sign_seal(ROSTER, IDENTITIES[0], 0, (UNKNOWN_ID + b"\0",)))
-    assert not injector.inject_frame(NEIGHBOR, sign_seal(ROSTER, IDENTITIES[0], 0, (UNKNOWN_ID,)))
 
 
 def test_gossip_offer_needs_a_digest_of_the_right_size():
@@ -97,9 +81,7 @@ def test_catch_up_requests_have_a_quota():
 @pytest.mark.parametrize(("signer", "is_closed"), [(0, True), (NEIGHBOR, False)])
 def test_only_the_organizer_closes_a_session(signer, is_closed):
     injector = Injector()
-    injector.inject_frame(
-        NEIGHBOR, sign_close(IDENTITIES[signer], frames.Close(injector.session_id, 0, b"", False))
-    )
+    injector.inject_frame(NEIGHBOR, sign_close(IDENTITIES[signer], frames.Close(injector.session_id)))
     assert (injector.get_status().status != "open") == is_closed
 
 
@@ -130,7 +112,7 @@ def test_progress_record_of_a_non_neighbor_is_not_stored():
 
 @pytest.mark.parametrize(
     "record",
-    [b"\xc1", frames.encode((Progress(counter=10**9, joined_sequences={0: 100}), bytes(64)))],
+    [b"\xc1", frames.encode((Progress(counter=10**9, joined_slot_number=100), bytes(64)))],
     ids=["malformed", "unsigned"],
 )
 def test_forged_progress_record_does_not_make_a_restarted_member_abstain(record):

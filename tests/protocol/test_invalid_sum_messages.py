@@ -6,7 +6,7 @@ import pytest
 from peermean.crypto.field import ELEMENT_SIZE
 from peermean.protocol.core.frames import Gossip, decode_frame
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.instance.state_machine import decode_message
+from peermean.protocol.instance.endpoint import decode_message
 from peermean.protocol.manifest.mixing_schedule import LIMB_COUNT
 from peermean.protocol.phases.audit.checks import ROW_LENGTH, compute_auditor_statement
 from peermean.protocol.phases.audit.messages import (

@@ -8,16 +8,16 @@ from msgspec.structs import replace
 from peermean.decoding import ProtocolViolationError
 from peermean.errors import LimitExceededError
 from peermean.protocol.core.frames import Poll, Resend, encode
-from peermean.protocol.engine import instance_pool
-from peermean.protocol.instance.composition import InstanceKey
+from peermean.protocol.core.slots import compute_consensus_id
+from peermean.protocol.instance import router
 from peermean.protocol.instance.context import InstanceContext
-from peermean.protocol.instance.state_machine import MAX_RESENDS_PER_PEER
+from peermean.protocol.instance.endpoint import MAX_RESENDS_PER_PEER
 from peermean.protocol.sessions import registry
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation, create_members
 
 MEMBERS = range(9)
-CONSENSUS_ID = InstanceKey(0, 0).compute_consensus_id(create_members(len(MEMBERS), 8, 0)[1])
+CONSENSUS_ID = compute_consensus_id(create_members(len(MEMBERS), 8, 0)[1], 0)
 
 
 @pytest.fixture
@@ -38,20 +38,9 @@ def test_announcement_past_the_limit_is_refused_until_a_session_ends(simulation,
     assert len(third.wait_for_result(MEMBERS).counted) == len(MEMBERS)
 
 
-def test_sessions_past_the_running_limit_are_queued(simulation, monkeypatch):
-    monkeypatch.setattr(instance_pool, "MAX_RUNNING_INSTANCES", 2)
-    monkeypatch.setattr("peermean.protocol.sessions.batches.MAX_BATCH_SESSIONS", 1)
-    sessions = [FreightSession(simulation, number) for number in range(4)]
-    for session in sessions:
-        session.close()
-    phases = [status.phase for status in simulation.nodes[0].engine.owner.list_sessions()]
-    assert phases == ["contribution", "contribution", "queued", "queued"]
-    assert all(len(session.wait_for_result(MEMBERS).counted) == len(MEMBERS) for session in sessions)
-
-
 def test_flood_queues_no_more_than_the_peer_quota(simulation, monkeypatch):
     quota_bytes = 100_000
-    monkeypatch.setattr(instance_pool, "MAX_QUEUED_BYTES_PER_PEER", quota_bytes)
+    monkeypatch.setattr(router, "MAX_QUEUED_BYTES_PER_PEER", quota_bytes)
     session = FreightSession(simulation)
     session.close()
     engine = simulation.nodes[0].engine
@@ -62,13 +51,13 @@ def test_flood_queues_no_more_than_the_peer_quota(simulation, monkeypatch):
         patch.setattr(InstanceContext, "handle_poll", polls.append)
         while engine.run_job():
             pass
-    assert 0 < len(polls) <= quota_bytes / instance_pool.QUEUED_FRAME_OVERHEAD_BYTES
+    assert 0 < len(polls) <= quota_bytes / router.QUEUED_FRAME_OVERHEAD_BYTES
     assert len(session.wait_for_result(MEMBERS).counted) == len(MEMBERS)
 
 
 def test_sender_of_many_invalid_frames_is_delayed_and_loses_none(simulation, monkeypatch):
     FreightSession(simulation).close()
-    node, free_count = simulation.nodes[0], instance_pool.MAX_FREE_VIOLATIONS
+    node, free_count = simulation.nodes[0], router.MAX_FREE_VIOLATIONS
     handle_poll = Mock(side_effect=ProtocolViolationError("invalid poll"))
     monkeypatch.setattr(InstanceContext, "handle_poll", handle_poll)
     polls = [encode(Poll(CONSENSUS_ID))] * (free_count + 3)
@@ -76,16 +65,16 @@ def test_sender_of_many_invalid_frames_is_delayed_and_loses_none(simulation, mon
     assert handle_poll.call_count == free_count + 1
     node.execute(node.host, lambda: node.engine.receive_frames(2, polls[:1]))
     assert handle_poll.call_args.args == (2,)
-    simulation.run_for(1.5 * instance_pool.VIOLATION_PAUSE_SECONDS)
+    simulation.run_for(1.5 * router.VIOLATION_PAUSE_SECONDS)
     assert handle_poll.call_args_list.count(call(1)) == free_count + 2
-    simulation.run_for(instance_pool.VIOLATION_PAUSE_SECONDS)
+    simulation.run_for(router.VIOLATION_PAUSE_SECONDS)
     assert handle_poll.call_args_list.count(call(1)) == free_count + 3
 
 
 def test_resend_requests_past_the_quota_are_ignored(simulation):
     session = FreightSession(simulation)
     session.close()
-    simulation.run_for(simulation.max_delay_seconds)  # Until the first messages, which a request repeats.
+    simulation.run_for(3 * simulation.max_delay_seconds)  # Until the first messages, which a request repeats.
     node, sent_frames, answered_count = simulation.nodes[0], [], 0
     simulation.frame_listeners.append(lambda source, destination, frame: sent_frames.append(frame))
     request = encode(Resend(CONSENSUS_ID))
@@ -100,7 +89,7 @@ def test_exception_in_a_handler_drops_no_other_frame(simulation, monkeypatch):
     session = FreightSession(simulation)
     session.close()
     engine, handle_poll = simulation.nodes[0].engine, Mock(side_effect=[RuntimeError, None])
-    monkeypatch.setattr(instance_pool.InstancePool, "_record_dropped_frame", Mock(side_effect=RuntimeError))
+    monkeypatch.setattr(router.FrameRouter, "_record_dropped_frame", Mock(side_effect=RuntimeError))
     monkeypatch.setattr(InstanceContext, "handle_poll", handle_poll)
     poll = encode(Poll(CONSENSUS_ID))
     with pytest.raises(RuntimeError):

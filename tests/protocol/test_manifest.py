@@ -11,7 +11,7 @@ from peermean.membership.graph import generate_graph
 from peermean.protocol.core.quorum import encode_bitmap
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.manifest.encoding import decode_manifest, encode_manifest
-from peermean.protocol.manifest.model import AbsenceCause, Accusation, Refusal, build_manifest
+from peermean.protocol.manifest.model import AbsenceCause, Accusation, Retry, build_manifest
 from peermean.protocol.manifest.planning import plan_manifest
 from peermean.protocol.manifest.privacy_rule import prune_entries, satisfies_privacy_rule
 from peermean.testing.placement import place_cheaters
@@ -99,7 +99,7 @@ def test_dealers_are_the_entries_and_the_issuers_of_used_masks(manifest):
         ({"accusations": (Accusation(5, ()),)}, "accused has an entry"),
         ({"absences": ((5, AbsenceCause.TIMED_OUT),)}, "absentee has an entry"),
         ({"absences": ((ABSENT, AbsenceCause.TIMED_OUT),) * 2}, "absences is unsorted"),
-        ({"refusal": Refusal(0)}, "other columns"),
+        ({"retry": Retry(0)}, "other columns"),
     ],
 )
 def test_each_structural_rule_is_enforced(roster, manifest, changes, violation):

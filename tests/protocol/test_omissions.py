@@ -44,7 +44,7 @@ class HidingAgreement(ManifestAgreement):
         send = context.send
 
         def send_unless_hidden(peer, message, kind="direct"):
-            clock = self.consensus.clock
+            clock = context.network.agreements[context.own_index].consensus.clock
             is_hidden = peer == clock.leader or clock.view < self.first_view
             if not (is_hidden and isinstance(message, CertificateSet)):
                 send(peer, message, kind)
@@ -105,9 +105,9 @@ def test_coordinator_that_proposes_before_the_reports_loses_votes(view):
     entries = [create_entry(network.roster, member) for member in network.members]
 
     class EarlyAgreement(create_omitting_agreement(victims)):
-        def build_proposal(self, view, propose):
+        def plan_manifest(self, on_manifest):
             self._plan = self.create_plan(entries, [])
-            self._advance_plan(self._plan, view, propose)
+            self._advance_plan(self._plan, on_manifest)
 
     network.classes[network.get_leader(0)] = create_omitting_agreement(victims)
     network.classes[network.get_leader(view)] = EarlyAgreement
@@ -140,9 +140,9 @@ def test_hosts_object_to_the_omission_of_their_guests():
     class AbstainingAgreement(ManifestAgreement):
         """Uses up the spare votes, so that those of the hosts decide."""
 
-        def validate_value(self, value, view, leader, on_valid):
-            if value.guests:
-                super().validate_value(value, view, leader, on_valid)
+        def validate_entries(self, manifest, on_valid):
+            if manifest.guests:
+                super().validate_entries(manifest, on_valid)
 
     def create_engine(agreement_class):
         return create_retry_engine({"agreement_class": agreement_class})

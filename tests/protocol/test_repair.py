@@ -97,7 +97,8 @@ def test_damage_during_a_session_causes_abstention_and_no_second_dealing(simulat
     lock_keys = simulation.nodes[MEMBER].host.list_keys("lock/")
     restart_with_damage(simulation, prefix)
     assert simulation.nodes[MEMBER].host.list_keys("lock/") == lock_keys
-    assert prefix != "scratch/" or "abstains" in get_status(session).reason
+    if prefix == "scratch/":
+        simulation.run_until(lambda: "abstains" in (get_status(session).reason or ""), step_seconds=0.001)
     session.wait_for_result(MEMBERS)
     assert (MEMBER in open_session.list_counted(finish_session(open_session))) == (prefix == "scratch/")
     assert history.find_violations() == []

@@ -17,7 +17,7 @@ def test_many_pruned_entries_cause_a_retry_with_few_absences(
 ):
     manifest = SimpleNamespace(
         roster=SimpleNamespace(member_count=member_count),
-        refusal=None,
+        is_retry=False,
         entry_count=entry_count,
         pruned_mask=np.arange(member_count) < pruned_count,
     )

@@ -4,13 +4,13 @@ import pytest
 
 from peermean.protocol.consensus.messages import Proposal
 from peermean.protocol.consensus.voter import Voter
-from peermean.protocol.core.frames import Direct, Gossip, GossipOffer, WitnessStore, decode_frame
+from peermean.protocol.core.frames import Direct, Gossip, GossipOffer, decode_frame
 from peermean.protocol.core.quorum import Vote
-from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import Instance, decode_message
+from peermean.protocol.instance.endpoint import decode_message
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.testing.cheaters import get_engine_class
 from peermean.testing.cheaters.trials import get_first_leader, get_roster
+from peermean.testing.engine_adapter import describe_frame
 from peermean.testing.frame_recorder import FrameRecorder
 from peermean.testing.history import History
 from peermean.testing.scenario import FreightSession
@@ -102,7 +102,7 @@ def test_crash_right_after_a_prepare_vote_causes_no_second_vote(monkeypatch, dis
             vote_digests.add(message.digest)
         if isinstance(message, Proposal):
             proposal_frames.add(data)
-        elif not isinstance(frame, Gossip | GossipOffer):
+        elif not isinstance(frame, Gossip | GossipOffer) or describe_frame(data)[0] == "CompositionProposal":
             transmit(source, destination, data)
 
     simulation.transmit = withhold_proposals
@@ -123,30 +123,3 @@ def test_crash_right_after_a_prepare_vote_causes_no_second_vote(monkeypatch, dis
     transmit(leader, node.index, second_proposal)
     simulation.run_for(0.5)
     assert len(vote_digests) == 1 + has_bug
-
-
-class AbstainingInstance(Instance):
-    def contribute(self, submissions):
-        self.resume_without_contributing()
-
-
-class AbstainingEngine(Engine):
-    instance_class = AbstainingInstance
-
-
-@pytest.mark.parametrize(("engine_class", "expected_count"), [(Engine, 3), (AbstainingEngine, 2)])
-def test_view_reservation_is_witnessed_with_the_dealing_or_else_alone(engine_class, expected_count):
-    """The other records are those of the commit vote, and of the spare roles of a dealing."""
-    simulation = Simulation(MEMBER_COUNT, seed=1, cheaters={MEMBER: engine_class})
-    session = FreightSession(simulation, dense=True)
-    simulation.run_for(1)
-    counters = set()
-
-    def record_counter(source, destination, data):
-        if source == MEMBER and isinstance(frame := decode_frame(data), WitnessStore):
-            counters.add(frame.counter)
-
-    simulation.frame_listeners.append(record_counter)
-    session.close()
-    session.wait_for_result(range(MEMBER_COUNT))
-    assert len(counters) == expected_count

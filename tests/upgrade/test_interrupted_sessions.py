@@ -1,47 +1,55 @@
-"""Sessions that release 0.1.0 had closed but not finished when the members upgraded."""
+"""Sessions that an earlier release had closed but not finished when the members upgraded."""
 
+import msgspec
 import pytest
 
 from peermean.errors import ConflictError
 from peermean.protocol.core.frames import encode
 from peermean.protocol.instance.context import get_scratch_prefix
-from peermean.protocol.sessions.registry import Registry
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
 MEMBERS = range(12)
 
 
-def store_version1_close(session, has_final_manifest):
-    """Stop the members, and write to their disks what release 0.1.0 stored for a closed session."""
+def store_released_close(session, version, locked_members=(), lock_value=(0, None)):
+    """Stop the members, and write to their disks what that protocol version stored for a closed session."""
     simulation, session_id = session.simulation, bytes.fromhex(session.id)
+    consensus_id = session_id if version == 1 else simulation.roster.roster_id[:16] + bytes(7) + b"\1"
+    close = (
+        {"close_signature": bytes(64)}
+        if version == 1
+        else {"close": (9, session_id, 0, b"", False, bytes(64), False)}
+    )
     for node in simulation.nodes:
-        record = Registry(simulation.roster, node.host).unfinished[session_id]
-        record.close_signature = bytes(64)
         simulation.crash(node.index)
-        node.disk[f"unfinished/{session.id}"] = encode(record)
-        if has_final_manifest:
-            node.disk[f"{get_scratch_prefix(session_id)}manifest/certificate"] = b"certificate"
+        key = f"unfinished/{session.id}"
+        node.disk[key] = encode(msgspec.msgpack.decode(node.disk[key]) | close)
+        del node.disk["chain-started"]
+        if version == 2:
+            batch = {"number": 0, "instance_index": 1, "participants": [(session_id, b"", False)]}
+            node.disk["batch/0"] = encode(batch)
+        if node.index in locked_members:
+            node.disk[f"{get_scratch_prefix(consensus_id)}manifest/certificate"] = b"certificate"
+            node.disk[f"{get_scratch_prefix(consensus_id)}manifest/value"] = encode(lock_value)
 
 
-def test_session_without_a_final_manifest_finishes_once_its_organizer_is_upgraded():
+@pytest.mark.parametrize(("version", "locked_members"), [(1, ()), (2, ()), (2, MEMBERS)])
+def test_session_without_a_manifest_finishes_even_without_its_organizer(version, locked_members):
     simulation = Simulation(len(MEMBERS), seed=1)
     session = FreightSession(simulation)
-    store_version1_close(session, has_final_manifest=False)
+    store_released_close(session, version, locked_members, lock_value=(0, "a refusal"))
     for member in MEMBERS[1:]:
         simulation.restart(member)
-    simulation.run_for(5.0)
-    status = simulation.nodes[1].engine.owner.get_status(session.id)
-    assert status.status == "delayed"
-    assert "its organizer's upgraded node" in status.reason
-    simulation.restart(session.organizer)
-    assert session.list_counted(session.wait_for_result(MEMBERS)) == list(MEMBERS)
+    assert session.list_counted(session.wait_for_result(MEMBERS[1:])) == list(MEMBERS[1:])
 
 
-def test_session_with_a_final_manifest_never_runs_again_and_blocks_no_later_period():
+@pytest.mark.parametrize("version", [1, 2])
+def test_session_with_a_final_manifest_never_runs_again_and_blocks_no_later_period(version):
     simulation = Simulation(len(MEMBERS), seed=1)
     session = FreightSession(simulation)
-    store_version1_close(session, has_final_manifest=True)
+    store_released_close(session, version, MEMBERS[simulation.roster.quorum - 1 :])
+    simulation.nodes[1].disk = {}
     for member in MEMBERS:
         simulation.restart(member)
     later_session = FreightSession(simulation, number=1)

@@ -6,10 +6,13 @@ from functools import lru_cache
 from typing import NamedTuple, get_args
 from unittest.mock import patch
 
-from peermean.protocol.core.frames import CONSENSUS_ID_SIZE, Direct, Frame, Gossip, Relayed, decode_frame
+from peermean.protocol.chain.slot import Slot, SlotDecision
+from peermean.protocol.core.frames import Direct, Frame, Gossip, Relayed, decode_frame
+from peermean.protocol.core.slots import CONSENSUS_ID_SIZE
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import MESSAGE_TYPES, Instance, decode_message
+from peermean.protocol.instance.endpoint import MESSAGE_TYPES, decode_message
+from peermean.protocol.instance.state_machine import Instance
 from peermean.testing.history import History
 
 FRAME_TYPE_NAMES = tuple(
@@ -47,7 +50,7 @@ def describe_frame(data: bytes) -> FrameDescription:
 
 
 def list_consensus_ids(engine: Engine) -> list[bytes]:
-    return list(engine.pool.instances)
+    return [slot.context.consensus_id for slot in engine.chain.slots.values()]
 
 
 @contextmanager
@@ -63,38 +66,26 @@ class DecisionRecorder:
 
     def __init__(self, history: History) -> None:
         self._history = history
-        self._decided_instances: set[Instance] = set()
+        self._decided_slots: set[Slot] = set()
         self._certified_instances: set[Instance] = set()
-        self._compositions: dict[bytes, Instance] = {}
-        """Per instance ID: one member's instance."""
 
     def inspect_engine(self, engine: Engine) -> None:
-        for instance in engine.pool.instances.values():
-            if instance.context.instance_id not in self._compositions:
-                self._compositions[instance.context.instance_id] = instance
-            if instance.decision is not None and instance not in self._decided_instances:
-                self._decided_instances.add(instance)
-                self._record_manifest(instance)
-            if instance.certification.certificate is not None and instance not in self._certified_instances:
+        for slot in engine.chain.slots.values():
+            if slot.decided is not None and slot not in self._decided_slots:
+                self._decided_slots.add(slot)
+                self._record_manifest(f"slot {slot.number}", slot.decided)
+            instance = slot.instance
+            if instance and instance.certification.certificate and instance not in self._certified_instances:
                 self._certified_instances.add(instance)
                 self._record_certificate(instance)
 
-    def _record_manifest(self, instance: Instance) -> None:
-        manifest, name = instance.agreement.manifest, str(instance.key)
-        assert manifest is not None
-        assert instance.decision is not None
-        self._history.record_decision("", f"manifest of {name}", instance.decision.value, name)
-        for cancellation in manifest.cancellations:
-            self._history.record_decision(cancellation.session_id.hex(), "opening", "cancelled", name)
-        if manifest.refusal is None:
-            owner = self._compositions[manifest.columns.instance_id]
-            is_viable = manifest.find_viable_sessions(owner.context.layout.input_rules)
-            for index in is_viable.nonzero()[0].tolist():
-                session_id = owner.parts[index].progress.session_id.hex()
-                self._history.record_decision(session_id, "opening", name, name)
+    def _record_manifest(self, name: str, decided: SlotDecision) -> None:
+        self._history.record_decision("", f"manifest of {name}", decided.decision.value, name)
+        for index, session_id in enumerate(decided.consumed_ids):
+            self._history.record_decision(session_id.hex(), "opening", (name, index), name)
 
     def _record_certificate(self, instance: Instance) -> None:
-        certificate, name = instance.certification.certificate, str(instance.key)
+        certificate, name = instance.certification.certificate, f"slot {instance.context.slot_number}"
         assert certificate is not None
         self._history.record_decision("", f"result of {name}", certificate.digests, name)
         for progress in (part.progress for part in instance.parts if part.progress.is_final):

@@ -4,8 +4,9 @@ import msgspec
 
 from peermean.protocol.consensus.decision import compute_value_digest, compute_vote_statement
 from peermean.protocol.consensus.messages import Phase, Proposal
-from peermean.protocol.core.frames import CONSENSUS_ID_SIZE, Direct, Gossip, Relayed, decode_frame, encode
+from peermean.protocol.core.frames import Direct, Gossip, Relayed, decode_frame, encode
 from peermean.protocol.core.quorum import Vote
+from peermean.protocol.core.slots import CONSENSUS_ID_SIZE
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.phases.contribution.messages import Dealing
 from peermean.testing.history import History

@@ -15,7 +15,7 @@ from msgspec import inspect
 
 from peermean.protocol.core.frames import Direct, Frame, Gossip, Relayed, decode_frame
 from peermean.protocol.delivery.relay import MAX_HOPS
-from peermean.protocol.instance.state_machine import MESSAGE_TYPES
+from peermean.protocol.instance.endpoint import MESSAGE_TYPES
 from peermean.statistics.spec import Constraint, Objective
 from peermean.testing.cheaters.corrupt_frames import EXTREME_INTEGERS, corrupt_value
 from peermean.testing.freight import MAX_VOLUME
@@ -106,7 +106,7 @@ class FrameFuzzer:
             index = self._random.randrange(len(data))
             data = data[:index] + self._random.randbytes(self._random.randrange(3)) + data[index + 1 :]
         self.phase_counts[self._get_phase(receiver)] += 1
-        node.engine.pool.violation_counts.clear()  # A paused sender's frame would meet another phase.
+        node.engine.router.violation_counts.clear()  # A paused sender's frame would meet another phase.
         self._is_injecting = True  # Replies trigger no injections, so the run is finite.
         node.execute(node.host, lambda: node.engine.receive_frames(sender, [data]))
         self._is_injecting = False

@@ -42,7 +42,7 @@ from blake3 import blake3
 
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
-from peermean.protocol.manifest.model import CANCELLATION_REASON
+from peermean.protocol.chain.rules import CANCELLATION_REASON
 from peermean.protocol.sessions.contributions import OpenedSession
 from peermean.protocol.status import FINAL_STATUSES
 from peermean.statistics.contribution import Contribution

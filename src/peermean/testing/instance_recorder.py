@@ -1,5 +1,6 @@
 """Keeps the instances of one simulated member, whose manifests and certificates no outcome contains."""
 
+from peermean.protocol.chain.slot import Slot
 from peermean.protocol.instance.state_machine import Instance
 from peermean.testing.simulator import Simulation
 
@@ -8,10 +9,12 @@ class InstanceRecorder:
     def __init__(self, simulation: Simulation, member: int = 0) -> None:
         self._node = simulation.nodes[member]
         self._instances: dict[bytes, Instance] = {}
+        self.slots: dict[int, Slot] = {}
         simulation.frame_listeners.append(self._handle_frame)
 
     def list_instances(self, session_id: str) -> list[Instance]:
         """Return the instances that ran the session, in order."""
+        self._record_instances()
         return [
             instance
             for instance in self._instances.values()
@@ -20,4 +23,9 @@ class InstanceRecorder:
 
     def _handle_frame(self, source: int, destination: int, frame: bytes) -> None:
         if source == self._node.index:
-            self._instances.update(self._node.engine.pool.instances)
+            self._record_instances()
+
+    def _record_instances(self) -> None:
+        self.slots.update(self._node.engine.chain.slots)
+        instances = self._node.engine.chain.list_instances()
+        self._instances.update((instance.context.instance_id, instance) for instance in instances)

@@ -3,8 +3,9 @@
 import msgspec
 
 from peermean.crypto.hashing import compute_digest
+from peermean.membership.roster import Roster
 from peermean.protocol.consensus.messages import Certificate, Phase
-from peermean.protocol.core.quorum import QuorumCertificate
+from peermean.protocol.core.quorum import QuorumCertificate, verify_quorum
 
 
 class Decision(msgspec.Struct, array_like=True, frozen=True):
@@ -17,6 +18,11 @@ class Decision(msgspec.Struct, array_like=True, frozen=True):
     value: bytes
     view: int
     certificate: QuorumCertificate
+
+    def verify(self, roster: Roster, consensus_id: bytes, role: str) -> bool:
+        digest = compute_value_digest(self.value)
+        statement = compute_vote_statement(consensus_id, role, self.view, Phase.COMMIT, digest)
+        return verify_quorum(roster, statement, self.certificate)
 
 
 def compute_value_digest(value: bytes) -> bytes:

@@ -85,6 +85,12 @@ class Consensus(Step, Generic[Value]):
         if self.voter.lock is not None:
             self._act_on_lock(self.voter.lock)
 
+    def adopt_decision(self, decision: Decision) -> None:
+        """End with a verified `decision` from outside this consensus."""
+        digest = compute_value_digest(decision.value)
+        certificate = Certificate(self.role, decision.view, Phase.COMMIT, digest, decision.certificate)
+        self._adopt_certificate(CertifiedValue(certificate, decision.value))
+
     def set_ready(self) -> None:
         """Declare that the leader has what it needs from this member. View timeouts apply from now on."""
         self.clock.set_ready()

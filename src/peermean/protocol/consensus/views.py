@@ -101,6 +101,11 @@ class ViewClock(Step):
         self._is_stopped = True
         self._cancel_timer()
 
+    def disable_timeouts(self) -> None:
+        """From now on, change the view only after other members have."""
+        self._is_ready = False
+        self._cancel_timer()
+
     def join_view(self, view: int) -> None:
         """Move to `view`, which the caller knows that an honest member has reached, unless it is past."""
         if view > self.view and not self._is_stopped:

@@ -12,7 +12,6 @@ The rules must hold after a restart on any disk that the witnesses accept. A mem
 view on entering it: it stores a prepare vote for no value, and has that witnessed while the leader is still
 collecting. Only the process that made the reservation may replace it by a real vote, which leaves at once.
 Any accepted disk has the vote or the reservation, and the rules treat the latter as a vote for another value.
-The first reservation is witnessed together with the dealing or, for lack of one, when the vote is due.
 A commit vote waits until its lock is witnessed.
 """
 
@@ -74,7 +73,7 @@ class Voter:
         if view > self._last_vote.view:
             self._store_vote(_PrepareVote(view))
             self._pending_vote = None
-        self._context.call_when_witnessed(partial(self._handle_witnessed_view, view), is_deferrable=view == 0)
+        self._context.call_when_witnessed(partial(self._handle_witnessed_view, view))
 
     def has_forfeited_vote(self, view: int) -> bool:
         """Return whether this member reserved `view` before a restart, and has no record of a vote in it."""
@@ -92,8 +91,6 @@ class Voter:
             self._store_vote(vote)
         if vote == self._last_vote:
             self._pending_vote = partial(self._send_vote, view, phase, value_digest)
-            if view == 0 and self._witnessed_view < 0:
-                self._context.call_when_witnessed(partial(self._handle_witnessed_view, view))
             self._release_pending_vote()
 
     def vote_to_commit(self) -> None:

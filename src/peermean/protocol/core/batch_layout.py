@@ -7,7 +7,6 @@ select those.
 
 from collections.abc import Iterable, Sequence
 from itertools import accumulate, pairwise, starmap
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -37,18 +36,11 @@ def decode_sessions(bitmap: bytes, session_count: int = MAX_SESSION_COUNT) -> Bo
     return np.unpackbits(data, count=session_count, bitorder="little").view(np.bool_)
 
 
-class InputRule(NamedTuple):
-    """What a manifest must count, besides the policy's `minimum_inputs`, before a session opens anything."""
-
-    min_count: int = 0
-
-
 class BatchLayout:
     """Consumes the circuits of `layouts`. `position_groups` has the group of each of `length` elements."""
 
-    def __init__(self, layouts: Sequence[Layout], input_rules: Sequence[InputRule] = ()) -> None:
+    def __init__(self, layouts: Sequence[Layout]) -> None:
         self.layouts = layouts
-        self.input_rules = input_rules or [InputRule()] * len(layouts)
         self.session_count = len(layouts)
         self.merged_circuit = MergedCircuit([layout.circuit for layout in layouts])
         self.circuit = self.merged_circuit.circuit

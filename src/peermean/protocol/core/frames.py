@@ -5,9 +5,6 @@ import msgspec
 from peermean.crypto.hashing import compute_digest
 from peermean.decoding import decode_peer_data
 
-CONSENSUS_ID_SIZE = 24
-"""An instance ID starts with its consensus ID; see `instance.composition`."""
-
 
 class _Frame(msgspec.Struct, array_like=True, frozen=True, gc=False):
     pass
@@ -88,32 +85,19 @@ class Resend(_Frame, tag=8, frozen=True):
 
 
 class Close(_Frame, tag=9, frozen=True):
-    """The organizer's signed end of the submission window, with the session's batch and history."""
+    """The organizer's signed end of the submission window."""
 
     session_id: bytes
-    batch_number: int
-    history_id: bytes
-    is_first_session: bool
-    """Whether the alliance has opened no sum before."""
-    signature: bytes = b""
     is_cancellation: bool = False
-    """Asks for a refusal. It may follow an ordinary close, whose batch and history then stay in effect."""
+    """Asks for a refusal. It may follow an ordinary close."""
+    signature: bytes = b""
 
     def compute_statement(self) -> bytes:
-        return compute_digest("close", msgspec.structs.replace(self, signature=b""))
-
-
-class Seal(_Frame, tag=22, frozen=True):
-    """An organizer's signed list of the sessions in a batch. An empty one only stops further closes."""
-
-    organizer: int
-    batch_number: int
-    session_ids: tuple[bytes, ...]
-    signature: bytes = b""
+        return compute_digest("close", self.session_id, self.is_cancellation)
 
 
 class Finished(_Frame, tag=10, frozen=True):
-    """The sender serves the outcome of this session ID, or the result of this consensus ID."""
+    """The sender serves the outcome of this session ID, or a decision from this consensus ID on."""
 
     result_id: bytes
 
@@ -145,10 +129,13 @@ class Inventory(_Frame, tag=13, frozen=True):
     announcement_counts: dict[int, int]
     open_ids: tuple[bytes, ...]
     closed_ids: tuple[bytes, ...]
-    consensus_ids: tuple[bytes, ...]
-    """The current instance of each unfinished batch."""
+    slot_numbers: tuple[int, ...]
+    """The slots that it runs, which include its head."""
     forked_ids: tuple[bytes, ...]
     """The sessions that share their organizer and sequence number with another one."""
+    due_ids: tuple[bytes, ...] = ()
+    """Those of `open_ids` whose `closes_at` has passed on the sender's clock."""
+    half_opened_ids: tuple[bytes, ...] = ()
 
 
 class AnnouncementRequest(_Frame, tag=14, frozen=True):
@@ -198,7 +185,6 @@ Frame = (
     | Relayed
     | RouteUpdate
     | Close
-    | Seal
     | HistoryRequest
     | HistoryReply
     | Finished

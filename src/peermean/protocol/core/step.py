@@ -36,13 +36,16 @@ class Context(Protocol):
     neighbors: tuple[int, ...]
     instance_id: bytes
     consensus_id: bytes
-    """Names the instance's decisions. Members that disagree on its sessions still share it."""
-    layout: "BatchLayout"
+    """Names the slot. `instance_id` adds its composition, or is the same for the steps of the slot itself."""
     rotation_seed: bytes
     """Public randomness that the organizer cannot choose. It selects coordinators and committees."""
     memory: "PeerMemory"
     is_retry: bool
-    """Whether an earlier instance of the batch failed. Only then are there ring masks and guests."""
+    """Whether an earlier attempt failed. Only then are there ring masks and guests."""
+
+    @property
+    def layout(self) -> "BatchLayout":
+        """The vector of the composition. The steps of the slot itself have none."""
 
     def send(self, peer: int, message: Message) -> None:
         """Deliver `message` to any member or guest ID, this one included, and resend it after a link loss."""
@@ -79,6 +82,9 @@ class Context(Protocol):
     def is_suspected(self, peer: int) -> bool:
         """Like `is_down`, but sooner and more often wrong. For reactions that cost only traffic."""
 
+    def get_downtime_seconds(self, peer: int) -> int:
+        """Return for how long `peer` has been down, up to a day, or 0."""
+
     def call_after_ticks(self, tick_count: float, callback: Callback) -> None:
         """Call `callback` once the logical clock has advanced by `tick_count`."""
 
@@ -107,12 +113,11 @@ class Context(Protocol):
     def call_when_durable(self, callback: Callback) -> None:
         """Call `callback` once everything stored so far is on stable storage."""
 
-    def call_when_witnessed(self, callback: Callback, is_deferrable: bool = False) -> None:
+    def call_when_witnessed(self, callback: Callback) -> None:
         """Call `callback` once everything stored so far is durable and a rollback of it is detectable.
 
-        It is never called in a session that this member may have joined before losing its state. Every action
+        It is never called in a slot that this member may have joined before losing its state. Every action
         that is unsafe to repeat with different content, such as a vote, is released through it.
-        If `is_deferrable`, it waits for the instance's first other call, with which it shares one record.
         """
 
     def generate_random_bytes(self, size: int) -> bytes:

@@ -86,25 +86,18 @@ DELAY_REPORT_TICKS = 30
 # Gossip
 GOSSIP_REQUEST_TICKS = 1
 
-# Batches, in seconds
-BATCH_IDLE_SECONDS = 0.25
-"""An idle organizer seals a batch this long after its last close."""
-BATCH_WINDOW_SECONDS = 2.0
-"""From a batch's first close to its seal, if closes keep arriving or another instance runs."""
-MAX_BATCH_WINDOW_SECONDS = 3 * BATCH_WINDOW_SECONDS
-"""The same under overload."""
-SUSTAINED_BATCH_INTERVAL_SECONDS = 2 * BATCH_WINDOW_SECONDS
-"""Between batches, once closes have kept arriving for several windows."""
-SEAL_NOTICE_SECONDS = 0.3
-"""For the empty seal to reach the other organizers, and their last closes to come back."""
-SEAL_TAKEOVER_SECONDS = 1.5
-SEAL_TIMEOUT_SECONDS = MAX_BATCH_WINDOW_SECONDS
-HISTORY_TIMEOUT_SECONDS = SEAL_TIMEOUT_SECONDS
+# Chain
+BATCH_IDLE_SECONDS = 0.15
+"""While other sessions are open, a proposer waits this long after the last close."""
+BATCH_WINDOW_SECONDS = 6 * BATCH_IDLE_SECONDS
+"""The longest that a session waits for further closes."""
+PROPOSAL_TIMEOUT_TICKS = REPORT_TIMEOUT_TICKS // 2
+"""For a composition, and again for the announcements and histories that it names."""
 RETRY_DELAY_SECONDS = 0.5
-"""Before the instance that follows a failed one. It doubles with each further failure."""
+"""Before the second consecutive retry. It doubles with each further one."""
 MAX_RETRY_DELAY_SECONDS = 8 * RETRY_DELAY_SECONDS
-SHORTFALL_DELAY_SECONDS = 30.0
-"""Before each of the last two attempts of sessions whose missing inputs may be those of absent members."""
+MAX_DEFERRAL_SECONDS = 30.0
+"""Between two attempts of a session that waits for absent members."""
 
 # Certification
 RESULT_COLLECTOR_TICKS = STALL_TICKS
@@ -113,7 +106,5 @@ RESULT_COLLECTOR_TICKS = STALL_TICKS
 LINGER_TICKS = 3
 """How long a finished instance keeps serving, so that slower neighbors need not fetch its outcomes."""
 FETCH_TIMEOUT_TICKS = 2
-SKIP_INSTANCE_TICKS = REPORT_TIMEOUT_TICKS
-"""How long a member waits for the result of an instance that has opened another composition than its own."""
 OWN_FINISH_TICKS = 2
 """How long a running session may take to finish by itself before its outcome is fetched."""

@@ -6,6 +6,7 @@ from typing import Any
 
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
+from peermean.protocol.chain.slot import Slot
 from peermean.protocol.core import frames
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.job_queue import JobQueue
@@ -18,14 +19,15 @@ from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.liveness.clock import LogicalClock
 from peermean.protocol.liveness.liar_store import LiarStore
-from peermean.protocol.liveness.rollback_detector import BATCH_COUNTER, RollbackDetector
+from peermean.protocol.liveness.rollback_detector import RollbackDetector
 
 STORAGE_CHECK_ROUNDS = 4
 """How long the disk check waits for neighbors that still have their records."""
 
 
 class Engine:
-    instance_class = Instance
+    slot_class: type[Slot] = Slot
+    instance_class: type[Instance] = Instance
     lifecycle_class = SessionLifecycle
     owner_class = OwnerApi
 
@@ -63,15 +65,14 @@ class Engine:
             memory,
             self.counters,
         )
-        lifecycle = self.lifecycle = self.lifecycle_class(self.services, self.instance_class)
+        lifecycle = self.lifecycle = self.lifecycle_class(self.services, self.slot_class, self.instance_class)
         self.owner = self.owner_class(self.services, lifecycle)
-        self.pool = lifecycle.pool
+        self.router, self.chain = lifecycle.router, lifecycle.chain
         self._control_handlers: dict[type, Callable[[int, Any], None]] = {
             frames.Probe: self._handle_probe,
             frames.ProbeReply: self._handle_probe,
             frames.LoadReport: self._handle_probe,
             frames.Close: lifecycle.handle_close,
-            frames.Seal: lifecycle.handle_seal,
             frames.Finished: lifecycle.handle_finished,
             frames.OutcomeRequest: lifecycle.catch_up.handle_outcome_request,
             frames.OutcomeReply: lifecycle.handle_outcome_reply,
@@ -90,7 +91,7 @@ class Engine:
 
     @property
     def running_instance_count(self) -> int:
-        return len(self.pool.instances)
+        return len(self.chain.list_instances())
 
     def start(self) -> None:
         self.lifecycle.start()
@@ -107,9 +108,9 @@ class Engine:
                 if handler is not None:
                     handler(peer, frame)
                 elif type(frame) is not frames.Relayed:
-                    self.pool.handle_frame(peer, frame, len(data))
+                    self.router.handle_frame(peer, frame, len(data))
                 elif self._relay.handle_frame(peer, frame):
-                    self.pool.handle_frame(frame.source, frame, len(data))
+                    self.router.handle_frame(frame.source, frame, len(data))
             except ProtocolViolationError:
                 self.counters["protocol_violations"] += 1
             except Exception as error:
@@ -119,7 +120,7 @@ class Engine:
 
     def handle_link_loss(self, peer: int) -> None:
         self._failure_detector.record_link_loss(peer)
-        self.pool.handle_link_loss(peer)
+        self.router.handle_link_loss(peer)
         if peer in self._neighbors:
             self._unsynchronized_neighbors.add(peer)
 
@@ -157,21 +158,19 @@ class Engine:
             self._rollback_detector.handle_link_restored(peer)
             self._relay.send_route_update(peer)
             self.lifecycle.catch_up.send_inventory(peer)
-        self.pool.handle_peer_change(peer)
+        self.router.handle_peer_change(peer)
 
     def _handle_storage_checked(self) -> None:
-        self.lifecycle.handle_storage_checked()
+        self.chain.queue_update()
 
     def _handle_round(self) -> None:
         self._liar_store.save_changes()
         lifecycle, has_settled = self.lifecycle, self._failure_detector.round_count > STORAGE_CHECK_ROUNDS
-        if not self._rollback_detector.is_ready and has_settled and lifecycle.has_all_announcements():
-            counts = lifecycle.registry.announcement_counts
-            batch_number = max([lifecycle.registry.certified_batch_number, *lifecycle.runner.batches])
-            sequences = {organizer: count - 1 for organizer, count in counts.items()}
-            self._rollback_detector.abandon_check(sequences | {BATCH_COUNTER: batch_number})
+        if not self._rollback_detector.is_ready and has_settled and lifecycle.is_caught_up():
+            # Nobody acts in a slot before a session or a proposal has reached it.
+            self._rollback_detector.abandon_check(self.chain.head.number - (not self.chain.is_head_active))
         self._relay.handle_round()
-        if not self.pool.instances and has_settled:
+        if not self.chain.is_active and has_settled:
             self._relay.derive_keys()
         lifecycle.handle_round()
-        self._clock.set_active(bool(self.pool.instances) or lifecycle.catch_up.is_fetching)
+        self._clock.set_active(self.chain.is_active or lifecycle.catch_up.is_fetching)

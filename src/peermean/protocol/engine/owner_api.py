@@ -13,8 +13,8 @@ from peermean.errors import (
 )
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.engine.progress import describe_session
-from peermean.protocol.instance.composition import create_plan
 from peermean.protocol.instance.context import Services
+from peermean.protocol.instance.session_part import create_plan
 from peermean.protocol.sessions.announcement import sign_announcement
 from peermean.protocol.sessions.contributions import build_contribution_report
 from peermean.protocol.sessions.registry import MAX_UNFINISHED_SESSIONS, SessionRecord
@@ -37,14 +37,16 @@ class OwnerApi:
         self._own_index = services.own_index
         self._lifecycle = lifecycle
         self._registry = lifecycle.registry
+        self._chain = lifecycle.chain
         self._submissions = lifecycle.submissions
         self._is_caught_up = False
 
     @property
     def is_ready(self) -> bool:
-        """Whether the disk has been checked against the neighbors, and the announcements are current."""
-        self._is_caught_up = self._is_caught_up or self._lifecycle.has_all_announcements()
-        return self._services.rollback_detector.is_ready and self._is_caught_up
+        """Whether the disk has been checked against the neighbors, and the node has caught up."""
+        self._is_caught_up = self._is_caught_up or self._lifecycle.is_caught_up()
+        is_checked = self._services.rollback_detector.is_ready and self._chain.has_reached_lost_slot
+        return is_checked and self._is_caught_up
 
     @property
     def accepts_submissions(self) -> bool:
@@ -151,24 +153,20 @@ class OwnerApi:
     def close_session(self, session_id: str) -> None:
         record = self._find_own_record(session_id, "close")
         if record.is_open:
-            self._lifecycle.former.close_session(record)
+            self._lifecycle.close_session(record)
 
     def cancel_session(self, session_id: str) -> None:
         """Ask for a refusal. Members that have already voted for a manifest may still open the session."""
         record = self._find_own_record(session_id, "cancel")
         if record.refusal is not None:
             return
-        instance = self._lifecycle.runner.get_instance(record)
-        manifest = instance.agreement.manifest if instance else None
-        if (
-            record.finished_at is not None
-            or self._registry.read_progress(record.session_id) is not None
-            or self._registry.has_version1_lock(record)
-            or (instance and manifest and manifest.refusal is None and not instance.failure_reason)
-        ):
+        if record.finished_at is not None or self._chain.eligibility.may_be_consumed(record):
+            slot = self._chain.find_slot(record.session_id)
+            if slot and slot.decided and record.session_id not in slot.decided.opened_ids:
+                return
             raise ConflictError(f"session {session_id} has begun to open its sums, so it cannot be cancelled")
-        if record.cancellation is None:
-            self._lifecycle.former.cancel_session(record)
+        if record.signed_cancellation is None:
+            self._lifecycle.close_session(record, is_cancellation=True)
 
     def get_organizer(self, session_id: str) -> str:
         return self._roster.members[self._find_record(session_id).organizer].name
@@ -212,7 +210,7 @@ class OwnerApi:
 
     def _read_latest_history(self, topic: str) -> bytes:
         histories = self._lifecycle.histories
-        return histories.read_newest(topic, [histories.get_latest_id(topic)]).summary
+        return histories.read_history(topic, histories.get_latest_id(topic)).summary
 
     def _find_record(self, session_id: str) -> SessionRecord:
         try:
@@ -233,15 +231,12 @@ class OwnerApi:
     def _describe_record(self, record: SessionRecord) -> SessionStatus:
         lifecycle = self._lifecycle
         is_outcome_durable = record.session_id not in lifecycle.unreported_ids
-        status = describe_session(
-            self._services, self._registry, record, lifecycle.runner, is_outcome_durable
-        )
-        return lifecycle.repair.annotate_status(record, status)
+        status = describe_session(self._services, record, self._chain, is_outcome_durable)
+        return lifecycle.repair.annotate_status(record, status, self._chain.may_count_lost_input(record))
 
     def _is_input_mutable(self, record: SessionRecord) -> bool:
         """`closes_at` applies by this node's clock, also if no close has arrived."""
-        is_due = record.closes_at is not None and record.closes_at <= self._services.host.get_unix_seconds()
-        return record.is_open and not is_due
+        return not self._chain.is_session_closed(record)
 
     def _record_input_change(self, record: SessionRecord, has_input: bool) -> None:
         record.has_input = has_input
@@ -258,11 +253,6 @@ class OwnerApi:
                 f"session {record.session_id.hex()} was announced in the format of version 0.1.0, which "
                 "lacks later protections; ask its organizer to announce it again"
             )
-        if self._services.rollback_detector.is_state_lost(record.organizer, record.sequence):
-            raise ConflictError(
-                f"this node lost data after it may have joined session {record.session_id.hex()}, "
-                "so it accepts no input for it"
-            )
 
     def _check_announcement_allowed(self) -> None:
         if not self.accepts_announcements:
@@ -270,7 +260,7 @@ class OwnerApi:
         is_caught_up = self._lifecycle.catch_up.has_all_announcements(self._own_index)
         if not self._services.rollback_detector.is_ready or not is_caught_up:
             raise UnavailableError(_NOT_READY_MESSAGE)
-        if not self._registry.has_room(self._own_index):
+        if not self._registry.is_below_session_limit(self._own_index):
             raise LimitExceededError(
                 f"this organizer already has {MAX_UNFINISHED_SESSIONS} unfinished sessions"
             )

@@ -5,7 +5,7 @@ check ends. If the disk fails the check they are discarded, because a later requ
 
 | Lost key      | Consequence                                                                         |
 |---------------|-------------------------------------------------------------------------------------|
-| `scratch/`    | It may be a vote or a dealing, so the member abstains in the sessions it has joined |
+| `scratch/`    | It may be a vote or a dealing, so the member abstains in the slots it has joined    |
 | `outcome/`    | It is fetched from the neighbors and verified                                       |
 | `submission/` | The session has no input, and says why. Its locks stay                              |
 | `lock/`       | `SubmissionStore` treats every submission as a possible repeat                      |
@@ -74,7 +74,7 @@ class StoreRepair:
     def start(self) -> None:
         """Call it before any session runs."""
         if lost_ids := self._list_lost_ids(_SCRATCH_PREFIX):
-            self._rollback_detector.mark_joined_sessions_lost(self._find_unstarted_sequences(lost_ids))
+            self._rollback_detector.mark_joined_slots_lost()
             for lost_id in lost_ids:
                 self._host.delete_prefix(f"{_SCRATCH_PREFIX}{lost_id.hex()}/")
         for session_id in self._list_lost_ids(_SUBMISSION_PREFIX):
@@ -116,11 +116,13 @@ class StoreRepair:
                 "being fetched from its neighbors; retry"
             )
 
-    def annotate_status(self, record: SessionRecord, status: SessionStatus) -> SessionStatus:
+    def annotate_status(
+        self, record: SessionRecord, status: SessionStatus, is_abstaining: bool
+    ) -> SessionStatus:
         """Return `status`, with any data loss that affects the unfinished session in its reason."""
         if status.is_final:
             return status
-        if self._rollback_detector.is_state_lost(record.organizer, record.sequence):
+        if is_abstaining:
             reason = _ABSTENTION_REASON
         elif self._host.list_lost_keys(_SUBMISSION_PREFIX + status.id):
             reason = _LOST_SUBMISSION_REASON
@@ -141,15 +143,6 @@ class StoreRepair:
 
     def _list_lost_ids(self, prefix: str) -> list[bytes]:
         return sorted(set(map(_parse_id, self._host.list_lost_keys(prefix))))
-
-    def _find_unstarted_sequences(self, lost_ids: list[bytes]) -> set[tuple[int, int]]:
-        """Return the organizers and sequence numbers in which the intact records show no action."""
-        open_sequences: set[tuple[int, int]] = set()
-        started_sequences: set[tuple[int, int]] = set()
-        for record in self._registry.unfinished.values():
-            is_open = record.is_open and record.session_id not in lost_ids
-            (open_sequences if is_open else started_sequences).add((record.organizer, record.sequence))
-        return open_sequences - started_sequences
 
 
 def _parse_id(key: str) -> bytes:

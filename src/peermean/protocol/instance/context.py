@@ -1,4 +1,4 @@
-"""The `Context` that an instance gives to its steps, on top of the services of its engine."""
+"""The `Context` that a slot or an instance gives to its steps, on top of the services of its engine."""
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
@@ -9,22 +9,24 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.dealers import get_member, is_guest
-from peermean.protocol.core.frames import CONSENSUS_ID_SIZE, LazyFrame, Poll, encode, encode_direct_prefix
+from peermean.protocol.core.frames import LazyFrame, Poll, encode, encode_direct_prefix
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.job_queue import JobQueue
+from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, compute_rotation_seed
 from peermean.protocol.core.step import Callback, Message, PeerMemory
 from peermean.protocol.delivery.gossip import Broadcaster
 from peermean.protocol.delivery.outbox import Outbox
 from peermean.protocol.delivery.relay import MAX_RELAYED_BYTES, Relay
-from peermean.protocol.instance.composition import InstanceKey
 from peermean.protocol.instance.grace_period import GracePeriod
 from peermean.protocol.liveness.clock import LogicalClock
 from peermean.protocol.liveness.failure_detector import FailureDetector, PeerState
-from peermean.protocol.liveness.rollback_detector import RollbackDetector, SequenceSpans
+from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.phases.contribution.messages import GuestMessage
 from peermean.protocol.status import Observation
 
 MAX_OBSERVATIONS = 64
+MAX_DOWNTIME_SECONDS = 86_400
+SCRATCH_PREFIX = "scratch/"
 
 
 @dataclass(frozen=True)
@@ -51,9 +53,9 @@ class Services:
         return self.roster.neighbors[self.own_index]
 
 
-def get_scratch_prefix(consensus_id: bytes) -> str:
-    """Return the prefix of the keys, such as shares and votes, that are erased when the instance ends."""
-    return f"scratch/{consensus_id.hex()}/"
+def get_scratch_prefix(instance_id: bytes) -> str:
+    """Return the prefix of the keys, such as shares and votes, that are erased when the slot ends."""
+    return f"{SCRATCH_PREFIX}{instance_id.hex()}/"
 
 
 class InstanceContext:
@@ -62,12 +64,10 @@ class InstanceContext:
     def __init__(
         self,
         services: Services,
-        key: InstanceKey,
+        slot_number: int,
         instance_id: bytes,
-        spans: SequenceSpans,
-        layout: BatchLayout,
-        priority: int,
         dispatch: Callable[[int, Message], None],
+        layout: BatchLayout | None = None,
     ) -> None:
         self.roster = services.roster
         self.identity = services.identity
@@ -75,11 +75,11 @@ class InstanceContext:
         self.neighbors = self.roster.neighbors[self.own_index]
         self.instance_id = instance_id
         self.consensus_id = instance_id[:CONSENSUS_ID_SIZE]
-        self.layout = layout
-        self.rotation_seed = key.compute_rotation_seed(self.roster)
+        self._layout = layout
+        self.rotation_seed = compute_rotation_seed(self.roster, slot_number)
         self.memory = services.memory
         self.is_retry = False
-        self.priority = priority
+        self.slot_number = self.priority = slot_number
         self.outbox = Outbox(services.host, services.failure_detector)
         self.broadcaster = Broadcaster(self, self.outbox)
         self.grace_period = GracePeriod()
@@ -88,30 +88,31 @@ class InstanceContext:
         """The non-neighbors whose state a step of the current phase has asked for."""
         self.observations: list[Observation] = []
         self._services = services
-        self._spans = spans
         self._dispatch = dispatch
         self._direct_prefix = encode_direct_prefix(instance_id)
-        self._scratch_prefix = get_scratch_prefix(self.consensus_id)
+        self._scratch_prefix = get_scratch_prefix(instance_id)
         self._stored_keys = set(services.host.list_keys(self._scratch_prefix))
         """Most loads only look for a record from before a restart, and need not reach the store."""
         self._relayed_messages: defaultdict[int, list[Message]] = defaultdict(list)
         self._polling_collectors: set[int] = set()
         self._polled_members: set[int] = set()
         self._deferred_callbacks: dict[object, Callback] = {}
-        self._unwitnessed_triggers: list[Callback] = []
-        self._has_witnessed_action = False
         self._has_ended = False
 
     @property
-    def is_state_lost(self) -> bool:
-        """Whether this member may have acted in the batch, or on one of its sessions, and lost the record."""
-        return self._services.rollback_detector.is_any_state_lost(self._spans)
+    def layout(self) -> BatchLayout:
+        if self._layout is None:
+            raise ValueError(f"the context of slot {self.slot_number} has no composition")
+        return self._layout
 
-    def end(self, erased_prefix: str = "") -> None:
-        """Cancel every callback, and erase the stored keys that start with `erased_prefix`."""
+    @property
+    def is_state_lost(self) -> bool:
+        return self._services.rollback_detector.is_state_lost(self.slot_number)
+
+    def end(self) -> None:
+        """Cancel every callback."""
         self._has_ended = True
         self._deferred_callbacks.clear()
-        self._services.host.delete_prefix(self._scratch_prefix + erased_prefix)
 
     def send(self, peer: int, message: Message) -> None:
         self.multicast((peer,), message)
@@ -167,6 +168,11 @@ class InstanceContext:
     def is_suspected(self, peer: int) -> bool:
         return peer != self.own_index and self._watch_peer(peer).is_suspected
 
+    def get_downtime_seconds(self, peer: int) -> int:
+        state = self._watch_peer(peer)
+        downtime_seconds = self._services.host.get_monotonic_seconds() - state.down_at_seconds
+        return int(min(downtime_seconds, MAX_DOWNTIME_SECONDS)) if state.is_down else 0
+
     def call_after_ticks(self, tick_count: float, callback: Callback) -> None:
         self._services.clock.call_after_ticks(tick_count, self._defer_callback(callback))
 
@@ -201,12 +207,8 @@ class InstanceContext:
     def call_when_durable(self, callback: Callback) -> None:
         self._services.job_queue.call_when_durable(self._defer_callback(callback))
 
-    def call_when_witnessed(self, callback: Callback, is_deferrable: bool = False) -> None:
-        self._unwitnessed_triggers.append(self._defer_callback(callback))
-        self._has_witnessed_action |= not is_deferrable
-        while self._has_witnessed_action and self._unwitnessed_triggers:
-            trigger = self._unwitnessed_triggers.pop(0)
-            self._services.rollback_detector.call_when_witnessed(self._spans, trigger)
+    def call_when_witnessed(self, callback: Callback) -> None:
+        self._services.rollback_detector.call_when_witnessed(self.slot_number, self._defer_callback(callback))
 
     def generate_random_bytes(self, size: int) -> bytes:
         return self._services.host.generate_random_bytes(size)

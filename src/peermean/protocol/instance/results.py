@@ -1,4 +1,4 @@
-"""What an instance adds to each of its sessions, and the certificate that makes it transferable.
+"""What a quorum certifies about a session.
 
 These structures are part of the outcome format. They name no manifest, dealing or audit, so those can change
 without a new format version.
@@ -7,10 +7,6 @@ without a new format version.
 import msgspec
 
 from peermean.crypto.hashing import compute_digest
-from peermean.decoding import decode_peer_data
-from peermean.membership.roster import Roster
-from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.phases.certification.messages import ResultCertificate
 
 
 class SessionOpening(msgspec.Struct, array_like=True, frozen=True):
@@ -48,24 +44,3 @@ class SessionProgress(msgspec.Struct, array_like=True, frozen=True):
 
     def compute_digest(self) -> bytes:
         return compute_digest("session progress 3", self)
-
-
-class InstanceResult(msgspec.Struct, array_like=True, frozen=True):
-    """The end of an instance. It has no sessions without a manifest. One that lacks inputs is unchanged."""
-
-    certificate: ResultCertificate
-    sessions: tuple[SessionProgress, ...]
-
-    @property
-    def has_openings(self) -> bool:
-        return any(progress.opening for progress in self.sessions)
-
-
-def verify_instance_result(roster: Roster, consensus_id: bytes, data: bytes) -> InstanceResult:
-    result = decode_peer_data(data, msgspec.msgpack.Decoder(InstanceResult), "instance result")
-    certificate = result.certificate
-    digests = tuple(progress.compute_digest() for progress in result.sessions)
-    if certificate.consensus_id != consensus_id or certificate.digests != digests:
-        raise ProtocolViolationError("the instance result does not match its certificate")
-    certificate.verify(roster)
-    return result

@@ -17,23 +17,20 @@ class Phase(StrEnum):
 class Event(Enum):
     ENTRY_REPORTED = auto()
     MANIFEST_DECIDED = auto()
-    NOTHING_OPENED = auto()
-    """The decision is a refusal, or a manifest for another composition."""
     MIXED = auto()
     SUM_CERTIFIED = auto()
     SOLVER_NEEDED = auto()
-    PASS_COMPLETED = auto()
+    TOTALS_COMPLETED = auto()
     RESULT_STORED = auto()
 
 
-_DECISIONS = {Event.MANIFEST_DECIDED: Phase.MIXING, Event.NOTHING_OPENED: Phase.CERTIFICATION}
 TRANSITIONS: dict[Phase, dict[Event, Phase]] = {
-    Phase.CONTRIBUTION: {Event.ENTRY_REPORTED: Phase.AGREEMENT, **_DECISIONS},
-    Phase.AGREEMENT: _DECISIONS,
+    Phase.CONTRIBUTION: {Event.ENTRY_REPORTED: Phase.AGREEMENT, Event.MANIFEST_DECIDED: Phase.MIXING},
+    Phase.AGREEMENT: {Event.MANIFEST_DECIDED: Phase.MIXING},
     Phase.MIXING: {Event.MIXED: Phase.AUDIT, Event.SUM_CERTIFIED: Phase.LANES},
     Phase.AUDIT: {Event.SUM_CERTIFIED: Phase.LANES},
-    Phase.LANES: {Event.SOLVER_NEEDED: Phase.PRICES, Event.PASS_COMPLETED: Phase.CERTIFICATION},
-    Phase.PRICES: {Event.PASS_COMPLETED: Phase.CERTIFICATION},
+    Phase.LANES: {Event.SOLVER_NEEDED: Phase.PRICES, Event.TOTALS_COMPLETED: Phase.CERTIFICATION},
+    Phase.PRICES: {Event.TOTALS_COMPLETED: Phase.CERTIFICATION},
     Phase.CERTIFICATION: {},
     Phase.FINISHED: {},
 }

@@ -1,22 +1,20 @@
 """Detection of a lost or rolled-back disk, so that a member never acts twice or counts a stale input.
 
 Before an action that must not be repeated, a member stores a signed progress record at 2F + 1 neighbors: a
-counter, and the highest sequence number per organizer in which it has acted. One record covers all actions
-of a commit. On each start the member asks `degree - F` neighbors. The two sets share F + 1 members, one
-of them honest, so a disk that is behind is noticed. The member then abstains in every session that the record
-covers.
+counter, and the highest slot in which it has acted. One record covers all actions of a commit. On each start
+the member asks `degree - F` neighbors. The two sets share F + 1 members, one of them honest, so a disk that
+is behind is noticed. The member then neither deals nor votes in any slot that the record covers.
 
 Every change of an input also raises the counter. A correction or withdrawal is acknowledged to the owner only
 once it is witnessed, so a disk that passes the check holds no input that an acknowledged request has
 replaced. A first submission replaces nothing, so nobody waits for its record, which only exposes the loss.
 
 A neighbor that has itself lost data says so. If too few others remain, the member cannot check its disk, and
-abstains in every session that was announced by the time it has caught up. Abstention is permanent, so the
-member first waits for unreachable neighbors whose answers could still complete the check.
+abstains in every slot that has begun by the time it has caught up. Abstention is permanent, so the member
+first waits for unreachable neighbors whose answers could still complete the check.
 """
 
 from collections import deque
-from collections.abc import Mapping
 from functools import partial
 
 import msgspec
@@ -39,15 +37,9 @@ from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.core.step import Callback, ProtocolViolationError
 from peermean.protocol.status import LossCause
 
-BATCH_COUNTER = -1
-"""Stands for an organizer in the progress record, with the batch numbers as its sequence numbers."""
-SequenceSpans = Mapping[int, range]
-"""Per organizer, and for `BATCH_COUNTER`: the sequence numbers that an instance involves."""
-
 _PEERS_PREFIX = "witness/peers/"
 _COMPLETE_KEY = _PEERS_PREFIX + "complete"
 _OWN_KEY = "witness/own"
-_DAMAGE_KEY = "witness/damage"
 RESTART_COUNTER_STEP = 1_000_000
 """Exceeds any counter that was sent to only a few neighbors before the restart."""
 RECORD_PRIORITY = -1
@@ -58,25 +50,18 @@ LAST_ANSWER_SECONDS = 3.0
 
 class Progress(msgspec.Struct, array_like=True):
     counter: int = 0
-    joined_sequences: dict[int, int] = {}
-    lost_sequences: dict[int, int] = {}
+    unused_1: object = None
+    unused_2: object = None
+    """The records of protocol versions 1 and 2 have sequence numbers here."""
     action_counter: int = 0
     """`counter` at the last action. Unwitnessed starts can raise `counter` on a disk that lacks actions."""
-
-
-class _Damage(msgspec.Struct, array_like=True):
-    """The sessions that were joined when a record was lost from an otherwise current disk."""
-
-    joined_sequences: dict[int, int] = {}
-    exempt_sequences: set[tuple[int, int]] = set()
-
-    def covers_session(self, organizer: int, sequence: int) -> bool:
-        is_joined = sequence <= self.joined_sequences.get(organizer, -1)
-        return is_joined and (organizer, sequence) not in self.exempt_sequences
+    joined_slot_number: int = -1
+    lost_slot_number: int = -1
+    """The disk may lack an action in any slot up to this one."""
 
 
 class _SignedProgress(msgspec.Struct, array_like=True):
-    progress: Progress
+    progress: msgspec.Raw
     signature: bytes
 
 
@@ -108,8 +93,6 @@ class RollbackDetector:
         stored = host.read(_OWN_KEY)
         self._has_own_record = stored is not None
         self._progress = msgspec.msgpack.decode(stored, type=Progress) if stored else Progress()
-        stored = host.read(_DAMAGE_KEY)
-        self._damage = msgspec.msgpack.decode(stored, type=_Damage) if stored else _Damage()
         self._started_at_seconds = host.get_monotonic_seconds()
         self._nonce = host.generate_random_bytes(16)
         self._answers: dict[int, Progress | None] = {}
@@ -138,28 +121,26 @@ class RollbackDetector:
         is_nearly_complete = len(reported) >= self._get_required_answer_count() - 1
         return elapsed_seconds > LAST_ANSWER_SECONDS and is_nearly_complete and not self._is_behind(reported)
 
-    def is_state_lost(self, organizer: int, sequence: int) -> bool:
-        """Return whether the disk may lack an action that this member took in that session."""
-        is_rolled_back = sequence <= self._progress.lost_sequences.get(organizer, -1)
-        return is_rolled_back or self._damage.covers_session(organizer, sequence)
+    @property
+    def lost_slot_number(self) -> int:
+        return self._progress.lost_slot_number
 
-    def mark_joined_sessions_lost(self, unstarted_sequences: set[tuple[int, int]]) -> None:
-        """Abstain as after a rollback, except in `unstarted_sequences`, given as (organizer, sequence)."""
-        exempt_sequences = {pair for pair in unstarted_sequences if not self._damage.covers_session(*pair)}
-        self._damage = _Damage(dict(self._progress.joined_sequences), exempt_sequences)
-        self._host.write(_DAMAGE_KEY, encode(self._damage))
+    def is_state_lost(self, slot_number: int) -> bool:
+        """Return whether the disk may lack an action that this member took in that slot."""
+        return slot_number <= self._progress.lost_slot_number
 
-    def is_any_state_lost(self, spans: SequenceSpans) -> bool:
-        return any(self.is_state_lost(organizer, span.start) for organizer, span in spans.items())
+    def mark_joined_slots_lost(self) -> None:
+        """Abstain as after a rollback, because a record on an otherwise current disk is damaged."""
+        if self._has_own_record:
+            self._progress.lost_slot_number = self._progress.joined_slot_number
+            self._host.write(_OWN_KEY, encode(self._progress))
 
-    def call_when_witnessed(self, spans: SequenceSpans, callback: Callback) -> None:
+    def call_when_witnessed(self, slot_number: int, callback: Callback) -> None:
         def call_unless_lost() -> None:
-            if not self.is_any_state_lost(spans):
+            if not self.is_state_lost(slot_number):
                 callback()
 
-        _merge_sequences(
-            self._progress.joined_sequences, {organizer: span[-1] for organizer, span in spans.items()}
-        )
+        self._progress.joined_slot_number = max(self._progress.joined_slot_number, slot_number)
         self.record_action(call_unless_lost)
 
     def record_action(self, on_witnessed: Callback | None) -> None:
@@ -206,16 +187,16 @@ class RollbackDetector:
             return
         self._answers[peer] = None if frame.record is None else self._decode_own_record(frame.record)
         if len(self._list_reported_progress()) >= self._get_required_answer_count():
-            self._finish_check(unverified_sequences=None)
+            self._finish_check(unverified_slot_number=None)
 
-    def abandon_check(self, announced_sequences: dict[int, int]) -> None:
+    def abandon_check(self, begun_slot_number: int) -> None:
         """Become ready if enough neighbors have answered but too many of them have lost their records."""
         if self.is_ready or len(self._answers) < self._get_required_answer_count():
             return
         lost_count = sum(answer is None for answer in self._answers.values())
         elapsed_seconds = self._host.get_monotonic_seconds() - self._started_at_seconds
         if lost_count > FAULT_BOUND or elapsed_seconds > UNREACHABLE_WITNESS_TIMEOUT_SECONDS:
-            self._finish_check(announced_sequences)
+            self._finish_check(begun_slot_number)
 
     def _get_required_answer_count(self) -> int:
         return len(self._neighbors) - FAULT_BOUND
@@ -235,7 +216,7 @@ class RollbackDetector:
         stored = self._host.read(f"{_PEERS_PREFIX}{peer}")
         return msgspec.msgpack.decode(stored, type=WitnessStore) if stored else None
 
-    def _compute_statement(self, progress: Progress) -> bytes:
+    def _compute_statement(self, progress: msgspec.Raw) -> bytes:
         return compute_digest("progress", self._roster.roster_id, self._own_index, progress)
 
     def _decode_own_record(self, record: bytes) -> Progress:
@@ -245,9 +226,9 @@ class RollbackDetector:
         signing_key = self._roster.members[self._own_index].signing_key
         if not verify_signature(signing_key, self._compute_statement(signed.progress), signed.signature):
             raise ProtocolViolationError("progress record has a wrong signature")
-        return signed.progress
+        return msgspec.msgpack.decode(signed.progress, type=Progress)
 
-    def _finish_check(self, unverified_sequences: dict[int, int] | None) -> None:
+    def _finish_check(self, unverified_slot_number: int | None) -> None:
         progress = self._progress
         reported = self._list_reported_progress()
         highest_counter = max((answer.counter for answer in reported), default=0)
@@ -256,12 +237,14 @@ class RollbackDetector:
         # A roster version that the member has never run also lacks an own record, and has lost nothing.
         if is_behind and highest_counter:
             self.loss_cause = "old-disk" if self._has_own_record else "empty-disk"
-        elif unverified_sequences is not None:
+        elif unverified_slot_number is not None:
             self.loss_cause = "unverified-disk"
-        if is_behind or unverified_sequences is not None:
-            for sequences in [unverified_sequences or {}, *(answer.joined_sequences for answer in reported)]:
-                _merge_sequences(progress.lost_sequences, sequences)
-                _merge_sequences(progress.joined_sequences, sequences)
+        if is_behind or unverified_slot_number is not None:
+            slot_numbers = [progress.lost_slot_number, *(answer.joined_slot_number for answer in reported)]
+            if unverified_slot_number is not None:
+                slot_numbers.append(unverified_slot_number)
+            progress.lost_slot_number = max(slot_numbers)
+            progress.joined_slot_number = max(progress.joined_slot_number, progress.lost_slot_number)
         progress.counter = max(progress.counter, highest_counter) + RESTART_COUNTER_STEP
         progress.action_counter = max(progress.action_counter, highest_action_counter)
         if is_behind and self._has_own_record:
@@ -295,14 +278,10 @@ class RollbackDetector:
         counter = self._sent_counter = self._durable_counter
         action_counter = min(counter, self._progress.action_counter)
         progress = msgspec.structs.replace(self._progress, counter=counter, action_counter=action_counter)
-        signed = _SignedProgress(progress, self._identity.sign(self._compute_statement(progress)))
+        encoded = msgspec.Raw(encode(progress))
+        signed = _SignedProgress(encoded, self._identity.sign(self._compute_statement(encoded)))
         frame = self._store_frame = encode(
             WitnessStore(counter, encode(signed), needs_acknowledgement=bool(self._recorded_actions))
         )
         for neighbor in self._neighbors:
             self._host.send_frame(neighbor, frame)
-
-
-def _merge_sequences(target: dict[int, int], source: dict[int, int]) -> None:
-    for organizer, sequence in source.items():
-        target[organizer] = max(sequence, target.get(organizer, sequence))

@@ -20,7 +20,7 @@ from peermean.protocol.core.dealers import get_holders, get_member, is_guest
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.manifest.guest_rule import find_guest_violation
 from peermean.protocol.manifest.mixing_schedule import check_schedule_limits
-from peermean.protocol.manifest.model import LANE_MASK_ISSUER_COUNT, Manifest, ManifestColumns, Refusal
+from peermean.protocol.manifest.model import LANE_MASK_ISSUER_COUNT, Manifest, ManifestColumns, Retry
 
 _decoder = msgspec.msgpack.Decoder(ManifestColumns)
 
@@ -34,8 +34,8 @@ def decode_manifest(roster: Roster, data: bytes) -> Manifest:
     columns = decode_peer_data(data, _decoder, "manifest")
     _require_condition(msgspec.msgpack.encode(columns) == data, "the encoding is not canonical")
     _require_condition(0 <= columns.coordinator < roster.member_count, "the coordinator is not a member")
-    if columns.refusal is not None:
-        _check_refusal(roster, columns, columns.refusal)
+    if columns.retry is not None:
+        _check_retry(roster, columns, columns.retry)
         return Manifest(roster, columns)
     _require_condition(
         len(columns.extra_dealings) <= roster.neighbor_array.size, "there are more dealings than masks"
@@ -60,12 +60,12 @@ def _require_condition(condition: bool | np.bool_, violation: str) -> None:
         raise ProtocolViolationError(f"invalid manifest: {violation}")
 
 
-def _check_refusal(roster: Roster, columns: ManifestColumns, refusal: Refusal) -> None:
+def _check_retry(roster: Roster, columns: ManifestColumns, retry: Retry) -> None:
     _require_condition(
-        columns == ManifestColumns(columns.coordinator, refusal, instance_id=columns.instance_id),
-        "a refusal has other columns",
+        columns == ManifestColumns(columns.coordinator, retry, chain_record=columns.chain_record),
+        "a retry has other columns",
     )
-    _require_condition(0 <= refusal.entry_count <= roster.member_count, "impossible entry count")
+    _require_condition(0 <= (retry.entry_count or 0) <= roster.member_count, "impossible entry count")
 
 
 def _check_guest_columns(roster: Roster, columns: ManifestColumns) -> None:

@@ -1,10 +1,10 @@
-"""The manifest: the agreed dealings V and entries S of an instance, or its refusal.
+"""The manifest: the agreed dealings V and entries S of an instance, or a retry.
 
 The encoding is columnar, so that a member checks the structure of 1,000 entries in a few array operations.
-`manifest_encoding` has the rules.
+`encoding` has the rules.
 """
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable
 from enum import IntEnum
 from functools import cached_property
 
@@ -14,24 +14,21 @@ from numpy.typing import NDArray
 
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.membership.roster import FAULT_BOUND, Roster
-from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT, InputRule
+from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT, decode_sessions
 from peermean.protocol.core.certificates import Entry, Receipt
 from peermean.protocol.core.dealers import get_holders, get_mask_issuers, get_member, get_vertex, is_guest
-from peermean.protocol.core.frames import Close
 from peermean.protocol.core.quorum import MemberMask, decode_bitmap, encode_bitmap, get_leader
 from peermean.protocol.manifest.mixing_schedule import Schedule
 
 LANE_MASK_ISSUER_COUNT = FAULT_BOUND + 1
 LANE_MASK_NEIGHBORHOOD_COUNT = 3
-CANCELLATION_REASON = "cancelled by its organizer"
 
 
-class Refusal(msgspec.Struct, array_like=True, frozen=True):
-    """No valid manifest was found, so the next instance retries. A Byzantine coordinator can add no text."""
+class Retry(msgspec.Struct, array_like=True, frozen=True):
+    """The slot opens nothing, so its sessions return to a later one. A coordinator can add no text."""
 
-    entry_count: int
-    cancellations: tuple[Close, ...] = ()
-    """The sessions that end here instead."""
+    entry_count: int | None
+    """None if the composition was disputed or not allowed."""
 
 
 class Accusation(msgspec.Struct, array_like=True, frozen=True):
@@ -63,10 +60,10 @@ class GuestEntry(msgspec.Struct, array_like=True, frozen=True):
 
 
 class ManifestColumns(msgspec.Struct, array_like=True, frozen=True):
-    """The wire form of a manifest. The defaults are those of a refusal."""
+    """The wire form of a manifest. The defaults are those of a retry."""
 
     coordinator: int
-    refusal: Refusal | None = None
+    retry: Retry | None = None
     dealers: bytes = b""
     entries: bytes = b""
     pruned_members: bytes = b""
@@ -89,6 +86,10 @@ class ManifestColumns(msgspec.Struct, array_like=True, frozen=True):
     """The bitmap of the entries from which the privacy rule starts."""
     guests: tuple[GuestEntry, ...] = ()
     """The entries that are not in S, because they are dealt at a host. They are ordered by member."""
+    unopened_sessions: bytes = b""
+    """The bitmap of the instance's sessions that stay masked, counts included."""
+    chain_record: bytes = b""
+    """The encoded `ChainRecord`."""
 
 
 class Manifest:
@@ -133,23 +134,20 @@ class Manifest:
     @property
     def schedule(self) -> Schedule:
         if self.columns.schedule is None:
-            raise ValueError("a refusal has no mixing schedule")
+            raise ValueError("a retry has no mixing schedule")
         return self.columns.schedule
 
     @property
-    def refusal(self) -> str | None:
-        """The reason for the refusal, for users, or None if the instance proceeds."""
-        refusal = self.columns.refusal
-        if refusal is None:
-            return None
-        if refusal.cancellations:
-            return f"a session of the batch was {CANCELLATION_REASON}"
-        absence = self._describe_absence(refusal.entry_count)
-        return self._attribute_reason(f"too many members absent to keep the inputs private: {absence}")
+    def is_retry(self) -> bool:
+        return self.columns.retry is not None
 
-    @property
-    def cancellations(self) -> tuple[Close, ...]:
-        return self.columns.refusal.cancellations if self.columns.refusal else ()
+    def describe_retry(self) -> str:
+        """Return, for users, why the slot opens nothing."""
+        retry = self.columns.retry
+        if retry is None or retry.entry_count is None:
+            return self._attribute_reason("the proposed sessions were disputed or not allowed")
+        absence = self._describe_absence(retry.entry_count)
+        return self._attribute_reason(f"too many members absent to keep the inputs private: {absence}")
 
     @cached_property
     def entry_count(self) -> int:
@@ -176,21 +174,18 @@ class Manifest:
     def count_inputs(self, session_index: int) -> int:
         return int(np.count_nonzero(self.get_counted_mask(session_index)))
 
-    def get_min_input_count(self, rule: InputRule) -> int:
-        return max(self.roster.policy.minimum_inputs, rule.min_count)
-
-    def find_viable_sessions(self, rules: Sequence[InputRule]) -> NDArray[np.bool_]:
-        """Return whether each session meets its rule. Nothing of the others is opened."""
-        return np.array(
-            [self.count_inputs(index) >= self.get_min_input_count(rule) for index, rule in enumerate(rules)]
-        )
+    def get_opened_sessions(self, session_count: int) -> NDArray[np.bool_]:
+        return ~decode_sessions(self.columns.unopened_sessions, session_count)
 
     def describe_shortfall(self, session_index: int, minimum: int) -> str:
         """Return, for users, why a session with fewer than `minimum` inputs has no result."""
         reason = f"too few inputs: {self.count_inputs(session_index)} of the required {minimum}"
         if self.entry_count < self.roster.member_count:
-            reason += f"; {self._describe_absence(self.entry_count)}"
+            reason += f"; {self.describe_absent_members()}"
         return self._attribute_reason(reason)
+
+    def describe_absent_members(self) -> str:
+        return self._describe_absence(self.entry_count)
 
     def list_dealers(self, vertex: int) -> tuple[int, ...]:
         """Return `vertex` and its guests, whose dealings make up its value."""
@@ -278,7 +273,7 @@ class Manifest:
         return f"{reason} (reported by coordinator {self.roster.members[self.coordinator].name})"
 
     def _decode_mask(self, bitmap: bytes) -> MemberMask:
-        if self.columns.refusal is not None:
+        if self.is_retry:
             return np.zeros(self.roster.member_count, dtype=np.bool_)
         return decode_bitmap(bitmap, self.roster.member_count)
 

@@ -18,7 +18,7 @@ from peermean.protocol.manifest.model import (
     Accusation,
     Manifest,
     ManifestColumns,
-    Refusal,
+    Retry,
     build_manifest,
     get_lane_mask_centers,
 )
@@ -34,8 +34,8 @@ More cheaters than this share can force one retry per instance, by using and iss
 """
 
 
-def create_refusal(roster: Roster, coordinator: int, entry_count: int) -> Manifest:
-    return Manifest(roster, ManifestColumns(coordinator, Refusal(entry_count)))
+def create_retry(roster: Roster, coordinator: int, entry_count: int | None) -> Manifest:
+    return Manifest(roster, ManifestColumns(coordinator, Retry(entry_count)))
 
 
 def should_retry_attempt(manifest: Manifest, isolated_count: int) -> bool:
@@ -47,12 +47,7 @@ def should_retry_attempt(manifest: Manifest, isolated_count: int) -> bool:
         and isolated_count + pruned_count > TOLERATED_LOSS_SHARE * manifest.entry_count
     )
     has_lost_masks = pruned_count > max(FAULT_BOUND, RETRY_PRUNED_SHARE * member_count)
-    return manifest.refusal is None and (has_lost_to_absence or has_lost_masks)
-
-
-def is_composition_disputed(roster: Roster, differing_count: int) -> bool:
-    """Return whether too many members would be excluded because they expect other sessions."""
-    return differing_count > max(FAULT_BOUND, TOLERATED_LOSS_SHARE * roster.member_count)
+    return not manifest.is_retry and (has_lost_to_absence or has_lost_masks)
 
 
 def plan_manifest(
@@ -65,20 +60,18 @@ def plan_manifest(
     length: int = 0,
     distrusted_members: Collection[int] = (),
 ) -> Generator[None, None, Manifest]:
-    """Return a valid manifest with as many of `entries` as possible, or a refusal.
+    """Return a valid manifest with as many of `entries` as possible, or a retry.
 
     It yields between expensive steps, so that the caller can run each as a separate job.
     """
-    refusal = create_refusal(
-        roster, coordinator, len({get_member(roster, entry.member) for entry in entries})
-    )
+    retry = create_retry(roster, coordinator, len({get_member(roster, entry.member) for entry in entries}))
     non_guest_entries = kept_entries = [entry for entry in entries if not is_guest(roster, entry.member)]
     while True:
         draft = build_manifest(roster, kept_entries, (), None)
         yield
         selection = (yield from select_entries(draft)) if draft.entry_count >= roster.quorum else None
         if selection is None:
-            return refusal
+            return retry
         root, kept = selection
         yield
         if np.count_nonzero(kept) < draft.entry_count:
@@ -90,7 +83,7 @@ def plan_manifest(
         kept_entries = [entry for entry in kept_entries if not is_disconnected[entry.member]]
     issuers = select_lane_mask_issuers(roster, rotation_seed, kept)
     if issuers is None or draft.entry_count < roster.policy.minimum_inputs:
-        return refusal
+        return retry
     guest_entries = {
         get_member(roster, entry.member): entry
         for entry in entries
@@ -103,7 +96,7 @@ def plan_manifest(
     try:
         schedule = plan_schedule(roster, draft.dealer_mask, rotation_seed, length, avoided)
     except ScheduleError:
-        return refusal
+        return retry
     is_pruned = np.isin(range(roster.member_count), [entry.member for entry in non_guest_entries]) & ~kept
     columns = msgspec.structs.replace(
         draft.columns,

@@ -1,16 +1,15 @@
-"""An organizer's signed announcement of a session, and its signed close and seal."""
+"""An organizer's signed announcement of a session, and its signed close."""
 
 import msgspec
 from msgspec.structs import replace
 
-from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
+from peermean.crypto.hashing import compute_digest
 from peermean.crypto.signatures import verify_signature
 from peermean.decoding import decode_peer_data
 from peermean.errors import PeermeanError
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
-from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
-from peermean.protocol.core.frames import Close, Seal
+from peermean.protocol.core.frames import Close
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.statistics.policy import check_policy
 from peermean.statistics.spec import SessionSpec
@@ -63,29 +62,8 @@ def sign_close(identity: Identity, unsigned: Close) -> Close:
     return replace(unsigned, signature=identity.sign(unsigned.compute_statement()))
 
 
-def verify_close(roster: Roster, organizer: int, batch_limit: int, close: Close) -> None:
-    """`batch_limit` leaves the organizer few batch numbers, and so few coordinators, to choose from."""
-    statement = close.compute_statement()
-    if not verify_signature(roster.members[organizer].signing_key, statement, close.signature):
-        raise ProtocolViolationError("the close is not signed by the organizer")
-    if not 0 <= close.batch_number < batch_limit or len(close.history_id) > DIGEST_SIZE:
-        raise ProtocolViolationError(
-            f"the close has the distant batch {close.batch_number}, or a long history ID"
-        )
-
-
-def sign_seal(roster: Roster, identity: Identity, batch_number: int, session_ids: tuple[bytes, ...]) -> Seal:
-    unsigned = Seal(roster.get_index(identity.name), batch_number, session_ids)
-    return replace(unsigned, signature=identity.sign(compute_digest("seal", roster.roster_id, unsigned)))
-
-
-def verify_seal(roster: Roster, seal: Seal) -> None:
-    if len(seal.session_ids) > MAX_SESSION_COUNT or any(
-        len(item) != DIGEST_SIZE for item in seal.session_ids
+def verify_close(roster: Roster, organizer: int, close: Close) -> None:
+    if not verify_signature(
+        roster.members[organizer].signing_key, close.compute_statement(), close.signature
     ):
-        raise ProtocolViolationError(
-            f"the seal lists more than {MAX_SESSION_COUNT} sessions, or a malformed ID"
-        )
-    statement = compute_digest("seal", roster.roster_id, replace(seal, signature=b""))
-    if not verify_signature(roster.members[seal.organizer].signing_key, statement, seal.signature):
-        raise ProtocolViolationError("the seal is not signed by the organizer")
+        raise ProtocolViolationError("the close is not signed by the organizer")

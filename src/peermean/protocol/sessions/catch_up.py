@@ -1,4 +1,4 @@
-"""Spreads announcements, closes and outcomes, which also restores a member that was away or lost its disk.
+"""Spreads announcements, closes, decisions and outcomes, also to a member that was away or lost its disk.
 
 Neighbors exchange inventories when one changes, when a link returns, and periodically. A member requests the
 announcements that it lacks, in order, and then the outcome of each session that a peer reports as finished.
@@ -10,9 +10,10 @@ that is not ahead lists an unknown session. From then on its inventory lists bot
 
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Iterable
 from functools import partial
 from itertools import filterfalse
+from typing import Protocol
 
 from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.frames import (
@@ -41,6 +42,24 @@ INVENTORY_BURST_COUNT = 4
 GROUPED_INVENTORY_INTERVAL_SECONDS = 0.2
 """After INVENTORY_BURST_COUNT of a long series, announcements share their messages and commits."""
 MAX_REQUESTS_PER_ROUND = 512
+MAX_LISTED_SESSIONS = 2 * (MAX_UNFINISHED_SESSIONS + MAX_FORKED_SESSIONS)
+"""Per organizer, in an inventory."""
+
+
+class ChainView(Protocol):
+    """What catch-up needs of the chain; see `chain.replica`."""
+
+    def list_slot_numbers(self) -> list[int]: ...
+
+    def list_missing_sessions(self) -> list[bytes]: ...
+
+    def list_offered_decisions(
+        self, slot_numbers: Collection[int], session_ids: set[bytes]
+    ) -> list[bytes]: ...
+
+    def needs_decision(self, consensus_id: bytes) -> bool: ...
+
+    def read_decision(self, consensus_id: bytes) -> bytes | None: ...
 
 
 class CatchUp:
@@ -52,7 +71,7 @@ class CatchUp:
         clock: LogicalClock,
         registry: Registry,
         on_announcement: Callable[[Announcement, SessionSpec], object],
-        list_consensus_ids: Callable[[], list[bytes]],
+        chain: ChainView,
     ) -> None:
         self._roster = roster
         self._neighbors = neighbors
@@ -61,8 +80,8 @@ class CatchUp:
         self._failure_detector = clock.failure_detector
         self._registry = registry
         self._on_announcement = on_announcement
-        self._list_consensus_ids = list_consensus_ids
-        self._peer_counts: dict[int, dict[int, int]] = {}
+        self._chain = chain
+        self._peer_inventories: dict[int, Inventory] = {}
         self._announcement_fetches: dict[int, Fetcher[int]] = {}
         self._fetch_count = 0
         self._outcome_sources: dict[bytes, list[int]] = {}
@@ -81,19 +100,24 @@ class CatchUp:
 
     def has_all_announcements(self, organizer: int) -> bool:
         """Return whether most neighbors have reported, and at most F of them have more announcements."""
-        own_count = self._registry.announcement_counts.get(organizer, 0)
-        ahead_count = sum(counts.get(organizer, 0) > own_count for counts in self._peer_counts.values())
-        return len(self._peer_counts) > 2 * FAULT_BOUND and ahead_count <= FAULT_BOUND
+        ahead_count = len(self._list_peers_ahead(organizer))
+        return len(self._peer_inventories) > 2 * FAULT_BOUND and ahead_count <= FAULT_BOUND
+
+    def has_all_decisions(self, head_number: int) -> bool:
+        """Return whether at most F neighbors have reported a later head than `head_number`."""
+        numbers = (max(item.slot_numbers, default=0) for item in self._peer_inventories.values())
+        return sum(number > head_number for number in numbers) <= FAULT_BOUND
 
     def handle_round(self) -> None:
         self._request_counts.clear()
-        for result_id in self._outcome_sources.keys() - {
-            *self._registry.unfinished,
-            *self._list_consensus_ids(),
-        }:
-            self._cancel_outcome_fetch(result_id)
+        self.cancel_obsolete_fetches()
         if self._host.get_monotonic_seconds() - self._inventory_sent_at_seconds > INVENTORY_INTERVAL_SECONDS:
             self.publish_inventory()
+
+    def cancel_obsolete_fetches(self) -> None:
+        for result_id in list(filterfalse(self._registry.unfinished.__contains__, self._outcome_sources)):
+            if not self._chain.needs_decision(result_id):
+                self._cancel_outcome_fetch(result_id)
 
     def publish_inventory(self) -> None:
         """Send the inventory to every neighbor, once what it lists is durable."""
@@ -115,13 +139,16 @@ class CatchUp:
         if (
             peer not in self._neighbors
             or not organizers.issuperset(frame.announcement_counts)
-            or max(len(session_ids), len(frame.consensus_ids)) > MAX_UNFINISHED_SESSIONS * len(organizers)
+            or max(map(len, (session_ids, frame.slot_numbers, frame.due_ids, frame.half_opened_ids)))
+            > MAX_LISTED_SESSIONS * len(organizers)
             or len(frame.forked_ids) > MAX_FORKED_SESSIONS * len(organizers)
         ):
             raise ProtocolViolationError("inventory from a non-neighbor or past the limits")
-        self._peer_counts[peer] = frame.announcement_counts
+        self._peer_inventories[peer] = frame
+        self._adopt_attested_flags()
         other_ids = list(filterfalse(self._registry.unfinished.__contains__, session_ids))
-        for result_id in filter(self._registry.has_result, (*other_ids, *frame.consensus_ids)):
+        consensus_ids = self._chain.list_offered_decisions(frame.slot_numbers, set(session_ids))
+        for result_id in (*consensus_ids, *filter(self._registry.is_finished, other_ids)):
             self._host.send_frame(peer, encode(Finished(result_id)))
         self._send_closes(peer, frame)
         if not all(map(self._registry.get_record, set(other_ids).intersection(frame.closed_ids))):
@@ -150,9 +177,9 @@ class CatchUp:
 
     def handle_announcement_reply(self, peer: int, frame: AnnouncementReply) -> None:
         self.count_request(peer)
-        advanced_organizers = set()
+        advanced_organizers, missing_ids = set(), self._chain.list_missing_sessions()
         for announcement in map(decode_announcement, frame.announcements):
-            if self._registry.can_add(announcement):
+            if self._registry.can_add(announcement, missing_ids):
                 self._on_announcement(announcement, verify_announcement(self._roster, announcement))
                 advanced_organizers.add(announcement.organizer)
         for organizer in advanced_organizers:
@@ -172,7 +199,7 @@ class CatchUp:
 
     def handle_outcome_request(self, peer: int, frame: OutcomeRequest) -> None:
         self.count_request(peer)
-        outcome = self._registry.read_result(frame.result_id)
+        outcome = self._chain.read_decision(frame.result_id) or self._registry.read_outcome(frame.result_id)
         if outcome is not None:
             self._host.send_frame(peer, encode(OutcomeReply(frame.result_id, outcome)))
 
@@ -193,15 +220,21 @@ class CatchUp:
         self._outcome_fetches.pop(result_id, None)
         self._fetch_outcomes()
 
+    def _adopt_attested_flags(self) -> None:
+        """Believe F + 1 neighbors, of which one is honest, despite a slow clock or a lost disk."""
+        inventories = self._peer_inventories.values()
+        for session_id in _list_attested(item.due_ids for item in inventories):
+            self._registry.mark_closed(session_id)
+        for session_id in _list_attested(item.half_opened_ids for item in inventories):
+            self._registry.mark_half_opened(session_id)
+
     def _send_closes(self, peer: int, inventory: Inventory) -> None:
-        """Send the closes that `peer` lacks, then its cancellations and seals, once they are durable."""
-        registry, open_ids = self._registry, set(inventory.open_ids)
-        records = list(filter(None, map(registry.unfinished.get, inventory.open_ids + inventory.closed_ids)))
-        closes = [record.close for record in records if record.close is not None]
-        numbers = dict.fromkeys(close.batch_number for close in closes)
-        seals = filter(None, (registry.read_batch(number).seal for number in numbers))
-        cancellations = filter(None, (record.cancellation for record in records))
-        for frame in (*(close for close in closes if close.session_id in open_ids), *cancellations, *seals):
+        """Send the closes that `peer` lacks, and its sessions' cancellations, once they are durable."""
+        unfinished = self._registry.unfinished
+        closes = (unfinished[key].signed_close for key in inventory.open_ids if key in unfinished)
+        session_ids = inventory.open_ids + inventory.closed_ids
+        cancellations = (unfinished[key].signed_cancellation for key in session_ids if key in unfinished)
+        for frame in filter(None, (*closes, *cancellations)):
             self._host.call_when_durable(partial(self._host.send_frame, peer, encode(frame)))
 
     def count_request(self, peer: int) -> None:
@@ -211,11 +244,24 @@ class CatchUp:
 
     def _encode_inventory(self) -> bytes:
         registry = self._registry
-        open_ids = tuple(key for key, record in registry.unfinished.items() if record.close is None)
-        closed_ids = tuple(key for key, record in registry.unfinished.items() if record.close is not None)
-        consensus_ids, forked_ids = tuple(self._list_consensus_ids()), tuple(registry.forked_ids)
+        open_ids = tuple(key for key, record in registry.unfinished.items() if record.signed_close is None)
+        closed_ids = tuple(
+            key for key, record in registry.unfinished.items() if record.signed_close is not None
+        )
+        now_seconds = self._host.get_unix_seconds()
+        due_ids = tuple(key for key in open_ids if registry.unfinished[key].is_due(now_seconds))
+        half_opened_ids = tuple(key for key, record in registry.unfinished.items() if record.is_half_opened)
+        slot_numbers, forked_ids = tuple(self._chain.list_slot_numbers()), tuple(registry.forked_ids)
         return encode(
-            Inventory(registry.announcement_counts, open_ids, closed_ids, consensus_ids, forked_ids)
+            Inventory(
+                registry.announcement_counts,
+                open_ids,
+                closed_ids,
+                slot_numbers,
+                forked_ids,
+                due_ids,
+                half_opened_ids,
+            )
         )
 
     def _send_inventories(self, frame: bytes) -> None:
@@ -260,15 +306,20 @@ class CatchUp:
         )
         fetcher.start()
 
+    def _list_peers_ahead(self, organizer: int) -> list[int]:
+        own_count = self._registry.announcement_counts.get(organizer, 0)
+        inventories = self._peer_inventories.items()
+        return [peer for peer, item in inventories if item.announcement_counts.get(organizer, 0) > own_count]
+
     def _choose_announcement_source(self, organizer: int) -> list[int]:
         """Return the next live neighbor that is ahead, or end the fetch if there is none."""
-        own_count = self._registry.announcement_counts.get(organizer, 0)
         sources = [
             peer
-            for peer, counts in self._peer_counts.items()
-            if counts.get(organizer, 0) > own_count and not self._failure_detector.peers[peer].is_down
+            for peer in self._list_peers_ahead(organizer)
+            if not self._failure_detector.peers[peer].is_down
         ]
-        if not sources or not self._registry.has_room(organizer):
+        is_session_missing = bool(self._chain.list_missing_sessions())
+        if not sources or not self._registry.is_below_session_limit(organizer, is_session_missing):
             self._announcement_fetches.pop(organizer).stop()
             return []
         self._fetch_count += 1
@@ -277,7 +328,10 @@ class CatchUp:
     def _fetch_forks(self, peer: int, session_ids: list[bytes]) -> None:
         """Request each unknown session of a peer that is not ahead. The next inventory is the retry."""
         own_counts = self._registry.announcement_counts
-        if all(count <= own_counts.get(key, 0) for key, count in self._peer_counts[peer].items()):
+        if all(
+            count <= own_counts.get(key, 0)
+            for key, count in self._peer_inventories[peer].announcement_counts.items()
+        ):
             for session_id in session_ids:
                 if self._registry.get_record(session_id) is None:
                     self._host.send_frame(peer, encode(ForkRequest(session_id)))
@@ -308,3 +362,8 @@ class CatchUp:
                 self._fetch_outcomes()
 
         self._clock.call_after_ticks(timeout_ticks, retry)
+
+
+def _list_attested(id_lists: Iterable[tuple[bytes, ...]]) -> list[bytes]:
+    counts = Counter(session_id for session_ids in id_lists for session_id in dict.fromkeys(session_ids))
+    return [session_id for session_id, count in counts.items() if count > FAULT_BOUND]

@@ -1,12 +1,12 @@
 """Each topic's history: summaries of its results, from which later sessions derive their bands.
 
-A close names the organizer's newest history. A member uses that one, unless it already had a newer one when
-the session was announced. A member that lacks it, such as a new one, takes it from F + 1 neighbors that
-agree. The records are shared by all roster versions.
+A slot's composition names the history of each session, and voters check that it is their newest
+(`chain.eligibility`). A member that lacks it, such as a new one, takes it from F + 1 neighbors that agree.
+The records are shared by all roster versions.
 """
 
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 
 import msgspec
 
@@ -16,7 +16,7 @@ from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.frames import HistoryReply, HistoryRequest, encode
 from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.instance.composition import SessionPart
+from peermean.protocol.instance.session_part import SessionPart
 from peermean.statistics.names import normalize_name
 
 MAX_OPEN_REQUESTS = 1024
@@ -49,12 +49,10 @@ class HistoryStore:
     def get_latest_id(self, topic: str) -> bytes:
         return self._read_latest_rank(_compute_topic_digest(topic)).session_id
 
-    def read_newest(self, topic: str, session_ids: Iterable[bytes]) -> HistoryRecord:
-        """Return the newest record among those of `session_ids`, or an empty one."""
-        topic_digest = _compute_topic_digest(topic)
-        stored = (self._host.read(_get_key(topic_digest, item)) for item in set(session_ids) if item)
-        records = (msgspec.msgpack.decode(data, type=HistoryRecord) for data in stored if data)
-        return max(records, key=lambda record: record.rank, default=HistoryRecord())
+    def read_history(self, topic: str, session_id: bytes) -> HistoryRecord:
+        """Return the record of `session_id`, or an empty one."""
+        stored = self._host.read(_get_key(_compute_topic_digest(topic), session_id))
+        return msgspec.msgpack.decode(stored, type=HistoryRecord) if stored else HistoryRecord()
 
     def has_history(self, topic: str, session_id: bytes) -> bool:
         return not session_id or bool(

@@ -11,8 +11,8 @@ from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.quorum import decode_bitmap
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.instance.composition import SessionPart
 from peermean.protocol.instance.results import SessionOpening, SessionProgress
+from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.phases.certification.messages import ResultCertificate
 from peermean.protocol.sessions import version2
 from peermean.protocol.sessions.announcement import Announcement, verify_announcement

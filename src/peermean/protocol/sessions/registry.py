@@ -1,27 +1,24 @@
-"""The stored sessions of one member: announcements in order, their progress, and their outcomes."""
+"""The stored sessions of one member: announcements in order, their records, and their outcomes."""
 
+from collections import Counter
+from collections.abc import Collection
 from functools import lru_cache
 
 import msgspec
 
 from peermean.crypto.hashing import compute_digest
 from peermean.membership.roster import Roster
-from peermean.protocol.core.frames import CONSENSUS_ID_SIZE, Close, encode
+from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.core.host import Host
-from peermean.protocol.instance.composition import InstanceKey
-from peermean.protocol.instance.context import MAX_OBSERVATIONS, get_scratch_prefix
-from peermean.protocol.instance.results import InstanceResult, SessionProgress
+from peermean.protocol.instance.context import MAX_OBSERVATIONS
 from peermean.protocol.sessions.announcement import Announcement, decode_announcement
-from peermean.protocol.sessions.batches import BatchRecord
 from peermean.protocol.status import Observation
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec
 
 MAX_UNFINISHED_SESSIONS = 256
-"""Per organizer."""
+"""Per organizer. A member admits twice as many while it lacks a session of a slot."""
 MAX_FORKED_SESSIONS = 128
 """Per organizer. One that loses its disk, or cheats, can sign two announcements with one sequence number."""
-_FIRST_SESSION_KEY = "first-session"
-_BATCH_NUMBER_KEY = "certified-batch-number"
 
 
 class SessionRecord(msgspec.Struct):
@@ -39,19 +36,28 @@ class SessionRecord(msgspec.Struct):
     """Whether a version 1 specification arrived after this node's upgrade. It then takes no input."""
     announced_history_id: bytes = b""
     """The topic's newest history when the announcement arrived."""
-    close: Close | None = None
-    close_signature: bytes | None = None
-    """A close of protocol version 1. The organizer replaces it with `close`."""
+    is_closed: bool = False
+    """Whether this member has verified a close, or has other proof that the submissions have ended."""
+    signed_close: Close | None = None
+    signed_cancellation: Close | None = None
+    is_half_opened: bool = False
+    """Whether an earlier protocol version may have opened it; see `migration`."""
+    slot_number: int | None = None
+    """The slot that consumed it, once its outcome is stored."""
     finished_at: float | None = None
     refusal: str | None = None
     observations: list[Observation] = []
-    cancellation: Close | None = None
     is_counted: bool | None = None
     exclusion_reason: str | None = None
 
     @property
     def is_open(self) -> bool:
-        return self.close is None and self.close_signature is None and self.finished_at is None
+        return not self.is_closed and self.signed_cancellation is None and self.finished_at is None
+
+    def is_due(self, unix_seconds: float) -> bool:
+        return (
+            self.closes_at is not None and self.closes_at <= unix_seconds and self.signed_cancellation is None
+        )
 
     def add_observations(self, observations: list[Observation]) -> None:
         self.observations = list(dict.fromkeys([*self.observations, *observations]))[:MAX_OBSERVATIONS]
@@ -74,8 +80,7 @@ class Registry:
         )
         records = sorted(self._read_records("unfinished/"), key=lambda record: record.announced_at)
         self.unfinished = {record.session_id: record for record in records}
-        self.certified_batch_number = int(host.read(_BATCH_NUMBER_KEY) or -1)
-        """The highest one with a certified instance."""
+        self._fork_counts = Counter(int(key.split("/")[1]) for key in host.list_keys("forked/"))
         self.forked_ids = [bytes.fromhex(key.rpartition("/")[2]) for key in host.list_keys("forked/")]
         # One request both parses and submits a file, and each step needs the decoded lane names.
         self._get_spec_by_key = lru_cache(maxsize=1)(self._read_spec)
@@ -105,19 +110,49 @@ class Registry:
         state = "unfinished" if record.finished_at is None else "finished"
         self._host.write(f"{state}/{record.session_id.hex()}", encode(record))
 
-    def has_room(self, organizer: int) -> bool:
-        count = sum(record.organizer == organizer for record in self.unfinished.values())
-        return count < MAX_UNFINISHED_SESSIONS
+    def mark_closed(self, session_id: bytes) -> None:
+        if (record := self.unfinished.get(session_id)) and not record.is_closed:
+            record.is_closed = True
+            self.save_record(record)
 
-    def can_add(self, announcement: Announcement) -> bool:
-        """Return whether `announcement` is the next of its organizer or a new fork, within the limits."""
+    def mark_half_opened(self, session_id: bytes) -> None:
+        if (record := self.unfinished.get(session_id)) and not record.is_half_opened:
+            record.is_half_opened = True
+            self.save_record(record)
+
+    def is_finished(self, session_id: bytes) -> bool:
+        return session_id not in self.unfinished and self.get_record(session_id) is not None
+
+    def list_other_forks(self, record: SessionRecord) -> list[SessionRecord]:
+        """Return the other sessions with the organizer and sequence number of `record`."""
+        others = filter(None, map(self.get_record, set(self.forked_ids) - {record.session_id}))
+        return [
+            item for item in others if (item.organizer, item.sequence) == (record.organizer, record.sequence)
+        ]
+
+    def is_below_session_limit(self, organizer: int, is_session_missing: bool = False) -> bool:
+        count = sum(
+            record.organizer == organizer and not record.is_fork for record in self.unfinished.values()
+        )
+        return count < MAX_UNFINISHED_SESSIONS * (1 + is_session_missing)
+
+    def is_below_fork_limit(self, organizer: int) -> bool:
+        return self._fork_counts[organizer] + 2 <= MAX_FORKED_SESSIONS
+
+    def can_add(self, announcement: Announcement, missing_ids: Collection[bytes] = ()) -> bool:
+        """Return whether `announcement` is the next of its organizer or a new fork, within the limits.
+
+        `missing_ids` are sessions without which this member cannot run a decided slot.
+        """
         organizer = announcement.organizer
         count = self.announcement_counts.get(organizer, 0)
-        if not 0 <= announcement.sequence <= count or not self.has_room(organizer):
-            return False
-        return announcement.sequence == count or (
-            self.get_record(announcement.compute_session_id(self._roster)) is None
-            and len(self._host.list_keys(f"forked/{organizer}/")) + 2 <= MAX_FORKED_SESSIONS
+        if not 0 <= announcement.sequence < count:
+            return announcement.sequence == count and self.is_below_session_limit(
+                organizer, bool(missing_ids)
+            )
+        session_id = announcement.compute_session_id(self._roster)
+        return self.get_record(session_id) is None and (
+            session_id in missing_ids or self.is_below_fork_limit(organizer)
         )
 
     def add_announcement(
@@ -154,111 +189,24 @@ class Registry:
         return decode_announcement(self._read_required(_get_announcement_key(record)))
 
     def finish_session(self, record: SessionRecord, outcome: bytes, refusal: str | None) -> None:
-        has_opened_sums = self.read_progress(record.session_id) is not None
         record.finished_at = self._host.get_unix_seconds()
         record.refusal = refusal
         del self.unfinished[record.session_id]
         self._host.delete_prefix(f"unfinished/{record.session_id.hex()}")
-        if (
-            refusal is not None
-            and self._host.read(_FIRST_SESSION_KEY) == record.session_id
-            and not has_opened_sums
-        ):
-            self._host.delete_prefix(_FIRST_SESSION_KEY)
         self._host.write(f"outcome/{record.session_id.hex()}", outcome)
         self.save_record(record)
 
     def read_outcome(self, session_id: bytes) -> bytes | None:
         return self._host.read(f"outcome/{session_id.hex()}")
 
-    def read_result(self, result_id: bytes) -> bytes | None:
-        """Return the outcome of a session ID, or the `InstanceResult` of a consensus ID."""
-        is_instance = len(result_id) == CONSENSUS_ID_SIZE
-        return self._host.read(_get_instance_key(result_id)) if is_instance else self.read_outcome(result_id)
-
-    def has_result(self, result_id: bytes) -> bool:
-        if len(result_id) == CONSENSUS_ID_SIZE:
-            return bool(self._host.list_keys(_get_instance_key(result_id)))
-        return result_id not in self.unfinished and self.get_record(result_id) is not None
-
-    def read_progress(self, session_id: bytes) -> SessionProgress | None:
-        """Return the passes of an unfinished session, if it has any."""
-        stored = self._host.read(f"progress/{session_id.hex()}")
-        return msgspec.msgpack.decode(stored, type=SessionProgress) if stored else None
-
-    def save_progress(self, progress: SessionProgress) -> None:
-        self._host.write(f"progress/{progress.session_id.hex()}", encode(progress))
-
-    def delete_finished_progress(self, running_ids: set[bytes]) -> None:
-        """A running instance needs the progress of all its sessions to have the same ID after a restart."""
-        for key in self._host.list_keys("progress/"):
-            if bytes.fromhex(key.removeprefix("progress/")) not in running_ids | self.unfinished.keys():
-                self._host.delete_prefix(key)
-
-    def read_batch(self, number: int) -> BatchRecord:
-        stored = self._host.read(f"batch/{number}")
-        return msgspec.msgpack.decode(stored, type=BatchRecord) if stored else BatchRecord(number)
-
-    def save_batch(self, batch: BatchRecord) -> None:
-        self._host.write(f"batch/{batch.number}", encode(batch))
-        if batch.instance_index and batch.number > self.certified_batch_number:
-            self.certified_batch_number = batch.number
-            self._host.write(_BATCH_NUMBER_KEY, b"%d" % batch.number)
-
-    def get_batch_limit(self) -> int:
-        """Return the first batch number that no honest organizer needs, even with one batch per session."""
-        return self.certified_batch_number + 1 + max(len(self.unfinished), 1)
-
-    def save_instance_result(self, result: InstanceResult) -> None:
-        """Keep `result` for members that are behind, until its batch has only outcomes to offer."""
-        self._host.write(_get_instance_key(result.certificate.consensus_id), encode(result))
-
-    def delete_instance_results(self, batch: BatchRecord) -> None:
-        """Keep those without a pass: no outcome tells a member with a late close that they are over."""
-        for index in range(batch.instance_index):
-            consensus_id = batch.key._replace(instance_index=index).compute_consensus_id(self._roster)
-            stored = self.read_result(consensus_id)
-            if stored and msgspec.msgpack.decode(stored, type=InstanceResult).has_openings:
-                self._host.delete_prefix(_get_instance_key(consensus_id))
-
-    def may_be_first_session(self, record: SessionRecord) -> bool:
-        """Return whether no other known session has opened a sum or claims to be first.
-
-        Two organizers can claim it at once. Members then agree that neither session is first. Nor is one
-        beside an exact session, which may have taken the same data and would open a second sum without noise.
-        """
-        if self._roster.version > 1 or self._host.read(_FIRST_SESSION_KEY) not in (None, record.session_id):
-            return False
-        others = [other for other in self.unfinished.values() if other is not record]
-        return (
-            not any(other.close and other.close.is_first_session for other in others)
-            and all(other.refusal for other in self._read_records("finished/"))
-            and not any(self.get_spec(other).mode == "exact" for other in others)
-        )
-
-    def mark_first_session(self, session_id: bytes) -> None:
-        if self._host.read(_FIRST_SESSION_KEY) is None:
-            self._host.write(_FIRST_SESSION_KEY, session_id)
-
-    def has_version1_lock(self, record: SessionRecord) -> bool:
-        """Return whether a manifest of protocol version 1 may be final, which rules out a second one."""
-        return self._host.read(f"{get_scratch_prefix(record.session_id)}manifest/certificate") is not None
-
-    def erase_stale_scratch(self) -> None:
-        """Erase the shares of instances that finished shortly before the process ended."""
-        for key_id in {bytes.fromhex(key.split("/")[1]) for key in self._host.list_keys("scratch/")}:
-            if len(key_id) == CONSENSUS_ID_SIZE:
-                key = InstanceKey.from_consensus_id(key_id)
-                is_stale = key < self.read_batch(key.batch_number).key
-            else:
-                is_stale = key_id not in self.unfinished
-            if is_stale:
-                self._host.delete_prefix(get_scratch_prefix(key_id))
-
     def _record_fork(self, record: SessionRecord) -> None:
         first = decode_announcement(self.read_encoded_announcement(record.organizer, record.sequence))
         for session_id in (first.compute_session_id(self._roster), record.session_id):
-            if session_id not in self.forked_ids:
+            if (
+                session_id not in self.forked_ids
+                and self._fork_counts[record.organizer] < MAX_FORKED_SESSIONS
+            ):
+                self._fork_counts[record.organizer] += 1
                 self.forked_ids.append(session_id)
                 self._host.write(f"forked/{record.organizer}/{session_id.hex()}", b"1")
 
@@ -281,7 +229,3 @@ class Registry:
 
 def _get_spec_key(encoded_spec: bytes) -> str:
     return f"announced-spec/{compute_digest('specification', encoded_spec).hex()}"
-
-
-def _get_instance_key(consensus_id: bytes) -> str:
-    return f"instance-result/{consensus_id.hex()}"

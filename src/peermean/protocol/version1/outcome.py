@@ -8,6 +8,7 @@ import numpy as np
 from peermean.crypto.field import MODULUS, FieldVector, add_vectors, decode_vector, encode_vector
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.signatures import verify_signature
+from peermean.decoding import decode_peer_data
 from peermean.errors import ConflictError
 from peermean.membership.roster import Roster
 from peermean.protocol.core.certificates import verify_receipts
@@ -134,7 +135,9 @@ def _verify_sum(session_id: bytes, layout: Layout, manifest: Manifest, certified
     require_condition(len(vertices) == len(certificate.evidence), "an uncovered vertex lacks evidence")
     opener = ShareOpener(session_id, layout, manifest)
     for vertex, evidence in zip(vertices, certificate.evidence, strict=True):
-        value = opener.open_vertex(vertex, msgspec.msgpack.decode(evidence, type=VertexShares))
+        value = opener.open_vertex(
+            vertex, decode_peer_data(evidence, msgspec.msgpack.Decoder(VertexShares), "shares")
+        )
         require_condition(np.array_equal(compute_row(value), rows[vertex]), f"audit row {vertex} is wrong")
 
 

@@ -5,7 +5,7 @@ greeting arrives before any other message of the session.
 """
 
 from functools import cached_property
-from typing import cast
+from typing import Any, cast
 
 from peermean.protocol.core.certificates import compute_dealing_statement, compute_entry_statement
 from peermean.protocol.core.step import Context, Message
@@ -83,10 +83,9 @@ class ColludingInstance(Instance):
     context_class = CollusionContext
     contribution_class = ColludingContribution
 
-    def start(self) -> None:
-        for neighbor in self.context.neighbors:
-            self.context.send(neighbor, GREETING)
-        super().start()
+    def __init__(self, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        self.context.multicast(self.context.neighbors, GREETING)
 
     def dispatch(self, sender: int, message: Message) -> None:
         if message == GREETING:

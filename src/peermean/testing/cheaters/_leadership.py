@@ -5,26 +5,33 @@ from collections.abc import Collection
 import numpy as np
 
 from peermean.crypto.field import FieldVector
+from peermean.protocol.chain.slot import Slot
 from peermean.protocol.consensus.proposer import Proposer
 from peermean.protocol.consensus.replica import Consensus
 from peermean.protocol.core.step import Context
 from peermean.protocol.manifest.mixing_schedule import plan_schedule
 from peermean.protocol.manifest.model import Accusation, Manifest, build_manifest
 from peermean.protocol.manifest.planning import select_lane_mask_issuers
-from peermean.protocol.phases.agreement.phase import ManifestAgreement
+from peermean.protocol.phases.agreement.subject import SlotAgreement
 from peermean.protocol.phases.audit.auditor import Auditor
 
 
-def create_agreement_class(proposer_class: type[Proposer[Manifest]]) -> type[ManifestAgreement]:
+def create_agreement_class(proposer_class: type[Proposer[Manifest]]) -> type[SlotAgreement]:
     class CheatingConsensus(Consensus[Manifest]):
         def create_proposer(self) -> Proposer[Manifest]:
             return proposer_class(self.context, self.subject, self.clock, self.voter, self.publish_message)
 
-    class CheatingAgreement(ManifestAgreement):
-        def create_consensus(self) -> Consensus[Manifest]:
-            return CheatingConsensus(self.context, self, self.handle_decision)
+    class CheatingAgreement(SlotAgreement):
+        consensus_class = CheatingConsensus
 
     return CheatingAgreement
+
+
+def create_slot_class(cheating_agreement_class: type[SlotAgreement]) -> type[Slot]:
+    class CheatingSlot(Slot):
+        agreement_class = cheating_agreement_class
+
+    return CheatingSlot
 
 
 def choose_victim(context: Context, manifest: Manifest) -> int:

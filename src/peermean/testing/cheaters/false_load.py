@@ -10,7 +10,7 @@ that say that they are still dealing.
 from msgspec.structs import replace
 
 from peermean.protocol.core.frames import Direct, ProbeFrame, decode_frame, encode
-from peermean.protocol.instance.state_machine import decode_message
+from peermean.protocol.instance.endpoint import decode_message
 from peermean.protocol.liveness.failure_detector import MAX_LOAD_LEVEL
 from peermean.protocol.phases.contribution.messages import MaskOffer
 from peermean.testing.cheaters._frames import InterceptingEngine

@@ -17,6 +17,7 @@ from peermean.protocol.core.step import Context, Message
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.manifest.model import Accusation, Manifest
 from peermean.protocol.phases.agreement.phase import ManifestAgreement
+from peermean.protocol.phases.agreement.subject import SlotAgreement
 from peermean.protocol.phases.audit.messages import RowReport
 from peermean.protocol.phases.contribution.messages import Dealing
 from peermean.testing.cheaters._collusion import (
@@ -26,7 +27,7 @@ from peermean.testing.cheaters._collusion import (
     CollusionContext,
     get_accomplices,
 )
-from peermean.testing.cheaters._leadership import choose_victim, omit_entries
+from peermean.testing.cheaters._leadership import choose_victim, create_slot_class, omit_entries
 
 
 def _sign_complaint(context: Context, accused: int) -> bytes:
@@ -53,9 +54,9 @@ class _Contribution(ColludingContribution):
     holder_class = _Holder
 
 
-class _Agreement(ManifestAgreement):
-    def start(self) -> None:
-        super().start()
+class _Agreement(SlotAgreement):
+    def attach_agreement(self, agreement: ManifestAgreement) -> None:
+        super().attach_agreement(agreement)
         context, clock = self.context, self.consensus.clock
         for neighbor in context.neighbors:
             context.send(neighbor, ViewNotice(self.role, MAX_VIEW - 1, is_ready=True))
@@ -63,21 +64,21 @@ class _Agreement(ManifestAgreement):
             if clock.get_leader(view) != context.own_index:
                 clock.request_skip(view)
 
-    def encode_proposal(self, manifest: Manifest, view: int) -> bytes | None:
-        if manifest.refusal is None:
+    def encode_proposal(self, manifest: Manifest) -> bytes:
+        if not manifest.is_retry:
             context = self.context
             victim = choose_victim(context, manifest)
             signers = context.roster.neighbors[victim][: FAULT_BOUND + 1]
             complaints = tuple(Receipt(signer, _sign_complaint(context, victim)) for signer in signers)
             manifest = omit_entries(context, manifest, [victim], [Accusation(victim, complaints)])
-        return super().encode_proposal(manifest, view)
+        return super().encode_proposal(manifest)
 
 
 class _Instance(ColludingInstance):
     context_class = _Context
     contribution_class = _Contribution
-    agreement_class = _Agreement
 
 
 class CheatingEngine(Engine):
+    slot_class = create_slot_class(_Agreement)
     instance_class = _Instance

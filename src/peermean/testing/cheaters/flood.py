@@ -30,11 +30,11 @@ class CheatingEngine(Engine):
 
     def _flood_neighbors(self, remaining_count: int) -> None:
         host = self.services.host
-        remaining_count = LINGER_INTERVAL_COUNT if self.pool.instances else max(remaining_count - 1, 0)
+        remaining_count = LINGER_INTERVAL_COUNT if self.chain.is_active else max(remaining_count - 1, 0)
         for neighbor in self._neighbors if remaining_count else ():
             for frame in FRAMES:
                 host.send_frame(neighbor, frame)
-            for instance in self.pool.instances.values():
+            for instance in self.chain.list_instances():
                 invalid = encode(Direct(instance.context.instance_id, msgspec.Raw(encode("invalid"))))
                 for _ in range(INVALID_MESSAGE_COUNT):
                     host.send_frame(neighbor, invalid)

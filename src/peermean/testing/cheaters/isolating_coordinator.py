@@ -5,25 +5,20 @@ Defense: the committees check the privacy rule and do not vote, and then every m
 
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.phases.agreement.phase import ManifestAgreement
-from peermean.testing.cheaters._leadership import omit_entries
+from peermean.protocol.phases.agreement.subject import SlotAgreement
+from peermean.testing.cheaters._leadership import create_slot_class, omit_entries
 
 
-class _Agreement(ManifestAgreement):
-    def encode_proposal(self, manifest: Manifest, view: int) -> bytes | None:
+class _Agreement(SlotAgreement):
+    def encode_proposal(self, manifest: Manifest) -> bytes:
         context = self.context
         victims = [neighbor for neighbor in context.neighbors if manifest.entry_mask[neighbor]]
         if victims:
             others = [peer for peer in context.roster.neighbors[victims[0]] if peer != context.own_index]
             manifest = omit_entries(context, manifest, others[FAULT_BOUND - 1 :])
-        return super().encode_proposal(manifest, view)
-
-
-class _Instance(Instance):
-    agreement_class = _Agreement
+        return super().encode_proposal(manifest)
 
 
 class CheatingEngine(Engine):
-    instance_class = _Instance
+    slot_class = create_slot_class(_Agreement)

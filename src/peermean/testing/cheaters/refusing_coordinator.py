@@ -1,24 +1,19 @@
-"""As a coordinator, proposes to end the instance without a result, although enough members took part.
+"""As a coordinator, proposes a retry, although enough members took part.
 
-Defense: members vote for a refusal only after `FIRST_REFUSAL_VIEW` coordinators have failed.
+Defense: a retry opens nothing and brings no refusal closer, and the next slot has another coordinator.
 """
 
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import Instance
-from peermean.protocol.manifest.encoding import encode_manifest
-from peermean.protocol.manifest.model import Manifest, ManifestColumns, Refusal
-from peermean.protocol.phases.agreement.phase import ManifestAgreement
+from peermean.protocol.manifest.model import Manifest
+from peermean.protocol.manifest.planning import create_retry
+from peermean.protocol.phases.agreement.subject import SlotAgreement
+from peermean.testing.cheaters._leadership import create_slot_class
 
 
-class _Agreement(ManifestAgreement):
-    def encode_proposal(self, manifest: Manifest, view: int) -> bytes | None:
-        refusal = Refusal(entry_count=0)
-        return encode_manifest(Manifest(manifest.roster, ManifestColumns(self.context.own_index, refusal)))
-
-
-class _Instance(Instance):
-    agreement_class = _Agreement
+class _Agreement(SlotAgreement):
+    def encode_proposal(self, manifest: Manifest) -> bytes:
+        return super().encode_proposal(create_retry(manifest.roster, self.context.own_index, entry_count=0))
 
 
 class CheatingEngine(Engine):
-    instance_class = _Instance
+    slot_class = create_slot_class(_Agreement)

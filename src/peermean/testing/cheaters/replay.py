@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
+from peermean.protocol.chain.slot import Slot
 from peermean.protocol.core.frames import (
-    CONSENSUS_ID_SIZE,
     Close,
     Direct,
     Finished,
@@ -21,6 +21,7 @@ from peermean.protocol.core.frames import (
     encode,
 )
 from peermean.protocol.core.host import Host
+from peermean.protocol.core.slots import CONSENSUS_ID_SIZE
 from peermean.testing.cheaters._frames import InterceptingEngine
 
 
@@ -35,10 +36,10 @@ class CheatingEngine(InterceptingEngine):
     def send_frame(self, peer: int, frame: bytes) -> None:
         decoded = decode_frame(frame)
         if isinstance(decoded, Direct | Gossip):
-            if decoded.instance_id not in self._started_ids:
+            if len(decoded.instance_id) > CONSENSUS_ID_SIZE and decoded.instance_id not in self._started_ids:
                 self._started_ids.add(decoded.instance_id)
                 self._replay_instance(decoded.instance_id)
-            if decoded.instance_id == self._recorded_id:
+            if self._recorded_id.startswith(decoded.instance_id):
                 self._recorded_frames.append((peer, decoded))
         super().send_frame(peer, frame)
 
@@ -49,8 +50,9 @@ class CheatingEngine(InterceptingEngine):
             self.real_host.send_frame,
             self._recorded_close,
         )
-        instance = self.pool.instances[instance_id[:CONSENSUS_ID_SIZE]]
-        session_id = instance.parts[0].progress.session_id
+        slot = self.router.endpoints[instance_id[:CONSENSUS_ID_SIZE]]
+        assert isinstance(slot, Slot)
+        session_id = slot.composition.session_ids[0]
         outcome = old_close and registry.read_outcome(old_close.session_id)
         for neighbor in self._neighbors if old_close else ():
             assert old_close is not None
@@ -59,7 +61,7 @@ class CheatingEngine(InterceptingEngine):
                 send_frame(neighbor, encode(Finished(session_id)))
                 send_frame(neighbor, encode(OutcomeReply(session_id, outcome)))
         for peer, frame in self._recorded_frames:
-            send_frame(peer, encode(replace(frame, instance_id=instance_id)))
+            send_frame(peer, encode(replace(frame, instance_id=instance_id[: len(frame.instance_id)])))
         if outcome is not None or old_close is None:
             self._recorded_id, self._recorded_frames = instance_id, []
-            self._recorded_close = registry.read_required_record(session_id).close
+            self._recorded_close = registry.read_required_record(session_id).signed_close

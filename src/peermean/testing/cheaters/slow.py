@@ -33,7 +33,7 @@ from peermean.protocol.phases.contribution import messages
 from peermean.protocol.phases.lane_opening.messages import LaneValues, TableCertified
 from peermean.protocol.phases.mixing.messages import MixingState
 from peermean.protocol.phases.opening.messages import VertexShares
-from peermean.testing.cheaters._leadership import create_agreement_class
+from peermean.testing.cheaters._leadership import create_agreement_class, create_slot_class
 
 MARGIN_TICKS = 2
 """A timer fires at the end of a round of the clock, up to 1.5 ticks late."""
@@ -98,9 +98,9 @@ class _Audit(Audit):
 
 class _Instance(Instance):
     context_class = SlowContext
-    agreement_class = create_agreement_class(_Proposer)
     audit_class = _Audit
 
 
 class CheatingEngine(Engine):
+    slot_class = create_slot_class(create_agreement_class(_Proposer))
     instance_class = _Instance

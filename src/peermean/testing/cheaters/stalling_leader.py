@@ -21,7 +21,7 @@ from peermean.protocol.phases.lane_opening.issuer import Issuer
 from peermean.protocol.phases.lane_opening.phase import LaneOpening
 from peermean.protocol.phases.lane_opening.stage_runner import StageRunner
 from peermean.testing.cheaters._frames import InterceptingEngine
-from peermean.testing.cheaters._leadership import create_agreement_class
+from peermean.testing.cheaters._leadership import create_agreement_class, create_slot_class
 
 
 class _Proposer(Proposer[Manifest]):
@@ -57,12 +57,12 @@ class _Audit(Audit):
 
 
 class _Instance(Instance):
-    agreement_class = create_agreement_class(_Proposer)
     audit_class = _Audit
     lane_opening_class = _LaneOpening
 
 
 class CheatingEngine(InterceptingEngine):
+    slot_class = create_slot_class(create_agreement_class(_Proposer))
     instance_class = _Instance
 
     def send_frame(self, peer: int, frame: bytes) -> None:

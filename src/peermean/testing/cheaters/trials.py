@@ -11,12 +11,14 @@ from typing import Any
 import msgspec
 
 from peermean.membership.roster import Roster
+from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.frames import Gossip, decode_frame
 from peermean.protocol.core.quorum import get_leader
+from peermean.protocol.core.slots import compute_rotation_seed
 from peermean.protocol.core.step import Message, ProtocolViolationError
-from peermean.protocol.instance.composition import InstanceKey
-from peermean.protocol.instance.state_machine import Instance, decode_message
+from peermean.protocol.instance.endpoint import decode_message
+from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.audit.messages import MIXING_ATTEMPT, Candidate, DirectSumRequest
 from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.statistics.results import SessionResult
@@ -109,7 +111,7 @@ def get_roster(member_count: int, roster_seed: int = 0) -> Roster:
 
 def get_first_leader(roster: Roster, role: str, view: int = 0) -> int:
     """Return the leader of `view` in the first session that member 0 announces."""
-    return get_leader(roster, InstanceKey(0, 0).compute_rotation_seed(roster), role, view)
+    return get_leader(roster, compute_rotation_seed(roster, 0), role, view)
 
 
 def place_coalition(
@@ -188,6 +190,12 @@ class Trial:
     def get_instance(self) -> Instance:
         """Return the last instance of the latest session on member 0."""
         return self._recorder.list_instances(self.sessions[-1].id)[-1]
+
+    def get_decision(self) -> Decision:
+        """Return the decision that opened the latest session."""
+        decided = self._recorder.slots[self.get_instance().context.slot_number].decided
+        assert decided is not None
+        return decided.decision
 
     def count_observations(self) -> Counter[tuple[int, str]]:
         """Return how many honest members noted each (member, description) in the latest session."""

@@ -12,6 +12,7 @@
    omission. It also fetches each attested entry certificate that it lacks, for the same objections.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
@@ -40,7 +41,7 @@ from peermean.protocol.core.timeouts import (
 )
 from peermean.protocol.delivery.collector import Collector
 from peermean.protocol.delivery.fetcher import MessageFetcher, create_message_fetcher
-from peermean.protocol.manifest.model import AbsenceCause, Accusation, find_dealings_without_entry
+from peermean.protocol.manifest.model import AbsenceCause, Accusation, Manifest, find_dealings_without_entry
 from peermean.protocol.phases.agreement.attestation import UnverifiedEntries
 from peermean.protocol.phases.agreement.evidence import CertificateStore, check_certificate_count
 from peermean.protocol.phases.agreement.messages import (
@@ -89,6 +90,7 @@ class ReportCollector(Step):
         self._dealing_members: set[int] = set()
         self._is_dealing_overdue = False
         self._suspicions: defaultdict[int, set[int]] = defaultdict(set)
+        self._downtimes: defaultdict[int, dict[int, int]] = defaultdict(dict)
         self._stalled_sources: dict[int, set[int]] = {}
         self._complaints: defaultdict[int, dict[int, Receipt]] = defaultdict(dict)
 
@@ -138,6 +140,16 @@ class ReportCollector(Step):
                 absences[member] = AbsenceCause.TIMED_OUT
         return absences
 
+    def find_shortest_downtime(self, manifest: Manifest) -> float:
+        """Return the seconds for which all unaccused members without an entry have been down.
+
+        A member's downtime is the longest that F + 1 of its neighbors have reported.
+        """
+        accused_members = {accusation.accused for accusation in manifest.columns.accusations}
+        members = set(np.flatnonzero(~manifest.input_mask).tolist()) - accused_members
+        claims = (sorted(self._downtimes[member].values(), reverse=True) for member in members)
+        return min((item[FAULT_BOUND] if len(item) > FAULT_BOUND else 0 for item in claims), default=math.inf)
+
     def count_isolated_members(self) -> int:
         """Return how many members lack the neighbors for a dealing but could be guests.
 
@@ -177,6 +189,8 @@ class ReportCollector(Step):
         for suspect in report.suspects:
             self._suspicions[suspect].add(sender)
             self._is_suspected[suspect] = len(self._suspicions[suspect]) > FAULT_BOUND
+        for suspect, downtime_seconds in zip(report.suspects, report.downtimes, strict=False):
+            self._downtimes[suspect][sender] = downtime_seconds
         self._stalled_sources[sender] = set(report.stalled_sources[: len(neighbors)])
         self._reports.record_answer(sender)
         self.queue_evaluation()

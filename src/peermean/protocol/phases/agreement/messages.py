@@ -34,6 +34,8 @@ class Report(Message, tag=49, frozen=True):
     """Its signed complaints, each with the accused neighbor."""
     stalled_sources: tuple[int, ...] = ()
     """Members that have recently stalled its mixing, which the coordinator should not make heads."""
+    downtimes: tuple[int, ...] = ()
+    """Per suspect, the seconds for which it has been down."""
 
 
 class ProgressQuery(Message, tag=50, frozen=True):

@@ -29,7 +29,7 @@ def is_omitted_needlessly(manifest: Manifest, entry: Entry) -> bool:
     That needs F + 1 masks of its holders' entries, and no ring mask from an issuer that is cut off from G[V].
     """
     roster = manifest.roster
-    if manifest.refusal is not None or manifest.input_mask[get_member(roster, entry.member)]:
+    if manifest.input_mask[get_member(roster, entry.member)]:
         return False
     if is_guest(roster, entry.member):
         return find_guest_violation(manifest, entry) is None

@@ -121,7 +121,10 @@ class Reporter(Step):
         )
         complaints = tuple(sorted(contribution.complaints.items()))
         stalled_sources = list_stalled_members(context.memory)[: len(context.neighbors)]
-        return Report(own_certificate, attestations, evidence, suspects, complaints, stalled_sources)
+        downtimes = tuple(map(context.get_downtime_seconds, suspects))
+        return Report(
+            own_certificate, attestations, evidence, suspects, complaints, stalled_sources, downtimes
+        )
 
     def _attest_entries(self, neighbors: set[int]) -> bool:
         """Set `attested_entries`, and return whether they are final. Otherwise their proofs are pending."""

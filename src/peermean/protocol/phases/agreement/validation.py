@@ -19,18 +19,15 @@ from peermean.protocol.core.quorum import (
     QuorumCertificate,
     compute_coverage,
     decode_bitmap,
-    find_uncovered_vertices,
     get_leader,
 )
 from peermean.protocol.core.step import Context, ProtocolViolationError
 from peermean.protocol.manifest.mixing_schedule import verify_schedule
 from peermean.protocol.manifest.model import Manifest, get_lane_mask_candidates
 from peermean.protocol.manifest.privacy_rule import satisfies_privacy_rule
-from peermean.protocol.phases.agreement.evidence import CertificateStore
+from peermean.protocol.phases.agreement.known_certificates import KnownCertificates
 from peermean.protocol.phases.agreement.messages import CertificateSet
 
-FIRST_REFUSAL_VIEW = 4
-"""A refusal needs this many earlier coordinators to have failed, so that a few cheaters cannot force one."""
 COMMITTEE_COUNT = 3
 UNAWAITED_VERTEX_SHARE = 0.003
 """The evidence of a vertex is only a few signatures, so the leader does not wait for the last votes."""
@@ -57,40 +54,23 @@ def verify_accusations(instance_id: bytes, manifest: Manifest) -> bool:
 
 
 class ManifestValidator:
-    def __init__(self, context: Context, store: CertificateStore) -> None:
+    def __init__(self, context: Context) -> None:
         self._context = context
-        self._store = store
         self._committee_centers = [
             get_leader(context.roster, context.rotation_seed, "committee", index)
             for index in range(COMMITTEE_COUNT)
         ]
         self._global_verdict: tuple[bytes, bool] | None = None
 
-    def check_proposal(self, manifest: Manifest, view: int, leader: int) -> None:
+    def check_proposal(self, manifest: Manifest) -> None:
         """Raise ProtocolViolationError if `manifest` breaks a rule that needs no evidence."""
         context = self._context
-        if manifest.coordinator != leader:
-            raise ProtocolViolationError(
-                f"the manifest names member {manifest.coordinator} as its coordinator"
-            )
-        if manifest.refusal is not None:
-            if view < FIRST_REFUSAL_VIEW:
-                raise ProtocolViolationError(f"a refusal was proposed before view {FIRST_REFUSAL_VIEW}")
-            return
         check_lane_mask_candidates(context.roster, context.rotation_seed, manifest)
         is_in_committee = any(center in context.neighbors for center in self._committee_centers)
         if is_in_committee and not self._verify_global_rules(manifest):
             raise ProtocolViolationError(
                 "the manifest breaks the privacy rule, or has a wrong schedule or accusation"
             )
-
-    def list_uncertified_neighbors(self, manifest: Manifest) -> list[int]:
-        """Return the neighbors, and their guests, for which this member lacks a listed certificate."""
-        return [
-            dealer
-            for vertex in self._context.neighbors
-            for dealer in self._store.list_uncertified_dealers(manifest, vertex)
-        ]
 
     def find_awaited_vertices(self, manifest: Manifest, signers: MemberMask) -> list[int]:
         """Return what `signers` leave uncovered, unless the members with an entry cannot cover it."""
@@ -102,34 +82,28 @@ class ManifestValidator:
         vertices: list[int] = np.flatnonzero(is_awaited).tolist()
         if len(vertices) <= UNAWAITED_VERTEX_SHARE * roster.member_count:
             vertices = []
-        if manifest.refusal is None and not coverage[self._committee_centers].any():
+        if not manifest.is_retry and not coverage[self._committee_centers].any():
             vertices += self._committee_centers
         return vertices
 
-    def build_evidence(self, manifest: Manifest, certificate: QuorumCertificate) -> bytes:
-        vertices = find_uncovered_vertices(self._context.roster, certificate, manifest.dealer_mask)
-        dealers = (dealer for vertex in vertices for dealer in manifest.list_dealers(vertex))
-        dealings = ((dealer, manifest.get_dealing_digests(dealer)) for dealer in dealers)
-        return msgspec.msgpack.encode(self._store.gather_certificates(dealings))
-
     def verify_evidence(self, manifest: Manifest, certificate: QuorumCertificate, data: bytes) -> bool:
+        """Use no certificate from elsewhere, so that every member reaches the same verdict."""
         roster = self._context.roster
+        certificates = KnownCertificates(roster, manifest.columns.instance_id)
         try:
-            self._store.add_certificates(decode_peer_data(data, _evidence_decoder, "certificates"))
+            certificates.add_certificates(decode_peer_data(data, _evidence_decoder, "certificates"))
         except ProtocolViolationError:
             return False
-        if manifest.refusal is not None:
-            return True
         coverage = compute_coverage(roster, decode_bitmap(certificate.signers, roster.member_count))
         uncovered_vertices = np.flatnonzero(manifest.dealer_mask & ~coverage).tolist()
-        if any(self._store.list_uncertified_dealers(manifest, vertex) for vertex in uncovered_vertices):
+        if certificates.list_uncertified_dealers(manifest, uncovered_vertices):
             return False
         return bool(coverage[self._committee_centers].any()) or self._verify_global_rules(manifest)
 
     def _verify_global_rules(self, manifest: Manifest) -> bool:
         if self._global_verdict is None or self._global_verdict[0] != manifest.digest:
             is_valid = (
-                verify_accusations(self._context.instance_id, manifest)
+                verify_accusations(manifest.columns.instance_id, manifest)
                 and satisfies_privacy_rule(manifest, self._context.generate_random_bytes(DIGEST_SIZE))
                 and verify_schedule(
                     manifest.roster, manifest.dealer_mask, manifest.schedule, self._context.rotation_seed

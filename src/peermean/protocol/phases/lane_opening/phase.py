@@ -63,7 +63,7 @@ class LaneOpening(Step):
     def start(self, manifest: Manifest) -> None:
         layout = self.context.layout
         self._manifest, self._total = manifest, np.zeros(layout.length, np.uint32)
-        groups = layout.select_count_groups(manifest.find_viable_sessions(layout.input_rules))
+        groups = layout.select_count_groups(manifest.get_opened_sessions(layout.session_count))
         self.context.call_soon(partial(self._begin_stage, groups))
 
     def handle_certified_sum(self, masked_sum: FieldVector) -> None:

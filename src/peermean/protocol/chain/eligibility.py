@@ -1,0 +1,91 @@
+"""Which sessions a slot may open or refuse, given the checkpoint before it and this member's records."""
+
+from collections.abc import Collection
+
+from peermean.protocol.chain.checkpoint import Checkpoint
+from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
+from peermean.protocol.core.frames import Close
+from peermean.protocol.core.host import Host
+from peermean.protocol.sessions.history import HistoryStore
+from peermean.protocol.sessions.registry import Registry, SessionRecord
+
+RECENT_ANNOUNCEMENT_SECONDS = 1.0
+"""Voters may lack an announcement that this member has had for less time, so its cancellation waits."""
+RECENT_HISTORY_SECONDS = 5.0
+"""An honest proposer may lack a result that this member has stored so recently."""
+
+
+class Eligibility:
+    def __init__(
+        self,
+        host: Host,
+        registry: Registry,
+        histories: HistoryStore,
+        slot_number: int,
+        checkpoint: Checkpoint,
+    ) -> None:
+        self.checkpoint = checkpoint
+        self.slot_number = slot_number
+        self._host = host
+        self._registry = registry
+        self._histories = histories
+
+    def may_be_consumed(self, record: SessionRecord) -> bool:
+        """A consumed sequence number stands for `record`, unless an outcome shows whom else it stands for."""
+        if record.is_half_opened or not self.checkpoint.has_sequence(record):
+            return record.is_half_opened
+        forks = self.checkpoint.consumed_forks
+        return record.session_id in forks or not any(
+            other.slot_number is not None
+            and other.slot_number < self.slot_number
+            and other.session_id not in forks
+            for other in self._registry.list_other_forks(record)
+        )
+
+    def find_pending_record(self, session_id: bytes) -> SessionRecord | None:
+        record = self._registry.unfinished.get(session_id)
+        return None if record is None or self.may_be_consumed(record) else record
+
+    def is_closed(self, record: SessionRecord) -> bool:
+        return record.is_closed or record.is_due(self._host.get_unix_seconds())
+
+    def may_propose(self, record: SessionRecord) -> bool:
+        """Beyond the limit of forks, members hold different ones, and could not all run a shared slot."""
+        return self._registry.is_below_fork_limit(record.organizer) and not self.may_be_consumed(record)
+
+    def list_cancellations(self, composition_ids: Collection[bytes] = ()) -> list[Close]:
+        """Return those to propose, beginning with those of `composition_ids`, which every voter knows."""
+        now_seconds = self._host.get_unix_seconds()
+        cancellations = [
+            record.signed_cancellation
+            for session_id, record in self._registry.unfinished.items()
+            if record.signed_cancellation is not None
+            and self.may_propose(record)
+            and (
+                session_id in composition_ids
+                or abs(now_seconds - record.announced_at) > RECENT_ANNOUNCEMENT_SECONDS
+            )
+        ]
+        return sorted(cancellations, key=lambda item: item.session_id not in composition_ids)[
+            :MAX_SESSION_COUNT
+        ]
+
+    def needs_retry(self, session_ids: list[bytes]) -> bool:
+        """Return whether an attempt with `session_ids` follows a failed one."""
+        checkpoint = self.checkpoint
+        return bool(checkpoint.retry_count or dict(checkpoint.shortfall_counts).keys() & session_ids)
+
+    def is_history_current(self, record: SessionRecord, history_id: bytes) -> bool:
+        """Return whether `history_id` is the topic's newest, so that nobody has chosen the bands."""
+        histories, topic = self._histories, record.topic
+        if history_id == (latest_id := histories.get_latest_id(topic)):
+            return True
+        rank, announced_rank, latest_rank = (
+            histories.read_history(topic, item).rank
+            for item in (history_id, record.announced_history_id, latest_id)
+        )
+        latest_record = self._registry.get_record(latest_id)
+        finished_at = latest_record.finished_at if latest_record else None
+        age_seconds = self._host.get_unix_seconds() - (finished_at or 0.0)
+        is_predecessor = rank.generation >= latest_rank.generation - 1 and rank >= announced_rank
+        return rank >= latest_rank or (is_predecessor and age_seconds < RECENT_HISTORY_SECONDS)

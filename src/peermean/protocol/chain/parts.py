@@ -1,0 +1,84 @@
+"""The layouts of a composition's sessions, and the rule for which sessions share an instance."""
+
+from collections.abc import Sequence
+
+from peermean.membership.roster import Roster
+from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
+from peermean.protocol.instance.results import SessionProgress
+from peermean.protocol.instance.session_part import SessionPart
+from peermean.protocol.phases.composition.messages import Composition, Participant
+from peermean.protocol.sessions.history import HistoryStore
+from peermean.protocol.sessions.registry import Registry
+
+MAX_SLOT_ELEMENTS = 320_000
+"""Bounds the memory of an instance. A longer session runs alone."""
+MIN_EXACT_ELEMENTS = 5000
+"""An exact session shares no rows of the proof, so a short one costs about as much as this many elements."""
+
+
+def can_share_instance(parts: Sequence[SessionPart]) -> bool:
+    """Sessions that open in stages or need a solver run apart, so that they delay no others."""
+    return len(parts) == 1 or (
+        len(parts) <= MAX_SESSION_COUNT
+        and sum(map(_count_elements, parts)) <= MAX_SLOT_ELEMENTS
+        and len(set(map(_opens_in_stages, parts))) == 1
+        and not any(part.layout.needs_price_agreement for part in parts)
+    )
+
+
+def _count_elements(part: SessionPart) -> int:
+    spec = part.plan.spec
+    min_count = MIN_EXACT_ELEMENTS * (1 + 2 * spec.needs_volumes) if spec.mode == "exact" else 0
+    return max(part.layout.length, min_count)
+
+
+def _opens_in_stages(part: SessionPart) -> bool:
+    spec = part.plan.spec
+    return spec.needs_buckets or (spec.objective is not None and spec.objective.is_tabulated)
+
+
+class PartLoader:
+    def __init__(self, roster: Roster, registry: Registry, histories: HistoryStore) -> None:
+        self._roster = roster
+        self._registry = registry
+        self._histories = histories
+        self._unused_parts: dict[Participant, SessionPart] = {}
+
+    def has_sources(self, composition: Composition) -> bool:
+        """Return whether this member has every announcement and history of `composition`."""
+        return all(
+            (record := self._registry.get_record(item.session_id))
+            and self._histories.has_history(record.topic, item.history_id)
+            for item in composition.participants
+        )
+
+    def request_histories(self, composition: Composition) -> None:
+        for item in composition.participants:
+            record = self._registry.get_record(item.session_id)
+            if record is not None and not self._histories.has_history(record.topic, item.history_id):
+                self._histories.request_history(record.topic, item.history_id)
+
+    def build_part(self, participant: Participant) -> SessionPart:
+        """The part is kept for the next call of `take_parts`."""
+        if participant not in self._unused_parts:
+            record = self._registry.read_required_record(participant.session_id)
+            history = self._histories.read_history(record.topic, participant.history_id)
+            progress = SessionProgress(
+                record.session_id, history.rank.session_id, history.summary, history.rank.generation
+            )
+            self._unused_parts[participant] = SessionPart(
+                self._roster, self._registry.get_spec(record), progress
+            )
+        return self._unused_parts[participant]
+
+    def take_parts(self, composition: Composition) -> list[SessionPart] | None:
+        """Return the parts for one instance, which consumes them, or None if they cannot share one."""
+        parts: list[SessionPart] = []
+        element_count = 0
+        for participant in composition.participants:
+            if element_count > MAX_SLOT_ELEMENTS:
+                break
+            parts.append(self.build_part(participant))
+            element_count += _count_elements(parts[-1])
+        self._unused_parts.clear()
+        return parts if len(parts) == len(composition.participants) and can_share_instance(parts) else None

@@ -1,0 +1,145 @@
+"""The closed sessions that wait for a slot, and a proposer's choice among them.
+
+Like a group commit, a proposer waits while further closes are likely to follow at once. Sessions that close
+during a slot's dealing share the next slot, so batches grow with the load.
+"""
+
+import itertools
+from collections import defaultdict
+
+from peermean.membership.roster import Roster
+from peermean.protocol.chain.checkpoint import ChainRecord
+from peermean.protocol.chain.eligibility import Eligibility
+from peermean.protocol.chain.parts import PartLoader, can_share_instance
+from peermean.protocol.chain.rules import MAX_SHORTFALL_COUNT
+from peermean.protocol.core.host import Host
+from peermean.protocol.core.step import Callback
+from peermean.protocol.core.timeouts import (
+    BATCH_IDLE_SECONDS,
+    BATCH_WINDOW_SECONDS,
+    MAX_DEFERRAL_SECONDS,
+    MAX_RETRY_DELAY_SECONDS,
+    RETRY_DELAY_SECONDS,
+)
+from peermean.protocol.instance.session_part import SessionPart
+from peermean.protocol.phases.composition.messages import Composition, Participant
+from peermean.protocol.sessions.history import HistoryStore
+from peermean.protocol.sessions.registry import Registry, SessionRecord
+
+MAX_SKIPPED_SESSIONS = 8
+"""A proposer builds the layouts of at most this many sessions that do not fit into its slot."""
+
+
+class SessionQueue:
+    """Calls `on_timeout` when a wait has ended. All times are monotonic seconds."""
+
+    def __init__(
+        self,
+        roster: Roster,
+        host: Host,
+        registry: Registry,
+        histories: HistoryStore,
+        parts: PartLoader,
+        on_timeout: Callback,
+    ) -> None:
+        self._organizers = sorted(roster.organizers)
+        self._host = host
+        self._registry = registry
+        self._histories = histories
+        self._parts = parts
+        self._on_timeout = on_timeout
+        self._close_times: dict[bytes, float] = {}
+        """When this process first saw each session closed."""
+        self._attempt_times: dict[bytes, float] = {}
+        """When each deferred session may return."""
+        self._retry_time = 0.0
+
+    @property
+    def is_retry_delayed(self) -> bool:
+        return self._host.get_monotonic_seconds() < self._retry_time
+
+    def get_closed_seconds(self, session_id: bytes) -> float:
+        now_seconds = self._host.get_monotonic_seconds()
+        return now_seconds - self._close_times.get(session_id, now_seconds)
+
+    def remove_session(self, session_id: bytes) -> None:
+        self._close_times.pop(session_id, None)
+        self._attempt_times.pop(session_id, None)
+
+    def has_work(self, eligibility: Eligibility) -> bool:
+        """Return whether a session or a cancellation waits for a slot. It also records new closes."""
+        return bool(self._list_waiting_records(eligibility) or eligibility.list_cancellations())
+
+    def choose_composition(self, eligibility: Eligibility) -> Composition | None:
+        """Return what to propose, or None while further closes may follow."""
+        records = self._list_waiting_records(eligibility)
+        if (delay_seconds := self._compute_batching_delay(eligibility, records)) > 0:
+            self._host.call_later(delay_seconds, self._on_timeout)
+            return None
+        parts: dict[Participant, SessionPart] = {}
+        for index, record in enumerate(self._interleave_organizers(records, eligibility.slot_number)):
+            participant = Participant(record.session_id, self._histories.get_latest_id(record.topic))
+            part = self._parts.build_part(participant)
+            if can_share_instance([*parts.values(), part]):
+                parts[participant] = part
+            elif index - len(parts) >= MAX_SKIPPED_SESSIONS:
+                break
+        ranks = {record.session_id: (record.sequence, record.session_id) for record in records}
+        participants = tuple(sorted(parts, key=lambda item: ranks[item.session_id]))
+        return Composition(participants, eligibility.needs_retry([item.session_id for item in participants]))
+
+    def delay_sessions(self, record: ChainRecord) -> None:
+        """Give absent members time to return, before what a slot has left unopened is proposed again."""
+        if (retry_count := record.checkpoint.retry_count) > 1:
+            self._retry_time = self._start_timer(_compute_retry_delay(retry_count - 1))
+        shortfall_counts = dict(record.checkpoint.shortfall_counts)
+        for session in filter(None, map(self._registry.unfinished.get, record.composition.session_ids)):
+            if session.session_id in record.deferred_ids:
+                delay_seconds = self._compute_grace_delay(session)
+            elif count := shortfall_counts.get(session.session_id):
+                is_nearly_refused = count >= MAX_SHORTFALL_COUNT - 2
+                delay_seconds = MAX_DEFERRAL_SECONDS if is_nearly_refused else _compute_retry_delay(count)
+            else:
+                continue
+            self._attempt_times[session.session_id] = self._start_timer(delay_seconds)
+
+    def _start_timer(self, delay_seconds: float) -> float:
+        self._host.call_later(delay_seconds, self._on_timeout)
+        return self._host.get_monotonic_seconds() + delay_seconds
+
+    def _compute_grace_delay(self, record: SessionRecord) -> float:
+        closed_seconds = self.get_closed_seconds(record.session_id)
+        remaining_seconds = self._registry.get_spec(record).grace_seconds - closed_seconds
+        return max(min(closed_seconds / 2, remaining_seconds, MAX_DEFERRAL_SECONDS), RETRY_DELAY_SECONDS)
+
+    def _compute_batching_delay(self, eligibility: Eligibility, records: list[SessionRecord]) -> float:
+        unfinished = self._registry.unfinished.values()
+        if not records or not any(item.is_open and not eligibility.is_closed(item) for item in unfinished):
+            return 0.0
+        close_times = [self._close_times[record.session_id] for record in records]
+        due_seconds = min(max(close_times) + BATCH_IDLE_SECONDS, min(close_times) + BATCH_WINDOW_SECONDS)
+        return due_seconds - self._host.get_monotonic_seconds()
+
+    def _list_waiting_records(self, eligibility: Eligibility) -> list[SessionRecord]:
+        now_seconds, records = self._host.get_monotonic_seconds(), []
+        for record in filter(eligibility.is_closed, self._registry.unfinished.values()):
+            self._close_times.setdefault(record.session_id, now_seconds)
+            is_deferred = self._attempt_times.get(record.session_id, now_seconds) > now_seconds
+            if not is_deferred and eligibility.may_propose(record):
+                records.append(record)
+        return records
+
+    def _interleave_organizers(self, records: list[SessionRecord], slot_number: int) -> list[SessionRecord]:
+        """Take one session of each organizer in turn. Each slot starts with another organizer."""
+        queues: defaultdict[int, list[SessionRecord]] = defaultdict(list)
+        ready_times = self._close_times | self._attempt_times
+        for record in sorted(records, key=lambda item: ready_times[item.session_id]):
+            queues[(self._organizers.index(record.organizer) - slot_number) % len(self._organizers)].append(
+                record
+            )
+        rounds = itertools.zip_longest(*(queues[rank] for rank in sorted(queues)))
+        return list(filter(None, itertools.chain.from_iterable(rounds)))
+
+
+def _compute_retry_delay(failure_count: int) -> float:
+    return min(RETRY_DELAY_SECONDS * 2.0 ** (min(failure_count, 16) - 1), MAX_RETRY_DELAY_SECONDS)

@@ -1,0 +1,188 @@
+"""The transition from one checkpoint to the next, which the coordinator computes and every voter repeats.
+
+| Session                             | Opened | Consumed                                                   |
+|-------------------------------------|--------|------------------------------------------------------------|
+| Cancelled in the manifest           | No     | As refused. It need not be in the composition              |
+| Deferred within its grace period    | No     | No                                                         |
+| With too few inputs                 | No     | As refused, if the absent members cannot make up for them, |
+|                                     |        | or at `MAX_SHORTFALL_COUNT`                                |
+| Any other one of the composition    | Yes    | Yes                                                        |
+"""
+
+import math
+from collections.abc import Callable, Collection, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from peermean.decoding import decode_peer_data
+from peermean.protocol.chain.checkpoint import ChainRecord
+from peermean.protocol.chain.eligibility import Eligibility
+from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT, encode_sessions
+from peermean.protocol.core.frames import Close, encode
+from peermean.protocol.core.step import Context
+from peermean.protocol.instance.session_part import SessionPart
+from peermean.protocol.manifest.model import Manifest
+from peermean.protocol.manifest.planning import create_retry
+from peermean.protocol.phases.composition.messages import Composition
+from peermean.protocol.sessions.announcement import verify_close
+from peermean.protocol.sessions.registry import Registry
+
+CANCELLATION_REASON = "cancelled by its organizer"
+MAX_SHORTFALL_COUNT = 5
+MIN_HISTORY_INPUT_RATIO = 0.5
+"""A protected session with history needs this fraction of the inputs that any history has had."""
+MAX_IN_SLOT_GRACE_SECONDS = 2.0
+"""A session with a longer grace period is deferred to a later slot, so that it delays no other."""
+
+_record_decoder = msgspec.msgpack.Decoder(ChainRecord)
+
+
+def decode_chain_record(manifest: Manifest) -> ChainRecord:
+    return decode_peer_data(manifest.columns.chain_record, _record_decoder, "chain record")
+
+
+class SlotRules:
+    """Implements `ChainRules`. `get_closed_seconds` returns the time since the close of a session."""
+
+    def __init__(
+        self,
+        context: Context,
+        registry: Registry,
+        eligibility: Eligibility,
+        get_closed_seconds: Callable[[bytes], float],
+    ) -> None:
+        self._context = context
+        self._registry = registry
+        self._eligibility = eligibility
+        self._get_closed_seconds = get_closed_seconds
+        self._composition = Composition()
+        self._parts: dict[bytes, SessionPart] = {}
+        self._are_histories_current = False
+        self._deferrable_ids: list[bytes] = []
+        self._cancelled_ids: set[bytes] = set()
+
+    def set_composition(self, composition: Composition, parts: Sequence[SessionPart]) -> None:
+        """Note on which closed sessions this member deals. It prepares no manifest for others."""
+        self._composition = composition
+        self._parts = dict(zip(composition.session_ids, parts, strict=True))
+        self._are_histories_current = all(
+            self._eligibility.is_history_current(
+                self._registry.read_required_record(item.session_id), item.history_id
+            )
+            for item in composition.participants
+        )
+        self._deferrable_ids = [
+            session_id
+            for session_id, part in self._parts.items()
+            if self._get_closed_seconds(session_id) < part.plan.spec.grace_seconds
+        ]
+
+    def complete_manifest(self, manifest: Manifest, downtime_seconds: float, is_first_view: bool) -> Manifest:
+        if not manifest.is_retry and not self._is_composition_allowed():
+            manifest = create_retry(manifest.roster, manifest.coordinator, entry_count=None)
+        # A member that was down for longer than the grace period before the close is not awaited.
+        deferred_ids = [
+            session_id
+            for session_id in self._deferrable_ids
+            if downtime_seconds
+            < self._get_closed_seconds(session_id) + self._parts[session_id].plan.spec.grace_seconds
+        ]
+        cancellations = self._eligibility.list_cancellations(self._parts)
+        if not is_first_view:  # A session that the voters lack may have failed that view.
+            cancellations = [
+                item for item in cancellations if item.session_id in self._parts and not manifest.is_retry
+            ]
+        return self._add_chain_record(manifest, cancellations, deferred_ids)
+
+    def record_cancellations(self) -> None:
+        cancellations = self._eligibility.list_cancellations(self._parts)
+        self._cancelled_ids = {item.session_id for item in cancellations} & self._parts.keys()
+
+    def is_allowed(self, manifest: Manifest) -> bool:
+        record = decode_chain_record(manifest)
+        return (
+            (manifest.is_retry or self._is_composition_allowed())
+            and (
+                manifest.is_retry or self._cancelled_ids <= {item.session_id for item in record.cancellations}
+            )
+            and self._are_cancellations_allowed(record.cancellations)
+            and self._add_chain_record(manifest, record.cancellations, record.deferred_ids).columns
+            == manifest.columns
+        )
+
+    def _is_composition_allowed(self) -> bool:
+        eligibility, session_ids = self._eligibility, self._composition.session_ids
+        return (
+            0 < len(session_ids) == len(set(session_ids))
+            and self._are_histories_current
+            and self._composition.is_retry == eligibility.needs_retry(session_ids)
+            and all(map(eligibility.find_pending_record, session_ids))
+        )
+
+    def _are_cancellations_allowed(self, cancellations: Sequence[Close]) -> bool:
+        if not len({item.session_id for item in cancellations}) == len(cancellations) <= MAX_SESSION_COUNT:
+            return False
+        for cancellation in cancellations:
+            record = self._eligibility.find_pending_record(cancellation.session_id)
+            if record is None or not cancellation.is_cancellation:
+                return False
+            verify_close(self._context.roster, record.organizer, cancellation)
+        return True
+
+    def _add_chain_record(
+        self, manifest: Manifest, cancellations: Sequence[Close], deferred_ids: Collection[bytes]
+    ) -> Manifest:
+        checkpoint, parts = self._eligibility.checkpoint, {} if manifest.is_retry else self._parts
+        refusals = {item.session_id: CANCELLATION_REASON for item in cancellations}
+        shortfall_counts = dict(checkpoint.shortfall_counts)
+        opened_ids, waiting_ids, shortfalls = [], [], []
+        for index, (session_id, part) in enumerate(parts.items()):
+            if session_id in refusals:
+                continue
+            if session_id in deferred_ids and part.plan.spec.grace_seconds > MAX_IN_SLOT_GRACE_SECONDS:
+                waiting_ids.append(session_id)
+            elif (input_count := manifest.count_inputs(index)) >= (minimum := self.get_min_input_count(part)):
+                opened_ids.append(session_id)
+            else:
+                shortfall_counts[session_id] = shortfall_counts.get(session_id, 0) + 1
+                absent_count = manifest.roster.member_count - manifest.entry_count
+                if (
+                    input_count + absent_count < minimum
+                    or shortfall_counts[session_id] == MAX_SHORTFALL_COUNT
+                ):
+                    refusals[session_id] = manifest.describe_shortfall(index, minimum)
+                else:
+                    shortfalls.append((session_id, manifest.describe_shortfall(index, minimum)))
+        checkpoint = replace(
+            checkpoint,
+            shortfall_counts=tuple(shortfall_counts.items()),
+            retry_count=checkpoint.retry_count + (not refusals) if manifest.is_retry else 0,
+        ).consume_sessions(map(self._registry.read_required_record, [*opened_ids, *refusals]))
+        composition = Composition() if manifest.is_retry else self._composition
+        record = ChainRecord(
+            checkpoint,
+            composition,
+            tuple(cancellations),
+            tuple(waiting_ids),
+            tuple(shortfalls),
+            tuple(refusals.items()),
+        )
+        columns = replace(
+            manifest.columns,
+            instance_id=b""
+            if manifest.is_retry
+            else composition.compute_instance_id(self._context.consensus_id),
+            unopened_sessions=encode_sessions(session_id not in opened_ids for session_id in parts),
+            chain_record=encode(record),
+        )
+        return Manifest(manifest.roster, columns)
+
+    def get_min_input_count(self, part: SessionPart) -> int:
+        """The counts of an early close would reveal the lanes of its few members."""
+        roster = self._context.roster
+        history_count = roster.policy.session_policy.min_history_share * roster.member_count
+        has_history = part.plan.spec.mode == "protected" and bool(part.progress.history)
+        return max(
+            roster.policy.minimum_inputs, math.ceil(MIN_HISTORY_INPUT_RATIO * history_count * has_history)
+        )

@@ -1,0 +1,248 @@
+"""One slot on one member: its composition, its consensus, and the instance that its decision needs.
+
+A member deals on the first composition that it receives. If the decision names another, or arrives first, the
+member starts an instance for the decided one, in which it opens, mixes, audits and signs like any other.
+"""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import partial
+
+from peermean.protocol.chain.checkpoint import ChainRecord
+from peermean.protocol.chain.eligibility import Eligibility
+from peermean.protocol.chain.parts import PartLoader
+from peermean.protocol.chain.queue import SessionQueue
+from peermean.protocol.chain.rules import MAX_IN_SLOT_GRACE_SECONDS, SlotRules, decode_chain_record
+from peermean.protocol.consensus.decision import Decision
+from peermean.protocol.core.slots import compute_consensus_id
+from peermean.protocol.core.timeouts import PROPOSAL_TIMEOUT_TICKS
+from peermean.protocol.instance.context import Services
+from peermean.protocol.instance.endpoint import Endpoint
+from peermean.protocol.instance.results import SessionProgress
+from peermean.protocol.instance.router import FrameRouter
+from peermean.protocol.instance.session_part import SessionPart
+from peermean.protocol.instance.state_machine import Instance
+from peermean.protocol.manifest.model import Manifest
+from peermean.protocol.phases.agreement.subject import SlotAgreement
+from peermean.protocol.phases.certification.messages import ResultCertificate
+from peermean.protocol.phases.certification.phase import Certification
+from peermean.protocol.phases.composition.messages import Composition
+from peermean.protocol.phases.composition.phase import CompositionExchange
+from peermean.protocol.sessions.registry import Registry
+from peermean.protocol.sessions.submissions import SubmissionStore
+from peermean.protocol.status import Observation
+from peermean.statistics.submission import Submission
+
+FinishCallback = Callable[[SessionProgress, SessionPart | None, ResultCertificate], None]
+"""Stores a session's outcome. A refused session has no part."""
+
+
+@dataclass(frozen=True)
+class SlotEnvironment:
+    """What all slots of one chain share."""
+
+    services: Services
+    registry: Registry
+    submissions: SubmissionStore
+    parts: PartLoader
+    queue: SessionQueue
+    router: FrameRouter
+    instance_class: type[Instance]
+    on_decision: Callable[[int, Decision, Manifest], None]
+    on_finish: FinishCallback
+
+
+@dataclass(frozen=True)
+class SlotDecision:
+    decision: Decision
+    manifest: Manifest
+    record: ChainRecord
+    opened_ids: list[bytes]
+
+    @property
+    def consumed_ids(self) -> list[bytes]:
+        return [*self.opened_ids, *(session_id for session_id, _ in self.record.refusals)]
+
+
+class Slot(Endpoint):
+    exchange_class = CompositionExchange
+    agreement_class = SlotAgreement
+
+    def __init__(self, environment: SlotEnvironment, number: int, eligibility: Eligibility) -> None:
+        """`eligibility` has the checkpoint before the slot, unless `apply_decision` follows at once."""
+        services = environment.services
+        consensus_id = compute_consensus_id(services.roster, number)
+        super().__init__(
+            environment.instance_class.context_class(services, number, consensus_id, self.dispatch)
+        )
+        self.number = number
+        self.decided: SlotDecision | None = None
+        self.instance: Instance | None = None
+        self._environment = environment
+        self._eligibility = eligibility
+        choose_composition = partial(environment.queue.choose_composition, eligibility)
+        self.exchange = self.exchange_class(self.context, choose_composition, self.update_state)
+        self.rules = SlotRules(
+            self.context, environment.registry, eligibility, environment.queue.get_closed_seconds
+        )
+        self.agreement = self.agreement_class(
+            self.context, self.rules, partial(environment.on_decision, number)
+        )
+        self._certification = Certification(self.context, self._finish_refusals)
+        self._add_steps(*self.exchange.steps, *self.agreement.consensus.steps, *self._certification.steps)
+        self._refusals: list[SessionProgress] = []
+        self._awaited_composition: Composition | None = None
+        self._has_contributed = False
+
+    @property
+    def composition(self) -> Composition:
+        """The decided one, or else the one on which this member deals."""
+        return self.decided.record.composition if self.decided else self.exchange.composition or Composition()
+
+    @property
+    def session_ids(self) -> list[bytes]:
+        """The sessions that this slot has consumed, or may yet consume."""
+        return self.decided.consumed_ids if self.decided else self.composition.session_ids
+
+    @property
+    def observations(self) -> list[Observation]:
+        return [*self.context.observations, *(self.instance.context.observations if self.instance else ())]
+
+    def update_state(self) -> None:
+        """Take every step that has become possible. It is idempotent."""
+        if self.decided is not None:
+            if (
+                self.instance is None
+                and self._has_unfinished_opening()
+                and (instance := self._start_instance())
+            ):
+                instance.open_sessions(self.decided.manifest)
+        elif self.exchange.composition is not None:
+            self.agreement.consensus.start()
+            if self.exchange.is_disputed or not self.composition.participants:
+                self.agreement.handle_dispute()
+            if (
+                self.instance is None
+                and not self.agreement.is_disputed
+                and (instance := self._start_instance())
+            ):
+                self.rules.set_composition(self.composition, instance.parts)
+                self._start_grace_period(instance)
+                self.agreement.attach_agreement(instance.agreement)
+            self._contribute_once()
+            self.agreement.repeat_validation()
+
+    def apply_decision(self, decision: Decision, manifest: Manifest) -> SlotDecision:
+        record = decode_chain_record(manifest)
+        session_ids = record.composition.session_ids
+        is_opened = manifest.get_opened_sessions(len(session_ids))
+        opened_ids = [session_id for index, session_id in enumerate(session_ids) if is_opened[index]]
+        self.decided = SlotDecision(decision, manifest, record, opened_ids)
+        self.exchange.clock.stop()
+        self.agreement.consensus.adopt_decision(decision)
+        if self.instance and opened_ids and self.instance.context.instance_id == manifest.columns.instance_id:
+            self.instance.open_sessions(manifest)
+        else:
+            self._end_instance()
+        if record.refusals:
+            self._refusals = [
+                SessionProgress(session_id, b"", b"", 0, refusal=reason)
+                for session_id, reason in record.refusals
+            ]
+            digests = tuple(item.compute_digest() for item in self._refusals)
+            self._certification.start(digests, manifest.coordinator, manifest.entry_mask)
+            self.context.call_soon(self._finish_refusals)
+        self.context.call_soon(self.update_state)
+        return self.decided
+
+    def stop(self) -> None:
+        """Cancel every callback. The stored votes and shares remain, until the chain erases them."""
+        self._end_instance()
+        self._environment.router.remove_endpoint(self)
+
+    def _has_unfinished_opening(self) -> bool:
+        opened_ids = self.decided.opened_ids if self.decided else []
+        return not all(map(self._environment.registry.is_finished, opened_ids))
+
+    def _start_instance(self) -> Instance | None:
+        environment, composition = self._environment, self.composition
+        if not self._can_start(composition):
+            if composition != self._awaited_composition:
+                self._awaited_composition = composition
+                self._request_sources(composition)
+            return None
+        for session_id in composition.session_ids:
+            environment.registry.mark_closed(session_id)  # A clock that is set back must not reopen it.
+        parts = environment.parts.take_parts(composition)
+        if parts is None:
+            self.agreement.handle_dispute()
+            return None
+        self.instance = environment.instance_class(
+            environment.services, self.number, composition, parts, self._finish_parts
+        )
+        environment.router.add_endpoint(self.instance)
+        return self.instance
+
+    def _can_start(self, composition: Composition) -> bool:
+        """An owner can change an input until the close, so a member deals only on closed sessions."""
+        records = map(self._environment.registry.read_required_record, composition.session_ids)
+        return self._environment.parts.has_sources(composition) and (
+            self.decided is not None or all(map(self._eligibility.is_closed, records))
+        )
+
+    def _request_sources(self, composition: Composition) -> None:
+        def handle_timeout() -> None:
+            if composition == self.composition and not self._can_start(composition):
+                self.agreement.handle_instance_timeout()
+                self._request_sources(composition)
+
+        self._environment.parts.request_histories(composition)
+        self.context.call_after_ticks(PROPOSAL_TIMEOUT_TICKS, handle_timeout)
+
+    def _start_grace_period(self, instance: Instance) -> None:
+        grace_seconds = min(
+            max(part.plan.spec.grace_seconds for part in instance.parts), MAX_IN_SLOT_GRACE_SECONDS
+        )
+        closed_seconds = min(map(self._environment.queue.get_closed_seconds, self.composition.session_ids))
+        closed_at_seconds = self._environment.services.host.get_monotonic_seconds() - closed_seconds
+        on_end = partial(instance.handle_peer_change, self.context.own_index)
+        instance.context.start_grace_period(closed_at_seconds, grace_seconds, on_end)
+
+    def _contribute_once(self) -> None:
+        """Deal once the disk has been checked. Announcing a stored entry needs no check."""
+        instance = self.instance
+        if instance is None or self._has_contributed:
+            return
+        is_checked = self._environment.services.rollback_detector.is_ready
+        self._has_contributed = is_checked or instance.contribution.has_stored_entry
+        if instance.contribution.has_stored_entry or (is_checked and self.context.is_state_lost):
+            instance.resume_without_contributing()
+        elif is_checked:
+            instance.contribute(list(map(self._read_submission, self.composition.session_ids)))
+
+    def _read_submission(self, session_id: bytes) -> Submission | None:
+        submissions = self._environment.submissions
+        record = self._environment.registry.read_required_record(session_id)
+        conflict = submissions.find_late_conflict(record)
+        if conflict is None:
+            return submissions.read_submission(record)
+        description = f"withheld its submission, because session {conflict} has the same topic and period"
+        self.context.record_observation(self.context.own_index, description)
+        return None
+
+    def _end_instance(self) -> None:
+        if self.instance is not None:
+            self.context.observations = self.observations
+            self._environment.router.remove_endpoint(self.instance)
+            self._environment.services.counters["ended_instances"] += 1
+            self.instance = self.agreement.agreement = None
+
+    def _finish_parts(self, parts: Sequence[SessionPart], certificate: ResultCertificate) -> None:
+        for part in parts:
+            self._environment.on_finish(part.progress, part, certificate)
+
+    def _finish_refusals(self) -> None:
+        certificate = self._certification.certificate
+        for progress in self._refusals if certificate else ():
+            if certificate and progress.compute_digest() in certificate.digests:
+                self._environment.on_finish(progress, None, certificate)

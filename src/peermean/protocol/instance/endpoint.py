@@ -1,0 +1,121 @@
+"""The delivery of frames to the steps that share one context: those of a slot, or of an instance."""
+
+import operator
+from collections import Counter, defaultdict
+from collections.abc import Callable
+from functools import partial, reduce
+from typing import Any
+
+import msgspec
+
+from peermean.decoding import decode_peer_data
+from peermean.protocol.core.frames import (
+    Direct,
+    Gossip,
+    GossipOffer,
+    GossipRequest,
+    InstanceFrame,
+    Poll,
+    Relayed,
+)
+from peermean.protocol.core.step import Message, Step
+from peermean.protocol.delivery.early_messages import EarlyMessageBuffer
+from peermean.protocol.instance.context import InstanceContext
+from peermean.protocol.phases.agreement import messages as agreement_messages
+from peermean.protocol.phases.audit import messages as audit_messages
+from peermean.protocol.phases.blame import messages as blame_messages
+from peermean.protocol.phases.certification import messages as certification_messages
+from peermean.protocol.phases.composition import messages as composition_messages
+from peermean.protocol.phases.contribution import messages as contribution_messages
+from peermean.protocol.phases.lane_opening import messages as lane_opening_messages
+from peermean.protocol.phases.mixing import messages as mixing_messages
+from peermean.protocol.phases.opening import messages as opening_messages
+from peermean.protocol.phases.prices import messages as prices_messages
+
+_MESSAGE_MODULES = (
+    composition_messages,
+    contribution_messages,
+    agreement_messages,
+    opening_messages,
+    mixing_messages,
+    audit_messages,
+    blame_messages,
+    lane_opening_messages,
+    prices_messages,
+    certification_messages,
+)
+MESSAGE_TYPES: tuple[type[Message], ...] = tuple(
+    dict.fromkeys(kind for module in _MESSAGE_MODULES for kind in module.MESSAGE_TYPES)
+)
+MAX_RESENDS_PER_PEER = 16
+MAX_EARLY_MESSAGES_PER_PEER = 32
+
+_MESSAGE_FRAMES = (Direct, Relayed)
+_message_decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
+    reduce(operator.or_, MESSAGE_TYPES)
+)
+
+
+def decode_message(body: msgspec.Raw | bytes) -> Message:
+    return decode_peer_data(body, _message_decoder, "message")
+
+
+class Endpoint:
+    def __init__(self, context: InstanceContext) -> None:
+        self.context = context
+        self._steps: list[Step] = []
+        self._handlers: defaultdict[type[Message], list[Callable[[int, Any], None]]] = defaultdict(list)
+        self._early_messages: EarlyMessageBuffer[Message] = EarlyMessageBuffer(MAX_EARLY_MESSAGES_PER_PEER)
+        self._resend_counts: Counter[int] = Counter()
+        self._is_peer_change_queued = False
+
+    def handle_frame(self, peer: int, frame: InstanceFrame | Relayed) -> None:
+        broadcaster = self.context.broadcaster
+        if isinstance(frame, _MESSAGE_FRAMES):
+            self.dispatch(peer, decode_message(frame.body))
+        elif isinstance(frame, Gossip):
+            if broadcaster.accept_gossip(peer, frame):
+                self.dispatch(peer, decode_message(frame.body))
+        elif isinstance(frame, GossipOffer):
+            broadcaster.handle_offer(peer, frame)
+        elif isinstance(frame, GossipRequest):
+            broadcaster.handle_request(peer, frame)
+        elif isinstance(frame, Poll):
+            self.context.handle_poll(peer)
+        elif self._resend_counts[peer] < MAX_RESENDS_PER_PEER:
+            self._resend_counts[peer] += 1
+            self.context.outbox.rewind(peer)
+            self.context.outbox.flush(peer)
+
+    def dispatch(self, sender: int, message: Message) -> None:
+        handlers = self._handlers.get(type(message))
+        if handlers is not None:
+            for handler in handlers:
+                handler(sender, message)
+        else:
+            self._early_messages.add_message(sender, message)
+
+    def handle_peer_change(self, peer: int) -> None:
+        self.context.outbox.flush(peer)
+        if not self._is_peer_change_queued:
+            self._is_peer_change_queued = True
+            self.context.call_soon(self._notify_peer_change)
+
+    def describe_delay(self) -> str | None:
+        return next(filter(None, (step.describe_delay() for step in self._steps)), None)
+
+    def _notify_peer_change(self) -> None:
+        self._is_peer_change_queued = False
+        self.context.broadcaster.handle_peer_change()
+        for step in list(self._steps):
+            step.handle_peer_change()
+
+    def _add_steps(self, *steps: Step) -> None:
+        self._steps.extend(steps)
+        for step in steps:
+            for message_type, handler in step.get_handlers().items():
+                self._handlers[message_type].append(handler)
+
+    def _deliver_early_messages(self) -> None:
+        for sender, message in self._early_messages.pop_messages():
+            self.context.call_soon(partial(self.dispatch, sender, message))

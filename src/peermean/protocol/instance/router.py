@@ -1,0 +1,156 @@
+"""Routes frames to the running slots and instances within a quota per peer, and requests dropped ones."""
+
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable
+from functools import partial
+
+from peermean.protocol.core.frames import InstanceFrame, Relayed, Resend, encode
+from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, INSTANCE_ID_SIZE
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.instance.context import Services
+from peermean.protocol.instance.endpoint import Endpoint
+
+COLLECTOR_PRIORITY = -1
+MAX_QUEUED_BYTES_PER_PEER = 64 * 2**20
+QUEUED_FRAME_OVERHEAD_BYTES = 512
+MAX_REMEMBERED_INSTANCES_PER_PEER = 1024
+MAX_FRAMES_PER_JOB = 16
+MAX_FREE_VIOLATIONS = 32
+VIOLATION_PAUSE_SECONDS = 0.05
+"""An invalid frame can cost a pairing. After each further one, its sender's frames wait for this long."""
+
+_Inbox = deque[tuple[int, InstanceFrame | Relayed, int]]
+"""Sender, frame, and the size that is charged to the sender's quota."""
+
+
+class FrameRouter:
+    """Calls `on_unknown_id(peer, consensus_id)` at a peer's first frame for an ID without an endpoint."""
+
+    def __init__(self, services: Services, on_unknown_id: Callable[[int, bytes], None]) -> None:
+        self.endpoints: dict[bytes, Endpoint] = {}
+        """By instance ID."""
+        self._services = services
+        self._on_unknown_id = on_unknown_id
+        self._queued_bytes: defaultdict[int, int] = defaultdict(int)
+        self._inboxes: dict[int, _Inbox] = {}
+        """Per priority, the frames of the newest queued job."""
+        self._dropped: defaultdict[int, dict[bytes, None]] = defaultdict(dict)
+        """Per peer, the instances of which a frame was dropped, oldest first."""
+        self.violation_counts: Counter[int] = Counter()
+        """Per peer, since an instance last ended."""
+        self._paused_inboxes: dict[int, _Inbox] = {}
+
+    def add_endpoint(self, endpoint: Endpoint) -> None:
+        self.endpoints[endpoint.context.instance_id] = endpoint
+        self._request_resends()
+
+    def remove_endpoint(self, endpoint: Endpoint) -> None:
+        context = endpoint.context
+        del self.endpoints[context.instance_id]
+        self._inboxes.pop(context.priority, None)
+        self.violation_counts.clear()
+        context.end()
+
+    def handle_frame(self, sender: int, frame: InstanceFrame | Relayed, size: int) -> None:
+        """A queued composition may start the frame's instance, so only its slot must be running."""
+        slot = self.endpoints.get(frame.instance_id[:CONSENSUS_ID_SIZE])
+        if slot is not None and self._queued_bytes[sender] < MAX_QUEUED_BYTES_PER_PEER:
+            size += QUEUED_FRAME_OVERHEAD_BYTES
+            self._queued_bytes[sender] += size
+            # Every member waits for a collector, so its reports and votes precede older instances' work.
+            priority = COLLECTOR_PRIORITY if type(frame) is Relayed else slot.context.priority
+            inbox = self._inboxes.get(priority)
+            if not inbox or len(inbox) == MAX_FRAMES_PER_JOB:
+                inbox = self._inboxes[priority] = deque()
+                self._queue_inbox(priority, inbox)
+            inbox.append((sender, frame, size))
+        else:
+            self._record_dropped_frame(sender, frame)
+
+    def handle_link_loss(self, peer: int) -> None:
+        for endpoint in self.endpoints.values():
+            endpoint.context.outbox.rewind(peer)
+
+    def handle_peer_change(self, peer: int) -> None:
+        for endpoint in self.endpoints.values():
+            endpoint.handle_peer_change(peer)
+
+    def handle_round(self) -> None:
+        detector = self._services.failure_detector
+        for endpoint in self.endpoints.values():
+            context = endpoint.context
+            for peer in context.watched_peers:
+                detector.watch_peer(peer)
+            for peer in context.outbox.list_waiting_peers():
+                detector.watch_peer(peer)
+                context.outbox.flush(peer)
+        self._watch_mask_peers()
+        self._request_resends()
+
+    def _watch_mask_peers(self) -> None:
+        """Know at the start of an instance which are down. In short rounds, spare the others the probes."""
+        roster, own_index = self._services.roster, self._services.own_index
+        detector = self._services.failure_detector
+        for peer in (*roster.mask_issuers[own_index], *roster.mask_users[own_index]):
+            if not detector.is_active or (peer in detector.peers and detector.peers[peer].is_down):
+                detector.watch_peer(peer, round_count=1)
+
+    def _record_dropped_frame(self, peer: int, frame: InstanceFrame | Relayed) -> None:
+        """Arrange to ask for a resend once the frame's instance runs."""
+        instance_id = frame.instance_id[:INSTANCE_ID_SIZE]
+        if type(frame) is not Relayed and instance_id not in (dropped_ids := self._dropped[peer]):
+            dropped_ids[instance_id] = None
+            if len(dropped_ids) > MAX_REMEMBERED_INSTANCES_PER_PEER:
+                del dropped_ids[next(iter(dropped_ids))]
+            self._on_unknown_id(peer, instance_id[:CONSENSUS_ID_SIZE])
+
+    def _queue_inbox(self, priority: int, inbox: _Inbox) -> None:
+        self._services.job_queue.add_job(priority, partial(self._deliver_frames, priority, inbox))
+
+    def _deliver_frames(self, priority: int, inbox: _Inbox) -> None:
+        while inbox:
+            item = inbox.popleft()
+            if item[0] in self._paused_inboxes:
+                self._paused_inboxes[item[0]].append(item)
+                continue
+            try:
+                self._deliver_frame(*item)
+            except Exception:
+                self._queue_inbox(priority, inbox)  # A defect in one handler must not drop the other frames.
+                raise
+
+    def _deliver_frame(self, sender: int, frame: InstanceFrame | Relayed, size: int) -> None:
+        self._queued_bytes[sender] -= size
+        endpoint = self.endpoints.get(frame.instance_id)
+        if endpoint is None:
+            self._record_dropped_frame(sender, frame)
+            return
+        try:
+            endpoint.handle_frame(sender, frame)
+        except ProtocolViolationError as error:
+            self._services.counters["protocol_violations"] += 1
+            endpoint.context.record_observation(sender, str(error))
+            self.violation_counts[sender] += 1
+            if self.violation_counts[sender] > MAX_FREE_VIOLATIONS:
+                self._pause_sender(sender, deque())
+
+    def _pause_sender(self, sender: int, inbox: _Inbox) -> None:
+        if sender not in self._paused_inboxes:
+            self._services.host.call_later(VIOLATION_PAUSE_SECONDS, partial(self._resume_sender, sender))
+        self._paused_inboxes[sender] = inbox
+
+    def _resume_sender(self, sender: int) -> None:
+        inbox = self._paused_inboxes.pop(sender)
+        try:
+            while inbox and sender not in self._paused_inboxes:
+                self._deliver_frame(*inbox.popleft())
+        finally:
+            if inbox:
+                self._pause_sender(sender, inbox)
+
+    def _request_resends(self) -> None:
+        for peer, dropped_ids in self._dropped.items():
+            if self._queued_bytes[peer] < MAX_QUEUED_BYTES_PER_PEER // 2:
+                for instance_id in [key for key in self.endpoints if key in dropped_ids]:
+                    del dropped_ids[instance_id]
+                    self.endpoints[instance_id].context.outbox.send(peer, Resend, encode(Resend(instance_id)))

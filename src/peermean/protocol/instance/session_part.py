@@ -1,0 +1,47 @@
+"""A session inside an instance."""
+
+from msgspec.structs import replace
+
+from peermean.errors import ConflictError
+from peermean.membership.roster import Roster
+from peermean.protocol.instance.results import SessionOpening, SessionProgress
+from peermean.statistics.layout import Layout
+from peermean.statistics.plan import PassTotals, Plan
+from peermean.statistics.spec import SessionSpec
+
+
+def create_plan(roster: Roster, spec: SessionSpec, history: bytes) -> Plan:
+    policy = roster.policy
+    return Plan(
+        spec,
+        roster.member_count,
+        policy.contributor_threshold,
+        history,
+        policy.session_policy.persistent_noise,
+    )
+
+
+class SessionPart:
+    """A session's plan, and what has been decided about the session."""
+
+    def __init__(self, roster: Roster, spec: SessionSpec, progress: SessionProgress) -> None:
+        self.progress = progress
+        self.plan = create_plan(roster, spec, progress.history)
+
+    @property
+    def layout(self) -> Layout:
+        return self.plan.layout
+
+    @property
+    def opening(self) -> SessionOpening:
+        """Raises ConflictError if the session was refused."""
+        if self.progress.opening is None:
+            raise ConflictError(f"the session was refused: {self.progress.refusal}")
+        return self.progress.opening
+
+    @property
+    def totals(self) -> PassTotals:
+        return PassTotals.from_bytes(self.opening.total, self.opening.opened_groups, self.layout.group_count)
+
+    def add_opening(self, opening: SessionOpening) -> None:
+        self.progress = replace(self.progress, opening=opening)

@@ -1,0 +1,45 @@
+"""The composition of a slot, and its signed proposal."""
+
+from typing import Annotated
+
+import msgspec
+
+from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
+from peermean.protocol.consensus.views import SkipNotice, ViewNotice
+from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
+from peermean.protocol.core.step import Message
+
+_Identifier = Annotated[bytes, msgspec.Meta(max_length=DIGEST_SIZE)]
+
+
+class Participant(msgspec.Struct, array_like=True, frozen=True):
+    session_id: _Identifier
+    history_id: _Identifier
+    """The earlier session from which its bands follow, or `b""`."""
+
+
+class Composition(msgspec.Struct, array_like=True, frozen=True):
+    """A slot without participants only decides cancellations."""
+
+    participants: Annotated[tuple[Participant, ...], msgspec.Meta(max_length=MAX_SESSION_COUNT)] = ()
+    is_retry: bool = False
+
+    @property
+    def session_ids(self) -> list[bytes]:
+        return [participant.session_id for participant in self.participants]
+
+    def compute_instance_id(self, consensus_id: bytes) -> bytes:
+        return consensus_id + compute_digest("composition", consensus_id, self)
+
+
+class CompositionProposal(Message, tag=9, frozen=True):
+    view: int
+    composition: Composition
+    signature: bytes
+
+
+def compute_composition_statement(consensus_id: bytes, view: int, composition: Composition) -> bytes:
+    return compute_digest("composition proposal", consensus_id, view, composition)
+
+
+MESSAGE_TYPES: tuple[type[Message], ...] = (ViewNotice, SkipNotice, CompositionProposal)

@@ -1,0 +1,91 @@
+"""Carries the unfinished sessions of protocol versions 1 and 2 over to the chain.
+
+A closed session stays closed, and its organizer signs the close or cancellation again. A session on whose
+manifest this member had locked may have been opened, so the member never votes for it again. A final manifest
+had locked a quorum, which shares an honest member with any later one. Inventories spread the flag, also to
+members that lose their disks afterwards.
+"""
+
+from typing import Any
+
+import msgspec
+
+from peermean.membership.identity import Identity
+from peermean.membership.roster import Roster
+from peermean.protocol.core.frames import Close
+from peermean.protocol.core.host import Host
+from peermean.protocol.instance.context import SCRATCH_PREFIX, get_scratch_prefix
+from peermean.protocol.sessions.announcement import sign_close
+from peermean.protocol.sessions.registry import Registry
+
+_MIGRATED_KEY = "chain-started"
+_OBSOLETE_PREFIXES = (
+    SCRATCH_PREFIX,
+    "batch/",
+    "progress/",
+    "instance-result/",
+    "first-session",
+    "certified-batch-number",
+)
+
+
+class _Version2Close(msgspec.Struct, array_like=True, tag=9):
+    session_id: bytes
+    batch_number: int
+    history_id: bytes
+    is_first_session: bool
+    signature: bytes
+    is_cancellation: bool
+
+
+class _ReleasedRecord(msgspec.Struct):
+    close_signature: bytes | None = None
+    close: _Version2Close | None = None
+    cancellation: _Version2Close | None = None
+
+
+class _Version2Batch(msgspec.Struct):
+    number: int
+    instance_index: int
+    participants: list[tuple[bytes, bytes, bool]]
+
+
+def migrate_sessions(roster: Roster, identity: Identity, host: Host, registry: Registry) -> None:
+    if host.read(_MIGRATED_KEY) is not None:
+        return
+    locked_ids = _list_version2_locks(roster, host)
+    for session_id, record in registry.unfinished.items():
+        released = msgspec.msgpack.decode(
+            host.read(f"unfinished/{session_id.hex()}") or b"", type=_ReleasedRecord
+        )
+        record.is_half_opened = session_id in locked_ids or _may_have_lock(host, session_id)
+        record.is_closed = bool(
+            released.close_signature or (released.close and not released.close.is_cancellation)
+        )
+        if record.organizer == roster.get_index(identity.name) and not record.is_half_opened:
+            if record.is_closed:
+                record.signed_close = sign_close(identity, Close(session_id))
+            if released.cancellation is not None:
+                record.signed_cancellation = sign_close(identity, Close(session_id, is_cancellation=True))
+        registry.save_record(record)
+    for prefix in _OBSOLETE_PREFIXES:
+        host.delete_prefix(prefix)
+    host.write(_MIGRATED_KEY, b"1")
+
+
+def _may_have_lock(host: Host, consensus_id: bytes) -> bool:
+    key = f"{get_scratch_prefix(consensus_id)}manifest/certificate"
+    return bool(host.list_keys(key) or host.list_lost_keys(key))
+
+
+def _list_version2_locks(roster: Roster, host: Host) -> set[bytes]:
+    """Return the sessions of each running instance that is locked on a manifest which opens sums."""
+    session_ids: set[bytes] = set()
+    for key in host.list_keys("batch/"):
+        batch = msgspec.msgpack.decode(host.read(key) or b"", type=_Version2Batch)
+        consensus_id = roster.roster_id[:16] + batch.number.to_bytes(4) + batch.instance_index.to_bytes(4)
+        value = host.read(f"{get_scratch_prefix(consensus_id)}manifest/value")
+        is_refusal = value is not None and msgspec.msgpack.decode(value, type=list[Any])[1] is not None
+        if _may_have_lock(host, consensus_id) and not is_refusal:
+            session_ids.update(participant[0] for participant in batch.participants)
+    return session_ids

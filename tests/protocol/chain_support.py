@@ -1,0 +1,73 @@
+"""Frame filters and cheating proposers for the tests of the chain."""
+
+from peermean.protocol.core.frames import encode
+from peermean.protocol.core.quorum import get_leader
+from peermean.protocol.core.slots import compute_rotation_seed
+from peermean.protocol.phases.composition.messages import Composition, Participant
+from peermean.testing.engine_adapter import describe_frame
+from peermean.testing.scenario import FreightSession
+from peermean.testing.simulator import Simulation
+
+MEMBERS = range(12)
+ORGANIZER_COUNT = 3
+
+
+def create_simulation(seed=1, member_count=MEMBERS.stop):
+    return Simulation(member_count, seed, organizer_count=ORGANIZER_COUNT)
+
+
+def create_sessions(simulation, count, **fields):
+    return [
+        FreightSession(simulation, number, dense=True, organizer=number % ORGANIZER_COUNT, **fields)
+        for number in range(count)
+    ]
+
+
+def get_slot_leader(simulation, slot_number, role="composition", view=0):
+    return get_leader(simulation.roster, compute_rotation_seed(simulation.roster, slot_number), role, view)
+
+
+def get_slot_number(session, member=0):
+    registry = session.simulation.nodes[member].engine.lifecycle.registry
+    return registry.get_record(bytes.fromhex(session.id)).slot_number
+
+
+def assert_all_counted(sessions, members=MEMBERS):
+    for session in sessions:
+        assert session.list_counted(session.wait_for_result(members)) == list(members)
+
+
+def create_composition(*sessions, history=None, is_retry=False):
+    history_id = bytes.fromhex(history.id) if history else b""
+    return Composition(tuple(Participant(bytes.fromhex(item.id), history_id) for item in sessions), is_retry)
+
+
+def send_composition(simulation, composition, members):
+    """Have the first proposer of the head slot send `composition` to `members`."""
+    head_number = simulation.nodes[members[0]].engine.chain.head.number
+    node = simulation.nodes[get_slot_leader(simulation, head_number)]
+    head = node.engine.chain.head
+    node.execute(
+        node.host, lambda: head.context.multicast(members, head.exchange.sign_proposal(0, composition))
+    )
+
+
+def filter_frames(simulation, monkeypatch, is_dropped):
+    """Drop each frame for which `is_dropped(source, destination, type_name, subject_id)` holds."""
+    transmit = simulation.transmit
+
+    def transmit_others(source, destination, data):
+        if not is_dropped(source, destination, *describe_frame(data)):
+            transmit(source, destination, data)
+
+    monkeypatch.setattr(simulation, "transmit", transmit_others)
+
+
+def list_statuses(simulation, session, members=MEMBERS):
+    return {simulation.get_status(member, session.id) for member in members}
+
+
+def deliver_frames(simulation, member, *frames):
+    node = simulation.nodes[member]
+    sender = simulation.roster.neighbors[member][0]
+    node.execute(node.host, lambda: node.engine.receive_frames(sender, list(map(encode, frames))))

@@ -1,0 +1,88 @@
+"""A session gets its topic's newest history, whatever its organizer and its proposer claim."""
+
+import pytest
+
+from peermean.crypto.hashing import compute_digest
+from peermean.protocol.chain.eligibility import RECENT_HISTORY_SECONDS
+from peermean.protocol.core.frames import (
+    HistoryReply,
+    HistoryRequest,
+    decode_frame,
+)
+from peermean.protocol.sessions.catch_up import MAX_REQUESTS_PER_ROUND
+from peermean.statistics.names import normalize_name
+from peermean.testing.scenario import FreightSession
+from peermean.testing.simulator import Simulation
+from tests.protocol.chain_support import (
+    MEMBERS,
+    create_composition,
+    create_simulation,
+    deliver_frames,
+    get_slot_leader,
+    get_slot_number,
+    send_composition,
+)
+
+
+@pytest.fixture
+def simulation():
+    return create_simulation()
+
+
+def run_period(simulation, number, **fields):
+    session = FreightSession(simulation, number, **fields)
+    session.close()
+    simulation.wait_until_final(session.id, simulation.list_live_members())
+    return session
+
+
+def test_next_period_uses_the_history_and_a_member_without_it_fetches_it(simulation):
+    first, second = run_period(simulation, 0), FreightSession(simulation, 1)
+    simulation.nodes[(get_slot_leader(simulation, 1) + 1) % len(MEMBERS)].host.delete_prefix("lock/history/")
+    second.close()
+    result = second.wait_for_result(MEMBERS)
+    assert (len(result.counted), result.history_session) == (len(MEMBERS), first.id)
+
+
+@pytest.mark.parametrize("has_old_history", [False, True])
+@pytest.mark.parametrize("is_announced_early", [False, True])
+def test_proposer_cannot_choose_an_old_or_empty_history(simulation, has_old_history, is_announced_early):
+    early_session = FreightSession(simulation, 2) if is_announced_early else None
+    first, second = run_period(simulation, 0), run_period(simulation, 1)
+    simulation.run_for(RECENT_HISTORY_SECONDS * is_announced_early)
+    third = early_session or FreightSession(simulation, 2)
+    send_composition(
+        simulation, create_composition(third, history=first if has_old_history else None), MEMBERS
+    )
+    third.close()
+    assert third.wait_for_result(MEMBERS).history_session == second.id
+    assert get_slot_number(third) == 3
+
+
+def test_proposer_that_lacks_a_recent_result_causes_no_retry(simulation):
+    second = FreightSession(simulation, 1)
+    run_period(simulation, 0)
+    send_composition(simulation, create_composition(second), MEMBERS)
+    second.close()
+    assert second.wait_for_result(MEMBERS).history_session is None
+    assert get_slot_number(second) == 1
+
+
+def test_result_of_few_members_is_no_history():
+    simulation = Simulation(24, seed=1)
+    first = FreightSession(simulation, 0, submitters=range(5))
+    first.close()
+    first.wait_for_result(range(24))
+    assert simulation.nodes[1].engine.lifecycle.histories.get_latest_id(first.spec.topic) == b""
+
+
+def test_history_requests_count_toward_the_quota_of_catch_up_frames(simulation, monkeypatch):
+    session = FreightSession(simulation)
+    session.close()
+    session.wait_for_result(MEMBERS)
+    sent_frames = []
+    monkeypatch.setattr(simulation.nodes[1].host, "send_frame", lambda _, frame: sent_frames.append(frame))
+    request = HistoryRequest(compute_digest("topic", normalize_name(session.spec.topic)), b"")
+    deliver_frames(simulation, 1, *[request] * (3 * MAX_REQUESTS_PER_ROUND))
+    reply_count = sum(isinstance(decode_frame(frame), HistoryReply) for frame in sent_frames)
+    assert 0 < reply_count <= MAX_REQUESTS_PER_ROUND

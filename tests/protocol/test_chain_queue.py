@@ -1,0 +1,182 @@
+"""When closed sessions get a slot, and with which others."""
+
+import pytest
+
+from peermean.errors import ConflictError
+from peermean.protocol.chain import parts, replica
+from peermean.protocol.core.timeouts import BATCH_WINDOW_SECONDS
+from peermean.testing.cheaters import get_engine_class
+from peermean.testing.scenario import FreightSession
+from peermean.testing.simulator import UNIX_EPOCH_SECONDS, Simulation
+from tests.protocol.chain_support import (
+    MEMBERS,
+    assert_all_counted,
+    create_sessions,
+    create_simulation,
+    get_slot_leader,
+    get_slot_number,
+    list_statuses,
+)
+
+
+@pytest.fixture
+def simulation():
+    return create_simulation()
+
+
+def test_simultaneous_closes_of_three_organizers_share_one_slot(simulation):
+    sessions = create_sessions(simulation, 6)
+    for session in sessions:
+        session.close()
+    assert_all_counted(sessions)
+    assert set(map(get_slot_number, sessions)) == {0}
+
+
+def test_steady_closes_get_one_slot_per_window(simulation):
+    sessions = create_sessions(simulation, 30)
+    for session in sessions:
+        session.close()
+        simulation.run_for(1.5 * BATCH_WINDOW_SECONDS / len(sessions))
+    assert_all_counted(sessions)
+    assert set(map(get_slot_number, sessions)) == {0, 1}
+
+
+def test_organizer_with_many_sessions_does_not_starve_another(simulation, monkeypatch):
+    monkeypatch.setattr(parts, "MAX_SLOT_ELEMENTS", 1)
+    sessions = [
+        FreightSession(simulation, number, dense=True, organizer=2 * (number == 8)) for number in range(9)
+    ]
+    for session in sessions:
+        session.close()
+    assert_all_counted(sessions)
+    assert sorted(map(get_slot_number, sessions)) == list(range(9))
+    assert get_slot_number(sessions[-1]) <= 2
+
+
+@pytest.mark.parametrize("limit", [1, 2])
+def test_slots_overlap_up_to_the_limit_of_running_instances(simulation, monkeypatch, limit):
+    monkeypatch.setattr(parts, "MAX_SLOT_ELEMENTS", 1)
+    monkeypatch.setattr(replica, "MAX_RUNNING_INSTANCES", limit)
+    monkeypatch.setattr("peermean.protocol.phases.certification.phase.Certification.start", lambda *_: None)
+    for session in create_sessions(simulation, 4):
+        session.close()
+    simulation.run_for(0.5 * replica.STALLED_INSTANCE_SECONDS)
+    assert simulation.nodes[0].engine.chain.head.number == limit
+    simulation.run_for(replica.STALLED_INSTANCE_SECONDS)
+    assert simulation.nodes[0].engine.chain.head.number > limit
+
+
+def test_queued_sessions_close_everywhere_and_finish_without_their_organizer(simulation, monkeypatch):
+    monkeypatch.setattr(parts, "MAX_SLOT_ELEMENTS", 1)
+    sessions = [FreightSession(simulation, number) for number in range(4)]
+    for session in sessions:
+        session.close()
+    simulation.run_for(4 * simulation.max_delay_seconds)
+    simulation.crash(0)
+    last = sessions[-1]
+    assert simulation.nodes[5].engine.owner.get_status(last.id).phase == "queued"
+    assert list_statuses(simulation, last, MEMBERS[1:]) == {"running"}
+    with pytest.raises(ConflictError, match="is closed"):
+        simulation.submit(5, last.id, last.market.get_submission(6))
+    for session in sessions:
+        assert len(session.wait_for_result(MEMBERS[1:]).counted) == len(MEMBERS) - 1
+
+
+def test_scheduled_session_closes_and_finishes_without_its_organizer(simulation):
+    session = FreightSession(simulation, submitters=MEMBERS[1:-1], closes_at="2027-01-15T08:00:20Z")
+    assert session.spec.closes_at == UNIX_EPOCH_SECONDS + 20
+    simulation.crash(0)
+    simulation.run_for(19.9 - simulation.now_seconds)
+    assert list_statuses(simulation, session, MEMBERS[1:]) == {"open"}
+    simulation.run_for(0.11)
+    with pytest.raises(ConflictError, match="is closed"):
+        simulation.submit(MEMBERS[-1], session.id, session.market.get_submission(MEMBERS[-1]))
+    assert session.list_counted(session.wait_for_result(MEMBERS[1:], 3)) == list(MEMBERS[1:-1])
+
+
+@pytest.mark.parametrize("fault", ["pause", "silence"])
+def test_failed_proposer_is_replaced(simulation, monkeypatch, fault):
+    proposer = get_slot_leader(simulation, 0)
+    session = FreightSession(simulation, organizer=int(proposer == 0))
+    if fault == "pause":
+        simulation.pause(proposer)
+    else:
+        monkeypatch.setattr(
+            simulation.nodes[proposer].engine.chain.head.exchange, "propose_composition", lambda *_: None
+        )
+    session.close()
+    assert_all_counted([session], simulation.list_live_members())
+    assert get_slot_number(session, session.organizer) == 0
+
+
+def test_retries_store_nothing_and_bring_no_refusal_closer(monkeypatch):
+    engine_class = get_engine_class("refusing-coordinator")
+    simulation = Simulation(len(MEMBERS), seed=1, cheaters=dict.fromkeys(MEMBERS, engine_class))
+    session, node = FreightSession(simulation), simulation.nodes[5]
+    session.close()
+    key_counts = []
+    for retry_count in (8, 16):
+        simulation.run_until(lambda count=retry_count: node.engine.chain.head.number == count)
+        simulation.run_for(2)
+        key_counts.append(len(node.disk))
+    assert key_counts[0] == key_counts[1]
+    assert list_statuses(simulation, session) == {"delayed"}
+    monkeypatch.delattr(engine_class.slot_class.agreement_class, "encode_proposal")
+    assert_all_counted([session])
+
+
+def test_member_that_missed_the_close_gets_it_on_its_return(simulation):
+    session = FreightSession(simulation)
+    for member in MEMBERS[4:]:
+        simulation.crash(member)
+    session.close()
+    simulation.run_for(10.0)
+    for member in MEMBERS[4:]:
+        simulation.restart(member)
+    assert len(session.wait_for_result(MEMBERS).counted) == len(MEMBERS)
+
+
+def test_session_is_retried_after_every_member_restarts_during_contribution(simulation):
+    session = FreightSession(simulation)
+    session.close()
+    simulation.run_for(5 * simulation.max_delay_seconds)
+    for member in MEMBERS:
+        simulation.restart(member)
+    assert len(session.wait_for_result(MEMBERS).counted) == len(MEMBERS)
+
+
+def test_session_is_delayed_while_an_absent_member_may_have_the_missing_input(simulation):
+    session = FreightSession(simulation, submitters=range(5), dense=True)
+    simulation.pause(4)
+    session.close()
+    simulation.run_until(lambda: simulation.get_status(0, session.id) == "delayed")
+    assert (
+        "too few inputs: 4 of the required 5"
+        in simulation.nodes[0].engine.owner.get_status(session.id).reason
+    )
+    simulation.resume(4)
+    assert session.list_counted(session.wait_for_result(MEMBERS)) == list(range(5))
+
+
+@pytest.mark.parametrize("pause_seconds", [18, 55])
+def test_missing_input_is_awaited_for_a_minute_and_delays_no_other_session(simulation, pause_seconds):
+    session = FreightSession(simulation, 0, submitters=range(5), dense=True)
+    other_session = FreightSession(simulation, 1, dense=True, mode="protected")
+    simulation.pause(4)
+    session.close()
+    other_session.close()
+    simulation.run_for(pause_seconds)
+    assert (simulation.get_status(0, session.id), simulation.get_status(0, other_session.id)) == (
+        "delayed",
+        "done",
+    )
+    simulation.resume(4)
+    assert session.list_counted(session.wait_for_result(MEMBERS)) == list(range(5))
+
+
+def test_session_with_too_few_inputs_is_refused_although_a_member_stays_away(simulation):
+    session = FreightSession(simulation, submitters=range(4))
+    simulation.crash(11)
+    session.close()
+    simulation.wait_until_final(session.id, MEMBERS[:11])
+    assert list_statuses(simulation, session, MEMBERS[:11]) == {"refused"}
