@@ -85,6 +85,18 @@ class Context(Protocol):
     def get_downtime_seconds(self, peer: int) -> int:
         """Return for how long `peer` has been down, up to a day, or 0."""
 
+    def get_monotonic_seconds(self) -> float:
+        """Return the real time. It includes pauses and outages, so cap any timeout that derives from it."""
+
+    def get_round_trip_seconds(self) -> float:
+        """Return how long a live peer may now take to answer a request, queues and long jobs included."""
+
+    def call_later(self, delay_seconds: float, callback: Callback) -> None:
+        """Call `callback` after `delay_seconds`, and after the frames that have arrived by then."""
+
+    def call_after_round_trips(self, round_trip_count: float, callback: Callback) -> None:
+        """Like `call_later`, in units of `get_round_trip_seconds`, whose changes it follows."""
+
     def call_after_ticks(self, tick_count: float, callback: Callback) -> None:
         """Call `callback` once the logical clock has advanced by `tick_count`."""
 
@@ -160,6 +172,10 @@ class Step:
 
     def handle_peer_change(self) -> None:
         """React to a change of `Context.is_down`, or a new suspicion, for some peer."""
+
+    def list_awaited_peers(self) -> Iterable[int]:
+        """Return the few peers whose failure this step must notice at once. They are probed while silent."""
+        return ()
 
     def describe_delay(self) -> str | None:
         """Return what this step lacks, naming the members, if it cannot progress until they return."""

@@ -18,7 +18,7 @@ from peermean.protocol.delivery.gossip import Broadcaster
 from peermean.protocol.delivery.outbox import Outbox
 from peermean.protocol.delivery.relay import MAX_RELAYED_BYTES, Relay
 from peermean.protocol.instance.grace_period import GracePeriod
-from peermean.protocol.liveness.clock import LogicalClock
+from peermean.protocol.liveness.clock import ACTIVE_INTERVAL_SECONDS, LogicalClock
 from peermean.protocol.liveness.failure_detector import FailureDetector, PeerState
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.phases.contribution.messages import GuestMessage
@@ -172,6 +172,18 @@ class InstanceContext:
         state = self._watch_peer(peer)
         downtime_seconds = self._services.host.get_monotonic_seconds() - state.down_at_seconds
         return int(min(downtime_seconds, MAX_DOWNTIME_SECONDS)) if state.is_down else 0
+
+    def get_monotonic_seconds(self) -> float:
+        return self._services.host.get_monotonic_seconds()
+
+    def get_round_trip_seconds(self) -> float:
+        return ACTIVE_INTERVAL_SECONDS
+
+    def call_later(self, delay_seconds: float, callback: Callback) -> None:
+        self._services.host.call_later(delay_seconds, self._defer_callback(callback))
+
+    def call_after_round_trips(self, round_trip_count: float, callback: Callback) -> None:
+        self.call_after_ticks(round_trip_count, callback)
 
     def call_after_ticks(self, tick_count: float, callback: Callback) -> None:
         self._services.clock.call_after_ticks(tick_count, self._defer_callback(callback))
