@@ -1,5 +1,6 @@
 """The network addresses in rosters and configuration files."""
 
+import ipaddress
 import re
 
 from peermean.errors import InvalidInputError
@@ -13,3 +14,11 @@ def parse_address(address: str) -> tuple[str, int]:
     if match is None or int(match[3]) > 65_535:
         raise InvalidInputError(f"address {address!r} must have the form host:port, with a port up to 65535")
     return match[1] or match[2], int(match[3])
+
+
+def is_ip_address(host: str) -> bool:
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        return False
+    return True

@@ -1,11 +1,12 @@
 import asyncio
+import contextlib
 import ssl
 
 import pytest
 
 from peermean.crypto.tls_certificates import compute_subject_name
 from peermean.membership.identity import Identity
-from peermean.network.framing import DATA_FRAME, HEADER, PING_FRAME, encode_frame
+from peermean.network.framing import DATA_FRAME, HEADER, HELLO_FRAME, encode_frame
 from peermean.network.limits import MAX_FRAME_SIZE
 from peermean.network.probe import Prober, ProbeStatus
 from peermean.network.tls import LINK_PROTOCOL, PROBE_NAME_PREFIX, create_client_context
@@ -13,12 +14,15 @@ from tests.network.harness import introduce_endpoints, run_with_network, wait_un
 
 
 async def connect(endpoint, identity, *, server_name=None, context=None):
-    return await asyncio.open_connection(
+    reader, writer = await asyncio.open_connection(
         "127.0.0.1",
         endpoint.transport.listen_port,
         ssl=context or create_client_context(identity),
         server_hostname=compute_subject_name(identity.signing_key) if server_name is None else server_name,
     )
+    with contextlib.suppress(RuntimeError):
+        writer.write(encode_frame(HELLO_FRAME, bytes(8)))
+    return reader, writer
 
 
 async def is_admitted(endpoint, identity, **options):
@@ -28,7 +32,7 @@ async def is_admitted(endpoint, identity, **options):
         return False
     try:
         writer.write(encode_frame(DATA_FRAME, b"frame"))
-        return await reader.readexactly(HEADER.size) == encode_frame(PING_FRAME)
+        return await reader.readexactly(HEADER.size) == encode_frame(HELLO_FRAME, bytes(8))[: HEADER.size]
     except (OSError, EOFError, RuntimeError):
         return False
     finally:
@@ -96,11 +100,14 @@ async def test_dialer_sends_nothing_to_the_wrong_key(network):
     assert (impostor.frames, alice.transport.counters.frames_sent) == ({}, 0)
 
 
-@pytest.mark.parametrize("data", [HEADER.pack(MAX_FRAME_SIZE + 1), b"\xff" * 8])
+@pytest.mark.parametrize(
+    "data", [HEADER.pack(MAX_FRAME_SIZE + 1), b"\xff" * 8, encode_frame(HELLO_FRAME, bytes(8))]
+)
 @run_with_network
 async def test_invalid_frame_closes_the_link(network, data):
     alice, bob = await network.start_pair()
-    _, writer = await connect(bob, alice.identity)
+    reader, writer = await connect(bob, alice.identity)
+    await reader.readexactly(HEADER.size)
     writer.write(data)
     await wait_until(lambda: bob.losses == ["alice"])
     writer.transport.abort()

@@ -71,7 +71,7 @@ async def test_large_frame_is_encrypted_only_as_the_socket_accepts_it(network):
 async def test_both_ends_see_progress_before_a_large_frame_is_complete(network):
     alice, bob = await network.start_pair(is_pinned=True, peer_burst_seconds=0, peer_bytes_per_second=2**20)
     await wait_until(lambda: alice.transport.is_connected("bob") and bob.transport.is_connected("alice"))
-    await asyncio.sleep(link_module.BULK_PING_INTERVAL_SECONDS)
+    await asyncio.sleep(link_module.BULK_PONG_INTERVAL_SECONDS)
     alice.progress.clear()
     alice.transport.send_frames("bob", [bytes(MAX_FRAME_SIZE)])
     await wait_until(lambda: alice.progress and bob.progress)

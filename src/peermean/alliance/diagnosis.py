@@ -108,6 +108,14 @@ def check_node(config: NodeConfig, timeout_seconds: float) -> Iterator[Finding]:
         yield Finding("ok", "ok", "node", f"ready at {config.api_url}")
     else:
         yield Finding("warning", "node-not-ready", "node", f"the node's status is {health.status}")
+    if node.name in node.duplicate_keys:
+        message = "another node has this member's key; stop it, or rotate the key if it is not yours"
+        yield Finding("error", "duplicate-key", node.name, message)
+    for name in node.silent_links:
+        message = (
+            "the connection is open but silent: the peer is paused, or a relay or firewall drops its data"
+        )
+        yield Finding("warning", "silent-link", name, message)
     for warning in node.warnings:
         yield Finding("warning", "node-warning", "node", warning)
 

@@ -113,7 +113,7 @@ class StoredInput(msgspec.Struct, frozen=True):
 class Health(msgspec.Struct, frozen=True):
     """Whether the node can serve its owner. `starting` means that it awaits answers from its neighbors."""
 
-    status: Literal["ready", "starting", "stopping", "storage-failure", "not-a-member"]
+    status: Literal["ready", "starting", "stopping", "storage-failure", "not-a-member", "duplicate-key"]
 
 
 class RosterInfo(msgspec.Struct, frozen=True):
@@ -138,7 +138,11 @@ class StateLoss(msgspec.Struct, frozen=True):
 
 
 class NodeInfo(msgspec.Struct, frozen=True, kw_only=True):
-    """The state of the node. `neighbors` maps each neighbor to its health."""
+    """The state of the node. `neighbors` maps each neighbor to its health.
+
+    `duplicate_keys` names the members of which two nodes ran in the last minute, and `silent_links` those
+    whose connection is open but does not answer.
+    """
 
     name: str
     version: str
@@ -149,6 +153,8 @@ class NodeInfo(msgspec.Struct, frozen=True, kw_only=True):
     rosters: list[RosterInfo]
     neighbors: dict[str, str]
     state_loss: StateLoss | None = None
+    duplicate_keys: list[str] = []
+    silent_links: list[str] = []
 
 
 class MemberRecord(msgspec.Struct, frozen=True, kw_only=True):

@@ -10,13 +10,29 @@ from peermean.network.limits import MAX_FRAME_SIZE
 
 DATA_FRAME = 0
 PING_FRAME = 1
-"""Empty. Confirms a link or the arrival of data, or makes a restarted peer reset a half-open link."""
+"""Asks for a pong."""
 CLOSE_FRAME = 2
 """The last frame of its sender. The payload is the number of data frames that the sender received."""
+PONG_FRAME = 3
+"""Answers a ping, or shows activity during a long transfer."""
+HELLO_FRAME = 4
+"""The first frame of the dialer, and of an acceptor that admits it. The payload is their incarnation."""
+CONFLICT_FRAME = 5
+"""Another incarnation of the receiver has connected to the sender."""
+CONFLICT_REPLY_FRAME = 6
+"""Shows that the sender is still running, so that the other incarnation is no restart."""
+REFUSAL_FRAME = 7
+"""Replaces the hello of an acceptor that is linked to another running incarnation of the dialer."""
+INCARNATION_SIZE = 8
 
 HEADER = struct.Struct(">I")
 _LENGTH_BITS = 28
-_MAX_PAYLOAD_SIZES = {DATA_FRAME: MAX_FRAME_SIZE, PING_FRAME: 0, CLOSE_FRAME: 8}
+_MAX_PAYLOAD_SIZES = {
+    DATA_FRAME: MAX_FRAME_SIZE,
+    CLOSE_FRAME: 8,
+    HELLO_FRAME: INCARNATION_SIZE,
+    **dict.fromkeys((PING_FRAME, PONG_FRAME, CONFLICT_FRAME, CONFLICT_REPLY_FRAME, REFUSAL_FRAME), 0),
+}
 _MIN_CHUNK_SIZE = 1024
 """Smaller chunks are concatenated, which bounds the memory overhead per buffered byte."""
 

@@ -26,7 +26,13 @@ class TransportLimits:
     unpinned_rate_share: float = 0.25
     """The rates and the burst of any other peer, relative to those of a pinned one."""
     handshake_timeout_seconds: float = 30.0
-    """For connecting plus the TLS handshake, and for the close handshake."""
+    """For the TLS handshake, and for the close handshake."""
+    connect_timeout_seconds: float = 3.0
+    """Short, because TCP doubles its own retry interval. A host name gets four times as long."""
+    silence_timeout_seconds: float = 4.0
+    """A link that receives nothing for this long after a write is silent. It is pinged at half the time."""
+    keepalive_seconds: float = 60.0
+    """A link that receives nothing for this long is pinged."""
     handshake_grace_seconds: float = 3.0
     """At `max_inbound_handshakes`, an inbound handshake older than this makes room for a new one."""
     queue_timeout_seconds: float = 30.0

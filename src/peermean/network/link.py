@@ -6,8 +6,11 @@ no large buffer per connection and gives exact wire byte counts (journal/transpo
 Either end may start the close handshake. Each close frame acknowledges the data frames received so far, so
 closing an idle link is known to lose nothing.
 
-A probe can wait behind megabytes on a slow link. So the receiver of bulk data answers it with pings, and both
+A probe can wait behind megabytes on a slow link. So the receiver of bulk data answers it with pongs, and both
 ends count these and the parts of an incomplete frame as activity of the peer.
+
+A relay or firewall can keep a connection open and forward nothing, which TCP does not notice. So every write
+needs an answer, if only to a ping. The owner's periodic checks count the silence, so a pause adds nothing.
 """
 
 import asyncio
@@ -23,13 +26,17 @@ from peermean.network.framing import (
     CLOSE_FRAME,
     DATA_FRAME,
     HEADER,
+    HELLO_FRAME,
     PING_FRAME,
+    PONG_FRAME,
+    REFUSAL_FRAME,
     FrameDecoder,
     FramingError,
     Payload,
     encode_frame,
     get_payload_size,
 )
+from peermean.network.limits import TransportLimits
 
 MAX_RECORD_SIZE = 16_384
 """Data passes through the memory buffers record by record, because they never shrink."""
@@ -38,8 +45,8 @@ MAX_ENCRYPTED_RECORD_SIZE = MAX_RECORD_SIZE + 22
 WRITE_SIZE = 2**17
 """The plaintext per system call. Larger frames are encrypted as the socket accepts them."""
 BULK_SIZE = 2 * MAX_RECORD_SIZE
-BULK_PING_INTERVAL_SECONDS = 0.1
-"""A link sends a ping if it has received BULK_SIZE bytes since its last write, which is this old."""
+BULK_PONG_INTERVAL_SECONDS = 0.1
+"""A link sends a pong if it has received BULK_SIZE bytes since its last write, which is this old."""
 
 
 @dataclass
@@ -53,6 +60,8 @@ class TransportCounters:
     handshakes: int = 0
     failed_handshakes: int = 0
     link_losses: int = 0
+    replaced_links: int = 0
+    """Those that were silent while their peer answered on another connection."""
     throttled_seconds: float = 0.0
     """For how long peers were not read because they exceeded their rate."""
 
@@ -62,6 +71,9 @@ class LinkOwner(Protocol):
         """Authenticate the peer, and abort `link` if that fails. No frame is delivered earlier."""
 
     def handle_frame(self, frame: bytes) -> None: ...
+
+    def handle_control_frame(self, link: "Link", frame_type: int) -> None:
+        """React to a hello, which precedes all data, or to a frame about a key conflict."""
 
     def handle_read(self, frame_count: int, byte_count: int, is_progress_only: bool) -> None:
         """Account for one read. `is_progress_only` means that it shows activity without a data frame."""
@@ -79,20 +91,24 @@ class Link(asyncio.Protocol):
         counters: TransportCounters,
         context: ssl.SSLContext,
         server_name: str | None,
-        unresponsive_timeout_seconds: int,
+        limits: TransportLimits,
     ) -> None:
         """`server_name` is None on the accepting side."""
         self.owner = owner
         self.is_established = False
-        self.is_confirmed = False
-        """Whether the peer sent a frame. A TLS 1.3 dialer cannot know earlier that it was admitted."""
+        self.peer_incarnation: bytes | None = None
+        """From the peer's hello. A TLS 1.3 dialer cannot know earlier that it was admitted."""
+        self.silent_seconds = 0.0
+        """Since the first write that followed the last read."""
         self.is_closing = False
         self.last_activity_seconds = time.monotonic()
         """When the link was created, last carried data frames, or began to close."""
         self.error: str | None = None
         self.decoder = FrameDecoder()
         self._counters = counters
-        self._unresponsive_timeout_seconds = unresponsive_timeout_seconds
+        self._limits = limits
+        self._is_answer_expected = False
+        self._idle_seconds = 0.0
         self._incoming = ssl.MemoryBIO()
         self._outgoing = ssl.MemoryBIO()
         self.tls = context.wrap_bio(self._incoming, self._outgoing, server_name is None, server_name)
@@ -112,6 +128,10 @@ class Link(asyncio.Protocol):
         return self.is_established and not (self.is_closing or self._is_socket_full)
 
     @property
+    def is_silent(self) -> bool:
+        return self.silent_seconds >= self._limits.silence_timeout_seconds
+
+    @property
     def is_flushed(self) -> bool:
         """Whether the kernel has accepted every frame."""
         return self.is_writable and self._socket is not None and not self._socket.get_write_buffer_size()
@@ -126,11 +146,14 @@ class Link(asyncio.Protocol):
         if self._is_aborted:
             self._socket.abort()
             return
-        _enable_keepalive(transport.get_extra_info("socket"), self._unresponsive_timeout_seconds)
+        _enable_keepalive(transport.get_extra_info("socket"), self._limits.unresponsive_timeout_seconds)
         self.data_received(b"")
+        self._is_answer_expected = True
 
     def data_received(self, data: bytes) -> None:
         self._counters.bytes_received += len(data)
+        self.silent_seconds = self._idle_seconds = 0.0
+        self._is_answer_expected = False
         try:
             records: list[bytes] = []
             view = memoryview(data)
@@ -168,13 +191,30 @@ class Link(asyncio.Protocol):
             self._unsent_parts.extend(frame if isinstance(frame, tuple) else (frame,))
         self._sent_count += len(frames)
         self._counters.frames_sent += len(frames)
+        self._is_answer_expected = True
         self.last_activity_seconds = time.monotonic()
         self._write_unsent_parts()
 
-    def send_ping(self) -> None:
+    def send_control_frame(self, frame_type: int, payload: bytes = b"") -> None:
         if self.is_writable:
-            self._unsent_parts.append(encode_frame(PING_FRAME))
+            self._unsent_parts.append(encode_frame(frame_type, payload))
             self._write_unsent_parts()
+
+    def request_answer(self, frame_type: int = PING_FRAME, payload: bytes = b"") -> None:
+        self._is_answer_expected = True
+        self.send_control_frame(frame_type, payload)
+
+    def count_silence(self, elapsed_seconds: float) -> None:
+        """Add `elapsed_seconds` to the time without a read, and send a ping if one is due."""
+        previous_seconds = self.silent_seconds
+        if self._is_answer_expected:
+            self.silent_seconds += elapsed_seconds
+            if previous_seconds < self._limits.silence_timeout_seconds / 2 <= self.silent_seconds:
+                self.request_answer()
+        else:
+            self._idle_seconds += elapsed_seconds
+            if self._idle_seconds >= self._limits.keepalive_seconds:
+                self.request_answer()
 
     def set_reading(self, is_reading: bool) -> None:
         if self._socket is not None and not self._socket.is_closing():
@@ -216,13 +256,15 @@ class Link(asyncio.Protocol):
             raise FramingError("data after the TLS close_notify alert")
 
     def _deliver_frames(self, records: list[bytes], byte_count: int) -> None:
-        now_seconds, was_confirmed, previous_count = time.monotonic(), self.is_confirmed, self._received_count
+        now_seconds, previous_count = time.monotonic(), self._received_count
+        was_confirmed = self.peer_incarnation is not None
         frames = self.decoder.decode_frames(*records)
         for frame_type, payload in frames:
             if self._is_aborted or self._acknowledged_count is not None:
                 return
-            self.is_confirmed = True
-            if frame_type == DATA_FRAME:
+            if self.peer_incarnation is None:
+                self._handle_first_frame(frame_type, payload)
+            elif frame_type == DATA_FRAME:
                 self._received_count += 1
                 self._counters.frames_received += 1
                 if not self.is_closing:
@@ -233,15 +275,28 @@ class Link(asyncio.Protocol):
                 self.start_close()
                 self._write_unsent_parts(ignores_backpressure=True)
                 self._socket.close()
+            elif frame_type == PING_FRAME:
+                self.send_control_frame(PONG_FRAME)
+            elif frame_type in (HELLO_FRAME, REFUSAL_FRAME):
+                raise FramingError(f"frame type {frame_type} after the hello")
+            elif frame_type != PONG_FRAME:
+                self.owner.handle_control_frame(self, frame_type)
         has_progress = bool(records) and not self.is_closing and (was_confirmed or not frames)
         is_progress_only = has_progress and self._received_count == previous_count
         self.owner.handle_read(max(len(frames), len(records), 1), byte_count, is_progress_only)
         self._unanswered_size += byte_count
         if (
             self._unanswered_size >= BULK_SIZE
-            and now_seconds - self._written_at_seconds >= BULK_PING_INTERVAL_SECONDS
+            and now_seconds - self._written_at_seconds >= BULK_PONG_INTERVAL_SECONDS
         ):
-            self.send_ping()
+            self.send_control_frame(PONG_FRAME)
+
+    def _handle_first_frame(self, frame_type: int, payload: bytes) -> None:
+        if frame_type == HELLO_FRAME:
+            self.peer_incarnation = payload
+        elif frame_type != REFUSAL_FRAME:
+            raise FramingError(f"frame type {frame_type} before the hello")
+        self.owner.handle_control_frame(self, frame_type)
 
     def _write_unsent_parts(self, ignores_backpressure: bool = False) -> None:
         unsent = self._unsent_parts

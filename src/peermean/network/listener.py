@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from peermean.addresses import parse_address
 from peermean.membership.member import Member
+from peermean.network.framing import HELLO_FRAME
 from peermean.network.link import Link
 from peermean.network.peer import PeerEnvironment
 from peermean.network.tls import LINK_PROTOCOL, PROBE_PROTOCOL, Authenticator
@@ -47,7 +48,7 @@ class Listener:
             pass
 
     def handle_handshake(self, link: Link) -> None:
-        member = self._authenticator.find_member(link.tls.getpeercert(binary_form=True) or b"")
+        member = self._find_member(link)
         protocol = link.tls.selected_alpn_protocol()
         if member is None:
             self._environment.counters.failed_handshakes += 1
@@ -58,6 +59,11 @@ class Listener:
         elif protocol == PROBE_PROTOCOL:
             link.send_frames([self.probe_response])
             link.start_close()
+
+    def handle_control_frame(self, link: Link, frame_type: int) -> None:
+        member = self._find_member(link)
+        if member is None or frame_type != HELLO_FRAME or link.is_closing:
+            link.abort(f"unexpected frame type {frame_type}")
         else:
             del self._pending_links[link]
             self._on_link(member, link)
@@ -77,6 +83,9 @@ class Listener:
         if not link.is_established:
             self._environment.counters.failed_handshakes += 1
 
+    def _find_member(self, link: Link) -> Member | None:
+        return self._authenticator.find_member(link.tls.getpeercert(binary_form=True) or b"")
+
     def _create_link(self) -> asyncio.Protocol:
         environment, now_seconds = self._environment, time.monotonic()
         is_full = (
@@ -86,13 +95,7 @@ class Listener:
         if is_full and not self._abort_oldest_handshake(now_seconds - self._limits.handshake_grace_seconds):
             environment.counters.failed_handshakes += 1
             return _RefusedConnection()
-        link = Link(
-            self,
-            environment.counters,
-            self._authenticator.context,
-            None,
-            self._limits.unresponsive_timeout_seconds,
-        )
+        link = Link(self, environment.counters, self._authenticator.context, None, self._limits)
         self._pending_links[link] = now_seconds
         environment.links.add(link)
         return link

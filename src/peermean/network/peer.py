@@ -2,6 +2,9 @@
 
 A peer has at most one outbound and one inbound link. Simultaneous dials therefore need no tie-break: each
 end sends on the link that it established first, until that link closes, and receives on both.
+
+A silent link may only lead to a paused peer. It is therefore closed only once the peer answers on another
+connection, so a pause loses no frames.
 """
 
 import asyncio
@@ -13,9 +16,19 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from peermean.addresses import parse_address
+from peermean.addresses import is_ip_address, parse_address
 from peermean.membership.member import Member
-from peermean.network.framing import HEADER, Payload, get_payload_size
+from peermean.network.framing import (
+    CONFLICT_FRAME,
+    CONFLICT_REPLY_FRAME,
+    HEADER,
+    HELLO_FRAME,
+    PONG_FRAME,
+    REFUSAL_FRAME,
+    Payload,
+    get_payload_size,
+)
+from peermean.network.key_conflicts import KeyConflicts
 from peermean.network.limits import MAX_FRAME_SIZE, TransportLimits
 from peermean.network.link import WRITE_SIZE, Link, TransportCounters
 from peermean.network.rate_limiter import RateLimiter
@@ -25,6 +38,9 @@ HANDSHAKE_FRAME_COUNT = 100
 """A handshake is charged to the peer's rate like this many frames."""
 MIN_THROTTLE_SECONDS = 0.05
 """A shorter pause would let a flooding peer wake this node for every few frames."""
+HOST_NAME_TIMEOUT_FACTOR = 4
+UNDIALABLE_SILENCE_FACTOR = 2
+"""A silent link to a peer without an address is closed after this many timeouts, so that the peer dials."""
 
 logger = logging.getLogger(__name__)
 _jitter_source = random.SystemRandom()
@@ -37,6 +53,8 @@ class PeerEnvironment:
     limits: TransportLimits
     client_context: ssl.SSLContext
     subject_name: str
+    incarnation: bytes
+    key_conflicts: KeyConflicts
     on_frame: Callable[[str, bytes], None]
     on_link_loss: Callable[[str], None]
     on_progress: Callable[[str], None]
@@ -75,6 +93,10 @@ class Peer:
         self._is_overflowing = False
         self._waiting_since_seconds: float | None = None
         self._inbound_link: Link | None = None
+        self._dialing_link: Link | None = None
+        self._has_dialed = False
+        self._is_contested = False
+        """Whether another incarnation has connected, and the linked one has not answered since."""
         self._dial_task: asyncio.Task[None] | None = None
         self._dial_result: asyncio.Future[None] | None = None
         self._backoff_seconds = 0.0
@@ -92,6 +114,10 @@ class Peer:
     @property
     def is_throttled(self) -> bool:
         return self._throttle_timer is not None
+
+    @property
+    def is_silent(self) -> bool:
+        return bool(self.links) and all(link.is_silent for link in self.links)
 
     @property
     def is_flushed(self) -> bool:
@@ -155,18 +181,42 @@ class Peer:
             self._waiting_since_seconds = None
             self._report_loss()
 
+    def check_links(self, elapsed_seconds: float) -> None:
+        """Count `elapsed_seconds` of silence, and replace the links that have become silent."""
+        if (link := self._dialing_link) is not None and not link.is_established:
+            link.count_silence(elapsed_seconds)
+            if link.is_silent:
+                link.abort("no answer to the handshake")
+        for link in self.links:
+            if self.is_throttled:
+                link.send_control_frame(PONG_FRAME)  # Its pings are not read.
+            else:
+                link.count_silence(elapsed_seconds)
+        if self._is_contested or not self.is_silent:
+            self._abort_silent_links()
+        elif self.member.address is not None:
+            self.start_dial()
+        elif self.links[0].silent_seconds >= UNDIALABLE_SILENCE_FACTOR * self._limits.silence_timeout_seconds:
+            self.links[0].start_close()  # It may still work in this direction.
+            self.abort_links("the link is silent")
+
     def start_dial(self, delay_seconds: float = 0.0) -> None:
         if self._dial_task is None and self._needs_dial():
             self._dial_task = asyncio.get_running_loop().create_task(self._dial_until_linked(delay_seconds))
 
     def adopt_inbound_link(self, link: Link) -> None:
-        """Take over an authenticated link. The peer dials only when it has no link, so others are suspect."""
+        """Take over `link`. The peer dials only without a working one, so others are suspect."""
+        link.owner = self
+        if self._refuse_second_incarnation(link):
+            self.charge_work(HANDSHAKE_FRAME_COUNT, 0)
+            return
         if self._inbound_link is not None:
             self._inbound_link.abort("replaced by a new connection")
         self._inbound_link = link
-        link.owner = self
-        for suspect_link in (*self.links, link):
-            suspect_link.send_ping()
+        self._environment.key_conflicts.record_admission(self._name)
+        for suspect_link in self.links:
+            suspect_link.request_answer()
+        link.send_control_frame(HELLO_FRAME, self._environment.incarnation)
         self._add_link(link)
 
     def abort_links(self, reason: str) -> None:
@@ -185,9 +235,27 @@ class Peer:
             link.abort("the certificate differs from the roster")
         elif link.tls.selected_alpn_protocol() != LINK_PROTOCOL:
             self._environment.refuse_protocol_version(self._name, link)
+        elif self.links and not self.is_silent:
+            link.abort("another link works")
         else:
+            link.request_answer(HELLO_FRAME, self._environment.incarnation)
             self._add_link(link)
             self._finish_dial_attempt()
+
+    def handle_control_frame(self, link: Link, frame_type: int) -> None:
+        conflicts = self._environment.key_conflicts
+        if frame_type == HELLO_FRAME:
+            conflicts.record_admission(self._name)
+            self._refuse_second_incarnation(link)
+        elif frame_type == REFUSAL_FRAME:
+            conflicts.record_report(self._name, is_refusal=True)
+            link.abort("it is linked to another node with this member's key")
+        elif frame_type == CONFLICT_FRAME:
+            conflicts.record_report(self._name, is_refusal=False)
+            link.send_control_frame(CONFLICT_REPLY_FRAME)
+        elif self._is_contested:
+            self._is_contested = False
+            conflicts.record_conflict(self._name)
 
     def handle_frame(self, frame: bytes) -> None:
         self._environment.on_frame(self._name, frame)
@@ -210,7 +278,8 @@ class Peer:
             self._inbound_link = None
         if self._is_closed:
             return
-        if link.is_confirmed:
+        self._is_contested &= bool(self.links)
+        if link.peer_incarnation is not None:
             self._backoff_seconds = 0.0
         if not link.is_lossless:
             self._record_error(link.error)
@@ -218,7 +287,32 @@ class Peer:
             self._report_loss()
         self.flush()
 
+    def _refuse_second_incarnation(self, link: Link) -> bool:
+        """Abort `link` and return True if another incarnation is linked. That one must then answer."""
+        incarnations = (None, link.peer_incarnation)
+        others = [
+            item for item in self.links if item.peer_incarnation not in incarnations and not item.is_closing
+        ]
+        for other in others:
+            self._is_contested = True
+            other.request_answer(CONFLICT_FRAME)
+        if others:
+            if (
+                link not in self.links
+                and self._name in self._environment.key_conflicts.list_duplicate_members()
+            ):
+                link.send_control_frame(REFUSAL_FRAME)
+            link.abort("another process of the peer is linked")
+        return bool(others)
+
+    def _abort_silent_links(self) -> None:
+        for link in self.links:
+            if link.is_silent and link.error is None:
+                self._environment.counters.replaced_links += 1
+                link.abort("the link is silent, and is replaced")
+
     def _add_link(self, link: Link) -> None:
+        self._abort_silent_links()
         self._environment.counters.handshakes += 1
         self._environment.incompatible_names.discard(self._name)
         self.links.append(link)
@@ -243,13 +337,15 @@ class Peer:
 
     def _needs_dial(self) -> bool:
         is_dialable = self.member.address is not None and not self._is_closed
-        return is_dialable and not self.links and (self.is_redialed or bool(self._queue))
+        # After a restart, the other end may still be waiting out its backoff.
+        is_needed = self.is_redialed or bool(self._queue) or (self.is_persistent and not self._has_dialed)
+        return is_dialable and (self.is_silent if self.links else is_needed)
 
     async def _dial_until_linked(self, delay_seconds: float) -> None:
         try:
             while True:
                 await asyncio.sleep(delay_seconds + self._backoff_seconds * _jitter_source.uniform(0.5, 1.0))
-                delay_seconds = 0.0
+                started_at_seconds = time.monotonic()
                 if not self._needs_dial():
                     return
                 self._backoff_seconds = min(
@@ -261,8 +357,9 @@ class Peer:
                 else:
                     async with self._environment.dial_slots:
                         await self._dial_once()
-                if self.links:
+                if not self._needs_dial():
                     return
+                delay_seconds = started_at_seconds - time.monotonic()  # The attempt counts as backoff.
         finally:
             self._dial_task = None
 
@@ -273,27 +370,28 @@ class Peer:
         if not self.is_pinned and len(environment.links) >= environment.max_connections:
             self._record_error(f"max_connections ({environment.max_connections}) is reached")
             return
-        link = Link(
-            self,
-            environment.counters,
-            environment.client_context,
-            environment.subject_name,
-            self._limits.unresponsive_timeout_seconds,
+        link = self._dialing_link = Link(
+            self, environment.counters, environment.client_context, environment.subject_name, self._limits
         )
         environment.links.add(link)
-        self._dial_result = loop.create_future()
+        self._dial_result, self._has_dialed = loop.create_future(), True
+        host, port = parse_address(self.member.address)
+        timeout_factor = 1 if is_ip_address(host) else HOST_NAME_TIMEOUT_FACTOR
         try:
+            async with asyncio.timeout(timeout_factor * self._limits.connect_timeout_seconds):
+                await loop.create_connection(lambda: link, host, port)
             async with asyncio.timeout(self._limits.handshake_timeout_seconds):
-                await loop.create_connection(lambda: link, *parse_address(self.member.address))
                 await self._dial_result
         except (OSError, UnicodeError) as error:
-            link.error = link.error or str(error) or "handshake timeout"
+            link.error = link.error or str(error) or "connection timeout"
         finally:
+            self._dialing_link = None
             if link not in self.links:
                 link.abort("dial cancelled")
                 environment.links.discard(link)
-                environment.counters.failed_handshakes += 1
-                self._record_error(link.error)
+                if self._needs_dial():
+                    environment.counters.failed_handshakes += 1
+                    self._record_error(link.error)
 
     def _finish_dial_attempt(self) -> None:
         if self._dial_result is not None and not self._dial_result.done():

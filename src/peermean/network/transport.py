@@ -10,6 +10,8 @@ A member without an address cannot be dialed, so it keeps a link to every member
 """
 
 import asyncio
+import math
+import secrets
 import time
 from collections.abc import Callable, Iterable
 
@@ -19,7 +21,8 @@ from peermean.crypto.tls_certificates import compute_subject_name
 from peermean.membership.identity import Identity
 from peermean.membership.member import Member
 from peermean.membership.roster import Roster
-from peermean.network.framing import Payload
+from peermean.network.framing import INCARNATION_SIZE, Payload
+from peermean.network.key_conflicts import KeyConflicts
 from peermean.network.limits import TransportLimits, reserve_descriptors
 from peermean.network.link import Link
 from peermean.network.listener import Listener
@@ -46,10 +49,13 @@ class Transport:
         self._name = identity.name
         self._listen_address = listen_address
         self._limits = limits or TransportLimits()
+        self.key_conflicts = KeyConflicts(identity.name)
         self._environment = PeerEnvironment(
             self._limits,
             create_client_context(identity),
             compute_subject_name(identity.signing_key),
+            secrets.token_bytes(INCARNATION_SIZE),
+            self.key_conflicts,
             on_frame,
             on_link_loss,
             on_progress,
@@ -64,6 +70,8 @@ class Transport:
         self._standby_names: frozenset[str] = frozenset()
         self._peers: dict[str, Peer] = {}
         self._is_running = False
+        self._checked_replacement_count = 0
+        self._all_pinged_at_seconds = -math.inf
         self._maintenance_timer: asyncio.TimerHandle | None = None
 
     @property
@@ -84,6 +92,10 @@ class Transport:
     def is_throttled(self, name: str) -> bool:
         return name in self._peers and self._peers[name].is_throttled
 
+    def list_silent_members(self) -> list[str]:
+        """Return the members whose links are open but have not answered for `silence_timeout_seconds`."""
+        return sorted(name for name, peer in self._peers.items() if peer.is_silent)
+
     def list_incompatible_members(self) -> list[str]:
         """Return the admitted members whose latest handshake showed another protocol version."""
         return sorted(self._environment.incompatible_names & self._members.keys())
@@ -97,7 +109,7 @@ class Transport:
     ) -> None:
         """Replace the admitted members. The last record of a name wins. Probes report `latest_roster`."""
         self._members = {member.name: member for member in members}
-        self._pinned_names = frozenset(pinned_names)
+        self._pinned_names = self.key_conflicts.neighbor_names = frozenset(pinned_names)
         self._standby_names = frozenset(standby_names)
         self._authenticator.set_members(self._members.values())
         if latest_roster is not None:
@@ -198,6 +210,7 @@ class Transport:
         self._listener.expire_handshakes(now_seconds)
         for name, peer in list(self._peers.items()):
             peer.expire_queue(now_seconds)
+            peer.check_links(self._limits.maintenance_interval_seconds)
             for link in peer.links:
                 if (
                     link.is_closing
@@ -208,6 +221,17 @@ class Transport:
                 del self._peers[name]
         self._evict_idle_links(now_seconds)
         self._limit_partial_frames()
+        self._ping_after_replacement(now_seconds)
+
+    def _ping_after_replacement(self, now_seconds: float) -> None:
+        """Ping every link, because whatever has silenced one may have silenced the unused ones too."""
+        is_due = now_seconds - self._all_pinged_at_seconds > self._limits.silence_timeout_seconds
+        if is_due and self.counters.replaced_links > self._checked_replacement_count:
+            self._checked_replacement_count = self.counters.replaced_links
+            self._all_pinged_at_seconds = now_seconds
+            for peer in self._peers.values():
+                for link in peer.links:
+                    link.request_answer()
 
     def _evict_idle_links(self, now_seconds: float) -> None:
         links = [link for peer in self._peers.values() if peer.is_evictable for link in peer.links]

@@ -90,6 +90,11 @@ class EngineGroup:
             return self.versions[-1]
         return None
 
+    @property
+    def is_superseded(self) -> bool:
+        """Whether a copy of this member has run since the engines started, so that they must start again."""
+        return any(version.engine.services.rollback_detector.is_superseded for version in self.versions)
+
     async def install_rosters(self, rosters: Sequence[Roster]) -> None:
         """Start the versions in `rosters`, oldest first, that are newer than the installed ones."""
         is_first_call = self.latest_roster is None

@@ -33,6 +33,7 @@ class _NodeCollector(Collector):
                 "Time for which peers above their rate limit were not read.",
                 transport.counters.throttled_seconds,
             ),
+            ("links_replaced", "Silent links to peers that were running.", transport.counters.replaced_links),
             ("store_commits", "Transactions synchronized to disk.", store.commit_count),
             ("store_bytes_written", "Bytes of committed values.", store.bytes_written),
             ("job_failures", "Engine jobs that raised an exception.", node.engines.scheduler.failure_count),

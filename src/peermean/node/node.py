@@ -90,6 +90,8 @@ class Node:
             return Health("storage-failure")
         if current is None:
             return Health("not-a-member" if self.engines.latest_roster else "starting")
+        if self.engines.is_superseded or self.engines.transport.key_conflicts.is_refused:
+            return Health("duplicate-key")
         return Health("ready" if current.engine.owner.accepts_submissions else "starting")
 
     def get_neighbor_health(self) -> dict[str, str]:
@@ -111,6 +113,10 @@ class Node:
         damage = list_store_warnings(self.config.state_directory, self._database, self.store)
         incompatible_names = self.engines.transport.list_incompatible_members()
         refusals = [f"refused {name}: {VERSION_MISMATCH_MESSAGE}" for name in incompatible_names]
+        duplicate_names = self.engines.transport.key_conflicts.list_duplicate_members()
+        refusals += [
+            f"two nodes have run with the key of {name} in the last minute" for name in duplicate_names
+        ]
         failures = [*self._automation.errors.values(), *filter(None, (item.error for item in self.webhooks))]
         state_loss = self.sessions.describe_state_loss(
             item.topic for item in self.config.standing_submissions
@@ -128,6 +134,8 @@ class Node:
             ],
             neighbors=self.get_neighbor_health(),
             state_loss=state_loss,
+            duplicate_keys=duplicate_names,
+            silent_links=self.engines.transport.list_silent_members(),
         )
 
     def _reclaim_instances(self) -> None:

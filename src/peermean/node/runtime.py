@@ -1,8 +1,8 @@
 """The life cycle of a node process: start, clean shutdown on SIGTERM or SIGINT, recovery from corruption.
 
-The node starts again within its process after a key rotation, after a read has found a damaged value, and
-after it has moved a corrupt store aside. The engines treat the empty store as a lost disk: they fetch the
-results from their peers and abstain where they may have acted before.
+The node starts again within its process after a key rotation, after a read has found a damaged value, after
+a copy of it has run, and after it has moved a corrupt store aside. The engines treat the empty store as a
+lost disk: they fetch the results from their peers and abstain where they may have acted before.
 """
 
 import asyncio
@@ -127,12 +127,15 @@ class _Supervisor:
                 task.result()
 
     async def _wait_until_interrupted(self, node: Node) -> None:
-        """Return after a signal, corruption, or a key rotation that the newest roster has made effective."""
+        """Return after a signal, corruption, an effective key rotation, or the run of a copy."""
         while not self._interruption.is_set():
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._interruption.wait(), MAINTENANCE_INTERVAL_SECONDS)
             if node.get_health().status == "not-a-member" and self._reload_identity():
                 logger.info("key file changed; restarting with the new keys")
+                return
+            if node.engines.is_superseded:
+                logger.error("another node has run with this member's key; restarting to check the store")
                 return
 
     def _reload_identity(self) -> bool:

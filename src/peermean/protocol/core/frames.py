@@ -166,6 +166,12 @@ class WitnessAcknowledgement(_Frame, tag=17, frozen=True):
     counter: int
 
 
+class WitnessConflict(_Frame, tag=26, frozen=True):
+    """Refuses a `WitnessStore`, and carries the stored record with a higher counter."""
+
+    record: bytes
+
+
 class WitnessQuery(_Frame, tag=18, frozen=True):
     nonce: bytes
 
@@ -196,6 +202,7 @@ Frame = (
     | AnnouncementReply
     | WitnessStore
     | WitnessAcknowledgement
+    | WitnessConflict
     | WitnessQuery
     | WitnessAnswer
 )

@@ -85,6 +85,7 @@ class Engine:
             frames.RouteUpdate: relay.handle_route_update,
             frames.WitnessStore: rollback_detector.handle_store,
             frames.WitnessAcknowledgement: rollback_detector.handle_acknowledgement,
+            frames.WitnessConflict: rollback_detector.handle_conflict,
             frames.WitnessQuery: rollback_detector.handle_query,
             frames.WitnessAnswer: rollback_detector.handle_answer,
         }

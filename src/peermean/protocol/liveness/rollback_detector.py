@@ -12,6 +12,9 @@ replaced. A first submission replaces nothing, so nobody waits for its record, w
 A neighbor that has itself lost data says so. If too few others remain, the member cannot check its disk, and
 abstains in every slot that has begun by the time it has caught up. Abstention is permanent, so the member
 first waits for unreachable neighbors whose answers could still complete the check.
+
+If a copy of the member has started since this process did, neighbors refuse this one's records, and show the
+copy's. This process then acts no more, and its node restarts it: the check treats its disk as an old one.
 """
 
 from collections import deque
@@ -28,6 +31,7 @@ from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.frames import (
     WitnessAcknowledgement,
     WitnessAnswer,
+    WitnessConflict,
     WitnessQuery,
     WitnessStore,
     encode,
@@ -79,6 +83,8 @@ class RollbackDetector:
         on_ready: Callback,
     ) -> None:
         self.is_ready = False
+        self.is_superseded = False
+        """Whether a neighbor has shown a later record than this process has written."""
         self.loss_cause: LossCause | None = None
         """Set by the check if the disk may lack something that this member has done."""
         self.check_listeners: list[Callback] = []
@@ -168,10 +174,20 @@ class RollbackDetector:
             if frame.needs_acknowledgement:
                 acknowledgement = encode(WitnessAcknowledgement(frame.counter))
                 self._job_queue.call_when_durable(lambda: self._host.send_frame(peer, acknowledgement))
+        else:
+            self._host.send_frame(peer, encode(WitnessConflict(stored.record)))
+
+    def handle_conflict(self, peer: int, frame: WitnessConflict) -> None:
+        if self.is_ready and self._decode_own_record(frame.record).counter > self._progress.counter:
+            self.is_superseded = True
 
     def handle_acknowledgement(self, peer: int, frame: WitnessAcknowledgement) -> None:
         counters = self._acknowledged_counters
-        if peer in counters and counters[peer] < frame.counter <= self._sent_counter:
+        if (
+            not self.is_superseded
+            and peer in counters
+            and counters[peer] < frame.counter <= self._sent_counter
+        ):
             counters[peer] = frame.counter
             witnessed_counter = sorted(counters.values())[-RECEIPT_THRESHOLD]
             while self._recorded_actions and self._recorded_actions[0][0] <= witnessed_counter:

@@ -1,0 +1,109 @@
+"""Silent links, and two processes with one key."""
+
+import asyncio
+
+import pytest
+
+from tests.network.harness import introduce_endpoints, run_with_network, wait_until
+from tests.network.tcp_relay import DIRECTIONS, TO_CLIENT, TO_SERVER, TcpRelay
+
+SHORT_SILENCE = {"silence_timeout_seconds": 0.4}
+
+
+def add_relay(network, endpoint):
+    relay = TcpRelay(endpoint.transport.listen_port)
+    network.servers.append(relay)
+    endpoint.member = endpoint.identity.describe_member(relay.address)
+    return relay
+
+
+async def deliver_frame(sender, receiver, frame):
+    """Send `frame`, and again only after a reported loss, until it arrives."""
+    sender.losses.append(receiver.name)
+
+    def resend_after_loss():
+        if sender.losses:
+            sender.losses.clear()
+            sender.transport.send_frames(receiver.name, [frame])
+        return frame in receiver.frames[sender.name]
+
+    await wait_until(resend_after_loss)
+
+
+@pytest.mark.parametrize("directions", [DIRECTIONS, [TO_SERVER], [TO_CLIENT]])
+@pytest.mark.parametrize("dialer_port", [0, None])
+@run_with_network
+async def test_silent_or_half_open_link_is_replaced(network, directions, dialer_port):
+    alice = await network.start_endpoint("alice", port=dialer_port, **SHORT_SILENCE)
+    bob = await network.start_endpoint("bob", **SHORT_SILENCE)
+    relay = add_relay(network, bob)
+    introduce_endpoints([alice, bob])
+    await deliver_frame(alice, bob, b"first")
+    await deliver_frame(bob, alice, b"first")
+    relay.silence_connections(directions)
+    await asyncio.gather(deliver_frame(alice, bob, b"second"), deliver_frame(bob, alice, b"second"))
+    assert alice.transport.counters.handshakes > 1
+
+
+@run_with_network
+async def test_unused_link_is_replaced_after_another_one_was_silent(network):
+    alice = await network.start_endpoint("alice", port=None, keepalive_seconds=1e9, **SHORT_SILENCE)
+    peers = [await network.start_endpoint(name, keepalive_seconds=1e9) for name in ("bob", "carol")]
+    relays = [add_relay(network, peer) for peer in peers]
+    introduce_endpoints([alice, *peers])
+    for peer, relay in zip(peers, relays, strict=True):
+        await deliver_frame(peer, alice, b"first")
+        relay.silence_connections()
+    await deliver_frame(alice, peers[0], b"second")
+    await wait_until(lambda: peers[1].transport.counters.handshakes > 1)
+
+
+@run_with_network
+async def test_keepalive_finds_a_silent_link_that_this_end_does_not_use(network):
+    alice = await network.start_endpoint("alice", port=None, keepalive_seconds=0.5, **SHORT_SILENCE)
+    bob = await network.start_endpoint("bob")
+    relay = add_relay(network, bob)
+    introduce_endpoints([alice, bob])
+    await deliver_frame(bob, alice, b"first")
+    relay.silence_connections()
+    await deliver_frame(bob, alice, b"second")
+
+
+@pytest.mark.parametrize(("neighbor_count", "is_believed"), [(2, False), (3, True)])
+@run_with_network
+async def test_second_process_is_refused_until_the_first_stops(network, neighbor_count, is_believed):
+    original = await network.start_endpoint("alice")
+    neighbors = [await network.start_endpoint(f"neighbor-{index}") for index in range(neighbor_count)]
+    introduce_endpoints([original, *neighbors], is_pinned=True)
+    for neighbor in neighbors:
+        await deliver_frame(original, neighbor, b"original")
+    copy = await network.start_endpoint("alice", identity=original.identity)
+    copy.transport.set_members([item.member for item in neighbors], [item.name for item in neighbors])
+    copy.transport.send_frames(neighbors[0].name, [b"copy"])
+    await wait_until(lambda: len(copy.transport.key_conflicts._refusal_times) == neighbor_count)
+    for endpoint in (original, copy):
+        assert endpoint.transport.key_conflicts.list_duplicate_members() == ["alice"] * is_believed
+    assert copy.transport.key_conflicts.is_refused == is_believed
+    assert not original.transport.key_conflicts.is_refused
+    assert neighbors[0].transport.key_conflicts.list_duplicate_members() == ["alice"]
+    assert (neighbors[0].frames["alice"], neighbors[0].losses, original.losses) == ([b"original"], [], [])
+
+    await original.transport.close()
+    for neighbor in neighbors:
+        await deliver_frame(neighbor, copy, b"admitted")
+    assert not copy.transport.key_conflicts.is_refused
+
+
+@run_with_network
+async def test_restart_behind_a_silent_link_is_no_key_conflict(network):
+    alice = await network.start_endpoint("alice", port=None)
+    bob = await network.start_endpoint("bob", **SHORT_SILENCE)
+    relay = add_relay(network, bob)
+    introduce_endpoints([alice, bob], is_pinned=True)
+    await deliver_frame(alice, bob, b"first")
+    relay.silence_connections()
+    await alice.transport.close()
+    alice = await network.start_endpoint("alice", port=None, identity=alice.identity)
+    introduce_endpoints([alice, bob], is_pinned=True)
+    await deliver_frame(alice, bob, b"second")
+    assert bob.transport.key_conflicts.list_duplicate_members() == []
