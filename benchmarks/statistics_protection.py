@@ -175,15 +175,12 @@ def measure_costs(topic, spec, submissions, present):
     encoded_spec, previous = encode_spec(spec), replace(topic)
     session, submission = topic.run_session(spec, submissions), replace(submissions[0], present=present)
     plan, layout = session.plan, session.plan.layout
+    blocks = previous.create_plan(spec).layout.circuit.blocks
     durations = [
         measure_milliseconds(function)
         for function in (
             lambda: previous.create_plan(decode_encoded_spec(encoded_spec)).layout,
-            lambda: (
-                Circuit(
-                    list(map(replace, layout.circuit.blocks)), layout.circuit.blinding_offset
-                ).constraint_system
-            ),
+            lambda: Circuit(list(map(replace, blocks)), layout.circuit.blinding_offset).constraint_system,
             lambda: layout.build_witness(submission, bytes(32), bytes(32)),
             lambda: plan.summarize_history(session.totals, topic.member_count),
             lambda: plan.decode_lanes(session.totals, 250),

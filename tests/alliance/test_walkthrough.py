@@ -146,8 +146,7 @@ def test_twelve_members_form_an_alliance_and_replace_one(tmp_path, search_path):
     second_result = load_shared_result(directory, "02", list(costs))
     lanes = [load_contributed_lane(directory, name) for name in costs]
     assert [lane["submitted_cost"] for lane in lanes] == list(costs.values())
-    deviation_sum = sum(lane["cost"] - lane["center"] for lane in lanes)
-    expected_mean = lanes[0]["center"] + deviation_sum / sum(lane["weight"] for lane in lanes)
+    expected_mean = sum(lane["count"] * lane["cost"] for lane in lanes) / sum(lane["count"] for lane in lanes)
     assert [lane["mean"] for lane in second_result["lanes"]] == [
         pytest.approx(expected_mean, rel=1e-12),
         None,

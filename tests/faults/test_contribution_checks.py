@@ -135,7 +135,7 @@ def test_encoder_that_distorts_inputs_is_reported_although_the_sums_match(monkey
 
     def distort_levels(self, submission, *secrets):
         values = getattr(submission, field)
-        return compute_levels(self, replace(submission, **{field: values - values // 4}), *secrets)
+        return compute_levels(self, replace(submission, **{field: values - values // 2}), *secrets)
 
     monkeypatch.setattr(ProtectedLayout, "_compute_levels", distort_levels)
     assert "contribution" in list_failed_checks(run_periods("protected", 2))

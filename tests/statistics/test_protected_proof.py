@@ -72,7 +72,7 @@ def test_no_sum_wraps_when_every_member_has_the_same_input(member_count, lane_co
         total = combine_vectors([member_count], [layout.circuit.compute_output(layout.encode_levels(levels))])
         expected = layout.describe_levels(levels, None).costs
         for item in layout.open_classes(total, np.ones(lane_count, bool)):
-            assert set(item.counts) == set(item.sums.weights["volume"]) == {member_count}
+            assert set(item.counts) == set(item.sums.weights["volume"][:, 0].flat) == {member_count}
             assert item.sums.plain_means == pytest.approx(expected[item.lanes])
             assert item.sums.weighted_means == pytest.approx(expected[item.lanes])
 
@@ -82,7 +82,10 @@ def test_a_lane_with_more_contributors_than_its_capacity_is_withheld_once():
     spec = table.create_spec()
     topic.run_session(spec, table.create_submissions(spec))
     first, second = (topic.run_session(spec, table.create_submissions(spec) * 3) for _ in range(2))
-    reasons = {(lane.count > 48, lane.withheld_reason) for lane in first.lanes}
+    reasons = {
+        (count > 48, lane.withheld_reason)
+        for count, lane in zip(first.plan.layout.read_counts(first.totals.total), first.lanes, strict=True)
+    }
     assert reasons == {(False, None), (True, "too_many_contributors")}
     assert {lane.withheld_reason for lane in second.lanes} == {None}
 

@@ -8,10 +8,11 @@ import pytest
 from peermean.errors import InvalidInputError
 from peermean.membership.policy import SessionPolicy
 from peermean.statistics.catalog import LaneSpec
+from peermean.statistics.curves import tabulate_curves
 from peermean.statistics.policy import check_policy
 from peermean.statistics.protected.inputs import MemberInputs
 from peermean.statistics.protected.opening import merge_columns
-from peermean.statistics.spec import SessionSpec
+from peermean.statistics.spec import Objective, SessionSpec
 from peermean.testing.topic import Topic
 from tests.statistics.liars import Liar, run_periods
 from tests.statistics.markets import compute_errors, generate_table
@@ -93,3 +94,13 @@ def test_a_range_neither_changes_the_public_counts_nor_publishes_a_clamped_mean(
     assert counts[0] == counts[1]
     assert [lane.withheld_reason for lane in clamped.lanes] == ["outside_band", "too_few_contributors"]
     assert clamped.totals.opened_groups.tolist() == [True, False]
+
+
+@pytest.mark.parametrize("curve", [[(1000, 900), (1900, 0), (3000, 1100)], lambda price: abs(price - 1900)])
+@pytest.mark.parametrize("bounds", [(400, 1500), (2400, 9000)])
+def test_a_range_that_excludes_the_minimum_of_a_curve_does_not_reveal_the_factor(curve, bounds):
+    spec = create_spec([bounds], mode="protected", objective=Objective("curve", max_slope=9))
+    submission = tabulate_curves(spec, {"L0": curve})
+    for secret in range(20):
+        (cost,) = MemberInputs.from_submission(spec, submission, bytes([secret]), 0.04).costs / 100
+        assert not bounds[0] < cost < bounds[1]

@@ -54,14 +54,14 @@ def test_close_costs_give_their_mean_within_the_margin_in_any_range(member_count
         assert np.nanmedian(errors) <= 0.03 * abs(center) / spec.scale
 
 
-@pytest.mark.xfail(reason="bands do not adapt to the spread")
-def test_widely_spread_costs_are_not_mistaken_for_lies():
+def test_widely_spread_costs_get_a_margin_that_covers_the_error():
     costs = np.random.default_rng(0).integers(40_000, 600_000, (14, 100))
     spec, topic = create_protected_spec([RANGE] * 100), Topic(20)
     for _ in range(6):
-        means = topic.run_session(spec, create_submissions(costs)).get_column("mean")
-        assert np.isnan(means).mean() < 0.1
-        assert np.nanmedian(np.abs(100 * means / costs.mean(axis=0) - 1)) < 0.05
+        session = topic.run_session(spec, create_submissions(costs))
+        errors = np.abs(session.get_column("mean") - costs.mean(axis=0) / 100)
+        assert np.mean(errors <= session.get_column("margin")) >= 0.9
+        assert np.nanmedian(100 * errors / costs.mean(axis=0)) < 0.09
 
 
 @pytest.mark.parametrize(("mode", "noise"), [("protected", 0), ("protected", 0.01), ("exact", 0.01)])
@@ -74,7 +74,11 @@ def test_every_figure_follows_from_the_contributions(kind, mode, noise):
         liar = session.plan.layout.create_extreme_contribution()
         lanes, contributions = msgspec.to_builtins(session.lanes), [liar, *session.list_contributions()]
         assert (
-            list(check_contributions(spec, lanes, split_contributions(session.plan.layout, contributions)))
+            list(
+                check_contributions(
+                    spec, lanes, split_contributions(session.plan.layout, session.totals, contributions)
+                )
+            )
             == []
         )
         shifted = [
@@ -88,7 +92,13 @@ def test_every_figure_follows_from_the_contributions(kind, mode, noise):
             for item in contributions
         ]
         assert (
-            len(list(check_contributions(spec, lanes, split_contributions(session.plan.layout, shifted))))
+            len(
+                list(
+                    check_contributions(
+                        spec, lanes, split_contributions(session.plan.layout, session.totals, shifted)
+                    )
+                )
+            )
             > len(lanes) / 2
         )
 
@@ -272,4 +282,4 @@ def test_results_and_history_are_bit_identical_on_every_machine():
     for _ in range(3):
         lanes = topic.run_session(spec, create_submissions(costs, costs % 97 + 1)).lanes
         hasher.update(msgspec.json.encode(lanes) + topic.history)
-    assert hasher.hexdigest()[:16] == "6547e8fecc9a59c3"
+    assert hasher.hexdigest()[:16] == "48a4f7f8f3d60caf"

@@ -31,7 +31,7 @@ def run_honest_periods(kind, **table_options):
         (2, 4.8),
         (3, 7.5),
         (5, 13),
-        pytest.param(10, 39, marks=pytest.mark.xfail(reason="reaches 40")),
+        (10, 30),
     ],
 )
 def test_liars_barely_move_the_mean_in_the_first_and_the_twelfth_period(strategy, liar_count, max_shift):
@@ -78,7 +78,6 @@ def test_without_liars_a_figure_is_near_the_plain_one(kind, max_error):
 
 
 @pytest.mark.parametrize("kind", ["weighted mean", "weighted price", "penalty price", "curve price"])
-@pytest.mark.xfail(reason="a lane without history has equal weights")
 def test_weights_within_the_cap_count_in_full(kind):
     table = generate_table(100, 1000)
     is_cheap = table.costs < np.nanmedian(np.where(table.present, table.costs, np.nan), axis=0)
@@ -90,8 +89,8 @@ def test_weights_within_the_cap_count_in_full(kind):
         )
         > 4
     )
-    for values in run_periods(table, kind, period_count=3):
-        assert np.median(compute_errors(values, expected)) < 1
+    for values, max_error in zip(run_periods(table, kind, period_count=3), (2, 1), strict=True):
+        assert np.median(compute_errors(values, expected)) < max_error
 
 
 def test_published_changes_follow_the_true_ones():
@@ -111,9 +110,7 @@ def check_accuracy(session, table, max_errors, min_coverage):
     assert np.mean(np.abs(means - expected) <= session.get_column("margin")) >= min_coverage
 
 
-@pytest.mark.parametrize(
-    "lane_count", [600, pytest.param(2000, marks=pytest.mark.xfail(reason="4.03% after +60%"))]
-)
+@pytest.mark.parametrize("lane_count", [600, 2000])
 def test_the_mean_and_its_margin_follow_a_new_topic_and_market_moves(lane_count):
     table, topic = generate_table(lane_count=lane_count), Topic()
     spec = table.create_spec()

@@ -27,7 +27,11 @@ def show_contribution(
         print_json(report)
         return
     if report.lanes:
-        fields = [field for field in _COLUMN_TITLES if getattr(report.lanes[0], field) is not None]
+        fields = [
+            field
+            for field in _COLUMN_TITLES
+            if any(getattr(lane, field) is not None for lane in report.lanes)
+        ]
         rows = ([getattr(lane, field) for field in fields] for lane in report.lanes)
         print_table([_COLUMN_TITLES[field] for field in fields], rows)
         print()

@@ -19,7 +19,7 @@ class Contribution:
 
     `costs` are in units of 10^-decimals, after noise and rounding. `counts` is 0 where the member omitted
     itself from the lane, and otherwise 1. `slopes` has, by catalog index, the slopes of the member's curve at
-    `slope_prices`. `volume_caps` is NaN on a lane without a band, where every volume is 1.
+    `slope_prices`. `volume_caps` is NaN on a lane without a band, and `volumes` is 1 there.
     """
 
     present: BooleanArray

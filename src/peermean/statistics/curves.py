@@ -40,7 +40,9 @@ def tabulate_curves(spec: SessionSpec, curves: Mapping[str, Curve]) -> Submissio
             slopes[index], minimizer = _tabulate_function(lane, curve, grid[index], 1 / spec.scale)
         else:
             slopes[index], minimizer = _tabulate_points(lane, curve, grid[index])
-        minimizers[index] = min(max(minimizer, lane.min), lane.max)
+        # A protected session applies the range itself, after the noise.
+        is_kept = spec.mode == "protected" and abs(minimizer) * spec.scale < 2**53
+        minimizers[index] = minimizer if is_kept else min(max(minimizer, lane.min), lane.max)
     submission = Submission(present, np.rint(minimizers * spec.scale).astype(np.int64), slopes=slopes)
     validate_submission(spec, submission)
     return submission

@@ -99,6 +99,12 @@ class SlopeTable:
         return below, np.where(self.is_opened & is_above, rows, len(rows)).min(axis=0)
 
 
+def interpolate_slopes(grid: FloatArray, slopes: FloatArray, prices: FloatArray) -> FloatArray:
+    """Return the slopes at `prices` of the curves that have `slopes` at `grid`."""
+    zeros = np.zeros(grid.shape[1])
+    return SlopeTable(grid, slopes, np.ones(slopes.shape, bool), zeros, zeros, zeros).evaluate_slopes(prices)
+
+
 def _get_cells(table: FloatArray, rows: IntegerArray) -> FloatArray:
     """Return each lane's entry in `rows`, or in the nearest row that exists."""
     cells: FloatArray = table[np.clip(rows, 0, len(table) - 1), np.arange(table.shape[1])]

@@ -97,12 +97,12 @@ def create_extreme_submission(spec: SessionSpec) -> Submission:
 def validate_submission(spec: SessionSpec, submission: Submission) -> None:
     """Raise InvalidInputError, naming the lane and value, if `submission` is malformed or out of range.
 
-    A protected session limits a volume above `max_volume`, so that is no error there.
+    A protected session limits a volume above `max_volume` and a curve's minimizer, so those are no errors.
     """
     validate_structure(spec, submission)
     for limit in list_limits(spec, submission):
         lane = spec.lanes[spec.lane_indexes[limit.lane]]
-        if limit.field == "cost":
+        if limit.field == "cost" and not (spec.needs_curves and spec.mode == "protected"):
             raise InvalidInputError(
                 f"lane {lane.lane!r}: cost {limit.submitted:.{spec.decimals}f} is outside "
                 f"the range {lane.min:.{spec.decimals}f} to {lane.max:.{spec.decimals}f}"

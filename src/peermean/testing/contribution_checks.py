@@ -54,7 +54,7 @@ def check_figures(
 ) -> Iterator[Failure]:
     """Yield a failure for each figure of `lanes` that is not that of the counted members' `contributions`."""
     spec, is_published = opened.spec, find_published_lanes(lanes)
-    by_lane = split_contributions(opened.layout, contributions)
+    by_lane = split_contributions(opened.layout, opened.part.totals, contributions)
     yield from check_contributions(spec, lanes, by_lane)
     min_counts, max_counts = np.array(list(map(_bound_inside_count, by_lane))).T
     threshold = roster.policy.contributor_threshold
@@ -87,15 +87,12 @@ def _check_linked_prices(
     contributions: Sequence[LaneContributions],
     is_published: BooleanArray,
 ) -> Iterator[Failure]:
-    spec, layout = opened.spec, opened.layout
+    spec = opened.spec
     weights, minimizers = np.zeros((2, spec.lane_count))
     for index in np.flatnonzero(is_published & [len(item.costs) > 0 for item in contributions]).tolist():
         figures = contributions[index].compute_figures(spec)
         weights[index], minimizers[index] = figures["weight"], figures["weighted_mean"]
-    if isinstance(layout, ProtectedLayout):
-        # Without a band, each member weighs the lane's geometric mean volume.
-        for item in layout.open_classes(opened.part.totals.total, opened.part.totals.opened_groups):
-            weights[item.lanes] *= 1 if item.encoding.has_band else item.compute_weight_units("volume")
+
     expected = compute_linked_prices(spec, weights, minimizers) / spec.scale
     prices = np.array([lane.get("price") for lane in lanes], np.float64)
     for index in np.flatnonzero(np.abs(prices - expected) > SOLVER_TOLERANCE * np.abs(expected))[:1]:

@@ -1,6 +1,7 @@
 """Checks a result against what the counted members contributed, without the code that decodes sums.
 
-This covers both modes, with or without noise. Of a protected layout it takes only the public knots.
+This covers both modes, with or without noise. Of a protected layout it takes only the public knots, and
+what the weight tiers of a lane without history give.
 """
 
 from collections.abc import Iterator, Sequence
@@ -12,6 +13,7 @@ import numpy as np
 from peermean.statistics.constraints import PriceConstraints
 from peermean.statistics.contribution import Contribution
 from peermean.statistics.layout import Layout
+from peermean.statistics.plan import PassTotals
 from peermean.statistics.protected.knots import LaneFormat
 from peermean.statistics.protected.layout import ProtectedLayout
 from peermean.statistics.spec import FloatArray, SessionSpec
@@ -33,6 +35,9 @@ class LaneContributions:
     knots: FloatArray
     min_magnitude: float
     format: LaneFormat | None
+    weight_unit: float = 1
+    volume_shift: float = 0
+    steepness_shift: float = 0
 
     def compute_figures(self, spec: SessionSpec) -> dict[str, float]:
         """Return every statistic without constraints in fixed-point units, and the lane's `weight`."""
@@ -56,6 +61,11 @@ class LaneContributions:
         figures["price"] = figures["weighted_mean"] if penalty == 1 else _find_root(prices, slopes)
         if self.slope_prices is not None:
             figures["price"] = _find_root(self.slope_prices, self.slopes)
+        figures["weight"] *= self.weight_unit
+        figures["weighted_mean"] += self.volume_shift
+        figures["price"] += self.steepness_shift if spec.needs_curves else self.volume_shift
+        if self.format is not None:
+            figures["weighted_mean"] = np.clip(figures["weighted_mean"], self.knots[0], self.knots[-1])
         if spec.needs_buckets:
             ranked = np.sort(np.clip(costs, self.knots[0], self.knots[-1]))
             trim_count = min(spec.trim_count, (len(ranked) - 1) // 2)
@@ -64,21 +74,27 @@ class LaneContributions:
         return figures
 
 
-def split_contributions(layout: Layout, contributions: Sequence[Contribution]) -> list[LaneContributions]:
+def split_contributions(
+    layout: Layout, totals: PassTotals, contributions: Sequence[Contribution]
+) -> list[LaneContributions]:
     """Return the contributions by lane, without those of members that omitted themselves."""
     spec, first = layout.spec, contributions[0]
     is_counted = np.array([item.present & (item.counts > 0) for item in contributions])
     costs, volumes = (
         np.array([getattr(item, name) for item in contributions]) for name in ("costs", "volumes")
     )
-    scales: list[tuple[FloatArray, float, LaneFormat | None]] = [(ends, 0, None) for ends in spec.bounds.T]
-    for lane_class in (
-        [item.lane_class for item in layout.encodings] if isinstance(layout, ProtectedLayout) else ()
+    scales: list[tuple[Any, ...]] = [(ends, 0, None) for ends in spec.bounds.T]
+    for item in (
+        layout.open_classes(totals.total, totals.opened_groups) if isinstance(layout, ProtectedLayout) else ()
     ):
-        for index, knots, magnitude in zip(
-            lane_class.lanes, lane_class.knots.T, lane_class.min_magnitudes, strict=True
-        ):
-            scales[index] = knots, magnitude, lane_class.format
+        lane_class, units = (
+            item.sums.lane_class,
+            1 if item.encoding.has_band else item.compute_weight_units("volume"),
+        )
+        shifts = item.sums.get_shifts("volume"), item.sums.get_shifts("steepness")
+        columns = np.broadcast_arrays(lane_class.min_magnitudes, units, *shifts)
+        for index, knots, magnitude, *values in zip(item.lanes, lane_class.knots.T, *columns, strict=True):
+            scales[index] = knots, magnitude, lane_class.format, *values
     lanes = []
     for index, members in enumerate(map(np.flatnonzero, is_counted.T)):
         tables = (contributions[member].slopes for member in members.tolist())

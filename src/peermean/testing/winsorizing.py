@@ -22,7 +22,7 @@ class WinsorizedLane:
         self._knots, self._widths, self._core, self._count = knots, np.diff(knots), core, len(costs)
         fills = np.clip((costs[:, np.newaxis] - knots[:-1]) / np.maximum(self._widths, 1e-9), 0, 1)
         self._sums = fills.sum(axis=0).tolist()
-        preliminary = self._integrate(self._winsorize([self._count / 3] * len(self._widths)))
+        preliminary = self._integrate(self._winsorize([0.48 * self._count] * len(self._widths)))
         midpoints = knots[:-1] + self._widths / 2
         magnitudes = np.maximum(np.abs(midpoints), min_magnitude) + max(abs(preliminary), min_magnitude)
         half_width = max(
@@ -31,7 +31,7 @@ class WinsorizedLane:
         distances = np.abs(midpoints - preliminary) / magnitudes * (2 + half_width) / half_width
         near_count = min(12, 0.45 * self._count)
         removed_counts = np.interp(
-            distances, (0.7, 1.25, 2, 2.5), (0, near_count, near_count, 0.49 * self._count)
+            distances, (0.9, 1.3, 2, 2.5), (0, near_count, near_count, 0.49 * self._count)
         )
         shares = self._shares = self._winsorize(removed_counts.tolist())
         self.mean, self.weight = self._integrate(shares), volumes.sum()

@@ -55,9 +55,9 @@ class OpenedSession:
             rows["submitted_volume"] = submission.volumes[indexes].tolist()
             rows["volume"] = contribution.volumes[indexes].tolist()
         if contribution.volume_caps is not None:
-            rows["volume_cap"] = [
-                None if np.isnan(cap) else cap for cap in contribution.volume_caps[indexes].tolist()
-            ]
+            caps = contribution.volume_caps[indexes]
+            for name, values in (("volume", contribution.volumes[indexes]), ("volume_cap", caps)):
+                rows[name] = np.where(np.isnan(caps), np.array(None), values).tolist()
         lanes = [
             ContributedLane(spec.lane_names[index], **dict(zip(rows, values, strict=True)))
             for index, *values in zip(indexes.tolist(), *rows.values(), strict=True)

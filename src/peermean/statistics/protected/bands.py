@@ -76,6 +76,11 @@ def compute_powers(bases: FloatArray, exponents: FloatArray | float) -> FloatArr
     return powers
 
 
+def count_tiers(weight_range: tuple[float, float]) -> int:
+    """Return how many caps span `weight_range` on a lane without history, at a ratio of about 5."""
+    return -(-int(weight_range[1] / weight_range[0]).bit_length() * 5 // 12)
+
+
 def list_weight_ranges(spec: SessionSpec) -> dict[WeightName, tuple[float, float]]:
     """Return the smallest and largest value of each kind of weight that `spec` uses."""
     ranges: dict[WeightName, tuple[float, float]] = {}

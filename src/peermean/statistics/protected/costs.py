@@ -10,9 +10,10 @@ from peermean.statistics.columns import Interval
 from peermean.statistics.component import Totals
 from peermean.statistics.constraints import PriceConstraints
 from peermean.statistics.prices import QuadraticCost, SummedCost, TabulatedCost
+from peermean.statistics.protected.bands import WeightName
 from peermean.statistics.protected.opening import OpenedClass, merge_columns
 from peermean.statistics.protected.sums import ClassSums
-from peermean.statistics.slope_table import SlopeTable
+from peermean.statistics.slope_table import SlopeTable, interpolate_slopes
 from peermean.statistics.spec import FloatArray, IntegerArray, Objective, SessionSpec
 
 
@@ -82,28 +83,32 @@ class _WinsorizedCost(TabulatedCost):
 
 
 def _build_table(objective: Objective, classes: Sequence[OpenedClass]) -> SlopeTable:
+    name: WeightName = "steepness" if objective.type == "curve" else "volume"
     row_count = max(len(item.sums.lane_class.prices) for item in classes) + 2
 
     def tabulate_class(item: OpenedClass) -> FloatArray:
         """Return the prices, extended past the range, and the slopes of all and without either extreme."""
         lane_class, sums = item.sums.lane_class, item.sums
-        knots, (minimums, maximums) = lane_class.prices, lane_class.bounds
+        knots, (minimums, maximums) = lane_class.prices + sums.get_shifts(name), lane_class.bounds
         padding_count = row_count - len(knots) - 1
         fractions = np.arange(1, padding_count + 1)[:, np.newaxis] / padding_count
         padding = knots[-1] + fractions * (np.maximum(maximums - knots[-1], 0) + 1)
         prices = np.vstack([np.minimum(knots[0], minimums) - 1, knots, padding])
         variants = sums, sums.remove_members(1, True), sums.remove_members(1, False)
-        if objective.type == "curve":
-            units, tables = (
-                item.compute_weight_units("steepness"),
-                [_extend_curves(v, prices) for v in variants],
-            )
-        else:
-            units = item.compute_weight_units("volume")
-            tables = [
-                _tabulate_penalty(variant, prices, objective.below_cost_penalty) for variant in variants
-            ]
-        return np.array([prices, *(units * table for table in tables)])
+        tables = []
+        for variant in variants:
+            if objective.type == "curve":
+                slopes = _extend_curves(variant, prices - sums.get_shifts(name))
+            else:
+                slopes = _tabulate_penalty(
+                    variant, prices - sums.get_shifts(name), objective.below_cost_penalty
+                )
+            if name in sums.tiers and variant is not sums:
+                slopes = interpolate_slopes(
+                    prices, slopes, prices + sums.get_shifts(name) - variant.get_shifts(name)
+                )
+            tables.append(slopes)
+        return np.concatenate([[prices], item.compute_weight_units(name) * tables])
 
     prices, slopes, *alternatives = merge_columns(classes, tabulate_class)
     return SlopeTable(
@@ -118,7 +123,7 @@ def _build_table(objective: Objective, classes: Sequence[OpenedClass]) -> SlopeT
 
 def _tabulate_penalty(sums: ClassSums, prices: FloatArray, penalty: float) -> FloatArray:
     """The segments above a knot add up to the mean excess of the costs over it."""
-    lane_class, means = sums.lane_class, sums.weighted_means
+    lane_class, means = sums.lane_class, sums.lane_class.integrate_shares(sums.weighted_shares)
     excesses = np.zeros_like(prices)
     parts = lane_class.widths * sums.weighted_shares
     excesses[1 : len(parts) + 1] = np.add.accumulate(parts[::-1])[::-1]

@@ -4,10 +4,11 @@ from functools import cached_property
 
 import numpy as np
 
-from peermean.statistics.protected.bands import Bands, WeightName, list_weight_ranges
+from peermean.statistics.protected.bands import Bands, WeightName, count_tiers, list_weight_ranges
 from peermean.statistics.protected.inputs import MemberInputs
 from peermean.statistics.protected.knots import LaneClass
 from peermean.statistics.protected.packing import SLOPE_STEPS, Levels
+from peermean.statistics.protected.tiers import compute_tier_caps
 from peermean.statistics.randomness import LaneRandomness
 from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
 
@@ -82,12 +83,12 @@ class ClassEncoding:
     def create_levels(self, costs: FloatArray, weight_share: float) -> Levels:
         """Return the levels of a liar that claims `costs` without noise, with the steepest curve."""
         lane_class, lane_format = self.lane_class, self.lane_class.format
-        weights = np.full(len(costs), round(weight_share * lane_format.weight_steps))
+        weight = round(weight_share * lane_format.weight_steps)
         slopes = SLOPE_STEPS * (lane_class.prices > costs)
         return Levels(
             np.ones(len(costs), bool),
             np.rint(lane_class.locate_costs(costs)).astype(np.int64),
-            dict.fromkeys(lane_format.weight_names, weights),
+            {name: np.full((count, len(costs)), weight) for name, count in lane_format.cap_counts},
             slopes if lane_format.has_slopes else slopes[:0],
         )
 
@@ -102,9 +103,9 @@ class ClassEncoding:
         return member_rates
 
     def _scale_weights(self, name: WeightName, weights: FloatArray) -> FloatArray:
-        """Return shares of the caps, or without a band the logarithmic positions in the weights' range."""
+        """Return the shares of the lanes' caps in one row, or without a band a row for each tier."""
         if self.has_band:
-            return np.minimum(weights / self.caps[name], 1)
-        minimum, maximum = list_weight_ranges(self.spec)[name]
-        positions: FloatArray = np.clip(np.log(weights / minimum) / np.log(maximum / minimum), 0, 1)
-        return positions
+            return np.minimum(weights / self.caps[name], 1)[np.newaxis]
+        ends = list_weight_ranges(self.spec)[name]
+        caps = compute_tier_caps(ends, np.arange(1.0, count_tiers(ends) + 1))
+        return np.minimum(weights / caps[:, np.newaxis], 1)

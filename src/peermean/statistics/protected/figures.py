@@ -17,9 +17,12 @@ from peermean.statistics.ranks import describe_ranks
 from peermean.statistics.spec import FloatArray
 
 # Per contributor, relative to the square of the mean.
-_OMISSION_VARIANCE = 0.0005
-# The margin includes these shares of what winsorizing changed, and of the distance that the lane has moved.
-_WINSORIZED_SHARE, _MOVE_SHARE = 0.8, 0.03
+_OMISSION_VARIANCE = 0.0004
+_DISTANT_OMISSION_RATE = 0.03
+# The margin is this many standard deviations, what winsorizing changed, and this share of the lane's move.
+_DEVIATION_COUNT, _MOVE_SHARE = 2.05, 0.02
+# A cost beyond an outermost knot of a band is taken to exceed it by this share.
+_OUTERMOST_EXCESS = 0.15
 
 
 def compute_columns(
@@ -74,11 +77,21 @@ def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise:
     # Rounding adds a sixth of a squared step for each member in a segment, whose number is estimated.
     padded = np.vstack([counts, sums.winsorized, 0 * counts])
     occupancies = np.maximum(padded[:-2] - padded[2:], 0) / np.where(lane_class.steps > 3, 1, 2)
-    occupancies = np.minimum(occupancies, 2 * np.minimum(sums.segments, counts - sums.segments))
+    minorities = np.minimum(sums.segments, counts - sums.segments)
+    occupancies = np.minimum(occupancies, 2 * minorities)
     variances += add_rows(occupancies * np.square(lane_class.widths / lane_class.steps)) / 6
-    margins: FloatArray = 2 * np.sqrt(variances) / counts + _WINSORIZED_SHARE * np.abs(
-        sums.plain_means - means
-    )
+    # An omission outside the core removes a large squared distance from the mean.
+    squares = np.abs(np.diff(np.square(lane_class.knots - means), axis=0))
+    squares[lane_class.core_rows] = 0
+    variances += _DISTANT_OMISSION_RATE * add_rows(minorities * squares)
+    # Errors in one direction offset those in the other, so the changes are added with their signs.
+    changes = sums.plain_means - means
+    if encoding.has_band:
+        lowest, highest = lane_class.compute_magnitudes(lane_class.knots[[0, -1]])
+        changes += (
+            _OUTERMOST_EXCESS * (sums.segments[-1] * highest - (counts - sums.segments[0]) * lowest) / counts
+        )
+    margins: FloatArray = _DEVIATION_COUNT * np.sqrt(variances) / counts + np.abs(changes)
     return margins + encoding.has_band * _MOVE_SHARE * np.abs(means - encoding.centers)
 
 

@@ -18,7 +18,7 @@ from peermean.statistics.protected.bands import (
     list_weight_ranges,
 )
 from peermean.statistics.randomness import derive_persistent_offsets
-from peermean.statistics.slope_table import SlopeTable
+from peermean.statistics.slope_table import interpolate_slopes
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 from peermean.statistics.submission import Submission
 
@@ -58,9 +58,14 @@ class MemberInputs:
             weights["volume"] = np.where(present, submission.volumes * volume_factors, 1)
         if spec.needs_curves and submission.slopes is not None:
             slopes = np.where(present, submission.slopes.T, 0.0)
+            # A minimizer that the range has cut is known to the organizer, and would reveal the factor.
+            is_cut = (true_costs == spec.minimums) & (slopes[0] > 0) | (true_costs == spec.maximums) & (
+                slopes[-1] < 0
+            )
+            costs = np.where(is_cut, true_costs, costs)
             prices = compute_grid(spec, len(slopes))
             distances = BASE_HALF_WIDTH * np.maximum(np.abs(true_costs), compute_min_magnitudes(spec))
-            ends = _evaluate_slopes(
+            ends = interpolate_slopes(
                 prices, slopes, np.stack([true_costs - distances, true_costs + distances])
             )
             steepness = np.maximum(np.abs(ends).max(axis=0), ranges["steepness"][0])
@@ -72,9 +77,4 @@ class MemberInputs:
         """Return the slopes at `prices`, which have a column for each of `lanes`."""
         if not len(self.curve_slopes):
             return np.zeros_like(prices)
-        return _evaluate_slopes(self.curve_prices[:, lanes], self.curve_slopes[:, lanes], prices)
-
-
-def _evaluate_slopes(grid: FloatArray, slopes: FloatArray, prices: FloatArray) -> FloatArray:
-    zeros = np.zeros(grid.shape[1])
-    return SlopeTable(grid, slopes, np.ones(slopes.shape, bool), zeros, zeros, zeros).evaluate_slopes(prices)
+        return interpolate_slopes(self.curve_prices[:, lanes], self.curve_slopes[:, lanes], prices)

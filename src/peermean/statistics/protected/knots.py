@@ -18,6 +18,7 @@ from peermean.statistics.protected.bands import (
     compute_half_widths,
     compute_min_magnitudes,
     compute_powers,
+    count_tiers,
     list_weight_ranges,
 )
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
@@ -27,13 +28,15 @@ _SMALL_LANE_COUNT = 500
 # The outer knots, relative to the edge of the core.
 _SHORT_RATIOS = (1.3, 1.85)
 _MEDIUM_RATIOS = (1.14, 1.3, 1.55, 1.85)
-_LONG_RATIOS = (*_MEDIUM_RATIOS, 2.3, 3.0, 4.0)
+_LONG_RATIOS = (*_MEDIUM_RATIOS, 2.4, 3.4)
 # The sums of this many contributors fit in one element if the core has 7 steps.
 _COMPACT_CAPACITY, _MAX_COMPACT_PEAK_COUNT = 48, 32
 _PRICE_SEGMENT_COUNT = 6
 
 # The ratio of adjacent grid knots, and the largest one at the low end of a range with too few knots.
 _GRID_RATIO, _COARSE_GRID_RATIO = 1.18, 2.7
+# The waves of `tiers` need a period that is wider than a lane's costs.
+_MIN_WEIGHTED_GRID_RATIO = 1.12
 _GRID_SIZES = (18, 24, 36, 54, 81, 162)
 _MAX_GRID_SEGMENTS, _MIN_LIMITED_GRID_SIZE = 81_000, 54
 
@@ -48,13 +51,17 @@ class LaneFormat:
     steps: tuple[int, ...]
     core: range
     capacity: int
-    weight_names: tuple[WeightName, ...]
+    cap_counts: tuple[tuple[WeightName, int], ...]
+    """Under how many caps a member sends each kind of weight."""
     has_slopes: bool
 
     @property
     def weight_steps(self) -> int:
-        """A weight is a share of its cap. On a grid there is no cap yet, and it is a logarithm."""
-        return 7 if self.core else 15
+        return 7 if self.core else 3
+
+    def count_products(self, name: WeightName) -> int:
+        """A weight multiplies a grid's two waves, or the core's segments. Slopes include their steepness."""
+        return len(self.core) * (name == "volume") if self.core else 2
 
 
 @dataclass(frozen=True)
@@ -118,7 +125,9 @@ def add_rows(rows: FloatArray) -> FloatArray:
 
 def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands) -> list[LaneClass]:
     bounds, min_magnitudes = spec.bounds.astype(np.float64), compute_min_magnitudes(spec)
-    extras = tuple(list_weight_ranges(spec)), spec.needs_curves
+    ranges = list_weight_ranges(spec)
+    band_extras = tuple((name, 1) for name in ranges), spec.needs_curves
+    grid_extras = tuple((name, count_tiers(ends)) for name, ends in ranges.items()), spec.needs_curves
     classes = []
     for is_selected, ratios, steps, capacity in _list_band_formats(spec, member_count, bands):
         if len(lanes := np.flatnonzero(is_selected & bands.has_band)):
@@ -126,16 +135,16 @@ def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands) -> list[L
             centers, is_signed = bands.centers[lanes], spec.minimums[lanes] < 0
             offsets = _compute_band_offsets(bands.counts[lanes], ratios, len(core), is_signed)
             prices = centers + offsets * np.maximum(np.abs(centers), min_magnitudes[lanes])
-            lane_format = LaneFormat(steps, core, capacity, *extras)
+            lane_format = LaneFormat(steps, core, capacity, *band_extras)
             classes.append(
                 LaneClass(lane_format, lanes, prices, bounds.take(lanes, 1), min_magnitudes[lanes])
             )
     for lanes, size in _list_grid_sizes(bounds, np.flatnonzero(~bands.has_band)):
         lane_format, lane_bounds = (
-            LaneFormat((1,) * size, range(0), member_count, *extras),
+            LaneFormat((1,) * size, range(0), member_count, *grid_extras),
             bounds.take(lanes, 1),
         )
-        prices = _compute_grid(lane_bounds, size)
+        prices = _compute_grid(lane_bounds, size, _MIN_WEIGHTED_GRID_RATIO if ranges else 1)
         classes.append(LaneClass(lane_format, lanes, prices, lane_bounds, min_magnitudes[lanes]))
     return classes
 
@@ -189,14 +198,14 @@ def _list_grid_sizes(bounds: FloatArray, lanes: IntegerArray) -> Iterator[tuple[
         yield lanes[indexes > 0], max(size for size in _GRID_SIZES[: indexes.max() + 1] if size <= max_size)
 
 
-def _compute_grid(bounds: FloatArray, size: int) -> FloatArray:
+def _compute_grid(bounds: FloatArray, size: int, min_ratio: float) -> FloatArray:
     """Return geometric knots, or linear ones for negative costs. The first and last are outside the range."""
     minimums, maximums = bounds[0], np.maximum(bounds[1], bounds[0] + 1)
     starts = np.maximum(minimums, 0) + MIN_MAGNITUDE
     stops = starts + (maximums - minimums)
-    ratios = np.minimum(compute_powers(stops / starts, 1 / (size - 2)), _GRID_RATIO)
+    ratios = np.clip(compute_powers(stops / starts, 1 / (size - 2)), min_ratio, _GRID_RATIO)
     coarse_powers = np.cumprod(np.full(size, _COARSE_GRID_RATIO))
-    prices = np.empty((size + 1, len(starts)))
+    prices = np.zeros((size + 1, len(starts)))
     for row in range(size - 2, 1, -1):
         stops = stops / ratios
         prices[row] = np.minimum(stops, starts * coarse_powers[row - 2]) - MIN_MAGNITUDE
@@ -204,5 +213,9 @@ def _compute_grid(bounds: FloatArray, size: int) -> FloatArray:
         fractions = np.arange(-1, size)[:, np.newaxis] / (size - 2)
         prices[:, is_linear] = minimums[is_linear] + fractions * (maximums - minimums)[is_linear]
     prices[1], prices[-2] = minimums, maximums
+    # Knots that `min_ratio` has pushed below the range.
+    prices = np.where(
+        prices > minimums, prices, minimums - np.cumsum(prices[::-1] <= minimums, axis=0)[::-1] + 1
+    )
     prices[0], prices[-1] = 2 * prices[1] - prices[2], 2 * prices[-2] - prices[-3]
     return prices

@@ -113,7 +113,7 @@ class ProtectedLayout(Layout):
         return ends
 
     def get_caps(self, name: WeightName) -> FloatArray:
-        """Return NaN on a lane without a band, where all members weigh the same."""
+        """Return NaN on a lane without a band."""
         caps = np.clip(self.bands.get_caps(name), *list_weight_ranges(self.spec)[name])
         return np.where(self.bands.has_band, caps, np.nan)
 

@@ -11,13 +11,13 @@ from peermean.crypto.field import FieldVector
 from peermean.statistics.protected.bands import (
     Bands,
     WeightName,
-    compute_powers,
     compute_target_fills,
     list_weight_ranges,
 )
 from peermean.statistics.protected.encoding import ClassEncoding
 from peermean.statistics.protected.packing import ClassVector
 from peermean.statistics.protected.sums import ClassSums
+from peermean.statistics.protected.tiers import compute_tier_caps
 from peermean.statistics.results import WithheldReason
 from peermean.statistics.spec import BooleanArray, FloatArray
 
@@ -54,7 +54,8 @@ class OpenedClass:
         outermost_counts = np.maximum(sums.counts - sums.segments[0], sums.segments[-1])
         is_lost = ~is_opened & encoding.has_band & (public_counts <= _LOST_SHARE * bands.counts[self.lanes])
         self.withheld: dict[WithheldReason, BooleanArray] = {
-            "too_many_contributors": self.counts > capacity,
+            # Members at an outermost knot have their own fields, but add to those of the weights.
+            "too_many_contributors": (self.counts if sums.weights else public_counts) > capacity,
             "invalid_totals": is_opened & ~is_valid,
             "outside_band": is_valid & (outermost_counts > _MAX_OUTERMOST_SHARE * sums.counts),
             "contributors_lost": is_lost,
@@ -63,22 +64,18 @@ class OpenedClass:
         self.is_published: BooleanArray = ~np.logical_or.reduce(list(self.withheld.values()))
 
     def compute_weight_units(self, name: WeightName) -> FloatArray:
-        """Return the weight that adds 1 to the sums: the cap, or on a grid the geometric mean."""
-        if name not in self.sums.weights:
-            return np.ones(len(self.lanes))
-        if self.encoding.has_band:
-            return self.encoding.caps[name]
-        minimum, maximum = list_weight_ranges(self.encoding.spec)[name]
-        ratios = np.full(len(self.lanes), maximum / minimum)
-        return minimum * compute_powers(ratios, self.sums.weights[name] / self.sums.counts)
+        """Return the weight that adds 1 to the sums: the cap, or on a grid the mean capped weight."""
+        if name in self.sums.tiers:
+            return self.compute_next_caps(name) * self.sums.tiers[name].fills
+        return self.encoding.caps.get(name, np.ones(len(self.lanes)))
 
     def compute_next_caps(self, name: WeightName) -> FloatArray:
-        ratios = 1 / compute_target_fills(self.sums.counts)
-        if not self.encoding.has_band:
-            # Fits weights whose logarithms have a standard deviation of about 1.5.
-            return self.compute_weight_units(name) * np.square(ratios) / 2
-        changes = ratios * self.sums.weights[name] / self.sums.counts
-        return self.compute_weight_units(name) * np.clip(changes, 1 / _MAX_CAP_CHANGE, _MAX_CAP_CHANGE)
+        sums = self.sums
+        if name in sums.tiers:
+            return compute_tier_caps(list_weight_ranges(self.encoding.spec)[name], sums.tiers[name].tiers)
+        changes = sums.weights[name][0, 0] / (sums.counts * compute_target_fills(sums.counts))
+        caps: FloatArray = self.encoding.caps[name] * np.clip(changes, 1 / _MAX_CAP_CHANGE, _MAX_CAP_CHANGE)
+        return caps
 
 
 def merge_columns(

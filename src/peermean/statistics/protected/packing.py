@@ -11,6 +11,7 @@ digits of the lane's elements, which open together.
 
 from dataclasses import dataclass, replace
 from functools import lru_cache
+from operator import mul
 
 import numpy as np
 
@@ -22,6 +23,7 @@ from peermean.statistics.channels import compute_counter_multipliers
 from peermean.statistics.layout import PUBLIC_GROUP
 from peermean.statistics.protected.bands import WeightName
 from peermean.statistics.protected.knots import LaneClass, LaneFormat
+from peermean.statistics.protected.tiers import WAVE_AMPLITUDE, compute_waves
 from peermean.statistics.spec import BooleanArray, IntegerArray
 
 SLOPE_STEPS = 15
@@ -34,7 +36,7 @@ FieldName = tuple[str, int]
 
 @dataclass(frozen=True, repr=False)
 class Levels:
-    """One member's integers on the lanes of a class. `slopes` has a row per knot, or none."""
+    """One member's integers on a class. A weight has a row per cap, and `slopes` one per knot."""
 
     is_counted: BooleanArray
     costs: IntegerArray
@@ -74,14 +76,20 @@ class _Statement:
             for index, steps in list(enumerate(lane_format.steps))[1:-1]
         ]
         fields += [(("lowest", 0), counted - segments[0], 1), (("highest", 0), segments[-1], 1)]
-        for name in lane_format.weight_names:
-            weight = self._add_integer(lane_format.weight_steps, counted)
-            fields.append(((name, 0), weight, lane_format.weight_steps))
-            for index in lane_format.core if name == "volume" else ():
-                product = self._block.derive_variable(weight * segments[index])
-                fields.append(
-                    (("product", index), product, lane_format.weight_steps * lane_format.steps[index])
-                )
+        # What a weight multiplies, with its maximum: each segment of the core, or the two waves of a grid.
+        factors = [(segments[index], lane_format.steps[index]) for index in lane_format.core]
+        for wave in compute_waves(len(segments)) if lane_format.cap_counts and not factors else ():
+            factors.append((sum(map(mul, segments, np.diff(wave)), counted * wave[0]), 2 * WAVE_AMPLITUDE))
+        for name, cap_count in lane_format.cap_counts:
+            values, steps = [], lane_format.weight_steps
+            for _ in range(cap_count):
+                weight = self._add_integer(steps, counted)
+                values.append((weight, steps))
+                values += [
+                    (self._block.derive_variable(weight * factor), steps * limit)
+                    for factor, limit in factors[: lane_format.count_products(name)]
+                ]
+            fields += [((name, index), *value) for index, value in enumerate(values)]
         for index in range(len(segments) + 1) if lane_format.has_slopes else ():
             fields.append((("slope", index), self._add_integer(SLOPE_STEPS, counted), SLOPE_STEPS))
         for field in sorted(fields, key=lambda field: -field[2]):
@@ -152,10 +160,11 @@ class ClassVector:
 
     def build_witness_blocks(self, levels: Levels) -> list[FieldMatrix]:
         rows = [np.ones((1, len(self._lanes)), np.uint32), self._statement.level_digits.take(levels.costs, 1)]
-        for name in self._format.weight_names:
-            rows.append(_split_digits(levels.weights[name], self._format.weight_steps))
+        for name, _ in self._format.cap_counts:
             # The prover computes the products.
-            rows.append(np.zeros((len(self._format.core) * (name == "volume"), len(self._lanes)), np.uint32))
+            products = np.zeros((self._format.count_products(name), len(self._lanes)), np.uint32)
+            for weights in levels.weights[name]:
+                rows += [_split_digits(weights, self._format.weight_steps), products]
         rows += [_split_digits(slopes, SLOPE_STEPS) for slopes in levels.slopes]
         witness = np.concatenate(rows) * levels.is_counted.astype(np.uint32)
         return [witness[:, lanes] for lanes in self._blocks]

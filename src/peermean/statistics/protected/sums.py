@@ -14,15 +14,17 @@ import numpy as np
 from peermean.statistics.protected.bands import WeightName, compute_half_widths, compute_target_fills
 from peermean.statistics.protected.knots import LaneClass
 from peermean.statistics.protected.packing import SLOPE_STEPS, FieldName
+from peermean.statistics.protected.tiers import TierEstimate
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
 
 # Between these distances, in half-widths, the subtracted count rises to the smaller of the next two values.
-_NEAR_START, _NEAR_STOP = 0.7, 1.25
+_NEAR_START, _NEAR_STOP = 0.9, 1.3
 _NEAR_COUNT, _NEAR_SHARE = 12, 0.45
 # Between these it rises to almost half of the contributors.
 _FAR_START, _FAR_STOP, _FAR_SHARE = 2.0, 2.5, 0.49
-_PRELIMINARY_SHARE = 1 / 3
-# A minority counts in full again once it is this many times larger than its excess over the subtracted count.
+# Distances are measured from an estimate that is almost the median, so that a large cartel cannot drag it.
+_PRELIMINARY_SHARE = 0.48
+# The rest of a minority is multiplied by at least this, so that a large one counts in full.
 _RECOVERY_SLOPE = 2
 # Equal weights are added until the total is this share of the intended one, which limits a liar's part of it.
 _MIN_WEIGHT_SHARE = 0.6
@@ -30,18 +32,18 @@ _MIN_WEIGHT_SHARE = 0.6
 
 @dataclass(frozen=True)
 class ClassSums:
-    """Each contributor adds from 0 to 1 to every entry, except to `slopes`, where it adds from -1 to 1.
+    """`counts` is at least 1. `segments` sums the share of each segment that lies below a cost.
 
-    `segments` sums the share of each segment below the cost, and `products` the share times the volume on
-    each segment of the core. `counts` is at least 1.
+    Each of `weights` has a matrix per cap: a row for the sum of the shares of that cap, then one for each of
+    their products. A contributor adds from -1 to 1 to each of `slopes`. `tiers` is empty unless it is a grid.
     """
 
     lane_class: LaneClass
     counts: FloatArray
     segments: FloatArray
     weights: dict[WeightName, FloatArray]
-    products: FloatArray
     slopes: FloatArray
+    tiers: dict[WeightName, TierEstimate]
 
     @classmethod
     def from_fields(
@@ -56,23 +58,30 @@ class ClassSums:
 
         (counts,), highest = read_rows("count"), read_rows("highest")
         inner = read_rows("segment") / lane_class.steps[1:-1] + highest
-        products = read_rows("product") / lane_format.weight_steps
-        return cls(
-            lane_class,
-            np.maximum(counts, 1),
-            np.concatenate([counts - read_rows("lowest"), inner, highest]),
-            {name: read_rows(name)[0] / lane_format.weight_steps for name in lane_format.weight_names},
-            products / lane_class.steps[lane_class.core_rows][: len(products)],
-            read_rows("slope") * (2 / SLOPE_STEPS) - counts,
-        )
+        segments = np.concatenate([counts - read_rows("lowest"), inner, highest])
+        slopes = read_rows("slope") * (2 / SLOPE_STEPS) - counts
+        sums = cls(lane_class, np.maximum(counts, 1), segments, {}, slopes, {})
+        for name, _ in lane_format.cap_counts:
+            rows = read_rows(name) / lane_format.weight_steps
+            rows = sums.weights[name] = rows.reshape(-1, 1 + lane_format.count_products(name), len(counts))
+            if not lane_format.core:
+                sums.tiers[name] = TierEstimate.from_sums(lane_class, sums.counts, segments, sums.means, rows)
+            elif name == "volume":
+                rows[0, 1:] /= lane_class.steps[lane_class.core_rows]
+        return sums
+
+    @property
+    def has_weighted_core(self) -> bool:
+        return "volume" in self.weights and bool(self.lane_class.format.core)
 
     @property
     def is_consistent(self) -> BooleanArray:
-        """Whether segments fill in order, and products are within both of their factors."""
+        """Whether segments fill in order, and the core's products are within both of their factors."""
         is_consistent: BooleanArray = np.logical_and.reduce(np.ceil(self.segments[1:]) <= self.segments[:-1])
-        if len(self.products):
-            limits = np.minimum(self.segments[self.lane_class.core_rows], self.weights["volume"])
-            is_consistent &= (self.products <= limits + 1e-9).all(axis=0)
+        if self.has_weighted_core:
+            (rows,) = self.weights["volume"]
+            limits = np.minimum(self.segments[self.lane_class.core_rows], rows[0])
+            is_consistent &= (rows[1:] <= limits + 1e-9).all(axis=0)
         return is_consistent
 
     @cached_property
@@ -103,44 +112,44 @@ class ClassSums:
     @cached_property
     def total_weights(self) -> FloatArray:
         """The divisor of `weighted_shares`, in caps or in members."""
-        if not len(self.products):
+        if not self.has_weighted_core:
             return self.counts
-        return np.maximum(
-            self.weights["volume"], _MIN_WEIGHT_SHARE * self.counts * compute_target_fills(self.counts)
-        )
+        min_weights = _MIN_WEIGHT_SHARE * self.counts * compute_target_fills(self.counts)
+        weights: FloatArray = np.maximum(self.weights["volume"][0, 0], min_weights)
+        return weights
 
     @cached_property
     def weighted_shares(self) -> FloatArray:
         """The mean share of each segment. Only the core is weighted by volume."""
         shares = self.winsorized / self.counts
-        if len(self.products):
-            rows, added_weights = self.lane_class.core_rows, self.total_weights - self.weights["volume"]
-            shares[rows] = (self.products + added_weights * shares[rows]) / self.total_weights
+        if self.has_weighted_core:
+            core, (rows,) = self.lane_class.core_rows, self.weights["volume"]
+            shares[core] = (rows[1:] + (self.total_weights - rows[0]) * shares[core]) / self.total_weights
         return shares
 
     @cached_property
     def weighted_means(self) -> FloatArray:
-        return self.lane_class.integrate_shares(self.weighted_shares)
+        return self.lane_class.integrate_shares(self.weighted_shares) + self.get_shifts("volume")
+
+    def get_shifts(self, name: WeightName) -> FloatArray | float:
+        """Return what the weights add to a figure on a grid."""
+        return self.tiers[name].shifts if name in self.tiers else 0.0
 
     def remove_members(self, member_count: int, are_highest: bool) -> "ClassSums":
         """Return the lowest sums (or else the highest) without up to `member_count` contributors."""
         removed = np.minimum(member_count, self.counts - 1)
-        counts = self.counts - removed
-        weights = {name: np.maximum(values - removed, 0) for name, values in self.weights.items()}
-        if are_highest:
-            segments, products = (
-                np.maximum(self.segments - removed, 0),
-                np.maximum(self.products - removed, 0),
-            )
-        else:
-            segments, products = (
-                np.minimum(self.segments, counts),
-                np.minimum(self.products, weights.get("volume", 0)),
-            )
-        slopes = self.slopes + (removed if are_highest else -removed)
-        return replace(
-            self, counts=counts, segments=segments, weights=weights, products=products, slopes=slopes
+        counts, signed = self.counts - removed, removed if are_highest else -removed
+        segments = (
+            np.maximum(self.segments - removed, 0) if are_highest else np.minimum(self.segments, counts)
         )
+        weights = {name: np.maximum(rows - removed, 0) for name, rows in self.weights.items()}
+        if not are_highest:
+            weights = {name: np.minimum(rows, weights[name][:, :1]) for name, rows in self.weights.items()}
+        tiers = {
+            name: replace(item, shifts=item.shifts - signed * item.influences)
+            for name, item in self.tiers.items()
+        }
+        return ClassSums(self.lane_class, counts, segments, weights, self.slopes + signed, tiers)
 
     def _winsorize(self, removed_counts: FloatArray) -> FloatArray:
         counts, segments = self.counts, self.segments

@@ -1,0 +1,75 @@
+"""Weights on a lane without history, where neither the typical weight nor the typical cost is known yet.
+
+A member contributes its weight under several caps, the *tiers*, and the product of each with the cosine and
+the sine of its level. These waves bound a liar's part wherever it is on the grid. After the opening, the
+tiers are interpolated to the cap with the intended fill. The angle between the weighted and the unweighted
+mean wave then gives the *shift* from the unweighted to the weighted figure.
+"""
+
+import math
+from dataclasses import dataclass
+from typing import Self
+
+import numpy as np
+
+from peermean.statistics.protected.bands import compute_powers, compute_target_fills, count_tiers
+from peermean.statistics.protected.knots import LaneClass, add_rows
+from peermean.statistics.spec import FloatArray, IntegerArray
+
+WAVE_AMPLITUDE = 7
+_COSINES = np.array([7, 6, 4, 0, -4, -6, -7, -6, -4, 0, 4, 6])
+# A shorter mean wave shows costs that spread over the whole period, and the shift then fades.
+_MIN_WAVE_LENGTH = 0.6
+
+
+def compute_waves(segment_count: int) -> IntegerArray:
+    """Return the cosine and the sine of each level, as integers from 0 to twice `WAVE_AMPLITUDE`."""
+    levels = np.arange(segment_count + 1)
+    waves: IntegerArray = WAVE_AMPLITUDE + _COSINES.take([levels, levels - len(_COSINES) // 4], mode="wrap")
+    return waves
+
+
+def compute_tier_caps(weight_range: tuple[float, float], tiers: FloatArray) -> FloatArray:
+    """Tier 0 has the smallest weight as its cap, so all members weigh the same. Members do not send it."""
+    minimum, maximum = weight_range
+    return minimum * compute_powers(
+        np.full(tiers.shape, maximum / minimum), tiers / count_tiers(weight_range)
+    )
+
+
+@dataclass(frozen=True)
+class TierEstimate:
+    """Each lane's fractional tier, its mean weight in caps, its shift, and about one member's part."""
+
+    tiers: FloatArray
+    fills: FloatArray
+    shifts: FloatArray
+    influences: FloatArray
+
+    @classmethod
+    def from_sums(
+        cls,
+        lane_class: LaneClass,
+        counts: FloatArray,
+        segments: FloatArray,
+        means: FloatArray,
+        tier_sums: FloatArray,
+    ) -> Self:
+        """`tier_sums` has, for each tier from 1, the summed weights and their products with the two waves."""
+        waves = compute_waves(len(segments))
+        unweighted = [wave[0] * counts + add_rows(np.diff(wave)[:, np.newaxis] * segments) for wave in waves]
+        tier_sums = np.concatenate([[[counts, *unweighted]], tier_sums])
+        fills = np.minimum.accumulate(tier_sums[:, 0] / counts)
+        excesses = fills[:-1] - compute_target_fills(counts)
+        tiers = add_rows(np.clip(excesses / np.maximum(fills[:-1] - fills[1:], 1e-9), 0, 1))
+        shares = np.maximum(1 - np.abs(tiers - np.arange(len(fills))[:, np.newaxis]), 0)
+        selected = add_rows(shares[:, np.newaxis] * tier_sums)
+        (cosines, sines), (weighted_cosines, weighted_sines) = (
+            sums[1:] / (sums[0] * WAVE_AMPLITUDE) - 1 for sums in (tier_sums[0], selected)
+        )
+        lengths = np.maximum(np.sqrt(np.square(cosines) + np.square(sines)), _MIN_WAVE_LENGTH)
+        angles = (cosines * weighted_sines - sines * weighted_cosines) / lengths
+        rows = (lane_class.prices[1:-1] <= means).sum(axis=0)
+        steps = np.diff(lane_class.prices, axis=0)[rows, np.arange(len(rows))]
+        costs_per_radian = steps * (len(_COSINES) / (2 * math.pi))
+        return cls(tiers, selected[0] / counts, angles * costs_per_radian, costs_per_radian / selected[0])
