@@ -6,9 +6,11 @@ from functools import lru_cache
 from typing import NamedTuple, get_args
 from unittest.mock import patch
 
+from peermean.membership.roster import Roster
 from peermean.protocol.chain.slot import Slot, SlotDecision
 from peermean.protocol.core.frames import Direct, Frame, Gossip, Relayed, decode_frame
-from peermean.protocol.core.slots import CONSENSUS_ID_SIZE
+from peermean.protocol.core.quorum import get_leader
+from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, compute_rotation_seed
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.endpoint import MESSAGE_TYPES, decode_message
@@ -51,6 +53,10 @@ def describe_frame(data: bytes) -> FrameDescription:
 
 def list_consensus_ids(engine: Engine) -> list[bytes]:
     return [slot.context.consensus_id for slot in engine.chain.slots.values()]
+
+
+def get_slot_leader(roster: Roster, slot_number: int, role: str) -> int:
+    return get_leader(roster, compute_rotation_seed(roster, slot_number), role, 0)
 
 
 @contextmanager

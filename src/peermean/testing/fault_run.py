@@ -17,8 +17,9 @@ from typing import Any
 
 import numpy as np
 
-from peermean.testing.cheaters import ORGANIZER_STRATEGY, STRATEGIES, get_engine_class
-from peermean.testing.engine_adapter import DecisionRecorder, use_large_alliance_paths
+from peermean.membership.roster import Roster
+from peermean.testing.cheaters import CHAIN_STRATEGIES, ORGANIZER_STRATEGIES, STRATEGIES, get_engine_class
+from peermean.testing.engine_adapter import DecisionRecorder, get_slot_leader, use_large_alliance_paths
 from peermean.testing.fault_injector import FaultInjector, list_record_kinds
 from peermean.testing.fault_schedule import (
     DISK_FAULT_KINDS,
@@ -33,7 +34,7 @@ from peermean.testing.history import History, Violation
 from peermean.testing.lane_checks import find_published_lanes
 from peermean.testing.placement import place_cheaters
 from peermean.testing.simulated_client import SimulatedClient, create_spec
-from peermean.testing.simulator import Simulation, create_members
+from peermean.testing.simulator import UNIX_EPOCH_SECONDS, Simulation, create_members
 
 MEMBER_COUNTS = (9, 10, 10, 10, 11, 12, 12, 12, 14, 16)
 PERIOD_MODES: tuple[tuple[str | None, str], ...] = (
@@ -44,6 +45,8 @@ PERIOD_MODES: tuple[tuple[str | None, str], ...] = (
     ("exact", "protected"),
 )
 """The mode of an earlier period, if any, and that of the sessions under faults."""
+ENDINGS = ("close", "close", "close", "close", "schedule", "grace", "cancel")
+LONG_GRACE_SECONDS = 10
 DEGREE = 8
 LANE_COUNT = 3
 MESSAGE_DELAYS_SECONDS = (0.001, 0.005, 0.005, 0.04)
@@ -68,7 +71,7 @@ class RunOptions:
     absent_share: float = 0.0
     """This share of the members also pauses before the first close, for `ABSENCE_SECONDS`."""
     organizer_count: int = 3
-    """Of several, the last cheats."""
+    """Of several, the last cheats, and in half of the runs also a leader of an early slot."""
     max_incident_count: int = 3
     large_alliance_share: float = 0.5
     """In this share of the runs, the size thresholds are so low that the code for large alliances runs."""
@@ -87,6 +90,16 @@ class RunReport:
     trace_digest: str
 
 
+def _choose_chain_cheaters(roster: Roster, generator: random.Random) -> dict[int, str]:
+    """Return the strategy of the last organizer and, in half of the runs, that of an early slot's leader."""
+    strategies = {max(roster.organizers): generator.choice(ORGANIZER_STRATEGIES)}
+    strategy, role = generator.choice(list(CHAIN_STRATEGIES.items()))
+    leader = get_slot_leader(roster, generator.randrange(3), role)
+    if leader not in roster.organizers and generator.random() < 0.5:
+        strategies[leader] = strategy
+    return strategies
+
+
 class FaultRun:
     def __init__(self, seed: int, options: RunOptions = DEFAULT_OPTIONS) -> None:
         self._options = options
@@ -94,15 +107,16 @@ class FaultRun:
         generator = self._generator = random.Random(f"fault run {seed}")
         member_count = options.member_count or generator.choice(MEMBER_COUNTS)
         roster = create_members(member_count, DEGREE, 0, options.organizer_count)[1]
-        self.strategies: dict[int, str] = {}
+        # A separate generator, so that the incidents do not change the seed's other choices.
+        variation = self._variation = random.Random(f"variation {seed}")
+        self.strategies = _choose_chain_cheaters(roster, variation) if options.organizer_count > 1 else {}
         damaged_members = []
-        cheating_organizers = range(1, options.organizer_count)[-1:]
-        for member in place_cheaters(roster.neighbors, None, seed, excluded=(), required=cheating_organizers):
+        for member in place_cheaters(roster.neighbors, None, seed, excluded=(), required=[*self.strategies]):
             draw = generator.random()
+            if member in self.strategies:
+                continue
             if draw < 0.35 and member not in roster.organizers:
                 self.strategies[member] = generator.choice(sorted(STRATEGIES))
-            elif member in cheating_organizers:
-                self.strategies[member] = ORGANIZER_STRATEGY
             elif draw < 0.75:
                 damaged_members.append(member)
         honest_members = [member for member in range(member_count) if member not in self.strategies]
@@ -129,13 +143,13 @@ class FaultRun:
         self._markets: dict[str, Market] = {}
         """Per acknowledged announcement."""
         self._earlier_mode, self._mode = PERIOD_MODES[seed % len(PERIOD_MODES)]
+        self._periods = {"earlier"}
+        """Those for which the owners submit inputs."""
         self._earlier_ids: list[str] = []
         market = generate_market(3 * member_count, LANE_COUNT, seed)
         self._topic_market = replace(market, lane_popularity=np.array([np.inf, np.inf, 0.5]))
         """The catalog of the protected sessions. Its last lane is near the contributor threshold."""
         self.faults: list[Fault] = plan_faults(generator, member_count, damaged_members, self._draw_start)
-        # A separate generator, so that these options do not change the seed's other choices.
-        variation = random.Random(f"variation {seed}")
         self.has_large_alliance_paths = variation.random() < options.large_alliance_share
         self.incidents = [
             plan_incident(variation, member_count, damaged_members, list_record_kinds())
@@ -234,8 +248,14 @@ class FaultRun:
         period = str(number if generator.random() < 0.85 else 0)
         # A distinct closes_at keeps a repeated period with the same catalog from being the same session.
         fields = {"mode": self._mode, "closes_at": UNREACHED_UNIX_SECONDS + number}
-        spec = create_spec(market, period, **fields | self._options.session_fields)
         close_seconds = self.simulation.now_seconds + open_seconds
+        ending = self._variation.choice(ENDINGS) if self.incidents else "close"
+        if ending == "schedule":
+            fields["closes_at"] = UNIX_EPOCH_SECONDS + close_seconds
+        elif ending == "grace":
+            fields["grace_seconds"] = LONG_GRACE_SECONDS
+        spec = create_spec(market, period, **fields | self._options.session_fields)
+        self._periods.add(period)
 
         def submit_inputs(session_id: str) -> None:
             self._markets[session_id] = market
@@ -244,6 +264,9 @@ class FaultRun:
                 self._client.submit_inputs(member, session_id, [market.get_submission(i) for i in indexes])
             delay_seconds = max(close_seconds - self.simulation.now_seconds, 3 * POLL_SECONDS)
             self.simulation.call_later(delay_seconds, partial(self._client.close_session, session_id))
+            if ending == "cancel":
+                delay_seconds += self._variation.uniform(-0.2, 0.8)
+                self.simulation.call_later(delay_seconds, partial(self._client.cancel_session, session_id))
 
         self._client.announce_session(spec, submit_inputs, self._organizers[number])
 
@@ -255,6 +278,12 @@ class FaultRun:
 
     def _poll_periodically(self) -> None:
         self._client.poll()
+        for session_id, session in self.history.sessions.items():
+            if session.spec.period not in self._periods:  # A cheating organizer has made it up.
+                self._periods.add(session.spec.period)
+                market = replace(self._topic_market, seed=self._variation.getrandbits(32))
+                for member in range(len(self.simulation.nodes)) if self._mode == "protected" else ():
+                    self._client.submit_inputs(member, session_id, [market.get_submission(member)])
         self.simulation.call_later(POLL_SECONDS, self._poll_periodically)
 
     def _is_finished(self) -> bool:

@@ -24,7 +24,7 @@ submissions. With bands or noise, they also need the members' keys and the outco
 | `protection` | A protected result lacks bands, is a second one without noise, or misuses its history |
 | `delay` | A `delayed` or `refused` status has no reason |
 | `equivocation` | An honest member sends two values where one is allowed, such as two votes in a view |
-| `progress` | After the faults stop, an honest member has no final answer for an honest organizer's session |
+| `progress` | After the faults stop, an honest member has no final answer for a closed session |
 """
 
 import itertools
@@ -88,6 +88,8 @@ class SessionHistory:
     organizer: int
     holders: set[int] = field(default_factory=set)
     """The members that knew the session when they were last asked."""
+    close_holders: set[int] = field(default_factory=set)
+    """Those of `holders` that reported it as closed."""
     attempts: defaultdict[int, list[SubmissionAttempt]] = field(default_factory=lambda: defaultdict(list))
     answers: defaultdict[tuple[str, bytes], set[int]] = field(default_factory=lambda: defaultdict(set))
     """The members that gave each final answer: `done` with the result, or `refused` with the reason."""
@@ -192,6 +194,10 @@ class History:
             session.holders.discard(member)
         else:
             session.holders.add(member)
+        if status in (None, "open"):
+            session.close_holders.discard(member)
+        else:
+            session.close_holders.add(member)
         if status in FINAL_STATUSES:
             session.final_generations[member] = generation
             session.first_final_generations.setdefault(member, generation)
@@ -237,8 +243,8 @@ class History:
         session = self.sessions[session_id]
         if not session.holders and not session.answers and self._disk_generations[session.organizer]:
             return []  # The only copy of the announcement was lost before it spread.
-        if session.organizer in self._strategies and not session.answers:
-            return []  # An organizer can always keep its own session from finishing.
+        if session.organizer in self._strategies and not session.answers and not session.close_holders:
+            return []  # A cheating organizer need not close its session.
         answered: set[int] = set().union(*session.answers.values())
         return [
             member
@@ -305,6 +311,8 @@ class History:
                 yield "refusal", f"refused with {input_count} acknowledged inputs: {reason.decode()}"
 
     def _check_cancellation(self, session: SessionHistory) -> Iterator[Failure]:
+        if session.organizer in self._strategies:
+            return
         is_cancelled = ("refused", CANCELLATION_REASON.encode()) in session.answers
         if is_cancelled and not session.is_cancellation_requested:
             yield "cancellation", "the session is cancelled although its organizer never requested it"

@@ -79,6 +79,16 @@ class SimulatedClient:
         self._closed_ids.append(session_id)
         self._close_if_open(session_id)
 
+    def cancel_session(self, session_id: str) -> None:
+        organizer = self._history.sessions[session_id].organizer
+
+        def send_request(acknowledge: Callable[[], bool]) -> None:
+            self._history.record_cancellation(session_id, is_binding=False)
+            self._simulation.nodes[organizer].engine.owner.cancel_session(session_id)
+            acknowledge()
+
+        self._add_request(organizer, send_request)
+
     def poll(self) -> None:
         requests, self._requests = self._requests, []
         self._requests += [request for request in requests if not request()]

@@ -42,7 +42,16 @@ STRATEGIES = (
     "false-prices",
 )
 ORGANIZER_STRATEGY = "equivocating-organizer"
-CLUSTER_STRATEGIES = (*STRATEGIES, "flood", ORGANIZER_STRATEGY)
+ORGANIZER_STRATEGIES = (ORGANIZER_STRATEGY, "forking-organizer")
+CHAIN_STRATEGIES = {
+    "equivocating-proposer": "composition",
+    "censoring-proposer": "composition",
+    "stalling-proposer": "composition",
+    "forging-proposer": "composition",
+    "forging-coordinator": "manifest",
+}
+"""Each with the role that it must lead in a slot. In any other slot it is honest."""
+CLUSTER_STRATEGIES = (*STRATEGIES, *CHAIN_STRATEGIES, "flood", *ORGANIZER_STRATEGIES)
 """With those that attack the transport, which the simulator replaces, or that need to be an organizer."""
 
 

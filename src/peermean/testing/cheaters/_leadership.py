@@ -1,5 +1,6 @@
 """Building blocks of cheating coordinators and auditors."""
 
+import random
 from collections.abc import Collection
 
 import numpy as np
@@ -14,6 +15,7 @@ from peermean.protocol.manifest.model import Accusation, Manifest, build_manifes
 from peermean.protocol.manifest.planning import select_lane_mask_issuers
 from peermean.protocol.phases.agreement.subject import SlotAgreement
 from peermean.protocol.phases.audit.auditor import Auditor
+from peermean.protocol.phases.composition.phase import CompositionExchange
 
 
 def create_agreement_class(proposer_class: type[Proposer[Manifest]]) -> type[SlotAgreement]:
@@ -32,6 +34,17 @@ def create_slot_class(cheating_agreement_class: type[SlotAgreement]) -> type[Slo
         agreement_class = cheating_agreement_class
 
     return CheatingSlot
+
+
+def create_proposing_slot_class(cheating_exchange_class: type[CompositionExchange]) -> type[Slot]:
+    class CheatingSlot(Slot):
+        exchange_class = cheating_exchange_class
+
+    return CheatingSlot
+
+
+def create_generator(context: Context) -> random.Random:
+    return random.Random(context.generate_random_bytes(8))
 
 
 def choose_victim(context: Context, manifest: Manifest) -> int:

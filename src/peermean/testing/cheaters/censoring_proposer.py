@@ -1,0 +1,18 @@
+"""As a proposer, omits at least half of the waiting sessions, which may leave none.
+
+Defense: the omitted sessions keep waiting, and the next slot has another proposer.
+"""
+
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.phases.composition.messages import Composition
+from peermean.protocol.phases.composition.phase import CompositionExchange
+from peermean.testing.cheaters._leadership import create_proposing_slot_class
+
+
+class _Exchange(CompositionExchange):
+    def propose_composition(self, view: int, composition: Composition) -> None:
+        super().propose_composition(view, Composition(composition.participants[1::2], composition.is_retry))
+
+
+class CheatingEngine(Engine):
+    slot_class = create_proposing_slot_class(_Exchange)

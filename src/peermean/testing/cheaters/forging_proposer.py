@@ -1,0 +1,33 @@
+"""As a proposer, adds a finished, open, repeated or unknown session, or replaces the histories.
+
+Defense: every voter checks the composition against its checkpoint, closes and histories, so the slot decides
+a retry. A member waits only for a bounded time for an announcement or a history.
+"""
+
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.instance.context import InstanceContext
+from peermean.protocol.phases.composition.messages import Composition, Participant
+from peermean.protocol.phases.composition.phase import CompositionExchange
+from peermean.protocol.sessions.registry import Registry
+from peermean.testing.cheaters._leadership import create_generator, create_proposing_slot_class
+
+UNKNOWN_ID = bytes(32)
+
+
+class _Exchange(CompositionExchange):
+    context: InstanceContext
+
+    def propose_composition(self, view: int, composition: Composition) -> None:
+        context, generator = self.context, create_generator(self.context)
+        records = Registry(context.roster, context._services.host).list_records()
+        forged_id = generator.choice([b"", UNKNOWN_ID, *(record.session_id for record in records)])
+        if generator.random() < 0.7:
+            history_id = generator.choice([b"", *(item.history_id for item in composition.participants)])
+            participants = (*composition.participants, Participant(forged_id, history_id))
+        else:
+            participants = tuple(Participant(session_id, forged_id) for session_id in composition.session_ids)
+        super().propose_composition(view, Composition(participants, composition.is_retry))
+
+
+class CheatingEngine(Engine):
+    slot_class = create_proposing_slot_class(_Exchange)
