@@ -19,7 +19,7 @@ from peermean.crypto.hashing import compute_digest
 from peermean.errors import InvalidInputError, UnavailableError
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Policy, Roster, create_local_roster
-from peermean.testing.cheaters import ORGANIZER_STRATEGY
+from peermean.testing.cheaters import ORGANIZER_STRATEGIES
 from peermean.testing.placement import place_cheaters
 
 LOOPBACK_HOST = "127.0.0.1"
@@ -39,7 +39,7 @@ class ClusterPlan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     api_host: str = LOOPBACK_HOST
     """The interface on which the APIs listen. With 0.0.0.0, `get_api_url` names the node's host."""
     organizer_count: int = 1
-    """The first nodes are the organizers. Only the last can cheat, with `ORGANIZER_STRATEGY`."""
+    """The first nodes are the organizers. Only the last can cheat, with one of `ORGANIZER_STRATEGIES`."""
 
     def get_name(self, index: int) -> str:
         return f"member-{index:04}"
@@ -83,9 +83,9 @@ class ClusterPlan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     def strategies(self) -> dict[int, str]:
         """The strategy of each cheater. No node has more than 2 cheating neighbors."""
         names = [name for name, count in sorted(self.cheaters.items()) for _ in range(count)]
-        names.sort(key=lambda name: name != ORGANIZER_STRATEGY)
+        names.sort(key=lambda name: name not in ORGANIZER_STRATEGIES)
         organizers = range(self.organizer_count)
-        required = organizers[-1:] if ORGANIZER_STRATEGY in names else ()
+        required = organizers[-1:] if set(ORGANIZER_STRATEGIES) & set(names) else ()
         try:
             indexes = place_cheaters(
                 self.roster.neighbors, len(names), str(self.seed).encode(), organizers, required

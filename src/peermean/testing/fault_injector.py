@@ -49,6 +49,7 @@ class FaultInjector:
         """Writes count toward their `occurrence` while this list is not empty."""
         self.started_faults: list[tuple[float, Fault]] = []
         """Each with its start in virtual seconds."""
+        self.departed_members: set[int] = set()
         self.end_seconds = 0.0
         """When the last of the faults scheduled so far ends."""
         self._simulation = simulation
@@ -58,6 +59,7 @@ class FaultInjector:
         self._snapshots: dict[tuple[Fault, int], dict[str, bytes]] = {}
         self._appliers: dict[str, Callable[[Fault], Callback]] = {
             "crash": self._apply_crash,
+            "departure": self._apply_departure,
             "crash in commit": self._apply_crash_in_commit,
             "restart after commit": self._apply_restart_after_commit,
             "drop": lambda fault: simulation.drop_frames(self._create_frame_filter(fault)),
@@ -103,13 +105,19 @@ class FaultInjector:
 
     def _restart_crashed(self, members: Sequence[int]) -> None:
         for member in members:
-            if self._simulation.nodes[member].host is None:
+            if self._simulation.nodes[member].host is None and member not in self.departed_members:
                 self._simulation.restart(member)
 
     def _apply_crash(self, fault: Fault) -> Callback:
         for member in fault.members:
             self._simulation.crash(member)
         return partial(self._restart_crashed, fault.members)
+
+    def _apply_departure(self, fault: Fault) -> Callback:
+        self.departed_members.update(fault.members)
+        for member in fault.members:
+            self._history.record_departure(member)
+        return self._apply_crash(fault)
 
     def _apply_disk_loss(self, fault: Fault) -> Callback:
         for member in fault.members:

@@ -1,7 +1,7 @@
 """One seeded run: concurrent sessions under random faults and cheaters, checked against the promises.
 
-Transient faults hit any number of members. Cheaters and members that lose their disk are together at most F
-per neighborhood, the condition under which every session must finish once the faults stop.
+Transient faults hit any number of members. Cheaters and members that lose their disk or depart are together
+at most F per neighborhood, the condition under which every session must finish once the faults stop.
 
 The seed selects one of `PERIOD_MODES`. An earlier period runs without faults, and leaves the topic's history.
 """
@@ -24,6 +24,7 @@ from peermean.testing.fault_injector import FaultInjector, list_record_kinds
 from peermean.testing.fault_schedule import (
     DISK_FAULT_KINDS,
     Fault,
+    add_departure,
     draw_log_uniform,
     plan_faults,
     plan_incident,
@@ -47,6 +48,7 @@ PERIOD_MODES: tuple[tuple[str | None, str], ...] = (
 """The mode of an earlier period, if any, and that of the sessions under faults."""
 ENDINGS = ("close", "close", "close", "close", "schedule", "grace", "cancel")
 LONG_GRACE_SECONDS = 10
+DEPARTURE_PROBABILITY = 0.4
 DEGREE = 8
 LANE_COUNT = 3
 MESSAGE_DELAYS_SECONDS = (0.001, 0.005, 0.005, 0.04)
@@ -119,6 +121,8 @@ class FaultRun:
                 self.strategies[member] = generator.choice(sorted(STRATEGIES))
             elif draw < 0.75:
                 damaged_members.append(member)
+        # Honest organizers stay, because their sessions could otherwise remain open.
+        departing_members = sorted({*self.strategies, *set(damaged_members) - roster.organizers})
         honest_members = [member for member in range(member_count) if member not in self.strategies]
         damaged_members += generator.sample(honest_members, options.excess_disk_count)
         classes = {member: get_engine_class(name) for member, name in self.strategies.items()}
@@ -163,6 +167,8 @@ class FaultRun:
             # Some sessions close during an incident.
             self._close_times[-1] += variation.choice((0.0, draw_log_uniform(variation, 0.2, 6.0)))
             self._earlier_mode = variation.choice((None, self._earlier_mode))
+            if variation.random() < DEPARTURE_PROBABILITY:
+                self.incidents[0] = add_departure(variation, self.incidents[0], departing_members)
         if absent_count := round(options.absent_share * member_count):
             absent_members = tuple(generator.sample(range(1, member_count), absent_count))
             self.faults.append(Fault("pause", absent_members, 0.9, ABSENCE_SECONDS))
@@ -188,8 +194,8 @@ class FaultRun:
             start_session = partial(self._start_session, number, close_seconds - start_seconds)
             simulation.call_later(start_seconds, start_session)
         self._wait_for_recovery()
-        violations = self.history.find_violations(self.history.honest_members)
-        if len(self._markets) < len(self._close_times):
+        violations = self.history.find_violations(self._list_remaining_members())
+        if self._is_announcement_pending():
             violations.append(Violation("progress", "", "the organizer did not accept an announcement"))
         counters = self._count_events()
         counters["runs with guests"] = any(
@@ -286,11 +292,17 @@ class FaultRun:
                     self._client.submit_inputs(member, session_id, [market.get_submission(member)])
         self.simulation.call_later(POLL_SECONDS, self._poll_periodically)
 
+    def _list_remaining_members(self) -> list[int]:
+        return [item for item in self.history.honest_members if item not in self.injector.departed_members]
+
+    def _is_announcement_pending(self) -> bool:
+        announced_counts = Counter(self.history.sessions[item].organizer for item in self._markets)
+        return not self.injector.departed_members.issuperset(Counter(self._organizers) - announced_counts)
+
     def _is_finished(self) -> bool:
-        history = self.history
-        return len(self._markets) == len(self._close_times) and not any(
-            history.list_pending_members(session_id, history.honest_members)
-            for session_id in history.sessions
+        history, members = self.history, self._list_remaining_members()
+        return not self._is_announcement_pending() and not any(
+            history.list_pending_members(session_id, members) for session_id in history.sessions
         )
 
     def _hash_frame(self, source: int, destination: int, frame: bytes) -> None:

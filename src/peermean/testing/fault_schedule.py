@@ -1,4 +1,4 @@
-"""Random faults for a simulation. Every fault ends, and only damaged disks have a lasting effect.
+"""Random faults for a simulation. Only damaged disks and departures have a lasting effect.
 
 Independent faults start at random times. The faults of an *incident* start together, when a member first
 writes a chosen kind of record. Incidents reach the states between two steps of the protocol, which last for
@@ -7,7 +7,7 @@ about a message delay, and combine faults that would hardly ever overlap by chan
 
 import random
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 DISK_FAULT_KINDS = ("empty disk", "old disk")
 TRANSIENT_FAULT_KINDS = (
@@ -121,6 +121,13 @@ def plan_incident(
             add_delayed_fault(generator.choice(DISK_FAULT_KINDS), (member,))
     occurrence = generator.choice((1, generator.randint(1, record_kinds.count(record_kind))))
     return Incident(record_kind, occurrence, tuple(faults))
+
+
+def add_departure(generator: random.Random, incident: Incident, members: Sequence[int]) -> Incident:
+    """Let `members` crash permanently during `incident`, so that members that are behind must catch up."""
+    end_seconds = max((fault.end_seconds for fault in incident.faults), default=0.0)
+    departure = Fault("departure", tuple(members), end_seconds * generator.random() ** 3, 0.0)
+    return replace(incident, faults=(*incident.faults, departure))
 
 
 def _draw_record_kind(generator: random.Random, record_kinds: Sequence[str]) -> str:

@@ -171,6 +171,12 @@ class History:
         """Note that `member` now has an empty or old disk."""
         self._disk_generations[member] += 1
 
+    def record_departure(self, member: int) -> None:
+        """Note that `member` never returns, so it passes on no announcement or close."""
+        self.record_disk_loss(member)
+        for session_id in self.sessions:
+            self.record_status(member, session_id, None, None)
+
     def record_status(
         self, member: int, session_id: str, status: str | None, reason: str | None, has_input: bool = True
     ) -> None:
