@@ -6,8 +6,10 @@ from peermean.errors import ConflictError
 from peermean.protocol.chain import parts, replica
 from peermean.protocol.core.timeouts import BATCH_WINDOW_SECONDS
 from peermean.testing.cheaters import get_engine_class
+from peermean.testing.instance_recorder import InstanceRecorder
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import UNIX_EPOCH_SECONDS, Simulation
+from tests.protocol.absence_support import ABSENT, LIVE, MEMBER_COUNT
 from tests.protocol.chain_support import (
     MEMBERS,
     assert_all_counted,
@@ -180,3 +182,29 @@ def test_session_with_too_few_inputs_is_refused_although_a_member_stays_away(sim
     session.close()
     simulation.wait_until_final(session.id, MEMBERS[:11])
     assert list_statuses(simulation, session, MEMBERS[:11]) == {"refused"}
+
+
+def test_layout_of_a_preview_is_reused_unless_the_history_has_changed(simulation):
+    first, second = create_sessions(simulation, 2, mode="protected")
+    engine, recorder = simulation.nodes[0].engine, InstanceRecorder(simulation)
+    previewed_parts = list(
+        map(engine.chain.queue.parts.build_latest_part, engine.lifecycle.registry.unfinished.values())
+    )
+    for session in (first, second):
+        session.close()
+        simulation.wait_until_final(session.id, MEMBERS)
+    (first_part,), (second_part,) = (recorder.list_instances(item.id)[0].parts for item in (first, second))
+    assert first_part is previewed_parts[0]
+    assert second_part.progress.history_id.hex() == first.id
+
+
+def test_lasting_outage_fails_only_its_first_slot():
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    sessions = [FreightSession(simulation, number) for number in range(2)]
+    for member in ABSENT:
+        simulation.pause(member)
+    for session in sessions:
+        session.close()
+        session.wait_for_result(LIVE)
+    assert_all_counted(sessions[1:], LIVE)
+    assert list(map(get_slot_number, sessions)) == [1, 2]

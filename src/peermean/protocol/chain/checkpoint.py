@@ -4,6 +4,7 @@ from collections.abc import Iterable
 from typing import Self
 
 import msgspec
+from msgspec.structs import replace
 
 from peermean.protocol.core.frames import Close
 from peermean.protocol.phases.composition.messages import Composition
@@ -27,6 +28,8 @@ class Checkpoint(msgspec.Struct, array_like=True, frozen=True):
     """Per session that is not consumed, the number of manifests in which it had too few inputs."""
     retry_count: int = 0
     """The number of consecutive slots that have decided only to retry."""
+    has_many_absences: bool = False
+    """Whether the latest manifest lacked so many entries that the next needs ring masks and guests too."""
 
     def has_sequence(self, record: SessionRecord) -> bool:
         return any(
@@ -49,7 +52,7 @@ class Checkpoint(msgspec.Struct, array_like=True, frozen=True):
                 [*ranges, SequenceRange(record.organizer, record.sequence, record.sequence + 1)]
             )
         counts = tuple(item for item in self.shortfall_counts if item[0] != record.session_id)
-        return type(self)(ranges, forks, counts, self.retry_count)
+        return replace(self, consumed_ranges=ranges, consumed_forks=forks, shortfall_counts=counts)
 
 
 class ChainRecord(msgspec.Struct, array_like=True, frozen=True):

@@ -8,7 +8,7 @@ from peermean.protocol.instance.results import SessionProgress
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.phases.composition.messages import Composition, Participant
 from peermean.protocol.sessions.history import HistoryStore
-from peermean.protocol.sessions.registry import Registry
+from peermean.protocol.sessions.registry import Registry, SessionRecord
 
 MAX_SLOT_ELEMENTS = 320_000
 """Bounds the memory of an instance. A longer session runs alone."""
@@ -42,7 +42,7 @@ class PartLoader:
         self._roster = roster
         self._registry = registry
         self._histories = histories
-        self._unused_parts: dict[Participant, SessionPart] = {}
+        self._unused_parts: dict[bytes, SessionPart] = {}
 
     def has_sources(self, composition: Composition) -> bool:
         """Return whether this member has every announcement and history of `composition`."""
@@ -58,27 +58,34 @@ class PartLoader:
             if record is not None and not self._histories.has_history(record.topic, item.history_id):
                 self._histories.request_history(record.topic, item.history_id)
 
-    def build_part(self, participant: Participant) -> SessionPart:
-        """The part is kept for the next call of `take_parts`."""
-        if participant not in self._unused_parts:
+    def build_latest_part(self, record: SessionRecord) -> SessionPart:
+        return self._build_part(Participant(record.session_id, self._histories.get_latest_id(record.topic)))
+
+    def discard_part(self, session_id: bytes) -> None:
+        self._unused_parts.pop(session_id, None)
+
+    def take_parts(self, composition: Composition) -> list[SessionPart] | None:
+        """Return the parts for one instance, which consumes them, or None if they cannot share one."""
+        parts: list[SessionPart] = []
+        for participant in composition.participants:
+            parts.append(self._build_part(participant))
+            self.discard_part(participant.session_id)
+            if not can_share_instance(parts):
+                return None
+        return parts
+
+    def _build_part(self, participant: Participant) -> SessionPart:
+        """The part is kept until a slot takes it, so that the work before the close is not repeated."""
+        parts = self._unused_parts
+        part = parts.get(participant.session_id)
+        if part is None or part.progress.history_id != participant.history_id:
             record = self._registry.read_required_record(participant.session_id)
             history = self._histories.read_history(record.topic, participant.history_id)
             progress = SessionProgress(
                 record.session_id, history.rank.session_id, history.summary, history.rank.generation
             )
-            self._unused_parts[participant] = SessionPart(
-                self._roster, self._registry.get_spec(record), progress
-            )
-        return self._unused_parts[participant]
-
-    def take_parts(self, composition: Composition) -> list[SessionPart] | None:
-        """Return the parts for one instance, which consumes them, or None if they cannot share one."""
-        parts: list[SessionPart] = []
-        element_count = 0
-        for participant in composition.participants:
-            if element_count > MAX_SLOT_ELEMENTS:
-                break
-            parts.append(self.build_part(participant))
-            element_count += _count_elements(parts[-1])
-        self._unused_parts.clear()
-        return parts if len(parts) == len(composition.participants) and can_share_instance(parts) else None
+            part = SessionPart(self._roster, self._registry.get_spec(record), progress)
+            if sum(map(_count_elements, parts.values())) > MAX_SLOT_ELEMENTS:
+                parts.popitem()  # Sessions tend to close in order, so the older parts are needed first.
+            parts[record.session_id] = part
+        return part

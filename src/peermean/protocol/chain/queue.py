@@ -23,7 +23,6 @@ from peermean.protocol.core.timeouts import (
 )
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.phases.composition.messages import Composition, Participant
-from peermean.protocol.sessions.history import HistoryStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 
 MAX_SKIPPED_SESSIONS = 8
@@ -38,15 +37,13 @@ class SessionQueue:
         roster: Roster,
         host: Host,
         registry: Registry,
-        histories: HistoryStore,
         parts: PartLoader,
         on_timeout: Callback,
     ) -> None:
         self._organizers = sorted(roster.organizers)
         self._host = host
         self._registry = registry
-        self._histories = histories
-        self._parts = parts
+        self.parts = parts
         self._on_timeout = on_timeout
         self._close_times: dict[bytes, float] = {}
         """When this process first saw each session closed."""
@@ -63,6 +60,7 @@ class SessionQueue:
         return now_seconds - self._close_times.get(session_id, now_seconds)
 
     def remove_session(self, session_id: bytes) -> None:
+        self.parts.discard_part(session_id)
         self._close_times.pop(session_id, None)
         self._attempt_times.pop(session_id, None)
 
@@ -78,10 +76,9 @@ class SessionQueue:
             return None
         parts: dict[Participant, SessionPart] = {}
         for index, record in enumerate(self._interleave_organizers(records, eligibility.slot_number)):
-            participant = Participant(record.session_id, self._histories.get_latest_id(record.topic))
-            part = self._parts.build_part(participant)
+            part = self.parts.build_latest_part(record)
             if can_share_instance([*parts.values(), part]):
-                parts[participant] = part
+                parts[Participant(record.session_id, part.progress.history_id)] = part
             elif index - len(parts) >= MAX_SKIPPED_SESSIONS:
                 break
         ranks = {record.session_id: (record.sequence, record.session_id) for record in records}

@@ -62,7 +62,7 @@ class Chain:
     ) -> None:
         roster, host = services.roster, services.host
         parts = PartLoader(roster, registry, histories)
-        self.queue = SessionQueue(roster, host, registry, histories, parts, self.queue_update)
+        self.queue = SessionQueue(roster, host, registry, parts, self.queue_update)
         self.slots: dict[int, Slot] = {}
         self.failure_reasons: dict[bytes, str] = {}
         """Per unfinished session, why its last slot did not open it."""

@@ -23,7 +23,7 @@ from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.core.step import Context
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.manifest.planning import create_retry
+from peermean.protocol.manifest.planning import RETRY_ABSENT_SHARE, create_retry
 from peermean.protocol.phases.composition.messages import Composition
 from peermean.protocol.sessions.announcement import verify_close
 from peermean.protocol.sessions.registry import Registry
@@ -158,6 +158,8 @@ class SlotRules:
             checkpoint,
             shortfall_counts=tuple(shortfall_counts.items()),
             retry_count=checkpoint.retry_count + (not refusals) if manifest.is_retry else 0,
+            has_many_absences=not manifest.is_retry
+            and manifest.entry_count < (1 - RETRY_ABSENT_SHARE) * manifest.roster.member_count,
         ).consume_sessions(map(self._registry.read_required_record, [*opened_ids, *refusals]))
         composition = Composition() if manifest.is_retry else self._composition
         record = ChainRecord(

@@ -14,7 +14,6 @@ from peermean.errors import (
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.engine.progress import describe_session
 from peermean.protocol.instance.context import Services
-from peermean.protocol.instance.session_part import create_plan
 from peermean.protocol.sessions.announcement import sign_announcement
 from peermean.protocol.sessions.contributions import build_contribution_report
 from peermean.protocol.sessions.registry import MAX_UNFINISHED_SESSIONS, SessionRecord
@@ -23,7 +22,7 @@ from peermean.statistics.contribution import Limit
 from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.policy import check_policy
 from peermean.statistics.spec import SessionSpec, encode_spec
-from peermean.statistics.submission import Submission, list_limits, validate_structure
+from peermean.statistics.submission import Submission, validate_structure
 from peermean.statistics.validation import validate_spec
 
 _NOT_READY_MESSAGE = "this node has not caught up with its neighbors since it started; retry"
@@ -125,11 +124,7 @@ class OwnerApi:
 
     def preview_limits(self, session_id: str, submission: Submission) -> tuple[list[Limit], int]:
         """Return the limited values and the number of lanes without a band, given the latest history."""
-        spec = self.get_spec(session_id)
-        if spec.mode == "exact":
-            return list_limits(spec, submission), 0  # It needs no layout.
-        history = self._read_latest_history(spec.topic)
-        plan = create_plan(self._roster, spec, history)
+        plan = self._chain.queue.parts.build_latest_part(self._find_record(session_id)).plan
         return plan.preview_limits(submission), plan.count_lanes_without_band(submission)
 
     def prepare_contribution_report(self, session_id: str) -> Callable[[], ContributionReport]:
@@ -207,10 +202,6 @@ class OwnerApi:
             elif neighbor in memory.late_members:
                 health[neighbor] = "late"
         return health
-
-    def _read_latest_history(self, topic: str) -> bytes:
-        histories = self._lifecycle.histories
-        return histories.read_history(topic, histories.get_latest_id(topic)).summary
 
     def _find_record(self, session_id: str) -> SessionRecord:
         try:
