@@ -65,3 +65,10 @@ def test_requested_attributes_keep_codes_as_text():
 def test_invalid_catalog_names_the_cause(text, attribute_names, message):
     with pytest.raises(InvalidInputError, match=message):
         read_catalog(text.encode(), attribute_names, DEFAULT_OPTIONS)
+
+
+def test_default_price_column_may_have_empty_cells():
+    data = b"lane,min,max,Default_Price\nCHI-ATL,400,6000,1850.5\nATL-CHI,400,6000,\n"
+    assert [lane.default_price for lane in read_catalog(data, None, DEFAULT_OPTIONS)] == [1850.5, None]
+    with pytest.raises(InvalidInputError, match="row 2: default_price 'soon'"):
+        read_catalog(data.replace(b"1850.5", b"soon"), None, DEFAULT_OPTIONS)

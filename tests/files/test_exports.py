@@ -70,3 +70,21 @@ def test_filled_workbook_template_is_a_valid_submission():
     stream = io.BytesIO()
     workbook.save(stream)
     assert read_submission(stream.getvalue(), SPEC).costs.tolist() == [0, 51250, 0, 0]
+
+
+def test_csv_names_unapplied_constraints_except_for_a_result_of_the_previous_release():
+    protections = {"unapplied_constraints": [f"constraints[{index}]" for index in range(23)]}
+    old, new = (
+        export_result(RESULT | {"protections": protections | fields}, "csv").splitlines()[1]
+        for fields in ({}, {"substitute_prices": {}})
+    )
+    assert old == b"00123,6,1873.25,,unapplied constraints"
+    assert b"unapplied constraints: constraints[0], constraints[1], " in new
+    assert new.endswith(b'constraints[19] and 3 more"')
+
+
+def test_dataframe_types_do_not_depend_on_the_withheld_lanes():
+    published = {"lane": "A", "margin": 2.5, "outside_count": 1, "withheld_reason": None}
+    withheld = {"lane": "B", "margin": None, "outside_count": None, "withheld_reason": "too_few_contributors"}
+    for lanes in ([published], [withheld], [published, withheld]):
+        assert list(map(str, export_dataframe({"lanes": lanes}).dtypes))[1:] == ["float64", "Int64", "string"]

@@ -1,26 +1,59 @@
 """A constraint holds on the published prices, or the result says that it does not apply."""
 
+from dataclasses import replace
+
+import msgspec
 import numpy as np
 import pytest
 
+from peermean.crypto.field import sum_vectors
+from peermean.errors import InvalidInputError
+from peermean.statistics.catalog import LaneSpec
+from peermean.statistics.constraints import PriceConstraints
+from peermean.statistics.joint_problem import decode_solution
 from peermean.statistics.plan import PassTotals, Plan
-from peermean.statistics.spec import Constraint, Coupling, Objective
-from tests.statistics.support import aggregate_submissions, create_spec, create_submissions, get_column
+from peermean.statistics.spec import Constraint, Coupling, Objective, SessionSpec, encode_spec
+from peermean.statistics.validation import validate_spec, verify_encoded_spec
+from peermean.testing.reference import compute_linked_prices
+from tests.statistics.support import compute_vector, create_submissions, get_column, open_groups
 
-COSTS = np.tile([200_000, 300_000, 250_000], (8, 1))
+COSTS = [200_000, 300_000, 250_000, 100_000, 150_000, 400_000]
+
+
+def create_price_spec(default_prices=(None,) * 3, penalty=1, **objective_fields):
+    lanes = [LaneSpec(f"L{index}", 400, 6000, {}, price) for index, price in enumerate(default_prices)]
+    objective = Objective("quadratic", penalty, **objective_fields)
+    return SessionSpec("topic", "period", lanes, statistics=(), objective=objective, mode="exact")
+
+
+class PriceSession:
+    """Eight members have `COSTS`, but only two serve the `withheld_lanes`."""
+
+    def __init__(self, spec, withheld_lanes=(2,), history=b""):
+        plan = Plan(verify_encoded_spec(encode_spec(spec), 1000), 1000, 5, history, 0)
+        present = np.ones((8, spec.lane_count), bool)
+        present[2:, list(withheld_lanes)] = False
+        submissions = create_submissions(np.tile(COSTS[: spec.lane_count], (8, 1)), None, present)
+        vectors = [compute_vector(plan.layout, item, seed) for seed, item in enumerate(submissions)]
+        opened = open_groups(plan.layout, sum_vectors(vectors))
+        self.layout, self.sums = plan.layout, (opened.total, opened.opened_groups)
+        self.proposal = plan.layout.propose_prices(*self.sums)
+        assert plan.layout.check_prices(*self.sums, self.proposal)
+        totals = PassTotals(*self.sums)
+        self.lanes = plan.decode_lanes(totals, 2, self.proposal)
+        self.prices = get_column(self.lanes, "price")
+        self.protections = plan.describe_protections(totals, self.proposal)
+        self.history = plan.summarize_history(totals, 8, self.proposal)
 
 
 def compute_prices(penalty=1, **objective_fields):
     """Lane L2 is withheld. Return the prices of L0 and L1, and the rows that do not apply."""
-    objective = Objective("quadratic", penalty, **objective_fields)
-    spec = create_spec([(400, 6000)] * 3, statistics=(), objective=objective, mode="exact")
-    present = np.ones(COSTS.shape, bool)
-    present[2:, 2] = False
-    result = aggregate_submissions(spec, create_submissions(COSTS, None, present))
-    protections = Plan(spec, 1000, 5, b"", 0).describe_protections(
-        PassTotals(result.total, result.opened_groups)
-    )
-    return get_column(result.decode_lanes(), "price")[:2], list(protections.unapplied_constraints)
+    session = PriceSession(create_price_spec(penalty=penalty, **objective_fields))
+    return session.prices[:2], list(session.protections.unapplied_constraints)
+
+
+def create_budget(limit):
+    return (Constraint({"L0": 1, "L1": 1, "L2": 1}, max=limit),)
 
 
 @pytest.mark.parametrize("penalty", [1, 3])
@@ -45,3 +78,110 @@ def test_withheld_coupling_lane_has_the_price_of_its_published_terms():
     )
     assert unapplied == []
     assert prices == pytest.approx([1900, 2900])
+
+
+@pytest.mark.parametrize("penalty", [1, 3])
+def test_withheld_lane_enters_at_its_default_price(penalty):
+    session = PriceSession(create_price_spec([999, None, 1200], penalty, constraints=create_budget(6000)))
+    assert session.prices[:2].sum() == pytest.approx(4800)
+    assert np.isnan(session.prices[2])
+    assert session.protections.unapplied_constraints == ()
+    assert session.protections.substitute_prices == {"L2": 1200}
+
+
+def test_last_published_price_has_precedence_in_every_later_period():
+    spec = create_price_spec([None, None, 1200], constraints=create_budget(7200))
+    session = PriceSession(spec, withheld_lanes=())
+    assert session.prices == pytest.approx([1900, 2900, 2400])
+    for _ in range(3):
+        session = PriceSession(spec, history=session.history)
+        assert session.prices[:2] == pytest.approx([1900, 2900])
+        assert session.protections.substitute_prices == pytest.approx({"L2": 2400})
+
+
+def test_substitute_is_limited_to_the_bounds_of_its_lane():
+    constraints = (*create_budget(6000), Constraint({"L2": 1}, min=1400))
+    session = PriceSession(create_price_spec([None, None, 1200], constraints=constraints))
+    assert session.prices[:2] == pytest.approx([1800, 2800])
+
+
+def test_withheld_coupling_lane_with_known_terms_is_not_substituted():
+    couplings = (Coupling("L2", {"L0": 1, "L1": 1}),)
+    session = PriceSession(create_price_spec([None, None, 1200], couplings=couplings))
+    assert session.prices[:2] == pytest.approx([2000, 3000])
+    assert session.protections.substitute_prices == {}
+
+
+def test_only_the_row_that_a_substitute_makes_infeasible_does_not_apply():
+    constraints = (Constraint({"L0": 1, "L2": 1}, max=1500), *create_budget(6000))
+    session = PriceSession(create_price_spec([None, None, 1200], constraints=constraints))
+    assert session.protections.unapplied_constraints == ("constraints[0]",)
+    assert session.prices[:2] == pytest.approx([1900, 2900])
+
+
+def test_rows_that_are_infeasible_together_lose_only_the_substitutes_of_their_cluster():
+    constraints = (
+        Constraint({"L0": 1, "L2": -1}, min=0),
+        Constraint({"L0": 1, "L3": -1}, max=0),
+        Constraint({"L0": 1, "L1": 1}, max=4800),
+        Constraint({"L4": 1, "L5": 1}, max=2000),
+    )
+    spec = create_price_spec([None, None, 1200, 1100, None, 1000], constraints=constraints)
+    session = PriceSession(spec, withheld_lanes=(2, 3, 5))
+    assert session.protections.unapplied_constraints == ("constraints[0]", "constraints[1]")
+    assert session.protections.substitute_prices == {"L5": 1000}
+    assert session.prices[[0, 1, 4]] == pytest.approx([1900, 2900, 1000])
+
+
+@pytest.mark.parametrize("multiplier", [None, 0, 1, -1, 1e30, -1e30, 1e-320, -1e-320])
+@pytest.mark.parametrize("limits", [{"max": 6000}, {"min": 9000}])
+def test_proposal_cannot_drop_a_feasible_row(multiplier, limits):
+    constraints = (Constraint({"L0": 1, "L1": 1, "L2": 1}, **limits),)
+    spec = create_price_spec([None, None, 1200], constraints=constraints)
+    session, unconstrained = PriceSession(spec), PriceSession(create_price_spec(constraints=constraints))
+    forged = replace(
+        decode_solution(PriceConstraints(spec), unconstrained.proposal),
+        farkas_multipliers=None if multiplier is None else np.array([multiplier]),
+    )
+    assert not session.layout.check_prices(*session.sums, forged.to_bytes())
+
+
+def test_every_random_row_holds_or_is_named():
+    generator, certificate_count = np.random.default_rng(1), 0
+    for _ in range(150):
+        feasible_prices, constraints = generator.uniform(500, 5900, 6), []
+        for _ in range(generator.integers(1, 5)):
+            lanes = generator.choice(6, generator.integers(2, 4), replace=False)
+            coefficients = generator.choice([-1, 1], len(lanes)) * generator.uniform(0.3, 3, len(lanes))
+            value, slack = float(coefficients @ feasible_prices[lanes]), int(generator.choice([0, 50, 2000]))
+            terms = dict(zip((f"L{lane}" for lane in lanes), coefficients.tolist(), strict=True))
+            constraints.append(Constraint(terms, value - slack, value + slack))
+        spec = create_price_spec(generator.uniform(400, 6000, 6).tolist(), constraints=tuple(constraints))
+        session = PriceSession(spec, generator.choice(6, 2, replace=False))
+        prices = (
+            dict(zip(spec.lane_names, session.prices, strict=True)) | session.protections.substitute_prices
+        )
+        for index, row in enumerate(constraints):
+            if f"constraints[{index}]" not in session.protections.unapplied_constraints:
+                value = sum(coefficient * prices[name] for name, coefficient in row.terms.items())
+                assert row.min - 0.001 <= value <= row.max + 0.001
+        expected = compute_linked_prices(spec, 1.0 * ~np.isnan(session.prices), np.array(COSTS, float)) / 100
+        if not np.isnan(expected).all():
+            assert session.prices == pytest.approx(expected, nan_ok=True)
+        solution = decode_solution(PriceConstraints(spec), session.proposal)
+        certificate_count += solution.farkas_multipliers is not None
+    assert certificate_count >= 10
+
+
+def test_default_price_survives_encoding_and_must_be_in_the_range():
+    spec = create_price_spec([None, 400, 1234.56])
+    assert list(verify_encoded_spec(encode_spec(spec), 10).lanes) == list(spec.lanes)
+    with pytest.raises(InvalidInputError, match=r"lane 'L1'.* excludes default_price 6001"):
+        validate_spec(create_price_spec([None, 6001]), 10)
+
+
+@pytest.mark.parametrize("prices", [[500.0], [np.nan] * 3, [500.0, 500.0, -np.nan], []])
+def test_malformed_default_prices_are_rejected(prices):
+    fields = msgspec.msgpack.decode(encode_spec(create_price_spec()))
+    with pytest.raises(ValueError, match=r"not canonical|default prices for 3 ranges"):
+        verify_encoded_spec(msgspec.msgpack.encode([*fields, b"", np.array(prices).tobytes()]), 10)

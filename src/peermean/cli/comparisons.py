@@ -2,7 +2,7 @@
 
 from decimal import Decimal
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, cast
 
 import typer
 
@@ -14,6 +14,7 @@ from peermean.documents import write_file_atomically
 from peermean.errors import InvalidInputError
 from peermean.files.comparisons import Comparison, export_comparison, list_notes, tabulate_comparison
 from peermean.files.export import MEDIA_TYPES
+from peermean.statistics.results import WITHHELD_DESCRIPTIONS, WithheldReason
 
 StatisticOption = Annotated[str | None, typer.Option(help="The benchmark; default: the session's first.")]
 FilterOption = Annotated[
@@ -83,6 +84,8 @@ def _write_comparison(comparison: Comparison, output_file: Path | None, as_json:
 
 
 def _format_cell(value: object, column: object) -> object:
+    if column == "withheld_reason":
+        return WITHHELD_DESCRIPTIONS.get(cast(WithheldReason, value))
     is_percent = isinstance(value, float) and str(column).endswith("_percent")
     return Decimal(f"{value:.1f}") if is_percent else value
 

@@ -3,7 +3,7 @@
 import contextlib
 import sys
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from enum import StrEnum
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
@@ -30,18 +30,23 @@ from peermean.cli.sessions import (
 )
 from peermean.client import Client, SessionRefusedError, check_not_refused, read_file
 from peermean.errors import ConflictError, InvalidInputError, PeermeanError, UnavailableError
-from peermean.files.results import describe_protections, export_result, is_export_of, tabulate_lanes
+from peermean.files.results import describe_protections, export_result, is_export_of
+from peermean.statistics.results import WITHHELD_DESCRIPTIONS
 
 if TYPE_CHECKING:
     from peermean.membership.roster import Roster
     from peermean.protocol.sessions.outcome import VerifiedOutcome
 
 _BOUND_SUFFIXES = ("_influence", "_lower", "_upper", "_tolerance")
-_BOUNDS_LEGEND = (
-    "influence: the most that one member can have moved the mean.\n"
-    "lower, upper: worst-case bounds of the honest members' mean if as many members lie as the network "
-    "tolerates. They are not the expected error."
-)
+_LEADING_COLUMNS = ("lane", "count", "mean", "margin", "liar_bound", "outside_count")
+_COLUMN_DESCRIPTIONS = {
+    "margin": "margin: without liars, the plain mean of the true costs is this close in about 95% of cases.",
+    "liar_bound": "liar_bound: the most that two lying members can have moved the mean.",
+    "outside_count": "outside_count: the members whose costs were limited.",
+    "influence": "influence: the most that one member can have moved the mean.",
+    "lower": "lower, upper: worst-case bounds of the honest members' mean if as many members lie as the "
+    "network tolerates. They are not the expected error.",
+}
 
 
 class ResultFormat(StrEnum):
@@ -164,13 +169,7 @@ def _choose_format(file_format: ResultFormat | None, output_file: Path | None) -
 
 
 def _print_result(document: Mapping[str, Any]) -> None:
-    header, *rows = tabulate_lanes(document)
-    indexes = [index for index, name in enumerate(header) if not str(name).endswith(_BOUND_SUFFIXES)]
-    print_table(
-        [str(header[index]) for index in indexes], ([row[index] for index in indexes] for row in rows)
-    )
-    if "influence" in header:
-        print(f"\n{_BOUNDS_LEGEND}")
+    _print_lanes(document["lanes"])
     print(f"\nCounted: {len(document['counted'])} members")
     names_by_reason = defaultdict(list)
     for name, reason in document["excluded"].items():
@@ -178,6 +177,22 @@ def _print_result(document: Mapping[str, Any]) -> None:
     for reason, names in names_by_reason.items():
         print(escape_text(f"Excluded ({reason}): {', '.join(names)}"))
     _print_protections(document)
+
+
+def _print_lanes(lanes: Sequence[Mapping[str, Any]]) -> None:
+    """Print the columns that have a value, except the bounds of statistics other than the mean."""
+    fields = [
+        field
+        for field in dict.fromkeys([*_LEADING_COLUMNS, *lanes[0]])
+        if not field.endswith(_BOUND_SUFFIXES) and any(lane.get(field) is not None for lane in lanes)
+    ]
+
+    def get_cell(lane: Mapping[str, Any], field: str) -> object:
+        return WITHHELD_DESCRIPTIONS.get(lane[field]) if field == "withheld_reason" else lane[field]
+
+    print_table(fields, ([get_cell(lane, field) for field in fields] for lane in lanes))
+    if descriptions := [_COLUMN_DESCRIPTIONS[field] for field in fields if field in _COLUMN_DESCRIPTIONS]:
+        print("", *descriptions, sep="\n")
 
 
 def _print_protections(document: Mapping[str, Any]) -> None:

@@ -25,7 +25,10 @@ def read_catalog(data: bytes, attribute_names: Sequence[str] | None, options: Re
     rows = _read_rows(table)
     attribute_indexes = _find_attributes(table, attribute_names)
     minimum_index, maximum_index, *name_indexes = table.indexes
-    number_indexes = (minimum_index, maximum_index, *attribute_indexes.values())
+    price_indexes = [index for index, name in enumerate(table.names) if name == "default price"]
+    if len(price_indexes) > 1:
+        raise InvalidInputError(f"the header has {len(price_indexes)} columns for default_price")
+    number_indexes = (minimum_index, maximum_index, *price_indexes, *attribute_indexes.values())
 
     def create_parser() -> NumberParser:
         cells = (row[index] for row in rows.values() for index in number_indexes)
@@ -43,7 +46,12 @@ def read_catalog(data: bytes, attribute_names: Sequence[str] | None, options: Re
         minimum = _parse_number(parser, row_number, table.columns[0], cells[minimum_index])
         maximum = _parse_number(parser, row_number, table.columns[1], cells[maximum_index])
         attributes = {name: values[row_number] for name, values in columns.items() if row_number in values}
-        lanes.append(LaneSpec(options.lane_separator.join(parts), minimum, maximum, attributes))
+        prices = [
+            _parse_number(parser, row_number, "default_price", cells[index])
+            for index in price_indexes
+            if cells[index] != ""
+        ]
+        lanes.append(LaneSpec(options.lane_separator.join(parts), minimum, maximum, attributes, *prices))
     return lanes
 
 

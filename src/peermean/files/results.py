@@ -1,6 +1,6 @@
 """Exports a session's result document as CSV, xlsx, JSON or a pandas DataFrame."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 import msgspec
@@ -13,6 +13,10 @@ if TYPE_CHECKING:
 
 ResultDocument = Mapping[str, Any]
 
+MAX_LISTED_NAMES = 20
+"""Per label or note, which a table may repeat in every row. JSON and xlsx have the complete lists."""
+
+_NULLABLE_DTYPES = {"outside_count": "Int64", "withheld_reason": "string"}
 _PROTECTION_DESCRIPTIONS = {
     "has_bands": "Costs far from their lane's benchmark were clamped to a band around it.",
     "has_random_weights": "Members had secret random weights, so figures and member counts are estimates.",
@@ -52,22 +56,28 @@ def describe_protections(document: ResultDocument) -> list[str]:
         sentences.append(f"Each member added random noise of up to {100 * noise:g}% of a lane's range.")
     if names := ", ".join(protections.get("unapplied_constraints", ())):
         sentences.append(f"The prices ignore {names}, which depend on a withheld lane.")
+    if prices := protections.get("substitute_prices"):
+        lanes = _abbreviate_list([f"{lane} at {price:.8g}" for lane, price in prices.items()])
+        sentences.append(f"Withheld lanes entered the constraints at their last or default price: {lanes}.")
     return sentences
 
 
 def label_protections(document: ResultDocument) -> str:
     """Return the short form of `describe_protections`, for a cell."""
     protections = document.get("protections", {})
-    fields = [
-        field
-        for field in (*_PROTECTION_DESCRIPTIONS, "noise", "unapplied_constraints")
+    labels = {
+        field: field.removeprefix("has_").replace("_", " ")
+        for field in (*_PROTECTION_DESCRIPTIONS, "noise", "unapplied_constraints", "substitute_prices")
         if protections.get(field)
-    ]
-    return "; ".join(field.removeprefix("has_").replace("_", " ") for field in fields)
+    }
+    # Only the results of version 0.2.0 lack `substitute_prices`, and their exports must still verify.
+    if "unapplied_constraints" in labels and "substitute_prices" in protections:
+        labels["unapplied_constraints"] += f": {_abbreviate_list(protections['unapplied_constraints'])}"
+    return "; ".join(labels.values())
 
 
 def export_dataframe(document: ResultDocument) -> "pandas.DataFrame":
-    """Return one row per lane. The statistics of a withheld lane are NaN.
+    """Return one row per lane. The statistics of a withheld lane are NaN, and `withheld_reason` says why.
 
     `attrs["protections"]` has the sentences of `describe_protections`.
     """
@@ -79,8 +89,9 @@ def export_dataframe(document: ResultDocument) -> "pandas.DataFrame":
     header, *rows = tabulate_lanes(document)
     frame = pandas.DataFrame(rows, columns=list(header))
     frame.attrs["protections"] = describe_protections(document)
-    # A column that is withheld on every lane would otherwise have dtype object.
-    return frame.astype({name: float for name in frame.columns if frame[name].isna().all()})
+    # The dtype of a column must not depend on which lanes are withheld.
+    dtypes = {name: "float" for name in frame.columns if frame[name].isna().all()}
+    return frame.astype(dtypes | {name: dtype for name, dtype in _NULLABLE_DTYPES.items() if name in frame})
 
 
 def tabulate_lanes(document: ResultDocument) -> Table:
@@ -96,7 +107,14 @@ def _tabulate_result(document: ResultDocument) -> dict[str, Table]:
         header, *rows = tables["Lanes"]
         tables["Lanes"] = [[*header, "protections"], *([*row, label] for row in rows)]
         tables["Protections"] = [["protection"], *([text] for text in describe_protections(document))]
+    if prices := document.get("protections", {}).get("substitute_prices"):
+        tables["Substitute prices"] = [["lane", "price"], *prices.items()]
     return tables
+
+
+def _abbreviate_list(names: Sequence[str]) -> str:
+    omitted_count = len(names) - MAX_LISTED_NAMES
+    return ", ".join(names[:MAX_LISTED_NAMES]) + (f" and {omitted_count:,} more" if omitted_count > 0 else "")
 
 
 def _tabulate_members(document: ResultDocument) -> Table:

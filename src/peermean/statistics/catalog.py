@@ -1,5 +1,6 @@
 """The lanes of a session. They are stored by column, so that a node needs no object per lane."""
 
+import math
 from collections.abc import Iterator, Sequence
 from functools import cached_property, lru_cache
 from typing import Any, Self, overload
@@ -23,12 +24,16 @@ _attributes_decoder = msgspec.msgpack.Decoder(AttributeColumns)
 
 
 class LaneSpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, gc=False):
-    """One lane, the inclusive range of its costs, and `attributes` such as miles. All are public."""
+    """One lane, the inclusive range of its costs, and `attributes` such as miles. All are public.
+
+    While the lane is withheld and its topic has published no price for it, constraints use `default_price`.
+    """
 
     lane: str
     min: float
     max: float
     attributes: dict[str, str | float] = {}
+    default_price: float | None = None
 
 
 class LaneNames:
@@ -62,6 +67,7 @@ class Catalog(Sequence[LaneSpec]):
 
     `is_legacy` marks a catalog that was decoded from version 1 of the specification's encoding.
     `encoded_attributes` is empty, or MessagePack of `attributes`. Only reports and validation decode it.
+    `default_prices` has NaN for a lane without one.
     """
 
     def __init__(
@@ -71,12 +77,18 @@ class Catalog(Sequence[LaneSpec]):
         scale: int = 1,
         is_legacy: bool = False,
         encoded_attributes: bytes | memoryview = b"",
+        default_prices: NDArray[np.float64] | None = None,
     ) -> None:
         self._encoded_names = encoded_names
         self._scaled_bounds = scaled_bounds
         self._scale = scale
         self.is_legacy = is_legacy
         self._encoded_attributes = encoded_attributes
+        self.default_prices = np.broadcast_to(np.nan, len(self)) if default_prices is None else default_prices
+        if len(self.default_prices) != len(self):
+            raise ValueError(
+                f"the catalog has {len(self.default_prices)} default prices for {len(self)} ranges"
+            )
 
     @classmethod
     def from_lanes(cls, lanes: Sequence[LaneSpec]) -> Self:
@@ -88,7 +100,10 @@ class Catalog(Sequence[LaneSpec]):
             )
         columns = {name: [lane.attributes.get(name) for lane in lanes] for name in names}
         encoded_names = msgspec.msgpack.encode([lane.lane for lane in lanes])
-        return cls(encoded_names, bounds, encoded_attributes=_encode_attributes(columns))
+        prices = np.array([lane.default_price for lane in lanes], np.float64)
+        return cls(
+            encoded_names, bounds, encoded_attributes=_encode_attributes(columns), default_prices=prices
+        )
 
     @property
     def bounds(self) -> NDArray[np.float64]:
@@ -123,6 +138,12 @@ class Catalog(Sequence[LaneSpec]):
         """Return the canonical encoding of `attributes`."""
         return _encode_attributes(self.attributes)
 
+    def encode_default_prices(self) -> bytes:
+        """Return the canonical encoding of `default_prices`, which is empty if no lane has one."""
+        is_missing = np.isnan(self.default_prices)
+        prices = np.where(is_missing, np.nan, self.default_prices + 0.0)
+        return b"" if is_missing.all() else prices.astype("<f8").tobytes()
+
     def get_attributes(self, index: int) -> dict[str, str | float]:
         return {
             name: value for name, column in self.attributes.items() if (value := column[index]) is not None
@@ -141,13 +162,15 @@ class Catalog(Sequence[LaneSpec]):
         if isinstance(index, slice):
             return list(self)[index]
         minimum, maximum = self._scaled_bounds[:, index].tolist()
+        price = _replace_nan(self.default_prices.item(index))
         return LaneSpec(
-            self.names[index], minimum / self._scale, maximum / self._scale, self.get_attributes(index)
+            self.names[index], minimum / self._scale, maximum / self._scale, self.get_attributes(index), price
         )
 
     def __iter__(self) -> Iterator[LaneSpec]:
-        attributes = [map(self.get_attributes, range(len(self)))] if self.attributes else []
-        return map(LaneSpec, self.names, *self.bounds.tolist(), *attributes)
+        attributes = map(self.get_attributes, range(len(self)))
+        prices = map(_replace_nan, self.default_prices.tolist())
+        return map(LaneSpec, self.names, *self.bounds.tolist(), attributes, prices)
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, Catalog | tuple) and tuple(self) == tuple(other)
@@ -161,3 +184,7 @@ class Catalog(Sequence[LaneSpec]):
 
 def _encode_attributes(columns: AttributeColumns) -> bytes:
     return msgspec.msgpack.encode(columns, order="deterministic") if columns else b""
+
+
+def _replace_nan(price: float) -> float | None:
+    return None if math.isnan(price) else price

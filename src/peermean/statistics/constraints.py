@@ -2,9 +2,13 @@
 
 A constraint on one lane narrows that lane's bounds. The others, and the equation of each coupling, are
 the rows of a sparse system that links lanes; only linked lanes need a solver.
+
+A withheld lane has no cost, so it would absorb its rows at a price that is never published. It is therefore
+fixed at a public substitute price. A row does not apply if that price is missing or makes it infeasible.
 """
 
 import copy
+import itertools
 from functools import cached_property
 from typing import Self
 
@@ -13,23 +17,33 @@ import numpy as np
 from peermean.statistics.spec import (
     BooleanArray,
     Constraint,
+    Coupling,
     FloatArray,
     IntegerArray,
     Objective,
     SessionSpec,
 )
 
+MAX_VIOLATION = 1e-8
+"""Relative to the largest magnitude of a row's terms."""
+MIN_PROVEN_VIOLATION = MAX_VIOLATION / 4
+"""Far above rounding errors, and below the solver's relaxation."""
+
 
 class PriceConstraints:
     """`lower_limits <= A @ prices <= upper_limits`, with `prices` over `lanes`, the linked catalog indexes.
 
     A has `coefficients` at (`rows`, `columns`). Each row is divided by the largest magnitude that its
-    terms can add up to, so violations are relative. `min_prices` and `max_prices` cover all lanes.
+    terms can add up to, so violations are relative. `min_prices` and `max_prices` cover all lanes, as do
+    `previous_prices`, the topic's last published ones, and `substitute_prices`. Those two may have NaN.
     """
 
-    def __init__(self, spec: SessionSpec) -> None:
+    def __init__(self, spec: SessionSpec, previous_prices: FloatArray | None = None) -> None:
         objective = spec.objective or Objective("quadratic")
         self._spec = spec
+        self._couplings = objective.couplings
+        self._previous_prices = previous_prices
+        self.substitute_prices: FloatArray = np.broadcast_to(np.nan, spec.lane_count)
         self.min_prices = spec.minimums.astype(np.float64)
         self.max_prices = spec.maximums.astype(np.float64)
         linking = [Constraint({**item.terms, item.lane: -1}, 0, 0) for item in objective.couplings]
@@ -57,32 +71,59 @@ class PriceConstraints:
         limits = np.array([_get_limits(constraint, spec.scale) for constraint in linking]).reshape(-1, 2)
         self.lower_limits: FloatArray = limits[:, 0] / row_scales
         self.upper_limits: FloatArray = limits[:, 1] / row_scales
+        self._is_applied: BooleanArray = np.ones(self.row_count, np.bool_)
 
-    def drop_unapplied_rows(self, is_published: BooleanArray) -> Self:
-        """Return a copy without limits on the rows that `list_unapplied_rows` names."""
-        is_unapplied = self._find_unapplied_rows(is_published)
-        constraints = copy.copy(self)
-        constraints.lower_limits = np.where(is_unapplied, -np.inf, self.lower_limits)
-        constraints.upper_limits = np.where(is_unapplied, np.inf, self.upper_limits)
-        return constraints
-
-    def list_unapplied_rows(self, is_published: BooleanArray) -> list[str]:
-        """Name the constraints and couplings that depend on a price that nobody can know.
-
-        A withheld lane has no cost, so it would absorb such a row at a price that is never published.
-        """
-        return [self._labels[row] for row in np.flatnonzero(self._find_unapplied_rows(is_published))]
-
-    def _find_unapplied_rows(self, is_published: BooleanArray) -> BooleanArray:
-        spec = self._spec
+    def resolve_withheld_lanes(
+        self, is_published: BooleanArray, may_substitute: BooleanArray | bool = True
+    ) -> Self:
+        """Return a copy with substituted lanes fixed, and without limits on the rows that do not apply."""
         # Results of version 1 specifications are final, and their certificates cover every row.
-        if spec.catalog.is_legacy or spec.objective is None:
-            return np.zeros(self.row_count, np.bool_)
-        is_known = is_published.copy()
-        for coupling in spec.objective.couplings:
-            if all(is_known[spec.lane_indexes[name]] for name in coupling.terms):
-                is_known[spec.lane_indexes[coupling.lane]] = True
-        return np.bincount(self.rows, ~is_known[self.lanes[self.columns]], self.row_count) > 0
+        if self._spec.catalog.is_legacy:
+            return self
+        resolved = copy.copy(self)
+        prices = resolved.substitute_prices = self._choose_substitutes(is_published, may_substitute)
+        is_substituted = ~np.isnan(prices)
+        resolved.min_prices = np.where(is_substituted, prices, self.min_prices)
+        resolved.max_prices = np.where(is_substituted, prices, self.max_prices)
+        is_feasible = ~(self._find_rows(is_substituted) & resolved._find_infeasible_rows())
+        is_known = is_published | is_substituted
+        for coupling in itertools.compress(self._couplings, is_feasible):
+            is_known[self._spec.lane_indexes[coupling.lane]] |= self._has_known_terms(coupling, is_known)
+        resolved._is_applied = is_feasible & ~self._find_rows(~is_known)
+        resolved.lower_limits = np.where(resolved._is_applied, self.lower_limits, -np.inf)
+        resolved.upper_limits = np.where(resolved._is_applied, self.upper_limits, np.inf)
+        return resolved
+
+    def list_unapplied_rows(self) -> tuple[str, ...]:
+        return tuple(self._labels[row] for row in np.flatnonzero(~self._is_applied))
+
+    def describe_substitutes(self) -> dict[str, float]:
+        """Return the substitute prices in the applied rows, by lane name and in units of cost."""
+        lanes = np.unique(self.lanes[self.columns[self._is_applied[self.rows]]])
+        lanes = lanes[~np.isnan(self.substitute_prices[lanes])]
+        return {
+            self._spec.lane_names[lane]: self.substitute_prices.item(lane) / self._spec.scale
+            for lane in lanes
+        }
+
+    def find_infeasible_lanes(self, multipliers: FloatArray) -> BooleanArray:
+        """Return the lanes of each cluster for which `multipliers` are a Farkas certificate.
+
+        They combine the cluster's rows into one that no prices within the bounds satisfy.
+        """
+        lane_clusters, row_clusters = self.clusters
+        terms = self.multiply_transposed(multipliers) * self._get_bounds(self.lanes)
+        limits = np.bincount(row_clusters, multipliers * self.select_limits(multipliers))
+        violations = np.bincount(lane_clusters, terms.min(axis=0)) - limits
+        # The minimum rejects multipliers so small that their products underflow.
+        norms = np.maximum(np.bincount(row_clusters, np.abs(multipliers)), 1)
+        is_infeasible = np.zeros(self._spec.lane_count, np.bool_)
+        is_infeasible[self.lanes] = (violations > MIN_PROVEN_VIOLATION * norms)[lane_clusters]
+        return is_infeasible
+
+    def select_limits(self, multipliers: FloatArray) -> FloatArray:
+        """Return each row's upper limit for a positive multiplier, and its lower one for a negative."""
+        return np.select([multipliers > 0, multipliers < 0], [self.upper_limits, self.lower_limits])
 
     def multiply_prices(self, prices: FloatArray) -> FloatArray:
         """Return `A @ prices`. Unlike BLAS, bincount adds in one order on every machine."""
@@ -105,6 +146,39 @@ class PriceConstraints:
         edges = coo_array((np.ones(len(self.rows)), (self.columns, lane_count + self.rows)), (size, size))
         labels = connected_components(edges, directed=False)[1].astype(np.int64)
         return labels[:lane_count], labels[lane_count:]
+
+    def _choose_substitutes(
+        self, is_published: BooleanArray, may_substitute: BooleanArray | bool
+    ) -> FloatArray:
+        """A withheld coupling lane needs no substitute if the prices of its terms are known."""
+        spec = self._spec
+        prices = np.round(spec.catalog.default_prices * spec.scale, 6)
+        if self._previous_prices is not None:
+            prices = np.where(np.isnan(self._previous_prices), prices, self._previous_prices)
+        is_substituted = self.is_linked & ~is_published & ~np.isnan(prices) & may_substitute
+        is_known = is_published | is_substituted
+        for coupling in self._couplings:
+            if self._has_known_terms(coupling, is_known):
+                index = spec.lane_indexes[coupling.lane]
+                is_known[index], is_substituted[index] = True, False
+        return np.where(is_substituted, np.clip(prices, self.min_prices, self.max_prices), np.nan)
+
+    def _has_known_terms(self, coupling: Coupling, is_known: BooleanArray) -> bool:
+        return all(is_known[self._spec.lane_indexes[name]] for name in coupling.terms)
+
+    def _find_rows(self, is_selected: BooleanArray) -> BooleanArray:
+        """Return the rows that have a term for a selected lane."""
+        return np.bincount(self.rows, is_selected[self.lanes[self.columns]], self.row_count) > 0
+
+    def _find_infeasible_rows(self) -> BooleanArray:
+        """Return the rows that no prices within the bounds satisfy, even without the other rows."""
+        terms = self.coefficients * self._get_bounds(self.lanes[self.columns])
+        lowest, highest = np.bincount(self.rows, terms.min(axis=0)), np.bincount(self.rows, terms.max(axis=0))
+        violations: FloatArray = np.maximum(lowest - self.upper_limits, self.lower_limits - highest)
+        return violations > MIN_PROVEN_VIOLATION
+
+    def _get_bounds(self, lanes: IntegerArray) -> FloatArray:
+        return np.stack([self.min_prices[lanes], self.max_prices[lanes]])
 
     def _narrow_bounds(self, spec: SessionSpec, constraint: Constraint) -> None:
         ((name, coefficient),) = constraint.terms.items()

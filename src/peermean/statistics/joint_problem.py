@@ -11,37 +11,42 @@ from dataclasses import dataclass
 import numpy as np
 
 from peermean.statistics.columns import Interval
-from peermean.statistics.constraints import PriceConstraints
+from peermean.statistics.constraints import MAX_VIOLATION, PriceConstraints
 from peermean.statistics.spec import FloatArray
 
-# Relative to the largest magnitude of a row's terms, and to the total variation of a cluster's cost.
-MAX_VIOLATION = 1e-8
+# Relative to the total variation of a cluster's cost.
 MAX_DUALITY_GAP = 1e-9
 _MAX_MULTIPLIER = 1e30
 
 
 @dataclass(frozen=True)
 class Solution:
-    """A price per linked lane, and a multiplier per row: positive if its upper limit binds."""
+    """A price per linked lane, and a multiplier per row: positive if its upper limit binds.
+
+    `farkas_multipliers` prove that some clusters are infeasible with substitute prices, and so have none.
+    """
 
     prices: FloatArray
     multipliers: FloatArray
+    farkas_multipliers: FloatArray | None = None
 
     def to_bytes(self) -> bytes:
-        return np.concatenate([self.prices, self.multipliers]).astype("<f8").tobytes()
+        parts = (self.prices, self.multipliers, self.farkas_multipliers)
+        return np.concatenate([part for part in parts if part is not None]).astype("<f8").tobytes()
 
 
 def decode_solution(constraints: PriceConstraints, data: bytes) -> Solution:
     """Invert `Solution.to_bytes`. Raise ValueError unless the numbers are as many as expected and finite."""
-    lane_count = len(constraints.lanes)
-    if len(data) != 8 * (lane_count + constraints.row_count):
+    lane_count, row_count = len(constraints.lanes), constraints.row_count
+    if len(data) not in (8 * (lane_count + row_count), 8 * (lane_count + 2 * row_count)):
         raise ValueError(
-            f"{len(data)} bytes are not {lane_count} prices and {constraints.row_count} multipliers"
+            f"{len(data)} bytes are not {lane_count} prices and the multipliers of {row_count} rows"
         )
     values = np.frombuffer(data, "<f8")
     if not (np.isfinite(values).all() and (np.abs(values) <= _MAX_MULTIPLIER).all()):
         raise ValueError(f"a price or multiplier is not a number of at most {_MAX_MULTIPLIER}")
-    return Solution(values[:lane_count], values[lane_count:])
+    prices, multipliers, farkas_multipliers = np.split(values, [lane_count, lane_count + row_count])
+    return Solution(prices, multipliers, farkas_multipliers if len(farkas_multipliers) else None)
 
 
 class JointProblem:
@@ -121,10 +126,7 @@ class JointProblem:
         """Return each multiplier times the distance to the limit that it prices; negative if violated."""
         constraints, multipliers = self.constraints, solution.multipliers
         values = constraints.multiply_prices(solution.prices)
-        limits = np.select(
-            [multipliers > 0, multipliers < 0], [constraints.upper_limits, constraints.lower_limits]
-        )
-        costs: FloatArray = multipliers * (limits - values)
+        costs: FloatArray = multipliers * (constraints.select_limits(multipliers) - values)
         return costs
 
     def _add_row_values(self, values: FloatArray) -> FloatArray:

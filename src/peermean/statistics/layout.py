@@ -111,25 +111,30 @@ class Layout(ABC):
     def list_limits(self, submission: Submission) -> list[Limit]:
         """Return the values of `submission` that this session limits, leaving noise aside."""
 
-    def list_unapplied_constraints(self, total: FieldVector, opened_groups: BooleanArray) -> tuple[str, ...]:
-        if not self.needs_price_agreement:
-            return ()
-        return tuple(self._read_cost(total, opened_groups).list_unapplied_constraints())
+    def read_constraints(
+        self, total: FieldVector, opened_groups: BooleanArray, prices: bytes = b""
+    ) -> PriceConstraints:
+        """Return the constraints under which the agreed `prices` are optimal."""
+        multipliers = decode_solution(self._constraints, prices).farkas_multipliers if prices else None
+        return self._read_cost(total, opened_groups).get_problem(multipliers).constraints
 
     def propose_prices(self, total: FieldVector, opened_groups: BooleanArray) -> bytes:
         """Solve for the linked lanes' prices. The result may differ between machines."""
-        from peermean.statistics.solver import solve_problem
+        from peermean.statistics.solver import minimize_cost
 
-        return solve_problem(self._read_cost(total, opened_groups).problem).to_bytes()
+        return minimize_cost(self._read_cost(total, opened_groups)).to_bytes()
 
     def check_prices(self, total: FieldVector, opened_groups: BooleanArray, proposal: bytes) -> bool:
         """Return whether a peer's `proposal` is feasible and optimal. Every machine gives the same answer."""
-        problem = self._read_cost(total, opened_groups).problem
         try:
-            solution = decode_solution(problem.constraints, proposal)
+            solution = decode_solution(self._constraints, proposal)
         except ValueError:
             return False
-        return problem.is_optimal(solution)
+        return (
+            self._read_cost(total, opened_groups)
+            .get_problem(solution.farkas_multipliers)
+            .is_optimal(solution)
+        )
 
     @abstractmethod
     def _encode_submission(
@@ -141,7 +146,7 @@ class Layout(ABC):
 
     @cached_property
     def _constraints(self) -> PriceConstraints:
-        return PriceConstraints(self.spec)
+        return PriceConstraints(self.spec, self.previous_prices)
 
     def _compute_price_columns(
         self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes
@@ -295,7 +300,7 @@ class ExactLayout(Layout):
         self._buckets = BucketCounts(draft, self._means if has_mean else None) if spec.needs_buckets else None
         self._slopes = None
         if objective is not None and objective.is_tabulated:
-            self._slopes = SlopeSums(draft, objective, self._constraints.is_linked)
+            self._slopes = SlopeSums(draft, objective, PriceConstraints(spec).is_linked)
         return [
             component for component in (self._means, self._buckets, self._slopes) if component is not None
         ]

@@ -4,6 +4,7 @@ from dataclasses import dataclass, replace
 from functools import cached_property
 from typing import Self
 
+import msgspec
 import numpy as np
 
 from peermean.crypto.field import ELEMENT_SIZE, FieldVector, decode_vector
@@ -64,15 +65,22 @@ class Plan:
     def decode_lanes(self, totals: PassTotals, byzantine_bound: int, prices: bytes = b"") -> list[LaneResult]:
         return self.layout.decode_lanes(totals.total, totals.opened_groups, byzantine_bound, prices)
 
-    def describe_protections(self, totals: PassTotals) -> Protections:
+    def describe_protections(self, totals: PassTotals, prices: bytes = b"") -> Protections:
         is_protected = self.spec.mode == "protected"
-        return Protections(
+        protections = Protections(
             self.spec.mode,
             self.spec.noise,
             has_bands=is_protected,
             has_random_weights=is_protected,
             has_volume_caps=is_protected and bool(list_weight_ranges(self.spec)),
-            unapplied_constraints=self.layout.list_unapplied_constraints(totals.total, totals.opened_groups),
+        )
+        if not self.layout.needs_price_agreement:
+            return protections
+        constraints = self.layout.read_constraints(totals.total, totals.opened_groups, prices)
+        return msgspec.structs.replace(
+            protections,
+            unapplied_constraints=constraints.list_unapplied_rows(),
+            substitute_prices=constraints.describe_substitutes(),
         )
 
     def summarize_history(self, totals: PassTotals, input_count: int, prices: bytes = b"") -> bytes:

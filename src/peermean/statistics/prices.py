@@ -1,7 +1,7 @@
 """The prices that minimize the members' summed costs under the public constraints, with their bounds.
 
 An independent lane's price is its cost's minimizer, cut to its bounds. Linked lanes take their prices
-from an agreed Solution. A constraint that depends on a withheld lane's price does not apply.
+from an agreed Solution.
 """
 
 from abc import ABC, abstractmethod
@@ -15,7 +15,7 @@ from peermean.statistics.component import Totals
 from peermean.statistics.constraints import PriceConstraints
 from peermean.statistics.joint_problem import JointProblem, Solution
 from peermean.statistics.slope_table import SlopeTable
-from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
+from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 
 # Covers floating-point rounding, relative to the magnitude of a lane's range.
 ROUNDING_TOLERANCE = 1e-12
@@ -53,14 +53,11 @@ class SummedCost(ABC):
         self._totals = totals
         self._linked = constraints.lanes
 
-    @cached_property
-    def problem(self) -> JointProblem:
-        knots, slopes = self._tabulate_slopes()
-        constraints = self._constraints.drop_unapplied_rows(self._totals.is_published)
-        return JointProblem(constraints, knots[:, self._linked], self._select_linked(slopes))
-
-    def list_unapplied_constraints(self) -> list[str]:
-        return self._constraints.list_unapplied_rows(self._totals.is_published)
+    def get_problem(self, farkas_multipliers: FloatArray | None) -> JointProblem:
+        """The clusters that `farkas_multipliers` prove infeasible have no substitute prices."""
+        if farkas_multipliers is None:
+            return self._problem
+        return self._create_problem(~self._problem.constraints.find_infeasible_lanes(farkas_multipliers))
 
     def compute_prices(self, solution: Solution | None) -> FloatArray:
         """Return NaN on the withheld lanes, and without a `solution` on the linked ones."""
@@ -85,6 +82,15 @@ class SummedCost(ABC):
         columns = describe_statistic("price", prices, compute_interval, self._totals.counts, byzantine_bound)
         is_unsolved = self._constraints.is_linked & (solution is None)
         return {name: np.where(is_unsolved, np.nan, column) for name, column in columns.items()}
+
+    @cached_property
+    def _problem(self) -> JointProblem:
+        return self._create_problem(may_substitute=True)
+
+    def _create_problem(self, may_substitute: BooleanArray | bool) -> JointProblem:
+        knots, slopes = self._tabulate_slopes()
+        constraints = self._constraints.resolve_withheld_lanes(self._totals.is_published, may_substitute)
+        return JointProblem(constraints, knots[:, self._linked], self._select_linked(slopes))
 
     def _select_linked(self, slopes: FloatArray) -> FloatArray:
         return np.where(self._totals.is_published, slopes, 0.0)[..., self._linked]
@@ -129,7 +135,7 @@ class QuadraticCost(SummedCost):
         """Use strong convexity: changing the gradient by g moves the minimizer by at most |g| in the norm
         that the weights define. The duality gap bounds the solver's error in the same norm.
         """
-        spec, problem, linked = self._spec, self.problem, self._linked
+        spec, problem, linked = self._spec, self.get_problem(solution.farkas_multipliers), self._linked
         weights, noise = self._average.weights, spec.noise_amplitudes.astype(np.float64)
         liar_weights = self._average.compute_liar_weights(liar_counts)
         honest_weights = weights - liar_weights
@@ -172,7 +178,7 @@ class TabulatedCost(SummedCost):
     def _bound_linked(self, solution: Solution, liar_counts: IntegerArray) -> Interval:
         lowest, highest = self._table.bound_slopes(liar_counts)
         noise_slopes = self._bound_noise_slopes()
-        lower, upper = self.problem.bound_prices(
+        lower, upper = self.get_problem(solution.farkas_multipliers).bound_prices(
             solution,
             self._select_linked(lowest[self._cells] - noise_slopes),
             self._select_linked(highest[self._cells + 1] + noise_slopes),

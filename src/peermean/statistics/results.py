@@ -96,7 +96,12 @@ class Protections(msgspec.Struct, frozen=True):
     has_volume_caps: bool = False
     pass_count: int = 1
     unapplied_constraints: tuple[str, ...] = ()
-    """The constraints and couplings, such as `constraints[0]`, that depend on a withheld price."""
+    """The constraints and couplings, such as `constraints[0]`, that a withheld lane prevents."""
+    substitute_prices: dict[str, float] | UnsetType = UNSET
+    """The price at which each withheld lane entered the other ones.
+
+    It is UNSET unless constraints link lanes, and in the results of outcome format 2.
+    """
 
 
 class SessionResult(msgspec.Struct, frozen=True):

@@ -7,14 +7,17 @@ Clarabel's status is ignored. Under any status the last iterate counts only if i
 """
 
 from collections.abc import Iterator
+from dataclasses import replace
 from typing import Any
 
 import clarabel
 import numpy as np
 from scipy import sparse
 
-from peermean.statistics.constraints import PriceConstraints
-from peermean.statistics.joint_problem import MAX_VIOLATION, JointProblem, Solution
+from peermean.statistics.constraints import MAX_VIOLATION, PriceConstraints
+from peermean.statistics.joint_problem import JointProblem, Solution
+from peermean.statistics.prices import SummedCost
+from peermean.statistics.spec import FloatArray
 
 _SOLVER_TOLERANCE = 1e-14
 _SOLVER_OPTIONS: tuple[dict[str, object], ...] = (
@@ -26,12 +29,14 @@ _SOLVER_OPTIONS: tuple[dict[str, object], ...] = (
 _MAX_INITIAL_VIOLATION = MAX_VIOLATION / 10
 
 
-def solve_problem(problem: JointProblem) -> Solution:
-    """Return a solution that passes `problem.is_optimal`, or else the last attempt."""
+def minimize_cost(cost: SummedCost) -> Solution:
+    """Return a solution that passes `JointProblem.is_optimal`, or else the last attempt."""
+    farkas_multipliers = _prove_infeasibility(cost.get_problem(None).constraints)
+    problem = cost.get_problem(farkas_multipliers)
     for solution in _generate_solutions(problem, MAX_VIOLATION):
         if problem.is_optimal(solution):
             break
-    return solution
+    return replace(solution, farkas_multipliers=farkas_multipliers)
 
 
 def is_feasible(constraints: PriceConstraints) -> bool:
@@ -41,6 +46,40 @@ def is_feasible(constraints: PriceConstraints) -> bool:
         constraints.compute_violations(solution.prices).max() <= _MAX_INITIAL_VIOLATION
         for solution in _generate_solutions(problem, _MAX_INITIAL_VIOLATION)
     )
+
+
+def _prove_infeasibility(constraints: PriceConstraints) -> FloatArray | None:
+    """Minimize the sum of the violations. The duals are a Farkas certificate for every infeasible cluster."""
+    if np.isnan(constraints.substitute_prices).all():
+        return None  # The session's validation has found feasible prices.
+    min_prices, max_prices = (
+        constraints.min_prices[constraints.lanes],
+        constraints.max_prices[constraints.lanes],
+    )
+    coefficients = constraints.coefficients * (max_prices - min_prices)[constraints.columns]
+    rows = sparse.csr_array((coefficients, (constraints.rows, constraints.columns)))
+    selector, limits, _ = _select_limits(
+        constraints, MAX_VIOLATION / 3, np.ones(constraints.row_count, np.bool_)
+    )
+    lane_count, limit_count = len(min_prices), len(limits)
+    lanes, violations = sparse.eye_array(lane_count), sparse.eye_array(limit_count)
+    result = clarabel.DefaultSolver(
+        sparse.csc_array((lane_count + limit_count, lane_count + limit_count)),
+        np.repeat([0.0, 1.0], [lane_count, limit_count]),
+        sparse.block_array(
+            [[selector @ rows, -violations], [lanes, None], [-lanes, None], [None, -violations]], format="csc"
+        ),
+        np.concatenate(
+            [
+                limits - selector @ constraints.multiply_prices(min_prices),
+                np.repeat([1, 0], [lane_count, lane_count + limit_count]),
+            ]
+        ),
+        [clarabel.NonnegativeConeT(2 * (lane_count + limit_count))],
+        _build_settings({}),
+    ).solve()
+    multipliers: FloatArray = selector.T @ np.nan_to_num(result.z[:limit_count])
+    return multipliers if constraints.find_infeasible_lanes(multipliers).any() else None
 
 
 def _generate_solutions(problem: JointProblem, max_violation: float) -> Iterator[Solution]:

@@ -161,6 +161,7 @@ class _EncodedSpec(Struct, array_like=True, forbid_unknown_fields=True):
     bound_type: Literal["<i4", "<i8"]
     bounds: memoryview
     attributes: memoryview | None = None
+    default_prices: memoryview | None = None
 
 
 _encoder = msgspec.msgpack.Encoder(order="deterministic")
@@ -197,9 +198,11 @@ def encode_spec(spec: SessionSpec) -> bytes:
     bound_type: Literal["<i4", "<i8"] = "<i4" if (np.abs(spec.bounds) < 2**31).all() else "<i8"
     encoded_names = memoryview(_encoder.encode(spec.lane_names))
     bounds = memoryview(spec.bounds.astype(bound_type).tobytes())
-    # The fields of `_EncodedSpec`. Without attributes the last is absent, as in the legacy version.
-    attributes = filter(None, [spec.catalog.encode_attributes()])
-    return _encoder.encode([version, parameters, encoded_names, bound_type, bounds, *attributes])
+    # The fields of `_EncodedSpec`. Empty ones at the end are absent, as in the releases before them.
+    columns = [spec.catalog.encode_attributes(), spec.catalog.encode_default_prices()]
+    while columns and not columns[-1]:
+        columns.pop()
+    return _encoder.encode([version, parameters, encoded_names, bound_type, bounds, *columns])
 
 
 def decode_encoded_spec(data: bytes) -> SessionSpec:
@@ -209,8 +212,9 @@ def decode_encoded_spec(data: bytes) -> SessionSpec:
         raise ValueError(f"decimals {encoded.parameters.decimals} is out of range")
     bounds = np.frombuffer(encoded.bounds, encoded.bound_type).reshape(2, -1)
     is_legacy = encoded.version == LEGACY_ENCODING_VERSION
+    prices = None if encoded.default_prices is None else np.frombuffer(encoded.default_prices, "<f8")
     catalog = Catalog(
-        encoded.encoded_names, bounds, encoded.parameters.scale, is_legacy, encoded.attributes or b""
+        encoded.encoded_names, bounds, encoded.parameters.scale, is_legacy, encoded.attributes or b"", prices
     )
     mode = "exact" if is_legacy else encoded.parameters.mode
     return msgspec.structs.replace(encoded.parameters, lanes=catalog, mode=mode)

@@ -112,6 +112,11 @@ def _check_ranges(spec: SessionSpec) -> None:
     units = bounds * spec.scale
     if (is_invalid := (np.abs(units - np.rint(units)) > 1e-6 + 1e-15 * np.abs(units)).any(axis=0)).any():
         raise InvalidInputError(f"{describe_first(is_invalid)} has more than {spec.decimals} decimals")
+    prices = spec.catalog.default_prices
+    if (is_invalid := (prices < bounds[0]) | (prices > bounds[1])).any():
+        raise InvalidInputError(
+            f"{describe_first(is_invalid)} excludes default_price {prices[is_invalid][0]}"
+        )
 
 
 def _check_attributes(spec: SessionSpec) -> None:

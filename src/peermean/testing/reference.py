@@ -50,12 +50,14 @@ def compute_statistics(spec: SessionSpec, rows: Rows) -> dict[str, FloatArray]:
     return statistics
 
 
-def compute_linked_prices(spec: SessionSpec, weights: FloatArray, minimizers: FloatArray) -> FloatArray:
+def compute_linked_prices(
+    spec: SessionSpec, weights: FloatArray, minimizers: FloatArray, previous_prices: FloatArray | None = None
+) -> FloatArray:
     """Return the constrained prices of quadratic costs; NaN without weight or for another objective."""
     if spec.objective is None or spec.objective.is_tabulated or not _is_supported(spec.objective):
         return np.full(spec.lane_count, np.nan)
     prices = np.clip(minimizers, spec.minimums, spec.maximums)
-    return _apply_constraints(spec, spec.objective, weights, prices)
+    return _apply_constraints(spec, spec.objective, weights, prices, previous_prices)
 
 
 def _compute_quantiles(spec: SessionSpec, rows: Rows, fraction: float) -> FloatArray:
@@ -98,22 +100,30 @@ def _compute_prices(
 
 
 def _apply_constraints(
-    spec: SessionSpec, objective: Objective, lane_weights: FloatArray, prices: FloatArray
+    spec: SessionSpec,
+    objective: Objective,
+    lane_weights: FloatArray,
+    prices: FloatArray,
+    previous_prices: FloatArray | None = None,
 ) -> FloatArray:
+    """A withheld lane, which has no weight here, stays at its previous or default price."""
+    substitutes = spec.catalog.default_prices * spec.scale
+    if previous_prices is not None:
+        substitutes = np.where(np.isnan(previous_prices), substitutes, previous_prices)
+    prices = np.where(lane_weights > 0, prices, np.clip(substitutes, spec.minimums, spec.maximums))
     for constraint in objective.constraints:
-        # A constraint on a withheld lane, which has no rows here, does not apply.
-        if all(lane_weights[spec.lane_indexes[name]] > 0 for name in constraint.terms):
-            _apply_constraint(spec, constraint, lane_weights, prices)
+        _apply_constraint(spec, constraint, lane_weights, prices)
     return np.where(lane_weights > 0, prices, np.nan)
 
 
 def _apply_constraint(
     spec: SessionSpec, constraint: Constraint, weights: FloatArray, prices: FloatArray
 ) -> None:
-    """Move the unconstrained minimizers in `prices` by the constraint's Lagrange multiplier."""
+    """Move the minimizers in `prices` by the constraint's Lagrange multiplier, if that can satisfy it."""
     lanes = [spec.lane_indexes[name] for name in constraint.terms]
     coefficients = np.array(list(constraint.terms.values()))
-    minimums, maximums, steps = spec.minimums[lanes], spec.maximums[lanes], coefficients / weights[lanes]
+    minimums, maximums = spec.minimums[lanes], spec.maximums[lanes]
+    steps = coefficients / np.where(weights[lanes] > 0, weights[lanes], np.inf)
 
     def move_prices(multiplier: FloatArray) -> FloatArray:
         moved_prices: FloatArray = np.clip(prices[lanes] + multiplier * steps, minimums, maximums)
@@ -124,9 +134,15 @@ def _apply_constraint(
         -np.inf if constraint.min is None else constraint.min * spec.scale,
         np.inf if constraint.max is None else constraint.max * spec.scale,
     )
-    limit = np.max((maximums - minimums) / np.abs(steps), keepdims=True)
-    multiplier = _find_roots(lambda value: coefficients @ move_prices(value) - target, -limit, limit)
-    prices[lanes] = move_prices(multiplier)
+    limit = np.max((maximums - minimums) * weights[lanes] / np.abs(coefficients), keepdims=True)
+    moved_prices = move_prices(
+        _find_roots(lambda value: coefficients @ move_prices(value) - target, -limit, limit)
+    )
+    if (
+        abs(coefficients @ moved_prices - target)
+        <= SOLVER_TOLERANCE * np.abs(coefficients * moved_prices).sum()
+    ):
+        prices[lanes] = moved_prices
 
 
 def _find_roots(

@@ -157,7 +157,7 @@ def compute_result(roster: Roster, data: bytes) -> SessionResult:
     else:
         part, openings = outcome.create_part(roster), (opening,)
         lanes = part.plan.decode_lanes(part.totals, roster.byzantine_bound, opening.prices)
-        protections = part.plan.describe_protections(part.totals)
+        protections = part.plan.describe_protections(part.totals, opening.prices)
     spec, names = (
         decode_encoded_spec(outcome.announcement.encoded_spec),
         [member.name for member in roster.members],

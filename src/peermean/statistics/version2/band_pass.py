@@ -58,10 +58,8 @@ class BandPass:
         counts, threshold = self.read_counts(partial_sum), self._contributor_threshold
         return find_lanes_to_retry(self._bands, counts, threshold, self.encoding.is_noisy, self._is_retriable)
 
-    def list_unapplied_constraints(self, total: FieldVector, opened_groups: BooleanArray) -> tuple[str, ...]:
-        return tuple(
-            self._constraints.list_unapplied_rows(self._read_totals(total, opened_groups).is_published)
-        )
+    def read_constraints(self, total: FieldVector, opened_groups: BooleanArray) -> PriceConstraints:
+        return self._constraints.resolve_withheld_lanes(self._read_totals(total, opened_groups).is_published)
 
     def decode_legacy_lanes(
         self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes = b""

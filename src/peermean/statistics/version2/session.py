@@ -58,8 +58,13 @@ class FinishedSession:
             has_random_weights=is_protected and self._is_noisy,
             has_volume_caps=is_protected and bool(list_weight_ranges(self._spec)),
             pass_count=self._pass_count,
-            unapplied_constraints=self._layout.list_unapplied_constraints(self._total, self._opened_groups),
+            unapplied_constraints=self._list_unapplied_constraints(),
         )
+
+    def _list_unapplied_constraints(self) -> tuple[str, ...]:
+        if self._layout.spec.objective is None:
+            return ()
+        return self._layout.read_constraints(self._total, self._opened_groups).list_unapplied_rows()
 
     def summarize_history(self) -> bytes:
         layout, total, opened_groups = self._layout, self._total, self._opened_groups

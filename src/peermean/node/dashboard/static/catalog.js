@@ -39,6 +39,9 @@ function createCatalogTable(spec) {
     { title: "Lowest cost", key: "min", format },
     { title: "Highest cost", key: "max", format },
   ];
+  const formatOptional = (price) => (price === undefined ? "" : format(price));
+  if (spec.lanes.some((lane) => "default_price" in lane))
+    columns.push({ title: "Default price", key: "default_price", format: formatOptional });
   const rows = spec.lanes.map(({ attributes = {}, ...lane }) => ({
     ...lane,
     ...Object.fromEntries(Object.entries(attributes).map(([name, value]) => [`attribute:${name}`, value])),

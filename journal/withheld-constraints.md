@@ -1,0 +1,43 @@
+# Constraints over withheld lanes
+
+## Problem
+
+A withheld lane has no cost, so it would absorb any constraint at a price that nobody sees. Release 0.2.0 therefore dropped such a constraint. A budget over a
+region nearly always has one thin lane, and so never applied.
+
+The lane is now fixed at its last published price, or else at its `default_price`. Both are public, so nothing new is opened. But a session is validated
+with free lanes. Fixed ones can make it infeasible: `A >= V` and `A <= W` contradict each other if the stale price of V exceeds that of W. No coordinator would
+find a solution, and after 8 views every linked price would be withheld.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Each node decides feasibility with the solver | Not built. Solvers differ in the last digits, so nodes could disagree on which problem a proposal must solve |
+| A steep penalty around the substitute | Not built. It is always feasible, but an unsatisfiable row first drives the published prices to the ends of their ranges |
+| The coordinator lists the rows that it drops | Not built. It is a competitor, and could drop a budget that it dislikes |
+| Drop each row that is infeasible alone, by interval arithmetic | Kept as the first step. It is deterministic, but left a contradiction in all 12 problems below |
+| The proposal carries a Farkas certificate | Chosen as the second step |
+
+The certificate has one multiplier per row. Every voter checks, for each cluster of linked lanes, that the combined row is violated everywhere within the bounds by more
+than 2.5e-9 times the multipliers' norm. Rounding errors are far smaller. The norm counts as at least 1, because products of subnormal multipliers underflow.
+Such a cluster loses its substitutes, which gives it the problem of 0.2.0, and that is feasible. A feasible cluster has no certificate, and an infeasible one has no
+solution without it. So the coordinator has a choice only if the smallest violation is between 2.5e-9 and 1e-8. One linear program, which minimizes the sum of the violations,
+gives the certificates of all clusters.
+
+A smallest set of rows to drop would keep more constraints, but it is not unique, so the coordinator could choose it.
+
+## Measurements
+
+2,000 lanes, of which 200 are withheld, and 1,000 random constraints of 2 or 3 terms within groups of 10 lanes. A third are equalities. Each row has 6 seeds.
+
+| Substitutes deviate from feasible prices by | Unapplied without substitutes | Infeasible alone | Unapplied in the end |
+|---|---|---|---|
+| 2% | 207 to 249 | 1 to 4 | 5 to 20 |
+| 60% | 212 to 240 | 29 to 39 | 65 to 109 |
+
+A proposal took 66 to 81 ms, and its check 3 ms.
+
+## Limit
+
+A substitute does not follow the market. A constraint that ties a lane to a withheld one ties it to the old price until that lane is published again.
