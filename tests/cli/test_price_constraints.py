@@ -65,9 +65,7 @@ def test_budget_binds_in_every_period(results):
 
 def test_tables_show_the_margin_the_withheld_reason_and_the_constraints(cluster, results):
     for arguments in (("result",), ("compare", "--statistic", "mean")):
-        output = run_command(
-            "session", *arguments, results[0].id, "--config", cluster.nodes[0].config_file
-        )
+        output = run_command("session", *arguments, results[0].id, "--config", cluster.nodes[0].config_file)
         header, published, _, withheld, *_ = output.splitlines()
         margin = published.split()[header.split().index("margin")]
         assert float(margin.replace(",", "")) == pytest.approx(results[0].lanes[0].margin, abs=0.01)

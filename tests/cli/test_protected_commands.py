@@ -97,7 +97,7 @@ def test_commands_show_limits_and_protections(periods, monkeypatch):
     assert "lane 'CHI-ATL': cost 5,000 counts as 2," in output
     assert len(json.loads(run_command("session", "contribution", periods.ids[2], "--json"))["limits"]) == 2
     output = run_command("session", "result", periods.ids[2])
-    assert all(word in output for word in ("clamped to a band", "random weights", "were capped"))
+    assert all(word in output for word in ("clamped to a band", "secret noise", "were capped"))
     assert "your values" not in output
     assert "worst-case bounds" in output
 

@@ -199,7 +199,7 @@ def _print_protections(document: Mapping[str, Any]) -> None:
     for sentence in describe_protections(document):
         print(f"Note: {sentence}")
     if document.get("protections", {}).get("mode") == "exact":
-        print("Note: This is an exact session, without bands or random weights.")
+        print("Note: This is an exact session, without bands or random omissions.")
 
 
 def _warn_about_limits(client: Client, session_id: str) -> None:

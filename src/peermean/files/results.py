@@ -19,8 +19,12 @@ MAX_LISTED_NAMES = 20
 _NULLABLE_DTYPES = {"outside_count": "Int64", "withheld_reason": "string"}
 _PROTECTION_DESCRIPTIONS = {
     "has_bands": "Costs far from their lane's benchmark were clamped to a band around it.",
-    "has_random_weights": "Members had secret random weights, so figures and member counts are estimates.",
+    "has_random_weights": "Members added secret noise and omitted some of their lanes at random, so figures "
+    "and member counts are estimates.",
     "has_volume_caps": "Volumes far above their lane's average were capped.",
+}
+_VERSION_2_DESCRIPTIONS = _PROTECTION_DESCRIPTIONS | {
+    "has_random_weights": "Members had secret random weights, so figures and member counts are estimates.",
 }
 
 
@@ -51,7 +55,9 @@ def is_export_of(data: bytes, document: ResultDocument) -> bool:
 def describe_protections(document: ResultDocument) -> list[str]:
     """Return one sentence for each way in which the figures differ from exact statistics of the costs."""
     protections = document.get("protections", {})
-    sentences = [text for field, text in _PROTECTION_DESCRIPTIONS.items() if protections.get(field)]
+    is_current = any("withheld_reason" in lane for lane in document["lanes"][:1])
+    descriptions = _PROTECTION_DESCRIPTIONS if is_current else _VERSION_2_DESCRIPTIONS
+    sentences = [text for field, text in descriptions.items() if protections.get(field)]
     if noise := protections.get("noise"):
         sentences.append(f"Each member added random noise of up to {100 * noise:g}% of a lane's range.")
     if names := ", ".join(protections.get("unapplied_constraints", ())):

@@ -93,7 +93,7 @@ def _check_linked_prices(
         figures = contributions[index].compute_figures(spec)
         weights[index], minimizers[index] = figures["weight"], figures["weighted_mean"]
 
-    expected = compute_linked_prices(spec, weights, minimizers) / spec.scale
+    expected = compute_linked_prices(spec, weights, minimizers, opened.layout.previous_prices) / spec.scale
     prices = np.array([lane.get("price") for lane in lanes], np.float64)
     for index in np.flatnonzero(np.abs(prices - expected) > SOLVER_TOLERANCE * np.abs(expected))[:1]:
         yield "exactness", f"price is not {expected[index]}, that of the contributions, in {lanes[index]}"
