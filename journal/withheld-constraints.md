@@ -19,11 +19,11 @@ find a solution, and after 8 views every linked price would be withheld.
 | Drop each row that is infeasible alone, by interval arithmetic | Kept as the first step. It is deterministic, but left a contradiction in all 12 problems below |
 | The proposal carries a Farkas certificate | Chosen as the second step |
 
-The certificate has one multiplier per row. Every voter checks, for each cluster of linked lanes, that the combined row is violated everywhere within the bounds by more
+The certificate has one multiplier per row. Every voter checks, for each component of rows that free lanes link, that the combined row is violated everywhere within the bounds by more
 than 2.5e-9 times the multipliers' norm. Rounding errors are far smaller. The norm counts as at least 1, because products of subnormal multipliers underflow.
-Such a cluster loses its substitutes, which gives it the problem of 0.2.0, and that is feasible. A feasible cluster has no certificate, and an infeasible one has no
+Such a component loses its rows with substitutes, which gives it the problem of 0.2.0, and that is feasible. A feasible component has no certificate, and an infeasible one has no
 solution without it. So the coordinator has a choice only if the smallest violation is between 2.5e-9 and 1e-8. One linear program, which minimizes the sum of the violations,
-gives the certificates of all clusters.
+gives the certificates of all components.
 
 A smallest set of rows to drop would keep more constraints, but it is not unique, so the coordinator could choose it.
 
@@ -38,6 +38,14 @@ A smallest set of rows to drop would keep more constraints, but it is not unique
 
 A proposal took 66 to 81 ms, and its check 3 ms.
 
-## Limit
+## Review
 
-A substitute does not follow the market. A constraint that ties a lane to a withheld one ties it to the old price until that lane is published again.
+A model that did not write the code tried 60,000 forged certificates from 1e-320 to 1e30 on a tight feasible problem, and none passed. It showed that the first version's components
+ran through fixed lanes and unapplied rows, so a contradiction dropped unrelated budgets. They no longer do.
+
+## Limits
+
+- A substitute does not follow the market. A constraint that ties a lane to a withheld one ties it to the old price.
+- A contradiction between several rows also drops a budget that shares a published lane with them and has a substitute itself.
+- The last price may come from another organizer's session of the topic, under its constraints. In the review, a forced price of 6,000 took most of a later budget of 7,200.
+  The result shows the substitute, and a constraint on that lane alone bounds it.

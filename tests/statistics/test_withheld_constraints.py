@@ -119,17 +119,17 @@ def test_only_the_row_that_a_substitute_makes_infeasible_does_not_apply():
     assert session.prices[:2] == pytest.approx([1900, 2900])
 
 
-def test_rows_that_are_infeasible_together_lose_only_the_substitutes_of_their_cluster():
+def test_rows_that_are_infeasible_together_do_not_affect_one_that_shares_only_a_substitute():
     constraints = (
         Constraint({"L0": 1, "L2": -1}, min=0),
         Constraint({"L0": 1, "L3": -1}, max=0),
         Constraint({"L0": 1, "L1": 1}, max=4800),
-        Constraint({"L4": 1, "L5": 1}, max=2000),
+        Constraint({"L2": 1, "L4": 1, "L5": 1}, max=3200),
     )
     spec = create_price_spec([None, None, 1200, 1100, None, 1000], constraints=constraints)
     session = PriceSession(spec, withheld_lanes=(2, 3, 5))
     assert session.protections.unapplied_constraints == ("constraints[0]", "constraints[1]")
-    assert session.protections.substitute_prices == {"L5": 1000}
+    assert session.protections.substitute_prices == {"L2": 1200, "L5": 1000}
     assert session.prices[[0, 1, 4]] == pytest.approx([1900, 2900, 1000])
 
 

@@ -74,18 +74,21 @@ class PriceConstraints:
         self._is_applied: BooleanArray = np.ones(self.row_count, np.bool_)
 
     def resolve_withheld_lanes(
-        self, is_published: BooleanArray, may_substitute: BooleanArray | bool = True
+        self, is_published: BooleanArray, is_conflicting: BooleanArray | bool = False
     ) -> Self:
-        """Return a copy with substituted lanes fixed, and without limits on the rows that do not apply."""
+        """Return a copy with substituted lanes fixed, and without limits on the rows that do not apply.
+
+        `is_conflicting` marks rows that are infeasible together. Those with a substitute do not apply.
+        """
         # Results of version 1 specifications are final, and their certificates cover every row.
         if self._spec.catalog.is_legacy:
             return self
         resolved = copy.copy(self)
-        prices = resolved.substitute_prices = self._choose_substitutes(is_published, may_substitute)
+        prices = resolved.substitute_prices = self._choose_substitutes(is_published)
         is_substituted = ~np.isnan(prices)
         resolved.min_prices = np.where(is_substituted, prices, self.min_prices)
         resolved.max_prices = np.where(is_substituted, prices, self.max_prices)
-        is_feasible = ~(self._find_rows(is_substituted) & resolved._find_infeasible_rows())
+        is_feasible = ~(self._find_rows(is_substituted) & (resolved._find_infeasible_rows() | is_conflicting))
         is_known = is_published | is_substituted
         for coupling in itertools.compress(self._couplings, is_feasible):
             is_known[self._spec.lane_indexes[coupling.lane]] |= self._has_known_terms(coupling, is_known)
@@ -106,20 +109,23 @@ class PriceConstraints:
             for lane in lanes
         }
 
-    def find_infeasible_lanes(self, multipliers: FloatArray) -> BooleanArray:
-        """Return the lanes of each cluster for which `multipliers` are a Farkas certificate.
+    def find_conflicting_rows(self, multipliers: FloatArray) -> BooleanArray:
+        """Return the rows of each component for which `multipliers` are a Farkas certificate.
 
-        They combine the cluster's rows into one that no prices within the bounds satisfy.
+        They combine its rows into one that no prices within the bounds satisfy. Substituted lanes and
+        unapplied rows do not connect components.
         """
-        lane_clusters, row_clusters = self.clusters
-        terms = self.multiply_transposed(multipliers) * self._get_bounds(self.lanes)
-        limits = np.bincount(row_clusters, multipliers * self.select_limits(multipliers))
-        violations = np.bincount(lane_clusters, terms.min(axis=0)) - limits
+        multipliers, substitutes = multipliers * self._is_applied, self.substitute_prices[self.lanes]
+        is_free = np.isnan(substitutes)
+        labels = self._label_components(is_free[self.columns] & self._is_applied[self.rows])
+        row_labels = labels[len(self.lanes) :]
+        lane_terms = (self.multiply_transposed(multipliers) * self._get_bounds(self.lanes)).min(axis=0)
+        offsets = self.multiply_prices(np.nan_to_num(substitutes)) - self.select_limits(multipliers)
+        violations = np.bincount(labels, np.concatenate([is_free * lane_terms, multipliers * offsets]))
         # The minimum rejects multipliers so small that their products underflow.
-        norms = np.maximum(np.bincount(row_clusters, np.abs(multipliers)), 1)
-        is_infeasible = np.zeros(self._spec.lane_count, np.bool_)
-        is_infeasible[self.lanes] = (violations > MIN_PROVEN_VIOLATION * norms)[lane_clusters]
-        return is_infeasible
+        norms = np.maximum(np.bincount(row_labels, np.abs(multipliers)), 1)
+        is_conflicting: BooleanArray = violations[row_labels] > MIN_PROVEN_VIOLATION * norms[row_labels]
+        return is_conflicting
 
     def select_limits(self, multipliers: FloatArray) -> FloatArray:
         """Return each row's upper limit for a positive multiplier, and its lower one for a negative."""
@@ -139,23 +145,27 @@ class PriceConstraints:
     @cached_property
     def clusters(self) -> tuple[IntegerArray, IntegerArray]:
         """The connected component of each linked lane, and of each row. Clusters are independent problems."""
+        labels = self._label_components(np.ones(len(self.rows), np.bool_))
+        return labels[: len(self.lanes)], labels[len(self.lanes) :]
+
+    def _label_components(self, is_edge: BooleanArray) -> IntegerArray:
+        """Return the component of each linked lane and then each row. `is_edge` selects the terms."""
         from scipy.sparse import coo_array
         from scipy.sparse.csgraph import connected_components
 
-        lane_count, size = len(self.lanes), len(self.lanes) + self.row_count
-        edges = coo_array((np.ones(len(self.rows)), (self.columns, lane_count + self.rows)), (size, size))
-        labels = connected_components(edges, directed=False)[1].astype(np.int64)
-        return labels[:lane_count], labels[lane_count:]
+        size = len(self.lanes) + self.row_count
+        vertices = self.columns[is_edge], len(self.lanes) + self.rows[is_edge]
+        edges = coo_array((np.ones(is_edge.sum()), vertices), (size, size))
+        labels: IntegerArray = connected_components(edges, directed=False)[1].astype(np.int64)
+        return labels
 
-    def _choose_substitutes(
-        self, is_published: BooleanArray, may_substitute: BooleanArray | bool
-    ) -> FloatArray:
+    def _choose_substitutes(self, is_published: BooleanArray) -> FloatArray:
         """A withheld coupling lane needs no substitute if the prices of its terms are known."""
         spec = self._spec
         prices = np.round(spec.catalog.default_prices * spec.scale, 6)
         if self._previous_prices is not None:
             prices = np.where(np.isnan(self._previous_prices), prices, self._previous_prices)
-        is_substituted = self.is_linked & ~is_published & ~np.isnan(prices) & may_substitute
+        is_substituted = self.is_linked & ~is_published & ~np.isnan(prices)
         is_known = is_published | is_substituted
         for coupling in self._couplings:
             if self._has_known_terms(coupling, is_known):

@@ -23,7 +23,7 @@ _MAX_MULTIPLIER = 1e30
 class Solution:
     """A price per linked lane, and a multiplier per row: positive if its upper limit binds.
 
-    `farkas_multipliers` prove that some clusters are infeasible with substitute prices, and so have none.
+    `farkas_multipliers` prove that some rows are infeasible together at the substitute prices.
     """
 
     prices: FloatArray

@@ -54,10 +54,10 @@ class SummedCost(ABC):
         self._linked = constraints.lanes
 
     def get_problem(self, farkas_multipliers: FloatArray | None) -> JointProblem:
-        """The clusters that `farkas_multipliers` prove infeasible have no substitute prices."""
+        """Of rows that `farkas_multipliers` prove infeasible, those with substitutes are dropped."""
         if farkas_multipliers is None:
             return self._problem
-        return self._create_problem(~self._problem.constraints.find_infeasible_lanes(farkas_multipliers))
+        return self._create_problem(self._problem.constraints.find_conflicting_rows(farkas_multipliers))
 
     def compute_prices(self, solution: Solution | None) -> FloatArray:
         """Return NaN on the withheld lanes, and without a `solution` on the linked ones."""
@@ -85,11 +85,11 @@ class SummedCost(ABC):
 
     @cached_property
     def _problem(self) -> JointProblem:
-        return self._create_problem(may_substitute=True)
+        return self._create_problem(is_conflicting=False)
 
-    def _create_problem(self, may_substitute: BooleanArray | bool) -> JointProblem:
+    def _create_problem(self, is_conflicting: BooleanArray | bool) -> JointProblem:
         knots, slopes = self._tabulate_slopes()
-        constraints = self._constraints.resolve_withheld_lanes(self._totals.is_published, may_substitute)
+        constraints = self._constraints.resolve_withheld_lanes(self._totals.is_published, is_conflicting)
         return JointProblem(constraints, knots[:, self._linked], self._select_linked(slopes))
 
     def _select_linked(self, slopes: FloatArray) -> FloatArray:

@@ -49,7 +49,7 @@ def is_feasible(constraints: PriceConstraints) -> bool:
 
 
 def _prove_infeasibility(constraints: PriceConstraints) -> FloatArray | None:
-    """Minimize the sum of the violations. The duals are a Farkas certificate for every infeasible cluster."""
+    """Minimize the sum of the violations. The duals are a Farkas certificate for every conflict."""
     if np.isnan(constraints.substitute_prices).all():
         return None  # The session's validation has found feasible prices.
     min_prices, max_prices = (
@@ -79,7 +79,7 @@ def _prove_infeasibility(constraints: PriceConstraints) -> FloatArray | None:
         _build_settings({}),
     ).solve()
     multipliers: FloatArray = selector.T @ np.nan_to_num(result.z[:limit_count])
-    return multipliers if constraints.find_infeasible_lanes(multipliers).any() else None
+    return multipliers if constraints.find_conflicting_rows(multipliers).any() else None
 
 
 def _generate_solutions(problem: JointProblem, max_violation: float) -> Iterator[Solution]:
