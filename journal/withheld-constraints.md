@@ -33,10 +33,10 @@ A smallest set of rows to drop would keep more constraints, but it is not unique
 
 | Substitutes deviate from feasible prices by | Unapplied without substitutes | Infeasible alone | Unapplied in the end |
 |---|---|---|---|
-| 2% | 207 to 249 | 1 to 4 | 5 to 20 |
-| 60% | 212 to 240 | 29 to 39 | 65 to 109 |
+| 2% | 207 to 249 | 1 to 4 | 4 to 17 |
+| 60% | 212 to 240 | 29 to 39 | 60 to 98 |
 
-A proposal took 66 to 81 ms, and its check 3 ms.
+A proposal took 85 to 142 ms, and its check 4 to 6 ms, on a busy machine.
 
 ## Review
 
