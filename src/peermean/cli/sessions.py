@@ -220,6 +220,9 @@ def _print_session(session: SessionInfo, as_json: bool) -> None:
     if session.is_counted is not None:
         reason = f" ({session.exclusion_reason})" if session.exclusion_reason else ""
         lines.append(f"Counted:   {'yes' if session.is_counted else 'no'}{reason}")
+    if session.age_seconds is not None:
+        awaited_names = ", ".join(session.awaited_members) or "no particular member"
+        lines.append(f"Waiting:   {session.age_seconds} s since the close, now for {awaited_names}")
     if session.finished_at is not None:
         lines.append(f"Finished:  {datetime.fromtimestamp(session.finished_at, UTC):%Y-%m-%d %H:%M:%S} UTC")
     lines += [f"Observed:  {item.member}: {item.description}" for item in session.observations]

@@ -21,10 +21,11 @@ from peermean.node.batches import Batch, Batcher, decode_batch, get_roster_tag
 from peermean.node.host import NodeHost
 from peermean.node.peer_requests import PEER_REQUEST_TAG, PeerRequests
 from peermean.node.scheduler import Scheduler
+from peermean.node.session_log import SessionLog
 from peermean.protocol.core.frames import encode
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
-from peermean.protocol.status import LossCause
+from peermean.protocol.status import LossCause, SessionStatus
 from peermean.storage.store import NEW_MEMBER_KEY, Store
 
 STARTED_KEY = "node/started"
@@ -72,6 +73,7 @@ class EngineGroup:
             on_progress=self._handle_progress,
         )
         self.peer_requests = PeerRequests(self.transport, self._is_current_member)
+        self.session_log = SessionLog()
         self.scheduler = Scheduler(self._flush_batches)
         self._identity = identity
         self._store = store
@@ -114,6 +116,9 @@ class EngineGroup:
         if is_new_member and self.versions:
             self._store.delete_prefix(NEW_MEMBER_KEY)
         self.is_loaded = True
+
+    def list_running_sessions(self) -> list[SessionStatus]:
+        return [status for item in self.versions for status in item.engine.owner.list_running_sessions()]
 
     def release_drained_versions(self) -> None:
         """Disconnect the members that only superseded versions without running sessions need."""
@@ -171,6 +176,9 @@ class EngineGroup:
             for key, value in GENESIS_RECORDS.items():
                 host.write(key, value)
         engine = self._engine_class(roster, identity, host)
+        engine.owner.add_status_listener(
+            lambda key: self.session_log.log_change(engine.owner.get_status(key))
+        )
         for listener in self.status_listeners:
             engine.owner.add_status_listener(listener)
         version = RosterEngine(roster, engine, is_drained=host.read(DRAINED_KEY) is not None)

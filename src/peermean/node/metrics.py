@@ -24,6 +24,7 @@ class _NodeCollector(Collector):
     def collect(self) -> Iterator[Metric]:
         yield from _collect_process_metrics()
         node = self._node
+        yield from _collect_progress_metrics(node)
         transport, store = node.engines.transport, node.store
         for name, description, count in (
             ("peer_bytes_sent", "Bytes sent to peers, including TLS.", transport.bytes_sent),
@@ -65,6 +66,16 @@ def _collect_process_metrics() -> Iterator[Metric]:
     yield GaugeMetricFamily(
         "process_proportional_memory_bytes", "Proportional set size.", getattr(memory, "pss", memory.uss)
     )
+
+
+def _collect_progress_metrics(node: Node) -> Iterator[Metric]:
+    sessions = sorted(node.engines.list_running_sessions(), key=lambda session: session.age_seconds or 0)
+    yield _add_samples(
+        GaugeMetricFamily("peermean_oldest_session_age_seconds", "Time since its close.", labels=["phase"]),
+        {session.phase: session.age_seconds or 0 for session in sessions},
+    )
+    awaited_names = {name for session in sessions for name in session.awaited_members}
+    yield GaugeMetricFamily("peermean_awaited_members", "Members that sessions await.", len(awaited_names))
 
 
 def _add_samples(family: CounterMetricFamily | GaugeMetricFamily, counts: Mapping[str, int]) -> Metric:

@@ -45,6 +45,10 @@ class SessionStatus(msgspec.Struct, frozen=True):
     is_counted: bool | None = None
     """Whether the result counts this member. None without a result, or with one stored before 0.3.0."""
     exclusion_reason: str | None = None
+    age_seconds: int | None = None
+    """While it runs, the time since this process learned of its close."""
+    awaited_members: list[str] = []
+    """Some of the members from which this node expects a message. They may be waiting for others."""
 
     @property
     def is_final(self) -> bool:

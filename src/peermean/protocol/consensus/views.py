@@ -143,6 +143,9 @@ class ViewClock(Step):
             description += f"; unreachable neighbors: {format_member_names(roster, down_neighbors)}"
         return description
 
+    def list_missing_members(self) -> list[int]:
+        return [self.leader] if self.is_running and self._is_ready else []
+
     def _mark_overdue(self) -> None:
         self._is_overdue = True
 

@@ -106,5 +106,5 @@ def describe_missing_quorum(roster: Roster, has_answered: MemberMask) -> str:
     missing_names = format_member_names(roster, np.flatnonzero(~has_answered).tolist())
     return (
         f"no quorum: {np.count_nonzero(has_answered)} of the required {roster.quorum} members have answered; "
-        f"missing are {missing_names}"
+        f"{missing_names} may be down, or waiting for their neighbors"
     )

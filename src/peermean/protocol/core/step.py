@@ -177,6 +177,10 @@ class Step:
         """Return the few peers whose failure this step must notice at once. They are probed while silent."""
         return ()
 
+    def list_missing_members(self) -> Iterable[int]:
+        """Return, for the owner, all members from which this step still expects a message."""
+        return self.list_awaited_peers()
+
     def describe_delay(self) -> str | None:
         """Return what this step lacks, naming the members, if it cannot progress until they return."""
         return None

@@ -149,6 +149,9 @@ class VoteCollector(Step):
             self._tally.votes.stop()
             self._tally = None
 
+    def list_missing_members(self) -> list[int]:
+        return self._tally.votes.list_missing_members() if self._tally else []
+
     def describe_delay(self) -> str | None:
         tally = self._tally
         if tally is None or tally.votes.has_quorum or tally.votes.idle_ticks < 2 * STALL_TICKS:

@@ -180,6 +180,11 @@ class OwnerApi:
     def list_sessions(self) -> list[SessionStatus]:
         return [self._describe_record(record) for record in self._registry.list_records()]
 
+    def list_running_sessions(self) -> list[SessionStatus]:
+        """Return the sessions that are closed and not final."""
+        records = filter(self._chain.is_session_closed, self._registry.unfinished.values())
+        return list(map(self._describe_record, records))
+
     def get_outcome(self, session_id: str) -> bytes:
         record = self._find_record(session_id)
         self._lifecycle.repair.check_outcome_available(record)

@@ -3,11 +3,14 @@
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.chain.replica import Chain
 from peermean.protocol.chain.slot import Slot
+from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
+from peermean.protocol.core.dealers import get_member
 from peermean.protocol.core.quorum import format_member_names
 from peermean.protocol.instance.context import Services
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.status import SessionStatus, Status
 
+MAX_AWAITED_MEMBER_COUNT = 20
 DELAYED_AFTER_SECONDS = 5.0
 UNEXPLAINED_DELAY_SECONDS = 120.0
 _HALF_OPENED_REASON = (
@@ -20,6 +23,7 @@ def describe_session(
     services: Services, record: SessionRecord, chain: Chain, is_outcome_durable: bool
 ) -> SessionStatus:
     status: Status
+    age_seconds, awaited_names = None, []
     reason, slot = (
         None,
         None if is_outcome_durable and not chain.is_active else chain.find_slot(record.session_id),
@@ -39,6 +43,8 @@ def describe_session(
             )
         if reason and record.signed_cancellation is not None:
             reason += "; the organizer's cancellation takes effect when a quorum agrees before any opening"
+        age_seconds = int(chain.queue.get_closed_seconds(record.session_id))
+        awaited_names = _list_awaited_names(services, slot or chain.head)
         status = "delayed" if reason else "running"
         phase = slot.instance.phase.value if slot and slot.instance else "queued"
     else:
@@ -56,7 +62,23 @@ def describe_session(
         is_cancellation_pending=record.signed_cancellation is not None and not is_outcome_durable,
         is_counted=record.is_counted if is_outcome_durable else None,
         exclusion_reason=record.exclusion_reason if is_outcome_durable else None,
+        age_seconds=age_seconds,
+        awaited_members=awaited_names,
     )
+
+
+def _list_awaited_names(services: Services, slot: Slot) -> list[str]:
+    """Every dealing and vote also awaits the neighbors that are down, if too few others can witness it."""
+    down_neighbors = _list_down_neighbors(services)
+    members = down_neighbors if len(services.neighbors) - len(down_neighbors) < RECEIPT_THRESHOLD else []
+    for endpoint in filter(None, (slot.instance, slot)):
+        members += [get_member(services.roster, member) for member in endpoint.list_missing_members()]
+    members = [member for member in dict.fromkeys(members) if member != services.own_index]
+    return [services.roster.members[member].name for member in members[:MAX_AWAITED_MEMBER_COUNT]]
+
+
+def _list_down_neighbors(services: Services) -> list[int]:
+    return [peer for peer in services.neighbors if services.failure_detector.is_unreachable(peer)]
 
 
 def _describe_delay(services: Services, slot: Slot, closed_seconds: float) -> str | None:
@@ -66,7 +88,7 @@ def _describe_delay(services: Services, slot: Slot, closed_seconds: float) -> st
     if elapsed_seconds < DELAYED_AFTER_SECONDS:
         return None
     neighbors = services.neighbors
-    absent = [peer for peer in neighbors if services.failure_detector.is_unreachable(peer)]
+    absent = _list_down_neighbors(services)
     reasons = [(instance.describe_delay() if instance else None) or slot.describe_delay()]
     if len(absent) > FAULT_BOUND:
         names = format_member_names(services.roster, absent)

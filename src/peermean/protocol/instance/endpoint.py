@@ -104,6 +104,9 @@ class Endpoint:
     def describe_delay(self) -> str | None:
         return next(filter(None, (step.describe_delay() for step in self._steps)), None)
 
+    def list_missing_members(self) -> list[int]:
+        return [member for step in self._steps for member in step.list_missing_members()]
+
     def _notify_peer_change(self) -> None:
         self._is_peer_change_queued = False
         self.context.broadcaster.handle_peer_change()

@@ -1,0 +1,51 @@
+"""Logs each session's announcement, close and end, and what a slow one is waiting for."""
+
+import logging
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from peermean.protocol.status import SessionStatus
+
+SLOW_SESSION_SECONDS = 10.0
+"""A session is logged as slow at this age, and again each time that its age has doubled."""
+_EVENTS = {"open": "session announced", "done": "session done", "refused": "session refused"}
+_LOGGED_FIELDS = ("topic", "period", "reason", "is_counted", "exclusion_reason")
+_PROGRESS_FIELDS = ("phase", "age_seconds", "awaited_members")
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class _LoggedSession:
+    event: str = ""
+    slow_at_seconds: float = SLOW_SESSION_SECONDS
+
+
+class SessionLog:
+    def __init__(self) -> None:
+        self._sessions: dict[str, _LoggedSession] = {}
+
+    def log_change(self, status: SessionStatus) -> None:
+        logged = self._sessions.setdefault(status.id, _LoggedSession())
+        event = _EVENTS.get(status.status, "session closed")
+        if event != logged.event:
+            logged.event = event
+            is_adverse = status.status == "refused" or (status.has_input and status.is_counted is False)
+            level = logging.WARNING if is_adverse else logging.INFO
+            logger.log(level, event, extra=_select_fields(status, _LOGGED_FIELDS))
+        if status.is_final:
+            del self._sessions[status.id]
+
+    def log_slow_sessions(self, running_sessions: Iterable[SessionStatus]) -> None:
+        for status in running_sessions:
+            logged = self._sessions.setdefault(status.id, _LoggedSession())
+            if status.age_seconds is not None and status.age_seconds >= logged.slow_at_seconds:
+                logged.slow_at_seconds = 2 * status.age_seconds
+                fields = _select_fields(status, _LOGGED_FIELDS + _PROGRESS_FIELDS)
+                logger.warning("session is slow", extra=fields)
+
+
+def _select_fields(status: SessionStatus, names: Iterable[str]) -> dict[str, object]:
+    return {"session": status.id} | {
+        name: value for name in names if (value := getattr(status, name)) is not None
+    }
