@@ -49,6 +49,7 @@ from peermean.files.options import DEFAULT_OPTIONS, ReadOptions
 from peermean.files.previews import SubmissionPreview, SubmittedLane
 from peermean.files.results import export_dataframe
 from peermean.statistics.contribution_report import ContributionReport
+from peermean.statistics.exposure_report import ExposureReport
 from peermean.statistics.results import SessionResult
 
 if TYPE_CHECKING:
@@ -304,6 +305,10 @@ class Client:
     def get_report(self, session_count: int = 20) -> ParticipationReport:
         """Return the members that were absent or accused in the last `session_count` finished sessions."""
         return self._get_document("/v1/report", ParticipationReport, sessions=session_count)
+
+    def get_exposure(self) -> ExposureReport:
+        """Return what is left of the exposure budget for each set of costs that this member has submitted."""
+        return self._get_document("/v1/exposure", ExposureReport)
 
     def get_metrics(self) -> dict[str, float]:
         """Return each Prometheus sample, by its name and labels."""

@@ -21,6 +21,10 @@ class ConflictError(PeermeanError):
     """The operation contradicts the session's state or a differencing lock."""
 
 
+class RepeatedDataError(ConflictError):
+    """The same or nearly the same costs have gone to too many sessions."""
+
+
 class LimitExceededError(PeermeanError):
     """The request is past a documented limit."""
 

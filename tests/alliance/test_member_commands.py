@@ -112,7 +112,7 @@ def test_policy_option_changes_only_the_named_limits():
         return json.loads(run_as("m0", "roster", "show", "--json", *arguments))["policy"]
 
     initial_policy = read_policy()
-    assert (initial_policy["allow_exact"], initial_policy["min_period_hours"]) == (False, 144)
+    assert (initial_policy["allow_exact"], initial_policy["exposure_budget"]) == (False, 60)
     run_as("m0", "roster", "amend", "--policy", "allow_exact=true", "--policy", "min-period-hours=20")
     adopt_draft(NAMES)
     assert read_policy("roster-000002.json") == initial_policy | {"allow_exact": True, "min_period_hours": 20}

@@ -135,19 +135,18 @@ def test_protected_sessions_take_unchanged_data_but_an_exact_one_then_does_not(s
         submit_file(simulation, DOCUMENT | {"period": "2028-01"})
 
 
-def test_policy_spaces_the_sessions_of_one_topic_or_over_the_same_data(monkeypatch):
+def test_policy_can_space_the_sessions_of_one_topic(monkeypatch):
     members = create_members_with_policy(min_period_hours=0.01)
     monkeypatch.setattr("peermean.testing.simulator.create_members", lambda *_: members)
     simulation = Simulation(MEMBER_COUNT, seed=1)
     submit_file(simulation, PROTECTED)
     with pytest.raises(ConflictError, match="the same topic"):
         submit_file(simulation, PROTECTED | {"period": "2027-02"}, OTHER_COSTS, allow_repeat=True)
-    with pytest.raises(ConflictError, match="the same data"):
-        submit_file(simulation, PROTECTED | {"topic": "renamed"})
+    submit_file(simulation, PROTECTED | {"topic": "renamed"})
     submit_file(simulation, PROTECTED | {"topic": "reefer"}, OTHER_COSTS)
     simulation.run_for(37)
     submit_file(simulation, PROTECTED | {"period": "2027-03"})
-    assert len(simulation.nodes[VICTIM].host.list_keys("lock/recent/")) == 1
+    assert len(simulation.nodes[VICTIM].host.list_keys("lock/recent/")) == 3  # One per topic.
 
 
 def test_policy_without_session_limits_has_the_encoding_of_the_first_release():

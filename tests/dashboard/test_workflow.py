@@ -182,6 +182,7 @@ def test_limited_cost_is_listed_with_the_value_that_counts(page, clients):
     select_file(page, text)
     click_button(page, "Submit")
     expect(page.get_by_role("status").locator("td")).to_have_text(["DAL-LAX", "Cost", "3,579.00", "3,000.00"])
+    expect(page.get_by_role("status")).to_contain_text("59 of 60 sessions a year remain")
 
 
 def test_rejection_after_the_close_stays_beside_the_result(page, clients):

@@ -30,13 +30,17 @@ class RecurringSession(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     """Time from the start of the period, in UTC, to `closes_at`."""
 
 
-class StandingSubmission(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+class StandingSubmission(
+    msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, omit_defaults=True
+):
     """The owner's consent to submit a file to every open session of one topic."""
 
     topic: str
     file: Path
     """`{period}` in the file name stands for the session's period."""
     read_options: dict[str, Any] = {}
+    max_repeats: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    """The part of the exposure budget that standing submissions may use; by default half."""
     """The query parameters of `PUT /v1/sessions/ID/input` that describe the file's columns."""
 
 

@@ -9,6 +9,7 @@ from msgspec import Meta
 from peermean import errors
 from peermean.files.previews import ReadReport, SubmittedLane
 from peermean.protocol.status import LossCause, SessionStatus, Status
+from peermean.statistics.exposure_report import Exposure
 
 MAX_WAIT_SECONDS = 300.0
 DEFAULT_PERIOD_COUNT = 12
@@ -102,6 +103,7 @@ class SubmissionReceipt(ReadReport, frozen=True):
 
     id: str
     lane_count: int
+    exposure: Exposure | None = None
 
 
 class StoredInput(msgspec.Struct, frozen=True):
@@ -234,7 +236,9 @@ class StatusQuery(msgspec.Struct, frozen=True):
 
 
 class SubmissionQuery(msgspec.Struct, frozen=True):
-    allow_repeat: Annotated[bool, Meta(description="Accept data that repeats an earlier submission.")] = False
+    allow_repeat: Annotated[
+        bool, Meta(description="Accept repeated data, or exceed the exposure budget.")
+    ] = False
 
 
 class ResultQuery(msgspec.Struct, frozen=True):

@@ -1,5 +1,6 @@
 """`peermean node`: run a node and inspect it."""
 
+from datetime import UTC, datetime
 from importlib.metadata import version
 from pathlib import Path
 from typing import Annotated
@@ -79,6 +80,29 @@ def show_report(
     ]
     if rows:
         print_table(("member", "absent", "persistently", "certified accusations", "seen by this node"), rows)
+
+
+@app.command("exposure")
+def show_exposure(config_file: ConfigOption = DEFAULT_CONFIG_FILE, as_json: JsonOption = False) -> None:
+    """Show to how many more protected sessions each set of your costs may go."""
+    with Client.from_config(config_file) as client:
+        report = client.get_exposure()
+    if as_json:
+        print_json(report)
+        return
+    print(f"Exposure budget: {report.budget} protected sessions a year for nearly the same costs")
+    rows = [
+        (
+            ", ".join(item.topics),
+            item.lane_count,
+            item.used_count,
+            item.remaining_count,
+            f"{datetime.fromtimestamp(item.renews_at, UTC):%Y-%m-%d}",
+        )
+        for item in report.cost_sets
+    ]
+    if rows:
+        print_table(("topics", "lanes", "used", "remaining", "next renewal"), rows)
 
 
 @app.command("backup")

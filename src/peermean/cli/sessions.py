@@ -28,6 +28,7 @@ from peermean.files.cells import format_row_number
 from peermean.files.options import ReadOptions, get_option_descriptions, parse_option_pairs
 from peermean.files.previews import ReadReport, SubmissionPreview
 from peermean.statistics.contribution import Limit
+from peermean.statistics.exposure_report import Exposure
 
 SESSION_ID_LENGTH = 64
 SHORT_ID_LENGTH = 12
@@ -126,7 +127,10 @@ def submit_file(
     file: Annotated[Path, typer.Argument(help="CSV, TSV or xlsx with the columns lane and cost.")],
     is_dry_run: Annotated[bool, typer.Option("--dry-run", help="Only show what would be submitted.")] = False,
     allow_repeat: Annotated[
-        bool, typer.Option("--allow-repeat", help="Submit repeated data, although that can reveal it.")
+        bool,
+        typer.Option(
+            "--allow-repeat", help="Repeat data or exceed the exposure budget, although that can reveal it."
+        ),
     ] = False,
     config_file: ConfigOption = DEFAULT_CONFIG_FILE,
     as_json: JsonOption = False,
@@ -148,6 +152,7 @@ def submit_file(
             f"Submitted {_format_count(receipt.lane_count, 'lane')} to session {session_id[:SHORT_ID_LENGTH]}"
         )
         _print_report(receipt)
+        _print_exposure(receipt.exposure)
 
 
 @app.command("withdraw")
@@ -242,6 +247,15 @@ def _print_preview(preview: SubmissionPreview) -> None:
         f"{preview.rounded_value_count} rounded). Nothing was submitted."
     )
     _print_report(preview)
+    _print_exposure(preview.exposure)
+
+
+def _print_exposure(exposure: Exposure | None) -> None:
+    if exposure is not None:
+        print(
+            f"Exposure budget: {exposure.remaining_count} of {exposure.budget} sessions a year remain for "
+            "nearly the same costs."
+        )
 
 
 def _print_report(report: ReadReport) -> None:

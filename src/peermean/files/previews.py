@@ -5,6 +5,7 @@ from typing import Any
 import msgspec
 
 from peermean.statistics.contribution import Limit
+from peermean.statistics.exposure_report import Exposure
 
 MAX_LISTED_ROWS = 100
 
@@ -62,3 +63,4 @@ class SubmissionPreview(ReadReport, frozen=True, kw_only=True):
     """What a file would submit."""
 
     lanes: list[SubmittedLane]
+    exposure: Exposure | None = None

@@ -10,7 +10,11 @@ from peermean.errors import InvalidInputError
 
 MIN_DEGREE = 8
 MAX_GRACE_SECONDS = 600.0
-_SETTING_RANGES = {"max_grace_seconds": (2, MAX_GRACE_SECONDS), "persistent_noise": (0, 0.1)}
+_SETTING_RANGES = {
+    "max_grace_seconds": (2, MAX_GRACE_SECONDS),
+    "persistent_noise": (0, 0.1),
+    "exposure_budget": (1, 10**6),
+}
 """The lowest `max_grace_seconds` admits a session with the default grace period."""
 
 
@@ -18,8 +22,9 @@ class StoredSessionPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
     """The settings as a roster encodes them. UNSET is not encoded, so a roster of 0.2.0 keeps its ID."""
 
     allow_exact: bool = False
-    min_period_hours: float = 144.0
-    """Between the announcements of two sessions to which a node contributes one topic or the same data."""
+    min_period_hours: float = 0.0
+    """Between two sessions of a topic to which a node contributes. It hides short-term changes of costs, but
+    also blocks a corrected session. Set it if all topics have a fixed period (journal/exposure-budget.md)."""
     min_history_share: float = 0.5
     """A result that counts a smaller share of the members does not serve as history."""
     min_range_share: float = 0.5
@@ -35,6 +40,7 @@ class StoredSessionPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
     """Whether nodes give a member the results of roster versions that did not list it."""
     max_grace_seconds: float | UnsetType = UNSET
     persistent_noise: float | UnsetType = UNSET
+    exposure_budget: int | UnsetType = UNSET
 
 
 class SessionPolicy(StoredSessionPolicy, frozen=True):
@@ -43,11 +49,12 @@ class SessionPolicy(StoredSessionPolicy, frozen=True):
     max_grace_seconds: float = 120.0
     persistent_noise: float = 0.04
     """The standard deviation of the secret factor on each of a member's costs in protected sessions."""
+    exposure_budget: int = 60
+    """The protected sessions a year to which a node contributes nearly equal costs without `allow_repeat`."""
 
 
 IMPLIED_SESSION_POLICY = SessionPolicy(
     allow_exact=True,
-    min_period_hours=0.0,
     min_history_share=0.25,
     min_range_share=0.0,
     max_split_step=25.0,

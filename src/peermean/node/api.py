@@ -100,6 +100,9 @@ class _Handlers:
         session_count = _parse_query(request, ReportQuery).sessions
         return _encode_response(await build_participation_report(self._sessions, session_count))
 
+    async def get_exposure(self, request: web.Request) -> web.Response:
+        return _encode_response(self._sessions.build_exposure_report())
+
     async def list_sessions(self, request: web.Request) -> web.Response:
         return _encode_response(self._sessions.get_session_page(_parse_query(request, SessionListQuery)))
 

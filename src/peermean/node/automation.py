@@ -11,12 +11,13 @@ from collections.abc import Awaitable, Callable
 from datetime import UTC, datetime, timedelta
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 
 from peermean.api.config import NodeConfig, RecurringSession, StandingSubmission
 from peermean.api.documents import Schedule, SessionInfo, SubmissionReceipt
-from peermean.errors import InvalidInputError, PeermeanError
+from peermean.errors import InvalidInputError, PeermeanError, RepeatedDataError
 from peermean.files.options import parse_read_options
 from peermean.node.schedules import ScheduleStore, check_period
 from peermean.node.sessions import SessionService
@@ -25,6 +26,8 @@ from peermean.statistics.spec import SessionSpec, decode_spec
 
 MIN_FILE_AGE_SECONDS = 2.0
 """A file that changed more recently may be incomplete."""
+REPEATED_DATA_RETRY_SECONDS = 600.0
+"""Unless the file changes. Otherwise an organizer's surplus sessions would keep the node parsing it."""
 _STANDING_OPTIONS = {"saved_options": "ignore", "unknown_lanes": "skip", "rounding": "nearest"}
 """The organizer chooses the catalog and the decimals, so neither may decide whether a file is accepted."""
 _MAX_LISTED_CHANGES = 10
@@ -53,6 +56,12 @@ def get_source_file(source: StandingSubmission, period: str) -> Path:
     return source.file.with_name(source.file.name.replace("{period}", period))
 
 
+class _Rejection(NamedTuple):
+    message: str
+    file_modified_at: float
+    retry_at_seconds: float
+
+
 class Automation:
     """`errors` describes each action that is due and has failed, or that did not submit a file as it is."""
 
@@ -64,6 +73,7 @@ class Automation:
         self._previous_errors: dict[str, str] = {}
         self._notices: dict[str, str] = {}
         """Per topic, how its latest standing submission differs from the file."""
+        self._rejections: dict[str, _Rejection] = {}
 
     async def run_due_actions(self) -> None:
         self._previous_errors, self.errors = self.errors, {}
@@ -79,6 +89,10 @@ class Automation:
                 schedule, partial(self._sessions.get_spec, schedule.session), sessions
             )
             await self._run_action(f"schedule of topic {schedule.topic!r}", action)
+        now_seconds = time.monotonic()
+        self._rejections = {
+            key: item for key, item in self._rejections.items() if item.retry_at_seconds > now_seconds
+        }
         sources = {source.topic: source for source in self._config.standing_submissions}
         for session in sessions:
             if session.status == "open" and not session.has_input and session.topic in sources:
@@ -118,13 +132,23 @@ class Automation:
         if self._sessions.has_owner_request(session.id):
             return
         file = get_source_file(source, session.period)
+        modified_at, rejection = file.stat().st_mtime, self._rejections.get(session.id)
+        if rejection is not None and rejection.file_modified_at == modified_at:
+            raise RepeatedDataError(rejection.message)
         data = file.read_bytes()
         if abs(time.time() - file.stat().st_mtime) < MIN_FILE_AGE_SECONDS:
             return
         options = parse_read_options(source.read_options | _STANDING_OPTIONS)
-        receipt = await self._sessions.submit_standing_file(session.id, data, options)
+        try:
+            receipt, unapproved_count = await self._sessions.submit_standing_file(
+                session.id, data, options, source.max_repeats
+            )
+        except RepeatedDataError as error:
+            retry_at_seconds = time.monotonic() + REPEATED_DATA_RETRY_SECONDS
+            self._rejections[session.id] = _Rejection(str(error), modified_at, retry_at_seconds)
+            raise
         self._notices.pop(source.topic, None)
-        if changes := describe_changes(receipt):
+        if changes := describe_changes(receipt, unapproved_count):
             self._notices[source.topic] = f"standing submission to session {session.id}: {changes}"
 
 
@@ -132,9 +156,15 @@ def _read_spec_file(path: Path) -> SessionSpec:
     return decode_spec(path.read_bytes(), {"period": "", "closes_at": None})
 
 
-def describe_changes(receipt: SubmissionReceipt) -> str:
+def describe_changes(receipt: SubmissionReceipt, unapproved_count: int) -> str:
     """Describe the values and rows that do not count as the file has them; empty if there are none."""
-    changes = [
+    changes = []
+    if unapproved_count:
+        changes.append(
+            f"{unapproved_count} new or changed lanes are omitted, as if they were not in the catalog, "
+            "until you submit to the topic yourself"
+        )
+    changes += [
         f"lane {limit.lane!r}: {limit.field} {limit.submitted:.15g} counts as {limit.limited:.15g}"
         for limit in receipt.limits
     ]

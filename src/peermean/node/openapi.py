@@ -12,6 +12,7 @@ from peermean.files.export import MEDIA_TYPES
 from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
 from peermean.statistics.contribution_report import ContributionReport
+from peermean.statistics.exposure_report import ExposureReport
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import SessionSpec
 
@@ -53,6 +54,13 @@ ENDPOINTS = (
         "The members that were absent or accused in recent sessions.",
         (documents.ParticipationReport,),
         queries=(documents.ReportQuery,),
+    ),
+    Endpoint(
+        "GET",
+        "/v1/exposure",
+        "get_exposure",
+        "What is left of this member's exposure budget.",
+        (ExposureReport,),
     ),
     Endpoint(
         "GET",

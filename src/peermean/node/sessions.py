@@ -31,9 +31,13 @@ from peermean.node.session_pages import select_page
 from peermean.node.state_loss import StateLossTracker
 from peermean.node.uploads import UploadParser
 from peermean.protocol.engine.owner_api import OwnerApi
+from peermean.protocol.sessions.exposure import StandingRequest
 from peermean.protocol.sessions.outcome import render_result
 from peermean.protocol.status import SessionStatus
 from peermean.statistics.contribution_report import ContributionReport
+from peermean.statistics.differencing import summarize_submission
+from peermean.statistics.exposure_report import ExposureReport
+from peermean.statistics.projection import find_unchanged_lanes, project_submission
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec
 from peermean.statistics.submission import Submission, remove_limits, validate_submission
 from peermean.storage.store import Store
@@ -94,17 +98,23 @@ class SessionService:
         return await self._submit_parsed(session_id, ParsedFile(submission), allow_repeat, request_number)
 
     async def submit_standing_file(
-        self, session_id: str, data: bytes, options: ReadOptions
-    ) -> SubmissionReceipt:
-        """Submit `data` if the session has approved terms. No value is rejected for being out of range."""
+        self, session_id: str, data: bytes, options: ReadOptions, max_repeats: int | None
+    ) -> tuple[SubmissionReceipt, int]:
+        """Submit `data` on the approved lanes. Also return the number of the session's other lanes."""
         spec = self.get_spec(session_id)
         if not self._find_version(session_id).engine.owner.is_ready:
             raise UnavailableError("too few neighbors have confirmed that this node's store is current")
         self._state_loss.check_standing_submission(spec.topic, session_id)
-        self._consent.require_approved_terms(spec)
-        parsed = await self.uploads.parse_upload(data, remove_limits(spec), options)
+        approved = self._consent.select_approved_terms(session_id, self.get_spec)
+        parsed = await self.uploads.parse_upload(data, remove_limits(approved), options)
+        standing = StandingRequest(summarize_submission(approved, parsed.submission), max_repeats)
+        indexes = find_unchanged_lanes(approved, spec)
+        parsed = dataclasses.replace(parsed, submission=project_submission(parsed.submission, indexes))
         # The owner's requests are numbered from 1, so one that arrives during parsing takes precedence.
-        return await self._submit_parsed(session_id, parsed, allow_repeat=False, request_number=0)
+        receipt = await self._submit_parsed(
+            session_id, parsed, allow_repeat=False, request_number=0, standing=standing
+        )
+        return receipt, int((indexes < 0).sum())
 
     async def preview_file(
         self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool
@@ -114,8 +124,9 @@ class SessionService:
         parsed = await self.uploads.parse_upload(data, self._consent.select_limits(data, spec), options)
         self._check_storage()
         owner = self._find_version(session_id).engine.owner
-        owner.submit_input(session_id, parsed.submission, allow_repeat, is_dry_run=True)
-        return build_preview(spec, self._report_limits(session_id, parsed))
+        exposure = owner.submit_input(session_id, parsed.submission, allow_repeat, is_dry_run=True)
+        preview = build_preview(spec, self._report_limits(session_id, parsed))
+        return msgspec.structs.replace(preview, exposure=exposure)
 
     async def withdraw_input(self, session_id: str, request_number: int) -> None:
         self._check_request_order(session_id, request_number).withdraw_input(session_id)
@@ -142,6 +153,12 @@ class SessionService:
         self._find_version(session_id).engine.owner.cancel_session(session_id)
         await self.wait_until_durable()
         await self._engines.transport.wait_until_flushed(FAULT_BOUND + 1, CLOSE_FLUSH_TIMEOUT_SECONDS)
+
+    def build_exposure_report(self) -> ExposureReport:
+        self._check_loaded()
+        if not self._engines.versions:
+            raise ForbiddenError("no roster lists this member")
+        return self._engines.versions[-1].engine.owner.build_exposure_report()
 
     def get_session_policy(self) -> SessionPolicy:
         if self._engines.latest_roster is None:
@@ -217,14 +234,19 @@ class SessionService:
         await self._wait_for_acknowledgement(future)
 
     async def _submit_parsed(
-        self, session_id: str, parsed: ParsedFile, allow_repeat: bool, request_number: int
+        self,
+        session_id: str,
+        parsed: ParsedFile,
+        allow_repeat: bool,
+        request_number: int,
+        standing: StandingRequest | None = None,
     ) -> SubmissionReceipt:
         owner = self._check_request_order(session_id, request_number)
         is_replacement = owner.may_have_earlier_input(session_id)
-        owner.submit_input(session_id, parsed.submission, allow_repeat)
+        exposure = owner.submit_input(session_id, parsed.submission, allow_repeat, standing=standing)
         spec = owner.get_spec(session_id)
-        if request_number:
-            self._consent.approve_terms(spec)
+        if standing is None:
+            self._consent.approve_terms(session_id, spec)
             self._state_loss.confirm_topic(spec.topic, self.list_sessions)
         if parsed.options_to_save is not None:
             self.uploads.save_options(spec.topic, parsed.options_to_save)
@@ -232,7 +254,7 @@ class SessionService:
         report = self._report_limits(session_id, parsed).report
         await (self._wait_until_witnessed(session_id) if is_replacement else self.wait_until_durable())
         return SubmissionReceipt(
-            session_id, int(parsed.submission.present.sum()), **msgspec.structs.asdict(report)
+            session_id, int(parsed.submission.present.sum()), exposure, **msgspec.structs.asdict(report)
         )
 
     async def _wait_until_witnessed(self, session_id: str) -> None:

@@ -19,6 +19,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermean.crypto.modular import compile_kernel
+from peermean.statistics.catalog import LaneNames
 from peermean.statistics.names import normalize_name
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
@@ -37,9 +38,11 @@ _UNKNOWN = _BUCKET_COUNT
 def summarize_submission(spec: SessionSpec, submission: Submission) -> bytes:
     """Return a record of 16 bytes for each served lane, sorted by the hash of the lane's name."""
     indexes = np.flatnonzero(submission.present)
-    names = map(spec.lane_names.__getitem__, indexes.tolist())
-    keys = b"".join(map(_compute_lane_key, names))
-    lane_keys, first_indexes = np.unique(np.frombuffer(keys, "<u8"), return_index=True)
+    keys = _get_key_cache(spec.catalog.shared_names)
+    uncached_indexes = indexes[keys[indexes] == 0]
+    names = map(spec.lane_names.__getitem__, uncached_indexes.tolist())
+    keys[uncached_indexes] = np.frombuffer(b"".join(map(_compute_lane_key, names)), "<u8")
+    lane_keys, first_indexes = np.unique(keys[indexes], return_index=True)
     records = np.empty(len(lane_keys), _RECORD_TYPE)
     records["lane_key"] = lane_keys
     costs = submission.costs / spec.scale
@@ -47,6 +50,18 @@ def summarize_submission(spec: SessionSpec, submission: Submission) -> bytes:
         costs[(submission.costs <= spec.minimums) | (submission.costs >= spec.maximums)] = np.nan
     records["cost"] = costs[indexes[first_indexes]]
     return records.tobytes()
+
+
+def decode_summary(summary: bytes) -> tuple[NDArray[np.uint64], NDArray[np.float64]]:
+    """Return the lane keys and the costs."""
+    records = np.frombuffer(summary, _RECORD_TYPE)
+    return records["lane_key"], records["cost"]
+
+
+@lru_cache(maxsize=1)
+def _get_key_cache(lane_names: LaneNames) -> NDArray[np.uint64]:
+    """Return a catalog's lane keys, with 0 for those that have not been computed."""
+    return np.zeros(len(lane_names.names), np.uint64)
 
 
 @lru_cache(maxsize=2**16)

@@ -26,7 +26,7 @@ from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 from peermean.testing.resources import UNLIMITED_RESOURCES, Machine, Resources, Uplink
 
-Callback = Callable[[], None]
+Callback = Callable[[], object]
 FrameFilter = Callable[[int, int, bytes], bool]
 """Selects frames by source, destination and content."""
 UNIX_EPOCH_SECONDS = 1_800_000_000.0

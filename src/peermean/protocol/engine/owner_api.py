@@ -16,10 +16,12 @@ from peermean.protocol.engine.progress import describe_session
 from peermean.protocol.instance.context import Services
 from peermean.protocol.sessions.announcement import sign_announcement
 from peermean.protocol.sessions.contributions import build_contribution_report
+from peermean.protocol.sessions.exposure import StandingRequest
 from peermean.protocol.sessions.registry import MAX_UNFINISHED_SESSIONS, SessionRecord
 from peermean.protocol.status import LossCause, SessionStatus
 from peermean.statistics.contribution import Limit
 from peermean.statistics.contribution_report import ContributionReport
+from peermean.statistics.exposure_report import Exposure, ExposureReport
 from peermean.statistics.policy import check_policy
 from peermean.statistics.spec import SessionSpec, encode_spec
 from peermean.statistics.submission import Submission, validate_structure
@@ -84,24 +86,34 @@ class OwnerApi:
         self._services.host.call_when_durable(partial(on_done, record.session_id.hex()))
 
     def submit_input(
-        self, session_id: str, submission: Submission, allow_repeat: bool, is_dry_run: bool = False
-    ) -> None:
+        self,
+        session_id: str,
+        submission: Submission,
+        allow_repeat: bool,
+        is_dry_run: bool = False,
+        standing: StandingRequest | None = None,
+    ) -> Exposure | None:
+        """See `SubmissionStore.save_submission`."""
         record = self._find_record(session_id)
         self._check_submission_allowed(record)
         if not self._is_input_mutable(record):
             stored = self._submissions.read_submission(record)
             if stored is not None and stored.to_bytes() == submission.to_bytes():
-                return
+                return None
             raise _create_closed_error(record)
         spec = self.get_spec(session_id)
         validate_structure(spec, submission)
-        if not submission.present.any():
+        if standing is None and not submission.present.any():
             raise InvalidInputError("the input serves no lane; to take back an earlier one, withdraw it")
-        if is_dry_run:
-            self._submissions.check_locks(record, spec, submission, allow_repeat)
-            return
-        self._submissions.save_submission(record, spec, submission, allow_repeat)
-        self._record_input_change(record, has_input=True)
+        exposure = self._submissions.save_submission(
+            record, spec, submission, allow_repeat, is_dry_run, standing
+        )
+        if not is_dry_run:
+            self._record_input_change(record, has_input=True)
+        return exposure
+
+    def build_exposure_report(self) -> ExposureReport:
+        return self._submissions.exposure.build_report()
 
     def has_owner_request(self, session_id: str) -> bool:
         return self._submissions.has_owner_request(self._find_record(session_id))

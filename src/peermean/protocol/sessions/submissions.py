@@ -4,22 +4,24 @@ Two exact sums over the same data whose counted sets differ by one member reveal
 therefore locks its topic and period, and its data, until it is withdrawn, or its session is refused or
 excludes this member.
 
-| An earlier submission of either mode has    | Exact session           | Protected session |
-|---------------------------------------------|-------------------------|-------------------|
-| The same topic and period                   | Only with allow_repeat  | Refused           |
-| The same data                               | Only with allow_repeat  | Accepted          |
-| Either topic or data, in `min_period_hours` | Refused                 | Refused           |
+| An earlier submission of either mode has | Exact session          | Protected session          |
+|------------------------------------------|------------------------|----------------------------|
+| The same topic and period                | Only with allow_repeat | Refused                    |
+| The same data                            | Only with allow_repeat | Within the `exposure` budget |
+| The same topic, in `min_period_hours`    | Refused                | Refused                    |
 """
 
 import msgspec
 
 from peermean.crypto.hashing import compute_digest
-from peermean.errors import ConflictError
+from peermean.errors import ConflictError, RepeatedDataError
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.host import LOCK_PREFIX, Host
+from peermean.protocol.sessions.exposure import Charge, ExposureLedger, StandingRequest
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.statistics.differencing import RepeatFilter, is_repeat, summarize_submission
+from peermean.statistics.exposure_report import Exposure
 from peermean.statistics.names import normalize_name
 from peermean.statistics.policy import check_policy
 from peermean.statistics.spec import SessionSpec
@@ -31,8 +33,13 @@ _MIGRATED_KEY = "locks-normalized"
 _WITHDRAWN = b"withdrawn"
 _DISCARDED = b"discarded"
 """The submission follows it if the owner may still read it."""
+_EMPTY = b"empty"
+"""It precedes a submission without lanes, which is otherwise a withdrawal of version 0.1.0."""
 _OVERRIDE_HINT = (
     "Two results over the same data can reveal a member's costs; pass allow_repeat to submit anyway"
+)
+_PROTECTED_PERIOD_HINT = (
+    "A protected topic counts a member once in a period; a further session needs its own topic"
 )
 
 
@@ -40,15 +47,12 @@ class _Lock(msgspec.Struct, array_like=True):
     revision: int = 0
     """The number of submissions. It is 0 if the lock was restored after the submission was lost."""
     allows_repeat: bool = False
+    charge: Charge | None = None
 
 
 class _RecentSubmission(msgspec.Struct, array_like=True):
-    """Kept for `min_period_hours` after `submitted_at`, so that checking the rate needs no older history."""
-
-    topic: str
     announced_at: float
     submitted_at: float
-    summary_key: str
 
 
 class SubmissionStore:
@@ -57,6 +61,7 @@ class SubmissionStore:
         self._policy = roster.policy.session_policy
         self._member_count = roster.member_count
         self._repeat_filter = RepeatFilter()
+        self.exposure = ExposureLedger(host, self._policy.exposure_budget)
 
     def migrate_locks(self, registry: Registry) -> None:
         """Rebuild the locks of version 0.1.0, which did not normalize names, from the stored submissions."""
@@ -73,28 +78,42 @@ class SubmissionStore:
                     self._write_lock(record, summary, lock.allows_repeat)
         self._host.write(_MIGRATED_KEY, b"1")
 
-    def check_locks(
-        self, record: SessionRecord, spec: SessionSpec, submission: Submission, allow_repeat: bool
-    ) -> bytes:
-        """Raise ConflictError if a lock forbids `submission`. Return the summary that would lock its data."""
-        check_policy(spec, self._policy, self._member_count)
-        summary = summarize_submission(spec, submission)
-        if spec.mode != "exact":
-            self._check_period(record, "A protected session counts a member once in a period")
-        elif not allow_repeat:
-            self._check_period(record, _OVERRIDE_HINT)
-            self._check_data(record, summary)
-        self._check_rate(record, summary)
-        return summary
-
     def save_submission(
-        self, record: SessionRecord, spec: SessionSpec, submission: Submission, allow_repeat: bool
-    ) -> None:
-        summary = self.check_locks(record, spec, submission, allow_repeat)
-        summary_key = self._write_lock(record, summary, allow_repeat and spec.mode == "exact")
-        if self._policy.min_period_hours:
-            self._record_recent_submission(record, summary_key)
-        self._host.write(_get_submission_key(record), submission.to_bytes())
+        self,
+        record: SessionRecord,
+        spec: SessionSpec,
+        submission: Submission,
+        allow_repeat: bool,
+        is_dry_run: bool = False,
+        standing: StandingRequest | None = None,
+    ) -> Exposure | None:
+        """Raise ConflictError if a lock forbids `submission`. Return its exposure in protected mode."""
+        check_policy(spec, self._policy, self._member_count)
+        summary = standing.summary if standing else summarize_submission(spec, submission)
+        is_exact = spec.mode == "exact"
+        if not (is_exact and allow_repeat):
+            self._check_period(record, _OVERRIDE_HINT if is_exact else _PROTECTED_PERIOD_HINT)
+        self._check_rate(record)
+        exposure = charge = None
+        if not is_exact:
+            replaced = (self._read_lock(_get_lock_key(record)) or _Lock()).charge
+            assessment = self.exposure.assess_submission(record.topic, summary, replaced)
+            if not allow_repeat:
+                self.exposure.check_budget(assessment, standing)
+            exposure = self.exposure.describe_exposure(assessment.used_count + 1)
+            if not is_dry_run:
+                self.exposure.refund_charge(replaced)
+                charge = self.exposure.charge_submission(assessment, is_standing=standing is not None)
+        elif not allow_repeat:
+            self._check_data(record, summary)
+        if not is_dry_run:
+            self._write_lock(record, summary, allow_repeat and is_exact, charge)
+            if self._policy.min_period_hours:
+                recent = _RecentSubmission(record.announced_at, self._host.get_unix_seconds())
+                self._host.write(_get_recent_prefix(record) + record.session_id.hex(), encode(recent))
+            prefix = b"" if submission.present.any() else _EMPTY
+            self._host.write(_get_submission_key(record), prefix + submission.to_bytes())
+        return exposure
 
     def withdraw_submission(self, record: SessionRecord) -> None:
         self.release_lock(record)
@@ -122,9 +141,9 @@ class SubmissionStore:
         stored = self._host.read(_get_submission_key(record)) or _WITHDRAWN
         if stored in (_WITHDRAWN, _DISCARDED) or (stored.startswith(_DISCARDED) and not includes_discarded):
             return None
-        submission = Submission.from_bytes(stored.removeprefix(_DISCARDED))
-        # Version 0.1.0 stored a withdrawal as a submission without lanes.
-        return submission if submission.present.any() else None
+        stored = stored.removeprefix(_DISCARDED)
+        submission = Submission.from_bytes(stored.removeprefix(_EMPTY))
+        return submission if stored.startswith(_EMPTY) or submission.present.any() else None
 
     def find_late_conflict(self, record: SessionRecord) -> str | None:
         """Return a session whose lock was restored after `record` got its submission, unless overridden."""
@@ -136,24 +155,32 @@ class SubmissionStore:
         return next(map(_get_session_id, restored), None)
 
     def restore_lock(self, record: SessionRecord) -> None:
-        """Lock the topic and period of a session that counts, or may count, a lost submission."""
-        if self._host.read(_get_lock_key(record)) is None:
+        """Lock the topic and period of a session that counts, or may count, a lost submission.
+
+        A finished session is also charged to the exposure budget, so call this only once for it.
+        """
+        lock = self._read_lock(_get_lock_key(record))
+        if lock is None:
             self._host.write(_get_lock_key(record), encode(_Lock()))
+        if record.finished_at is not None and not (lock and lock.revision):
+            self.exposure.record_lost_contribution(record.topic, record.closes_at)
 
     def release_lock(self, record: SessionRecord) -> None:
-        self._host.delete_prefix(_get_lock_key(record))
+        lock_key = _get_lock_key(record)
+        self.exposure.refund_charge((self._read_lock(lock_key) or _Lock()).charge)
+        self._host.delete_prefix(lock_key)
         self._host.delete_prefix(_get_summary_prefix(record))
-        self._host.delete_prefix(_RECENT_PREFIX + record.session_id.hex())
+        self._host.delete_prefix(_get_recent_prefix(record) + record.session_id.hex())
 
-    def _write_lock(self, record: SessionRecord, summary: bytes, allow_repeat: bool) -> str:
-        """Return the key of the summary."""
+    def _write_lock(
+        self, record: SessionRecord, summary: bytes, allow_repeat: bool, charge: Charge | None = None
+    ) -> None:
         lock_key, summary_prefix = _get_lock_key(record), _get_summary_prefix(record)
         revision = (self._read_lock(lock_key) or _Lock()).revision + 1
-        self._host.write(lock_key, encode(_Lock(revision, allow_repeat)))
+        self._host.write(lock_key, encode(_Lock(revision, allow_repeat, charge)))
         # A correction gets a new key, which the filters of all roster versions then load.
         self._host.delete_prefix(summary_prefix)
         self._host.write(f"{summary_prefix}{revision}", summary)
-        return f"{summary_prefix}{revision}"
 
     def _check_period(self, record: SessionRecord, hint: str) -> None:
         for session_id in map(_get_session_id, self._host.list_keys(_get_period_prefix(record))):
@@ -163,37 +190,19 @@ class SubmissionStore:
                     f"session {session_id}. {hint}"
                 )
 
-    def _check_rate(self, record: SessionRecord, summary: bytes) -> None:
-        """Random weights average out over many sessions, which an organizer can announce under any topic."""
-        hours, topic = self._policy.min_period_hours, normalize_name(record.topic)
-        for key, recent in self._read_recent_submissions():
-            session_id = _get_session_id(key)
+    def _check_rate(self, record: SessionRecord) -> None:
+        hours = self._policy.min_period_hours
+        for key in self._host.list_keys(_get_recent_prefix(record)) if hours else ():
+            recent = msgspec.msgpack.decode(self._host.read(key) or b"", type=_RecentSubmission)
+            session_id = key.rpartition("/")[2]
             is_near = abs(record.announced_at - recent.announced_at) < 3600 * hours
-            if session_id == record.session_id.hex() or not is_near or self._has_expired(recent):
-                continue
-            earlier_summary = self._host.read(recent.summary_key)  # None if it is damaged.
-            if recent.topic == topic or earlier_summary is None or is_repeat(summary, earlier_summary):
-                raise ConflictError(
-                    f"this node has submitted the same {'topic' if recent.topic == topic else 'data'} to "
-                    f"session {session_id}, and the roster's policy sets min_period_hours to {hours:g}"
-                )
-
-    def _read_recent_submissions(self) -> list[tuple[str, _RecentSubmission]]:
-        stored = ((key, self._host.read(key)) for key in self._host.list_keys(_RECENT_PREFIX))
-        return [(key, msgspec.msgpack.decode(data, type=_RecentSubmission)) for key, data in stored if data]
-
-    def _has_expired(self, recent: _RecentSubmission) -> bool:
-        return self._host.get_unix_seconds() - recent.submitted_at >= 3600 * self._policy.min_period_hours
-
-    def _record_recent_submission(self, record: SessionRecord, summary_key: str) -> None:
-        for key, recent in self._read_recent_submissions():
-            if self._has_expired(recent):
+            if self._host.get_unix_seconds() - recent.submitted_at >= 3600 * hours:
                 self._host.delete_prefix(key)
-        now_seconds = self._host.get_unix_seconds()
-        recent = _RecentSubmission(
-            normalize_name(record.topic), record.announced_at, now_seconds, summary_key
-        )
-        self._host.write(_RECENT_PREFIX + record.session_id.hex(), encode(recent))
+            elif is_near and session_id != record.session_id.hex():
+                raise ConflictError(
+                    f"this node has submitted the same topic to session {session_id}, and the roster's "
+                    f"policy sets min_period_hours to {hours:g}"
+                )
 
     def _check_data(self, record: SessionRecord, summary: bytes) -> None:
         if self._host.list_lost_keys(LOCK_PREFIX):
@@ -210,7 +219,7 @@ class SubmissionStore:
                 and earlier_summary
                 and is_repeat(summary, earlier_summary)
             ):
-                raise ConflictError(
+                raise RepeatedDataError(
                     f"the data mostly repeats the submission to session {session_id}. {_OVERRIDE_HINT}"
                 )
 
@@ -222,6 +231,10 @@ class SubmissionStore:
 def _get_period_prefix(record: SessionRecord) -> str:
     digest = compute_digest("normalized period", normalize_name(record.topic), normalize_name(record.period))
     return f"{LOCK_PREFIX}{digest[:12].hex()}/"
+
+
+def _get_recent_prefix(record: SessionRecord) -> str:
+    return f"{_RECENT_PREFIX}{compute_digest('topic', normalize_name(record.topic))[:12].hex()}/"
 
 
 def _get_submission_key(record: SessionRecord) -> str:

@@ -59,6 +59,11 @@ export function createReadReport(spec, report) {
         `${formatCount(report.lane_count_without_band, "lane")} without history may be limited too, `,
         "if your cost is far from the others. This page shows that after the result.",
       ),
+    report.exposure != null &&
+      createNote(
+        `Exposure budget: ${formatInteger(report.exposure.remaining_count)} of `,
+        `${formatCount(report.exposure.budget, "session")} a year remain for nearly the same costs.`,
+      ),
     savedOptions.length > 0 &&
       createNote(`Read with this topic's saved options. ${savedOptions.join("; ")}.`),
     createRowList(`Skipped ${formatCount(skippedCount, "row")}.`, report.skipped_rows, skippedCount, [

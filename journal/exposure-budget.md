@@ -1,0 +1,64 @@
+# An exposure budget instead of a waiting period
+
+## Problem
+
+Release 0.2.0 refused one topic, or the same data within 0.1%, for 144 hours. That refused a price session on the file of an averages session, and did
+not stop an attacker whose files differed by 0.2%. Some limit stays necessary despite the persistent noise factor, because a regression over many counted
+sets shows who serves a lane. The default of 60 a year is what the old rule allowed. What changes is that the owner chooses when.
+
+## What counts as the same costs
+
+The rejected options were estimated, not built.
+
+| Option | Verdict |
+|---|---|
+| A count per topic | A renamed topic evades it |
+| A count per lane and cost | Ignores how catalogs are cut. But unrelated topics on the same lanes, 10% apart, match on one lane in nine, so they would be refused after about 550 sessions |
+| Compare with every earlier summary, as exact sessions do | 4 ms per 1,000 earlier submissions, and 1.5 GB for 150,000 |
+| A fixed reference for each set of costs | A drift of 0.2% per session gets a new budget after every 10 |
+| Remove a common factor first | Also stops a uniform rise, but joins any two flat price lists, and needs many shared lanes |
+| The lanes with the lowest hashes as a sample | An organizer drops exactly those |
+| **32 lanes per set, chosen by the costs, whose values follow each contribution** | Chosen. Most shared lanes must be within 2% |
+
+Adding up all matching sets would let ten monthly regional topics exhaust a national one, although each lane is used 24 times a year. So each set is
+weighted by its share of the new submission's lanes. Random halves of a catalog then get about 120 sessions, which is 60 per lane.
+
+The ledger keeps 8,192 sets. Only frequent sets matter, so it evicts by frequency with dynamic aging: at 150,000 contributions a year the eviction
+threshold rises by at most 18. An inverted index would need no eviction, but with shared lanes it visits a tenth of all entries.
+
+## Cost
+
+`python -m benchmarks.exposure`: CPU time to check and store 2,000 served lanes, on the real store, one run on a busy 32-core machine.
+
+| 150,000 sessions | First 500, median | Last 500, median (p99) | Largest error of the count | First check after a restart |
+|---|---|---|---|---|
+| 2,900 weekly topics | 0.44 ms | 0.66 (1.22) ms | 0 | 77 ms |
+| New costs in every session | 0.32 ms | 0.89 (1.48) ms | +1 | 206 ms |
+
+The first version took 1.20 ms with a full ledger. The scan was only 0.15 ms of that, and looking up the lane names' hashes 0.24 ms. They are now cached for the
+latest catalog, which this benchmark always hits.
+
+## Standing submissions
+
+| Limit | Verdict |
+|---|---|
+| One a week | Blocks a trial, a corrected session, and a second topic on the same file |
+| 90% of the budget, through a leaky bucket of 40% | Built, because it needs no setting for a weekly topic. In a model-made review, an organizer took every slot that the bucket freed: over two years, the owner's own weekly topic got 48 of 104 sessions |
+| **Half of the budget, unless the rule sets `max_repeats`** | Chosen. No rule can tell a weekly topic from a slow flood, so the owner must say which it expects |
+
+When lanes changed, every standing submission stopped. Reading the file under the new catalog would give the organizer three queries: a catalog without any of
+a member's lanes leaves it without an input, a bad row rejects the file only if its lane is listed, and the repeat checks depend on which lanes remain.
+So the file is read and checked under the approved catalog, and only then projected. An empty projection still counts as an input. The review found a fourth query: a new lane
+in a constraint could link an approved one, which opens its slope table. That now needs approval.
+
+## A lost disk
+
+Peers hold no costs, but the outcomes show which sessions counted the member. Those without a stored submission are charged to their topic's next one. A session without `closes_at`
+has no date, so they are capped at the budget and expire evenly over a year. Dating them all at the recovery would block a weekly topic for a year, and charging them to
+every topic would block a member with five monthly ones. A lost disk thus gives a file at most one further budget, under other topics.
+
+## Left open
+
+- Renamed lanes, catalogs that share less than a quarter of their lanes, and steps above 2% get their own budgets. None of them reaches a standing submission without its owner.
+- A flood stops the standing submissions of that file, and when they resume shows that its costs have moved. A limit per topic would show nothing, but would also stop topics whose costs do change.
+- `min_period_hours` remains as a spacing per topic, because rosters of 0.2.0 have signed it. It is off by default.
