@@ -94,8 +94,8 @@ def list_cases(mode, strategies, member_count, session_count):
 
 
 def place_members(case, roster, seed):
-    """Return the cheaters. In every other run they include the first coordinator, or the first auditor."""
-    leader = trials.get_first_leader(roster, "audit" if seed % 2 else "manifest")
+    """Return the cheaters. In every other run they include the first coordinator, or a head."""
+    leader = trials.get_largest_head(roster) if seed % 2 else trials.get_first_leader(roster, "manifest")
     if case.mode == "excess":
         return trials.place_excess(roster, case.cheater_count, case.has_cheating_center, leader)
     required = [] if leader == 0 or case.mode == "fallbacks" else [leader]
@@ -179,7 +179,7 @@ def format_row(case, runs, has_fallbacks):
     reports = [report for run in runs for report in run]
     statuses = Counter(report.status for report in reports)
     durations = [report.duration_seconds for report in reports]
-    fallbacks = ", ".join(str(sum(report.has_direct_sum for report in run)) for run in runs)
+    fallbacks = ", ".join(str(sum(report.has_bypass for report in run)) for run in runs)
     cells = (
         case.label,
         *(statuses[status] for status in STATUSES),
@@ -216,7 +216,7 @@ def main():
     print(
         "| Strategy | Cheaters | Exact | Refused | Delayed | Wrong | Honest named | Honest omitted ", end=""
     )
-    print("| Honest isolated | Direct sums per run | Seconds, median / max |")
+    print("| Honest isolated | Sessions with a bypass | Seconds, median / max |")
     print("|---" * 11 + "|", flush=True)
     failure_count = 0
     with ProcessPoolExecutor(arguments.jobs) as executor:

@@ -16,6 +16,7 @@ from typing import Any
 from peermean.crypto.range_proof import Prover
 from peermean.protocol.dealing import entries
 from peermean.protocol.manifest import model
+from peermean.protocol.manifest.mixing_graph import MixingGraph
 from peermean.protocol.phases.contribution.dealer import Dealer
 from tests.protocol.contribution_harness import Network
 
@@ -42,13 +43,14 @@ def measure_dealing(lane_count: int) -> str:
     proof_seconds.clear()
     started_at = time.process_time()
     network.run_contribution()
-    manifest = model.build_manifest(network.roster, network.get_entries().values(), (), None)
+    manifest = model.build_manifest(network.roster, network.get_entries().values(), ())
     for member in network.members:
-        member.opening.start(manifest)
+        for step in (member.opening, member.audit):
+            step.start(manifest, MixingGraph(network.roster, manifest.entry_mask))
     network.run_ticks()
     elapsed_seconds = time.process_time() - started_at - sum(proof_seconds)
-    if any(len(member.opened_vertices) != 1 + len(member.neighbors) for member in network.members):
-        raise RuntimeError("a member did not open every value")
+    if not network.sent_bytes["ClaimCertificate"]:
+        raise RuntimeError("no cluster sum was attested")
     proof_bytes = network.sent_bytes["EntryRequest"]
     stored_bytes = sum(len(value) for member in network.members for value in member.storage.values())
     totals = {

@@ -19,7 +19,7 @@ from peermean.testing.cheaters.trials import check_results
 from peermean.testing.freight import generate_market
 from peermean.testing.placement import place_cheaters
 
-PHASES = ("submission", "contribution", "agreement", "mixing", "audit", "lanes", "finished")
+PHASES = ("submission", "contribution", "agreement", "mixing", "certification", "finished")
 FAULT_COUNT = 5
 LANE_COUNT = 200
 TIMEOUT_SECONDS = 120

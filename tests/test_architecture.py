@@ -33,7 +33,7 @@ PURE_STANDARD_MODULES = {
     ),
     *("heapq", "hmac", "itertools", "math", "operator", "re", "struct", "types", "typing", "unicodedata"),
 }
-PURE_LIBRARIES = {"blake3", "cryptography", "msgspec", "numba", "numpy", "scipy", "zstandard"}
+PURE_LIBRARIES = {"blake3", "cryptography", "msgspec", "numba", "numpy", "scipy"}
 PURE_PACKAGES = {"crypto", "decoding", "errors", "membership", "protocol", "statistics"}
 
 
@@ -122,7 +122,7 @@ def test_imports_follow_the_table(imports, package):
         ("peermean", "crypto", "protocol"),
         ("peermean.protocol", "core", "liveness"),
         ("peermean.protocol", "phases", "engine"),
-        ("peermean.protocol.phases", "mixing", "audit"),
+        ("peermean.protocol.phases", "audit", "mixing"),
     ],
 )
 @pytest.mark.parametrize(

@@ -2,11 +2,9 @@
 
 import pytest
 
-from benchmarks.alternatives.engines import DirectSumEngine, DirectVoteEngine
-from peermean.protocol.core.frames import Direct, Relayed, decode_frame
+from benchmarks.alternatives.engines import DirectVoteEngine
+from peermean.protocol.core.frames import Relayed, decode_frame
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.endpoint import decode_message
-from peermean.protocol.phases.mixing.messages import MESSAGE_TYPES as MIXING_MESSAGE_TYPES
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
@@ -14,16 +12,14 @@ MEMBER_COUNT = 16
 
 
 @pytest.mark.parametrize(
-    ("engine_class", "is_relaying", "is_mixing"),
-    [(Engine, True, True), (DirectVoteEngine, False, True), (DirectSumEngine, True, False)],
+    ("engine_class", "is_relaying"),
+    [(Engine, True), (DirectVoteEngine, False)],
 )
-def test_engine_gives_the_exact_result_without_the_part_that_it_omits(engine_class, is_relaying, is_mixing):
+def test_engine_gives_the_exact_result_without_the_part_that_it_omits(engine_class, is_relaying):
     simulation = Simulation(MEMBER_COUNT, 1, 8, dict.fromkeys(range(MEMBER_COUNT), engine_class))
     frames = []
     simulation.frame_listeners.append(lambda source, destination, data: frames.append(decode_frame(data)))
     session = FreightSession(simulation)
     session.close()
     assert len(session.wait_for_result(range(MEMBER_COUNT)).counted) == MEMBER_COUNT
-    message_types = {type(decode_message(frame.body)) for frame in frames if isinstance(frame, Direct)}
     assert any(isinstance(frame, Relayed) for frame in frames) == is_relaying
-    assert message_types.isdisjoint(MIXING_MESSAGE_TYPES) != is_mixing

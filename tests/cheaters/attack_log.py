@@ -1,5 +1,6 @@
 """Evidence that a cheater carried out its attack, from its frames and the honest members' observations."""
 
+import math
 from collections import defaultdict
 from contextlib import suppress
 
@@ -9,10 +10,10 @@ from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.instance.endpoint import decode_message
 from peermean.protocol.liveness.failure_detector import MAX_LOAD_LEVEL
 from peermean.protocol.manifest.encoding import decode_manifest
-from peermean.protocol.phases.audit.messages import Candidate, Table
-from peermean.protocol.phases.blame.messages import Accusation
+from peermean.protocol.phases.audit.messages import ClaimNotice
 from peermean.protocol.phases.contribution.messages import Dealing
-from peermean.protocol.phases.mixing.messages import MixingState, StallReply
+from peermean.protocol.phases.opening.messages import ShareRequest, ValueShares
+from peermean.testing.engine_adapter import describe_frame
 
 OBSERVATIONS = {
     "out-of-range": "the range proof is invalid",
@@ -20,7 +21,8 @@ OBSERVATIONS = {
     "bad-shares": "invalid dealing: seed",
     "false-hash": "of item 0 does not match its hash",
     "uncancelled-masks": "a bound mask does not match",
-    "lying-recomputation": "outside the trim band",
+    "equivocating-auditor": "the cluster sum does not match its fingerprint",
+    "different-tables": "an attestation for a cluster sum is invalid",
     "false-reports": "a vote with an invalid signature",
     "replay": "cannot decrypt",
     "corrupt-frames": "malformed",
@@ -29,6 +31,11 @@ OBSERVATIONS = {
     "false-prices": "the proposed prices are not optimal",
 }
 """The strategies that honest members detect, with the text that they note."""
+BIAS_OBSERVATIONS = (
+    "an attestation for a cluster sum is invalid",
+    "does not match its fingerprint",
+    "the filter discarded",
+)
 
 
 class AttackLog:
@@ -36,6 +43,7 @@ class AttackLog:
         self._simulation = simulation
         self._cheaters = set(cheaters)
         self._frames = defaultdict(list)
+        self._challenge_times, self._attestation_times = {}, {}
         simulation.frame_listeners.append(self._record_frame)
 
     def list_attackers(self, strategies):
@@ -44,7 +52,11 @@ class AttackLog:
             member for member, strategy in strategies.items() if self._has_attacked(member, strategy)
         )
 
-    def _record_frame(self, source, _, data):
+    def _record_frame(self, source, destination, data):
+        if (type_name := describe_frame(data).type_name) == "ValueChallenge":
+            self._challenge_times[destination] = self._simulation.now_seconds
+        elif type_name == "Attestation":
+            self._attestation_times[source] = self._simulation.now_seconds
         if source in self._cheaters:
             self._frames[source].append(data)
 
@@ -75,33 +87,27 @@ class AttackLog:
             for observation in engine.owner.get_status(session.id).observations
         )
 
-    def _is_distrusted(self, member):
-        return any(
-            engine.owner.get_neighbor_health().get(member) == "distrusted"
-            for engine in self._list_honest_engines()
-        )
-
     def _has_attacked(self, member, strategy):
         if strategy in OBSERVATIONS:
             return self._is_observed(member, OBSERVATIONS[strategy])
         match strategy:
             case "silent":
                 return not self._frames[member]
-            case "drift" | "staggered-lies":
-                return self._is_distrusted(member) and bool(self._list_sent(member, MixingState))
+            case "drift" | "equivocate" | "single-lie" | "staggered-lies" | "lying-recomputation":
+                return any(self._is_observed(member, text) for text in BIAS_OBSERVATIONS)
             case "withhold":
-                return bool(self._list_sent(member, Dealing)) and not self._list_sent(member, MixingState)
-            case "equivocate" | "single-lie":
-                states = [state for state in self._list_sent(member, MixingState) if state.vertex == member]
-                versions = {(state.round_index, state.payload) for state in states}
-                return len(versions) > len({state.round_index for state in states})
+                return bool(self._list_sent(member, Dealing)) and not self._list_sent(
+                    member, ValueShares | ClaimNotice
+                )
             case "false-accusations":
-                accusations = self._list_sent(member, Accusation)
-                return any(origin.round_index == 0 for item in accusations for origin in item.wrong_states)
+                requested_dealers = {request.dealer for request in self._list_sent(member, ShareRequest)}
+                return len(requested_dealers) >= 6
             case "two-dealings":
                 return len({dealing.header for dealing in self._list_sent(member, Dealing)}) > 1
             case "slow":
-                return bool(self._list_sent(member, StallReply))
+                return (
+                    self._attestation_times.get(member, 0) - self._challenge_times.get(member, math.inf) > 0.1
+                )
             case "false-load":
                 return any(
                     frame.load_level == MAX_LOAD_LEVEL for frame in self._list_sent(member, ProbeFrame)
@@ -113,9 +119,4 @@ class AttackLog:
                 views = {proposal.view for proposal in self._list_sent(member, Proposal)}
                 certificates = self._list_sent(member, Certificate)
                 return {item.phase for item in certificates if item.view in views} == {Phase.PREPARE}
-            case "equivocating-auditor":
-                candidates = set(self._list_sent(member, Candidate))
-                return len(candidates) > len({(item.view, item.attempt) for item in candidates})
-            case "different-tables":
-                return len({table.rows for table in self._list_sent(member, Table)}) > 1
         raise ValueError(f"no evidence is defined for the strategy {strategy!r}")

@@ -7,7 +7,7 @@ from peermean.testing.cheaters import trials
 MEMBER_COUNT = 24
 ROSTER = trials.get_roster(MEMBER_COUNT)
 COORDINATOR = trials.get_first_leader(ROSTER, "manifest")
-AUDITOR = trials.get_first_leader(ROSTER, "audit")
+HEAD = trials.get_largest_head(ROSTER)
 
 
 def create_trial(strategy, required=(), seed=0):
@@ -46,10 +46,3 @@ def record_messages(trial, message_type):
 
     trial.simulation.frame_listeners.append(record_frame)
     return records
-
-
-def list_distrusted(trial):
-    """Return the members whose states an honest neighbor recomputes."""
-    engines = [trial.simulation.nodes[member].engine for member in trial.list_honest_members()]
-    health = [item for engine in engines for item in engine.owner.get_neighbor_health().items()]
-    return sorted({member for member, state in health if state == "distrusted"})

@@ -11,8 +11,8 @@ from peermean.testing import cheaters
 from peermean.testing.cheaters import CLUSTER_STRATEGIES, STRATEGIES, get_engine_class, trials
 from tests.cheaters.attack_log import AttackLog
 from tests.cheaters.support import (
-    AUDITOR,
     COORDINATOR,
+    HEAD,
     MEMBER_COUNT,
     ROSTER,
     create_trial,
@@ -31,10 +31,14 @@ REMAINING_STRATEGIES = (
     "false-accusations",
     "false-load",
 )
-# A strategy that attacks as a leader needs that role: the columns are coordinator, auditor and two others.
+# A strategy that attacks as a leader needs that role: the columns are coordinator, head and two others.
 MIXED_MEMBERS = sorted(
-    trials.place_coalition(ROSTER, None, 0, [COORDINATOR, AUDITOR]),
-    key=lambda member: (member != COORDINATOR, member != AUDITOR),
+    next(
+        members
+        for seed in range(100)
+        if len(members := trials.place_coalition(ROSTER, None, seed, [COORDINATOR, HEAD])) == 4
+    ),
+    key=lambda member: (member != COORDINATOR, member != HEAD),
 )
 MIXED_STRATEGIES = (
     ("equivocating-coordinator", "equivocating-auditor", "out-of-range", "staggered-lies"),
@@ -115,15 +119,16 @@ def test_five_percent_cheaters_and_five_percent_paused_omit_nobody(strategies):
 
 
 def test_drift_over_forty_concurrent_sessions_is_zero():
-    reports = run_exact_sessions(trials.Trial(SMALL_MEMBER_COUNT, {7: "drift"}, seed=0), 40, paused=[3])
+    trial = trials.Trial(SMALL_MEMBER_COUNT, {7: "drift"}, seed=0)
+    with expect_attacks(trial):
+        reports = run_exact_sessions(trial, 40, paused=[3])
     assert all(7 in report.counted for report in reports)
-    assert any(report.has_direct_sum for report in reports)
 
 
 @pytest.mark.parametrize("strategy", ["out-of-range", "uncancelled-masks", "different-tables"])
 def test_result_stays_exact_with_four_cheaters_in_one_neighborhood(strategy):
     roster = trials.get_roster(32)
-    leader = trials.get_first_leader(roster, "audit") if strategy == "different-tables" else 1
+    leader = trials.get_largest_head(roster) if strategy == "different-tables" else 1
     trial = trials.Trial(32, dict.fromkeys(trials.place_excess(roster, 4, True, leader), strategy), seed=0)
     with expect_attacks(trial, [leader]):
         (report,) = trial.run_sessions()

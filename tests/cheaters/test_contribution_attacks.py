@@ -8,10 +8,10 @@ from peermean.testing.cheaters import trials
 from peermean.testing.scenario import FreightSession
 from tests.cheaters.support import (
     COORDINATOR,
+    HEAD,
     MEMBER_COUNT,
     ROSTER,
     create_trial,
-    list_distrusted,
     list_observed,
     record_messages,
     run_exact_session,
@@ -98,13 +98,13 @@ def test_entry_with_an_uncancelled_mask_is_certified_but_never_counted(issuer):
     assert (trial.get_decision().view > 0) == (COORDINATOR in trial.strategies)
 
 
-def test_withheld_value_is_reconstructed_and_its_states_are_recomputed():
-    trial = create_trial("withhold")
+def test_withheld_value_is_reconstructed_and_its_cluster_is_recomputed():
+    trial = create_trial("withhold", [HEAD])
     requests = record_messages(trial, ShareRequest)
     report = run_exact_session(trial)
-    assert (report.counted, report.has_direct_sum) == (EVERYONE, False)
-    assert {message.vertex for _, _, message in requests}.issuperset(trial.strategies)
-    assert list_distrusted(trial) == sorted(trial.strategies)
+    assert (report.counted, report.has_bypass) == (EVERYONE, True)
+    cluster = {member for member in EVERYONE if trial.get_instance().mixing.graph.get_head(member) == HEAD}
+    assert {message.dealer for _, _, message in requests} >= cluster != set()
 
 
 def test_replayed_messages_fail_in_another_session():
@@ -119,7 +119,7 @@ def test_replayed_messages_fail_in_another_session():
         assert list_observed(trial, text) == sorted(trial.strategies)
     assert list_observed(trial, "has no valid quorum")
     assert list_observed(trial, "cannot decrypt the block keys")
-    assert list_observed(trial, "invalid lane opening: the table receipt")
+    assert list_observed(trial, "an attestation for a cluster sum is invalid")
 
 
 @pytest.mark.parametrize("seed", range(2))

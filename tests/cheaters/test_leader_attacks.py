@@ -1,4 +1,4 @@
-"""Attacks by coordinators, auditors and reporters, and attacks on the timeouts."""
+"""Attacks by coordinators and reporters, and attacks on the timeouts."""
 
 import numpy as np
 import pytest
@@ -6,16 +6,13 @@ import pytest
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.consensus.messages import Certificate, Phase, Proposal
 from peermean.protocol.core.frames import Probe, ProbeReply, decode_frame
-from peermean.protocol.core.quorum import decode_bitmap
 from peermean.protocol.core.timeouts import CERTIFICATE_TIMEOUT_TICKS, OPTIONAL_ANSWER_TICKS
 from peermean.protocol.manifest.encoding import decode_manifest
 from peermean.protocol.phases.agreement.messages import Report
-from peermean.protocol.phases.audit.messages import AuditCertificate, Candidate, Table
 from peermean.protocol.phases.contribution.messages import DealingCertified, MaskChallenge
-from peermean.protocol.phases.mixing.messages import StallReply
 from peermean.testing.cheaters import slow, trials
+from tests.cheaters.attack_log import AttackLog
 from tests.cheaters.support import (
-    AUDITOR,
     COORDINATOR,
     MEMBER_COUNT,
     ROSTER,
@@ -62,7 +59,7 @@ def test_manifest_that_isolates_a_victim_breaks_the_privacy_rule():
 
 
 def test_forged_accusation_is_not_agreed():
-    (manifest,) = run_coordinator_attack("false-reports", "wrong schedule or accusation")
+    (manifest,) = run_coordinator_attack("false-reports", "wrong accusation")
     assert manifest.get_exclusions()[0].startswith("invalid contribution")
 
 
@@ -71,7 +68,7 @@ def test_two_false_reports_neither_exclude_a_member_nor_replace_a_coordinator():
     trial = trials.Trial(MEMBER_COUNT, dict.fromkeys(cheaters, "false-reports"), seed=0)
     reports = record_messages(trial, Report)
     report = run_exact_session(trial)
-    assert (report.counted, report.has_direct_sum) == (EVERYONE, False)
+    assert (report.counted, report.has_bypass) == (EVERYONE, False)
     accusers = {source for source, _, message in reports if COORDINATOR in dict(message.complaints)}
     assert accusers == set(cheaters)
     assert trial.get_decision().view == 0
@@ -88,44 +85,11 @@ def test_manifest_of_a_stalling_coordinator_is_decided_in_a_later_view():
     assert trial.get_decision().view > 0
 
 
-def run_auditor_attack(strategy, message_type):
-    """Return the trial and the auditor's different messages, after checking that it was replaced."""
-    trial = create_trial(strategy, [AUDITOR])
-    records = record_messages(trial, message_type)
-    assert run_exact_session(trial).counted == EVERYONE
-    assert trial.get_instance().certified_sum.certificate.view > 0
-    return trial, {message for _, _, message in records if message.view == 0}
-
-
-def test_stalling_auditor_is_replaced():
-    _, messages = run_auditor_attack("stalling-leader", Table | AuditCertificate)
-    assert [type(message) for message in messages] == [Table]
-
-
-def test_silent_auditor_is_replaced_before_the_takeover_timeout(monkeypatch):
-    monkeypatch.setattr("peermean.protocol.phases.audit.auditor.TAKEOVER_TICKS", 100_000)
-    _, messages = run_auditor_attack("withhold", Candidate)
-    assert not messages
-
-
-def test_equivocating_auditor_gets_no_certificate():
-    _, messages = run_auditor_attack("equivocating-auditor", Candidate | AuditCertificate)
-    assert [type(message) for message in messages] == [Candidate, Candidate]
-
-
-def test_false_sum_with_a_quorum_fails_on_the_evidence():
-    trial, messages = run_auditor_attack("different-tables", Table | AuditCertificate)
-    (certificate,) = (message for message in messages if isinstance(message, AuditCertificate))
-    assert len(messages - {certificate}) == 2
-    assert decode_bitmap(certificate.quorum.signers, MEMBER_COUNT).sum() >= ROSTER.quorum
-    assert AUDITOR in list_observed(trial, f"the evidence for vertex {AUDITOR} does not match its audit row")
-
-
 @pytest.mark.parametrize("seed", range(3))
 def test_slow_members_exclude_nobody_and_cost_only_their_own_masks(seed):
     assert slow.TIMEOUT_TICKS[DealingCertified] - slow.MARGIN_TICKS > OPTIONAL_ANSWER_TICKS
     trial = create_trial("slow", [COORDINATOR], seed)
-    excuses = record_messages(trial, StallReply)
+    attack_log = AttackLog(trial.simulation, trial.strategies)
     assert run_exact_session(trial).counted == EVERYONE
     instance = trial.get_instance()
     assert trial.get_decision().view == 0
@@ -136,7 +100,7 @@ def test_slow_members_exclude_nobody_and_cost_only_their_own_masks(seed):
     assert (has_mask[honest_members].sum(axis=1) == 8).all()
     honest_pairs = np.ix_(honest_members, honest_members)
     assert (is_used[honest_pairs] == has_mask[honest_pairs]).all(), "honest neighbors use both directions"
-    assert {source for source, _, _ in excuses}.issuperset(trial.strategies)
+    assert attack_log.list_attackers(trial.strategies) == sorted(trial.strategies)
 
 
 @pytest.mark.parametrize("uses_masks", [True, False])

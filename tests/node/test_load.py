@@ -19,7 +19,7 @@ def test_neighbors_throttle_a_flooding_member_and_finish_their_session(tmp_path)
         assert set(result.counted) >= clients.keys()
         wait_until(lambda: all(clients[name].get_metrics()[THROTTLE_METRIC] for name in flooder.neighbors))
         observer = clients[flooder.neighbors[0]]
-        wait_until(lambda: observer.get_node().neighbors[flooder.name] in ("late", "distrusted"))
+        wait_until(lambda: observer.get_node().neighbors[flooder.name] == "late")
 
 
 def test_acknowledged_closes_finish_without_their_organizer_and_throttle_nobody(tmp_path):

@@ -7,7 +7,7 @@ from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.contribution.messages import BackupRequest
 from peermean.protocol.phases.lane_opening.messages import TableRequest
-from peermean.protocol.phases.opening.messages import ShareRequest, VertexShares
+from peermean.protocol.phases.opening.messages import ShareRequest, ValueShares
 from peermean.protocol.phases.opening.phase import Opening
 from peermean.testing.placement import place_cheaters
 from peermean.testing.scenario import FreightSession
@@ -21,8 +21,8 @@ LANE_COUNT = 8
 class RequestingOpening(Opening):
     """Asks every holder for all it has of every neighbor, which an honest member does only in a recovery."""
 
-    def start(self, manifest):
-        super().start(manifest)
+    def start(self, manifest, graph):
+        super().start(manifest, graph)
         context = self.context
         for vertex in context.neighbors:
             for peer in {vertex, *context.roster.neighbors[vertex]} - {context.own_index}:
@@ -62,7 +62,7 @@ def recording():
         simulation.partition([member], range(MEMBER_COUNT), one_way=True)
 
     call_on_first_message(simulation, EntryRequest, block_member, sender=excluded_member)
-    call_on_first_message(simulation, VertexShares, block_member, sender=silent_member)
+    call_on_first_message(simulation, ValueShares, block_member, sender=silent_member)
     call_on_first_message(simulation, TableRequest, block_member, condition=lambda request: request.stage > 0)
     session.close()
     simulation.wait_until_final(session.id, coalition)

@@ -8,9 +8,7 @@ from scipy import stats
 
 from benchmarks.textbook.simulation import SCENARIOS, generate_inputs, recover_input, run_simulation
 from peermean.crypto.field import MODULUS, combine_vectors, sum_vectors
-from peermean.protocol.phases.mixing.codec import decode_codes
 from peermean.protocol.phases.mixing.messages import MixingState
-from peermean.protocol.phases.mixing.recurrence import replay_columns
 from peermean.protocol.phases.opening.assembler import list_opened_items
 from peermean.statistics.layout import BLINDING_GROUP
 
@@ -61,16 +59,26 @@ def test_mixing_states_follow_from_the_opened_secrets_so_they_add_nothing_to_the
             values[member] = sum_vectors([recording.differences[member], *secrets])
         else:
             values[member] = combine_vectors([-1] * len(secrets), secrets)
-    history = replay_columns(manifest.schedule, recording.roster.neighbor_array, manifest.dealer_mask, values)
+    graph, count_positions = (
+        recording.instance.mixing.graph,
+        recording.instance.lane_opening.stages[0].positions,
+    )
+    vertex_sums = np.zeros((len(graph.replicas), recording.layout.length), np.int64)
+    np.add.at(vertex_sums, graph.home_vertices[graph.heads], values)
+    for issuer in manifest.lane_mask_issuers:
+        lane_mask = sum_vectors(recording.sharings[issuer, recording.dealings[issuer].lane_item].values())
+        vertex_sums[graph.home_vertices[issuer], count_positions] += lane_mask[count_positions]
     states = {
-        MixingState(message.vertex, message.round_index, message.payload)
+        message
         for messages in recording.messages.values()
         for message in messages
-        if isinstance(message, MixingState) and message.round_index > 0
+        if isinstance(message, MixingState)
+        and message.key.stage == 0
+        and message.key.round_count < graph.round_count
     }
-    assert len(states) == len(values) * (len(history) - 1)
+    assert len(states) == 4 + 2
     for state in states:
-        codes = decode_codes(
-            state.payload, recording.layout.length, manifest.schedule.bands[state.round_index]
+        blocks = vertex_sums.reshape(-1, graph.strides[state.key.round_count], recording.layout.length)
+        assert np.array_equal(
+            np.frombuffer(state.payload, "<u4"), blocks[state.key.block].sum(axis=0) % MODULUS
         )
-        assert np.array_equal(codes, history[state.round_index][state.vertex])

@@ -1,4 +1,4 @@
-"""An in-memory network that runs contribution and opening, with a manifest built from the entries."""
+"""An in-memory network that runs contribution and mixing, with a manifest built from the entries."""
 
 import heapq
 import itertools
@@ -18,10 +18,13 @@ from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.certificates import verify_entry_certificate
 from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
 from peermean.protocol.instance.endpoint import MESSAGE_TYPES
+from peermean.protocol.manifest.mixing_graph import MixingGraph
 from peermean.protocol.manifest.model import build_manifest, get_lane_mask_centers
+from peermean.protocol.phases.audit.phase import Audit
 from peermean.protocol.phases.contribution.messages import RoleGrant
 from peermean.protocol.phases.contribution.phase import Contribution
 from peermean.protocol.phases.lane_opening.phase import LaneOpening
+from peermean.protocol.phases.mixing.phase import Mixing
 from peermean.protocol.phases.opening.phase import Opening
 from peermean.statistics.layout import BLINDING_GROUP, build_layout
 from peermean.statistics.spec import decode_spec
@@ -78,16 +81,21 @@ class Member(HarnessContext):
         self.storage = storage
         self.is_witnessed = True
         self.report_ticks = []
-        self.opened_vertices = []
         self.lane_totals = None
         contribution_class = network.contribution_classes.get(index, Contribution)
         self.contribution = contribution_class(self, lambda: self.report_ticks.append(network.now))
-        self.opening = Opening(self, self.contribution.records, self.opened_vertices.append)
-        self.lane_opening = LaneOpening(
-            self, self.contribution.records, partial(setattr, self, "lane_totals")
-        )
-        self.steps = (*self.contribution.steps, self.opening, self.lane_opening)
+        self.opening = Opening(self, self.contribution.records)
+        self.audit = Audit(self, self.opening)
+        self.lane_opening = LaneOpening(self, self.contribution.records, self.audit)
+        self.mixing = Mixing(self, self.audit, self.lane_opening, partial(setattr, self, "lane_totals"))
+        self.summing_steps = (self.opening, self.audit, self.lane_opening, self.mixing)
+        self.steps = (*self.contribution.steps, *self.summing_steps)
         self.handlers = {key: handler for step in self.steps for key, handler in step.get_handlers().items()}
+
+    def start_mixing(self):
+        self.contribution.backups.restore_roles(self.network.manifest)
+        for step in self.summing_steps:
+            step.start(self.network.manifest, self.network.graph)
 
     def withdraw(self, message_type, peer=None):
         pass
@@ -239,33 +247,16 @@ class Network:
         entries = {member: entry for member, entry in self.get_entries().items() if member not in omitted}
         center = get_lane_mask_centers(self.roster, ROTATION_SEED)[0]
         issuers = [member for member in self.roster.neighbors[center] if member in entries][:3]
-        self.manifest = build_manifest(self.roster, entries.values(), issuers, None)
+        self.manifest = build_manifest(self.roster, entries.values(), issuers)
+        self.graph = MixingGraph(self.roster, self.manifest.entry_mask)
         for member in self.members:
             member.contribution.stop()
         return self.manifest
 
-    def run_opening(self):
-        """Return the masked sum, after checking that all members agree on the values that they know."""
+    def run_mixing(self, tick_count=2000):
         for member in self.get_live_members():
-            member.contribution.backups.restore_roles(self.manifest)
-            member.call_after_ticks(self.random.random(), partial(member.opening.start, self.manifest))
-        self.run_ticks()
-        values = {}
-        for member in self.get_honest_members():
-            assert sorted(member.opened_vertices) == sorted([member.own_index, *member.neighbors])
-            for vertex in member.opened_vertices:
-                value = member.opening.get_value(vertex)
-                assert np.array_equal(values.setdefault(vertex, value), value)
-        assert len(values) == len(self.members)
-        self.masked_sum = sum_vectors(values.values())
-        return self.masked_sum
-
-    def run_lane_opening(self):
-        for member in self.get_live_members():
-            member.lane_opening.start(self.manifest)
-            handle_sum = partial(member.lane_opening.handle_certified_sum, self.masked_sum)
-            member.call_after_ticks(2 + self.random.random(), handle_sum)
-        self.run_ticks(400)
+            member.call_after_ticks(self.random.uniform(0, self.max_delay), member.start_mixing)
+        self.run_ticks(tick_count)
 
     def compute_input_sum(self):
         witnesses = [
@@ -286,6 +277,5 @@ class Network:
 
     def finish_session(self, omitted=()):
         self.finalize_manifest(omitted)
-        self.run_opening()
-        self.run_lane_opening()
+        self.run_mixing()
         self.check_totals()

@@ -1,5 +1,8 @@
 """The part of `Context` that the in-memory networks of the step tests share."""
 
+TICK_SECONDS = 0.08
+HEDGE_TICKS = 1.5
+
 
 class HarnessContext:
     """A subclass provides `is_down` and `call_after_ticks`."""
@@ -38,6 +41,18 @@ class HarnessContext:
 
     def end_grace_period(self):
         pass
+
+    def get_monotonic_seconds(self):
+        return self.network.now * TICK_SECONDS
+
+    def get_round_trip_seconds(self):
+        return HEDGE_TICKS * TICK_SECONDS
+
+    def call_later(self, delay_seconds, callback):
+        self.call_after_ticks(delay_seconds / TICK_SECONDS, callback)
+
+    def call_after_round_trips(self, round_trip_count, callback):
+        self.call_later(round_trip_count * self.get_round_trip_seconds(), callback)
 
     def call_soon(self, callback):
         self.call_after_ticks(0, callback)

@@ -21,7 +21,6 @@ from peermean.protocol.phases.contribution.messages import (
     LiveNeighbors,
     MaskOffer,
 )
-from peermean.protocol.phases.opening.assembler import verify_value_proof
 from peermean.testing.cheaters import get_engine_class
 from peermean.testing.cheaters.trials import get_first_leader
 from peermean.testing.instance_recorder import InstanceRecorder
@@ -96,7 +95,7 @@ def test_maximal_silent_coalition_excludes_nobody():
     assert session.list_counted(session.wait_for_result(honest_members[::20])) == honest_members
 
 
-def test_guest_that_crashes_after_its_entry_is_opened_by_its_holders_and_proven():
+def test_guest_that_crashes_after_its_entry_is_opened_by_its_holders():
     session = create_session()
     simulation = session.simulation
     session.close()
@@ -106,20 +105,6 @@ def test_guest_that_crashes_after_its_entry_is_opened_by_its_holders_and_proven(
     assert chains[GUEST].head.number == 0  # So the guest has opened nothing itself.
     simulation.crash(GUEST)
     host = get_vertex(ROSTER, guest_id)
-    instance = get_instance(simulation, host)
-    simulation.run_until(lambda: instance.opening.get_value(host) is not None)
-
-    def verify_proof(evidence):
-        context = instance.context
-        manifest = instance.manifest
-        return verify_value_proof(ROSTER, context.instance_id, context.layout, manifest, host, evidence)
-
-    evidence = instance.opening.get_value_proof(host)
-    assert (verify_proof(evidence) == instance.opening.get_value(host)).all()
-    proofs = msgspec.msgpack.decode(evidence)
-    for forged_proofs in (proofs[0], proofs[:1], proofs[::-1], [*proofs, b""]):
-        assert verify_proof(msgspec.msgpack.encode(forged_proofs)) is None
-    assert verify_proof(proofs[0]) is None
     assert session.list_counted(session.wait_for_result([host])) == LIVE
 
 
@@ -159,9 +144,11 @@ def test_guest_with_three_accomplices_delays_the_session_instead_of_shifting_it(
     simulation = session.simulation
     session.close()
     simulation.run_for(4)
-    instance = get_instance(simulation, get_vertex(ROSTER, get_guest_id(simulation)))
+    instance = get_instance(
+        simulation, get_instance(simulation, 0).mixing.graph.get_head(get_guest_id(simulation))
+    )
     assert GUEST in instance.manifest.list_counted()
-    assert instance.opening.get_value(instance.context.own_index) is None
+    assert not instance.opening.get_assembler(get_guest_id(simulation)).is_complete
     assert simulation.get_status(0, session.id) != "done"
 
 

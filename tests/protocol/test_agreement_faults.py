@@ -16,7 +16,6 @@ from peermean.protocol.consensus.views import SkipNotice, ViewNotice
 from peermean.protocol.consensus.voter import Voter
 from peermean.protocol.core.quorum import QuorumCertificate, encode_bitmap
 from peermean.protocol.manifest.encoding import encode_manifest
-from peermean.protocol.manifest.mixing_schedule import plan_schedule
 from peermean.protocol.manifest.model import (
     Accusation,
     Manifest,
@@ -54,12 +53,11 @@ def with_manifest(alter_manifest):
 
 
 def rebuild_manifest(context, entries):
-    """Return a manifest of `entries` with a right schedule, whether or not it meets the privacy rule."""
-    draft = build_manifest(context.roster, entries, (), None)
+    """Return a manifest of `entries`, whether or not it meets the privacy rule."""
+    draft = build_manifest(context.roster, entries, ())
     issuers = select_lane_mask_issuers(context.roster, context.rotation_seed, draft.entry_mask)
-    schedule = plan_schedule(context.roster, draft.dealer_mask)
     return PermissiveRules().complete_manifest(
-        build_manifest(context.roster, entries, issuers, schedule, context.own_index)
+        build_manifest(context.roster, entries, issuers, context.own_index)
     )
 
 
@@ -120,12 +118,6 @@ def isolate_victim(context, manifest):
     )
 
 
-def shorten_schedule(context, manifest):
-    schedule = manifest.schedule
-    shorter = msgspec.structs.replace(schedule, scales=schedule.scales[:3], bands=schedule.bands[:3])
-    return replace_columns(manifest, schedule=shorter)
-
-
 def forge_accusation(context, manifest):
     manifest = rebuild_manifest(context, list_entries(manifest)[1:])
     complaints = context.network.sign_receipts(0, bytes(32))[:3]
@@ -147,7 +139,6 @@ def blame_other_coordinator(context, manifest):
     [
         forge_entry,
         isolate_victim,
-        shorten_schedule,
         forge_accusation,
         name_other_issuers,
         blame_other_coordinator,
@@ -251,7 +242,7 @@ def test_four_lying_neighbors_cannot_certify_a_forged_entry():
     assert network.violations == [(1, 2, "the prepare certificate of view 0 lacks evidence")]
 
 
-def test_verifier_checks_the_schedule_if_no_committee_signed():
+def test_verifier_checks_the_accusations_if_no_committee_signed():
     network = Network(40).start()
     context = network.contexts[1]
     entries = [create_entry(network.roster, member) for member in network.members]
@@ -263,7 +254,7 @@ def test_verifier_checks_the_schedule_if_no_committee_signed():
         contribution.own_entry_certificate for contribution in network.contributions.values()
     )
     evidence = msgspec.msgpack.encode(CertificateSet(certificates))
-    for candidate, is_adopted in [(shorten_schedule(context, manifest), False), (manifest, True)]:
+    for candidate, is_adopted in [(forge_accusation(context, manifest), False), (manifest, True)]:
         message = sign_certificate(network, signers, 0, Phase.PREPARE, encode_manifest(candidate), evidence)
         context.dispatch(2, msgspec.msgpack.encode(message))
         assert (network.agreements[1].consensus.voter.lock == message) == is_adopted

@@ -1,155 +1,146 @@
-"""Forged audit certificates, and the evidence of a vertex that too few voters cover."""
+"""False cluster sums, and heads that fail. Cheaters sign anything with their own keys."""
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from peermean.crypto.field import MODULUS, encode_vector
-from peermean.crypto.multisignatures import aggregate_signatures
-from peermean.protocol.core.frames import Direct, decode_frame
-from peermean.protocol.core.quorum import QuorumCertificate, find_uncovered_vertices
+from peermean.crypto.field import add_vectors, encode_vector, sum_vectors
+from peermean.crypto.fingerprint import Challenge
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.instance.endpoint import decode_message
-from peermean.protocol.phases.audit import evidence_parts
-from peermean.protocol.phases.audit.checks import (
-    compute_table_digest,
-    compute_vote_digest,
-    decode_rows,
-    verify_certified_sum,
+from peermean.protocol.phases.audit.claims import ClusterClaim
+from peermean.protocol.phases.audit.messages import (
+    CLUSTER_STAGE,
+    Attestation,
+    AttestedTable,
+    ClaimCertificate,
+    ClaimNotice,
+    ClaimVector,
+    RoleReceipt,
+    ValueChallenge,
 )
-from peermean.protocol.phases.audit.evidence_parts import EvidenceCollector
-from peermean.protocol.phases.audit.messages import EvidencePart
-from peermean.protocol.phases.opening.value_fetcher import ValueRequest
-from peermean.testing.cheaters.trials import get_first_leader
-from peermean.testing.instance_recorder import InstanceRecorder
-from peermean.testing.scenario import FreightSession
-from peermean.testing.simulator import Simulation
-from tests.cheaters.support import record_messages
-
-MEMBER_COUNT = 24
+from peermean.protocol.phases.opening.messages import ShareRequest
+from tests.protocol.mixing_harness import (
+    create_network,
+    deliver_message,
+    drop_messages,
+    list_blamed,
+    mix_exactly,
+)
 
 
-@pytest.fixture(scope="module")
-def session():
-    return FreightSession(Simulation(MEMBER_COUNT, seed=1), dense=True)
+class Cluster:
+    """The largest cluster. `dealer` is one of its members other than the head."""
 
+    def __init__(self):
+        network = self.network = create_network(member_count=64)
+        self.head = int(np.bincount(network.graph.heads).argmax())
+        self.claim = ClusterClaim(network.members[0], network.manifest, network.graph, self.head)
+        self.dealer = next(dealer for dealer in self.claim.dealers if dealer != self.head)
+        self.holders = network.roster.neighbors[self.dealer]
 
-@pytest.fixture(scope="module")
-def instance(session):
-    recorder = InstanceRecorder(session.simulation)
-    session.close()
-    session.wait_for_result([0])
-    return recorder.list_instances(session.id)[0]
+    def create_claim(self, signers, sum_error=0, value_error=0):
+        """Return a sum and its tables. Everyone attests the true values, and `signers` that of `dealer`."""
+        network, values = self.network, {}
+        for dealer in self.claim.dealers:
+            network.members[dealer].opening.start(network.manifest, network.graph)
+            values[dealer] = network.members[dealer].opening.get_assembler(dealer).compute_value()
+        vector = encode_vector(add_vectors(sum_vectors(values.values()), np.uint32(sum_error)))
+        values[self.dealer] = add_vectors(values[self.dealer], np.uint32(value_error))
+        seed, tables = self.claim.compute_challenge_seed(vector), []
+        for dealer, value in values.items():
+            table = encode_vector(Challenge(seed, len(value)).compute_fingerprint(value))
+            statement = self.claim.compute_statement(seed, dealer, table, None)
+            members = signers if dealer == self.dealer else network.roster.neighbors[dealer]
+            receipts = (
+                RoleReceipt(member, None, network.identities[member].sign(statement)) for member in members
+            )
+            tables.append(AttestedTable(table, tuple(receipts)))
+        return vector, tables
 
-
-def sign_table(session, certified, signers):
-    """Return `certified` with the genuine votes of `signers` on its rows, and without evidence."""
-    table_digest = compute_table_digest(certified.rows)
-    digest = compute_vote_digest(certified.certificate.candidate_digest, table_digest)
-    signature = aggregate_signatures([session.simulation.identities[i].sign_vote(digest) for i in signers])
-    bitmap = np.packbits(np.isin(np.arange(MEMBER_COUNT), list(signers))).tobytes()
-    quorum = QuorumCertificate(bitmap, signature)
-    certificate = replace(certified.certificate, table_digest=table_digest, quorum=quorum, evidence=())
-    return replace(certified, certificate=certificate)
-
-
-def shift_rows(certified, offsets):
-    rows = decode_rows(certified.rows, MEMBER_COUNT).astype(np.int64)
-    rows[: len(offsets), 0] += offsets
-    return replace(certified, rows=encode_vector((rows % MODULUS).astype(np.uint32).ravel()))
-
-
-def verify_sum(instance, certified):
-    context = instance.context
-    verify_certified_sum(context.roster, context.instance_id, context.layout, instance.manifest, certified)
-
-
-def test_certificate_needs_a_quorum(session, instance):
-    verify_sum(instance, sign_table(session, instance.certified_sum, range(MEMBER_COUNT)))
-    forged = sign_table(session, instance.certified_sum, range(session.simulation.roster.quorum - 1))
-    with pytest.raises(ProtocolViolationError, match="no valid quorum"):
-        verify_sum(instance, forged)
-
-
-def test_votes_do_not_transfer_to_another_table(session, instance):
-    forged = shift_rows(instance.certified_sum, [1, -1])
-    with pytest.raises(ProtocolViolationError, match="another candidate or table"):
-        verify_sum(instance, forged)
-    certificate = replace(forged.certificate, table_digest=compute_table_digest(forged.rows))
-    with pytest.raises(ProtocolViolationError, match="no valid quorum"):
-        verify_sum(instance, replace(forged, certificate=certificate))
-
-
-def test_signed_table_with_a_wrong_row_is_rejected(session, instance):
-    forged = sign_table(session, shift_rows(instance.certified_sum, [1]), range(MEMBER_COUNT))
-    with pytest.raises(ProtocolViolationError, match="does not add up"):
-        verify_sum(instance, forged)
-
-
-def test_uncovered_vertex_needs_evidence(session, instance):
-    signers = set(range(MEMBER_COUNT)) - set(session.simulation.roster.neighbors[0][:6])
-    forged = sign_table(session, instance.certified_sum, signers)
-    with pytest.raises(ProtocolViolationError, match="lacks evidence"):
-        verify_sum(instance, forged)
-
-
-def test_uncovered_vertex_needs_valid_evidence(session, instance):
-    roster = session.simulation.roster
-    signed = sign_table(
-        session, instance.certified_sum, set(range(MEMBER_COUNT)) - set(roster.neighbors[0][:6])
-    )
-    vertices = find_uncovered_vertices(roster, signed.certificate.quorum, instance.manifest.dealer_mask)
-    forged = replace(signed, certificate=replace(signed.certificate, evidence=(b"",) * len(vertices)))
-    with pytest.raises(ProtocolViolationError, match="does not match its audit row"):
-        verify_sum(instance, forged)
-
-
-def test_invalid_evidence_parts_are_violations(session, instance, monkeypatch):
-    roster, manifest = session.simulation.roster, instance.manifest
-    signers = set(range(MEMBER_COUNT)) - set(roster.neighbors[0][:6])
-    certificate = sign_table(session, instance.certified_sum, signers).certificate
-
-    def add_part(certificate):
-        return EvidenceCollector(instance.context, manifest).add_part(EvidencePart(certificate, 0, b""))
-
-    for invalid_certificate, violation in [
-        (certificate, "invalid evidence"),
-        (replace(certificate, table_digest=bytes(32)), "no valid quorum"),
-        (replace(certificate, evidence=(b"",)), "evidence of its own"),
-    ]:
+    def assert_rejected(self, vector, tables, violation):
         with pytest.raises(ProtocolViolationError, match=violation):
-            add_part(invalid_certificate)
-    assert not add_part(sign_table(session, instance.certified_sum, range(MEMBER_COUNT)).certificate)
-    monkeypatch.setattr(evidence_parts, "MAX_EVIDENCE_ELEMENT_COUNT", 1)
-    with pytest.raises(ProtocolViolationError, match="vertices uncovered"):
-        add_part(certificate)
+            self.claim.verify_vector(vector, tables)
 
 
-@pytest.mark.parametrize("is_inline", [True, False])
-def test_vertex_with_too_few_live_neighbors_sends_its_value_unsolicited(monkeypatch, is_inline):
-    if not is_inline:
-        monkeypatch.setattr(evidence_parts, "MAX_INLINE_EVIDENCE_BYTES", 0)
-    simulation = Simulation(MEMBER_COUNT, seed=1)
-    roster, session = simulation.roster, FreightSession(simulation, dense=True)
-    auditor = get_first_leader(roster, "audit")
-    vertex = max(set(range(MEMBER_COUNT)) - {auditor, *roster.neighbors[auditor]})
-    paused_members = roster.neighbors[vertex][-4:]
-    requested_vertices, recorder = set(), InstanceRecorder(simulation, vertex)
+@pytest.fixture
+def cluster():
+    return Cluster()
 
-    def record_request(source, destination, data):
-        frame = decode_frame(data)
-        if isinstance(frame, Direct) and isinstance(message := decode_message(frame.body), ValueRequest):
-            requested_vertices.add(message.vertex)
 
-    simulation.frame_listeners.append(record_request)
-    parts = record_messages(session, EvidencePart)
-    for member in paused_members[1:]:
-        simulation.pause(member)
-    session.close()
-    engine = simulation.nodes[vertex].engine
-    simulation.run_until(lambda: engine.owner.get_status(session.id).phase == "mixing", step_seconds=0.001)
-    simulation.pause(paused_members[0])
-    session.wait_for_result([vertex])
-    assert recorder.list_instances(session.id)[0].certified_sum.certificate.evidence
-    assert vertex not in requested_vertices
-    assert bool(parts) != is_inline
+def test_control_true_sum_is_accepted_with_five_holders_or_the_dealer_and_three(cluster):
+    for signers in (cluster.holders[:5], (cluster.dealer, *cluster.holders[:3])):
+        vector, tables = cluster.create_claim(signers)
+        assert encode_vector(cluster.claim.verify_vector(vector, tables)) == vector
+
+
+def test_true_tables_do_not_prove_a_false_sum(cluster):
+    cluster.assert_rejected(*cluster.create_claim(cluster.holders, sum_error=1), "does not match")
+
+
+def test_false_table_needs_more_than_four_holders_or_the_dealer_and_two(cluster):
+    dealer, holders = cluster.dealer, cluster.holders
+    outsider = next(member for member in range(64) if member not in (dealer, *holders))
+    for signers, violation in (
+        (holders[:4], "too few signers"),
+        ((dealer, *holders[:2]), "too few signers"),
+        ((dealer, *holders[:2], holders[0]), "repeats a signer"),
+        ((dealer, *holders[:2], outsider), "cannot attest"),
+    ):
+        cluster.assert_rejected(*cluster.create_claim(signers, sum_error=1, value_error=1), violation)
+
+
+def test_attestations_are_bound_to_their_table_dealer_and_sum(cluster):
+    vector, true_tables = cluster.create_claim(cluster.holders, sum_error=1)
+    _, false_tables = cluster.create_claim((), sum_error=1, value_error=1)
+    forged = [replace(true, table=false.table) for true, false in zip(true_tables, false_tables, strict=True)]
+    cluster.assert_rejected(vector, forged, "is invalid")
+    true_vector, tables = cluster.create_claim(cluster.holders)
+    assert cluster.claim.compute_challenge_seed(true_vector) != cluster.claim.compute_challenge_seed(vector)
+    cluster.assert_rejected(true_vector, tables[::-1], "is invalid|cannot attest")
+    cluster.assert_rejected(true_vector, tables[1:], "needs . tables")
+    cluster.assert_rejected(true_vector + bytes(4), tables, "malformed")
+
+
+def test_holder_attests_once_and_only_for_the_head(cluster):
+    network, dealer = cluster.network, cluster.dealer
+    mix_exactly(network)
+    _, _, challenge = next(
+        record for record in network.get_sent_messages(ValueChallenge) if record[2].shares.dealer == dealer
+    )
+    network.sent_messages.clear()
+    stranger = next(member for member in range(64) if member not in (dealer, *cluster.holders))
+    assert "is not the head" in deliver_message(network, stranger, dealer, challenge)
+    assert "holds no seeds" in deliver_message(network, cluster.head, stranger, challenge)
+    assert "is not part of" in deliver_message(
+        network, dealer, cluster.head, Attestation(CLUSTER_STAGE, 64, None, b"")
+    )
+    assert not deliver_message(network, cluster.head, dealer, replace(challenge, challenge_seed=b"other"))
+    assert network.sent_messages == []
+
+
+@pytest.mark.parametrize(
+    "dropped_types", [object, ClaimNotice | ClaimVector, ValueChallenge, ClaimCertificate]
+)
+def test_only_the_cluster_of_a_withholding_head_is_fetched(cluster, dropped_types):
+    network = cluster.network
+    network.liars = {cluster.head}
+    drop_messages(network, dropped_types, cluster.head)
+    mix_exactly(network, tick_count=40)
+    requests = network.get_sent_messages(ShareRequest)
+    assert set() < {request.dealer for _, _, request in requests} <= set(cluster.claim.dealers)
+    assert {sender for sender, _, _ in requests} <= set(
+        network.graph.replicas[network.graph.home_vertices[cluster.head]]
+    )
+
+
+def test_false_sum_is_bypassed_without_a_timeout(cluster):
+    network = cluster.network
+    for member in network.members:
+        member.call_later = lambda *_: None
+    network.rewrite = lambda sender, peer, message: (
+        replace(message, vector=bytes(len(message.vector)))
+        if sender == cluster.head and isinstance(message, ClaimVector)
+        else message
+    )
+    mix_exactly(network)
+    assert list_blamed(network) == [cluster.head]

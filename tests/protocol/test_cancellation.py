@@ -24,9 +24,9 @@ def openings(monkeypatch):
     """The members that have started to release shares."""
     members, start = [], Opening.start
 
-    def record_start(self, manifest):
+    def record_start(self, manifest, graph):
         members.append(self.context.own_index)
-        start(self, manifest)
+        start(self, manifest, graph)
 
     monkeypatch.setattr(Opening, "start", record_start)
     return members

@@ -22,7 +22,6 @@ from peermean.protocol.delivery import gossip
 from peermean.protocol.delivery.outbox import Outbox
 from peermean.protocol.delivery.relay import MAX_HOPS, MAX_RELAYED_BYTES, RETENTION_ROUNDS, Relay
 from peermean.protocol.liveness.failure_detector import PeerState
-from peermean.protocol.phases.lane_opening.messages import LaneStripe
 from peermean.testing.simulator import create_members
 
 MEMBER_COUNT = 200
@@ -129,12 +128,12 @@ def test_relay_covers_two_edges_per_hop(member):
         assert len(trace_route(*member.pop_frames()[0])) == (ROSTER.get_distances(0)[destination] + 1) // 2
 
 
-@pytest.mark.parametrize("is_distrusted", [False, True])
-def test_relay_routes_around_an_unusable_neighbor_and_advises_the_others(member, is_distrusted):
+@pytest.mark.parametrize("is_late", [False, True])
+def test_relay_routes_around_an_unusable_neighbor_and_advises_the_others(member, is_late):
     member.relay.send(SESSION_ID, ROSTER.get_distances(0).tolist().index(3), encode("vote"))
     [(first_hop, _)] = member.pop_frames()
-    if is_distrusted:
-        member.memory.distrusted_members[first_hop] = 1
+    if is_late:
+        member.memory.late_members.add(first_hop)
     else:
         member.peers[first_hop].is_suspected = True
     member.relay.handle_round()
@@ -199,13 +198,6 @@ def test_each_member_is_sent_one_copy_of_a_large_message_in_half_the_hops(down_d
         copies = [(peer, frame) for peer, frame in member.pop_frames() if isinstance(frame, Gossip)]
         deliveries.extend((hop_count + 1, peer, index, frame) for peer, frame in copies)
     assert sorted(index for _, index, _, _ in deliveries) == list(range(MEMBER_COUNT))
-
-
-def test_pipelined_message_goes_to_the_children_only(member):
-    member.broadcaster.broadcast(LaneStripe(1, 0, LARGE_MESSAGE), origin=0)
-    copies = {peer: frame for peer, frame in member.pop_frames() if isinstance(frame, Gossip)}
-    assert set(copies) == set(NEIGHBORS)
-    assert not any(frame.are_children_served for frame in copies.values())
 
 
 def test_withheld_message_is_requested_from_each_offerer_until_it_arrives(member):

@@ -56,24 +56,17 @@ def test_buffer_ignores_duplicates_and_evicts_only_the_senders_oldest_message():
     ("rule_name", "further_states"),
     [
         ("WAITING_RULE", set()),
-        ("COVERAGE_RULE", {"distrusted"}),
-        ("ISSUER_RULE", {"suspected"}),
-        ("SOURCE_REPLACEMENT_RULE", {"suspected", "late opening"}),
-        ("SOURCE_RULE", {"suspected", "late opening", "distrusted"}),
+        ("RELAY_RULE", {"suspected"}),
     ],
 )
 def test_failure_rule_counts_exactly_its_states(rule_name, further_states):
     memory = PeerMemory()
-    memory.late_members, memory.late_openers, memory.distrusted_members = (
-        {"late"},
-        {"late opening"},
-        {"distrusted": 1},
-    )
+    memory.late_members = {"late"}
     context = SimpleNamespace(
         memory=memory, is_down={"down"}.__contains__, is_suspected={"down", "suspected"}.__contains__
     )
     rule = getattr(failure_rules, rule_name)
-    states = ("up", "down", "suspected", "late", "late opening", "distrusted")
+    states = ("up", "down", "suspected", "late")
     assert {state for state in states if rule.is_failed(context, state)} == {"down", "late"} | further_states
 
 

@@ -179,9 +179,3 @@ def test_refusal_with_impossible_counts_is_rejected():
 def test_second_encoding_of_a_manifest_is_rejected(injector):
     value = encode([*msgspec.msgpack.decode(encode(injector.instance.manifest.columns)), "ignored field"])
     assert_manifest_rejected(value, "not canonical")
-
-
-def test_schedule_with_a_negative_band_is_rejected(injector):
-    columns = injector.instance.manifest.columns
-    schedule = replace(columns.schedule, bands=(*columns.schedule.bands[:-1], -1))
-    assert_manifest_rejected(encode(replace(columns, schedule=schedule)), "a schedule band")

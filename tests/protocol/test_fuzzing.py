@@ -14,7 +14,6 @@ def test_session_ends_exactly_under_malformed_frames(seed):
         "contribution",
         "agreement",
         "mixing",
-        "audit",
-        "lanes",
+        "certification",
     }
     assert all(node.engine.counters["protocol_violations"] > 0 for node in fuzzer.simulation.nodes)

@@ -57,7 +57,7 @@ def test_decoded_manifest_reproduces_random_entries(roster, manifest, seed):
         )
         entry = create_entry(roster, member, is_empty=generator.random() < 0.2)
         entries[member] = msgspec.structs.replace(entry, used_dealings=used_dealings)
-    built = build_manifest(roster, entries.values(), manifest.lane_mask_issuers, manifest.schedule)
+    built = build_manifest(roster, entries.values(), manifest.lane_mask_issuers)
     decoded = decode_manifest(roster, encode_manifest(built))
     assert decoded.digest == built.digest
     for user in range(MEMBER_COUNT):
@@ -95,7 +95,6 @@ def test_dealers_are_the_entries_and_the_issuers_of_used_masks(manifest):
         ({"extra_dealings": ((-1, bytes(32)),)}, "not a dealer"),
         ({"lane_mask_issuers": (5, 5, 6)}, "number of lane-mask issuers"),
         ({"lane_mask_issuers": (DEALER_ONLY, 5, 6)}, "issuer has no entry"),
-        ({"schedule": None}, "schedule is missing"),
         ({"accusations": (Accusation(5, ()),)}, "accused has an entry"),
         ({"absences": ((5, AbsenceCause.TIMED_OUT),)}, "absentee has an entry"),
         ({"absences": ((ABSENT, AbsenceCause.TIMED_OUT),) * 2}, "absences is unsorted"),

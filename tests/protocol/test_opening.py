@@ -1,6 +1,7 @@
 """The opening of values, with and without the dealers' help."""
 
 import random
+from contextlib import suppress
 from functools import partial
 
 import msgspec
@@ -9,7 +10,8 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.protocol.core.certificates import compute_dealing_statement
-from peermean.protocol.core.timeouts import DEALER_TIMEOUT_TICKS, HOLDER_TIMEOUT_TICKS
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.phases.audit.messages import ClaimVector, ValueChallenge
 from peermean.protocol.phases.contribution.messages import (
     BackupReply,
     BackupRequest,
@@ -19,9 +21,17 @@ from peermean.protocol.phases.contribution.messages import (
     RoleBackup,
     RoleGrant,
 )
-from peermean.protocol.phases.opening.assembler import verify_value_proof
-from peermean.protocol.phases.opening.messages import DealingShares, Share, ShareRequest, VertexShares
+from peermean.protocol.phases.opening.assembler import ValueAssembler
+from peermean.protocol.phases.opening.messages import DealingShares, Share, ShareRequest, ValueShares
 from tests.protocol.contribution_harness import SESSION_ID, Member, Network, mutate_message
+from tests.protocol.mixing_harness import (
+    create_network,
+    deliver_message,
+    get_holding,
+    hide_holding,
+    list_blamed,
+    mix_exactly,
+)
 
 
 def create_finalized_network(omitted=(), **options):
@@ -31,32 +41,36 @@ def create_finalized_network(omitted=(), **options):
     return network
 
 
-def run_openings(network):
-    network.run_opening()
-    network.run_lane_opening()
-    network.check_totals()
+def request_shares(network, dealer):
+    """Return everything that `dealer` reveals on request."""
+    deliver_message(network, dealer, dealer, ShareRequest(dealer, True))
+    return network.sent_messages[-1][2]
 
 
-def verify_evidence(network, vertex, evidence):
-    return verify_value_proof(network.roster, SESSION_ID, network.layout, network.manifest, vertex, evidence)
+def compute_value(network, dealer, message):
+    """Return the value that `message` alone proves, or None."""
+    assembler = ValueAssembler(network.members[0].contribution.records.scheme, network.manifest, dealer)
+    with suppress(ProtocolViolationError):
+        assembler.add_shares(message)
+    return assembler.compute_value() if assembler.is_complete else None
 
 
 def get_opened_items(network, vertex):
     return {
         share.item
-        for _, _, message in network.get_sent_messages(VertexShares)
+        for _, _, message in network.get_sent_messages(ValueShares)
         for dealing in message.dealings
         for share in dealing.shares
-        if message.vertex == vertex
+        if message.dealer == vertex
     }
 
 
 def test_honest_opening_needs_no_request_and_sends_no_vector():
     network = create_finalized_network()
-    run_openings(network)
+    mix_exactly(network)
     assert network.get_sent_messages(ShareRequest | BackupRequest) == []
-    assert network.sent_bytes["VertexShares"] < 16 * 8 * 1000
-    for _, _, message in network.get_sent_messages(VertexShares):
+    assert network.sent_bytes["ValueShares"] < 16 * 8 * 1000
+    for _, _, message in network.get_sent_messages(ValueShares):
         assert [dealing.difference for dealing in message.dealings] == [None]
 
 
@@ -67,84 +81,71 @@ def test_only_the_items_that_the_manifest_opens_are_sent():
     )
     network.crash_member(0)
     network.crash_member(issuer)
-    run_openings(network)
+    mix_exactly(network)
     assert get_opened_items(network, 0) == set(range(1, 9))
     assert get_opened_items(network, issuer) == {0, network.roster.neighbors[issuer].index(0) + 1}
 
 
-def test_requests_are_served_only_after_the_manifest_and_within_the_neighborhood():
-    network = Network()
-    network.run_contribution()
+def test_requests_are_served_only_after_the_manifest_and_once():
+    network = create_network()
     holder, requester = network.roster.neighbors[0][:2]
-    outsider = next(member for member in range(1, 16) if member not in network.roster.neighbors[0])
-    for sender in (requester, outsider):
-        network.send_message(sender, holder, ShareRequest(0, True))
+    assert not deliver_message(network, requester, holder, ShareRequest(0, True))
     network.run_ticks()
-    assert network.get_sent_messages(VertexShares) == []
-    network.finalize_manifest()
-    network.run_opening()
-    responses = [
-        record for record in network.get_sent_messages(VertexShares) if record[0] != record[2].vertex
-    ]
+    assert network.get_sent_messages(ValueShares) == []
+    network.run_mixing()
+    deliver_message(network, requester, holder, ShareRequest(0, True))
+    responses = [record for record in network.get_sent_messages(ValueShares) if record[2].dealings[0].header]
     assert [record[:2] for record in responses] == [(holder, requester)]
 
 
-def test_member_with_a_lost_disk_recovers_all_nine_values():
-    network = create_finalized_network()
-    network.restart_member(network.manifest.lane_mask_issuers[0], keep_storage=False)
-    run_openings(network)
-    assert network.violations == []
+@pytest.mark.parametrize("is_head", [True, False])
+def test_head_or_issuer_with_a_lost_disk_changes_no_total(is_head):
+    network = create_network()
+    member = network.graph.get_head(0) if is_head else network.manifest.lane_mask_issuers[0]
+    network.restart_member(member, keep_storage=False)
+    mix_exactly(network)
+    assert list_blamed(network) == []
 
 
-def test_recovery_with_two_silent_holders_needs_no_timeout():
-    network = create_finalized_network()
+def test_head_needs_no_request_for_a_silent_dealer_with_two_silent_holders():
+    network = create_network()
+    dealer, head = next(item for item in enumerate(network.graph.heads.tolist()) if item[0] != item[1])
+    silent_members = [dealer, *[peer for peer in network.roster.neighbors[dealer] if peer != head][:2]]
+    network.rewrite = lambda sender, peer, message: (
+        None
+        if sender in silent_members
+        and getattr(message, "dealer", None) == dealer
+        and isinstance(message, ValueShares)
+        else message
+    )
+    mix_exactly(network)
+    assert network.get_sent_messages(ShareRequest) == []
+
+
+@pytest.mark.parametrize("role_count", [3, 2])
+def test_three_roles_suffice_and_fewer_delay_the_opening(role_count):
+    network = create_network()
+    network.rewrite = lambda sender, peer, message: None if isinstance(message, BackupReply) else message
     holders = network.roster.neighbors[0]
+    has_difference = [
+        bool(member.contribution.records.load_blob(0, "difference")) for member in network.members
+    ]
+    role_holders = {
+        get_holding(network, holder, 0).role: holder for holder in holders if has_difference[holder]
+    }
     network.crash_member(0)
-    network.rewrite = lambda sender, peer, message: None if sender in holders[:2] else message
-    for member in network.get_live_members():
-        member.opening.start(network.manifest)
-    network.run_ticks(HOLDER_TIMEOUT_TICKS / 2)
-    assert all(0 in network.members[holder].opened_vertices for holder in holders[2:])
-
-
-def test_withheld_opening_costs_a_timeout_only_in_the_first_session():
-    first, second, third = (create_finalized_network(seed=seed) for seed in range(3))
-    holders = first.roster.neighbors[0]
-    for holder in holders:
-        third.members[holder].memory = second.members[holder].memory = first.members[holder].memory
-    first.rewrite = second.rewrite = lambda sender, peer, message: None if sender == 0 else message
-    for network, is_recovered_early in ((first, False), (second, True)):
-        for member in network.members:
-            member.opening.start(network.manifest)
-        network.run_ticks(DEALER_TIMEOUT_TICKS / 2)
-        assert {0 in network.members[holder].opened_vertices for holder in holders} == {is_recovered_early}
-        network.run_ticks()
-    third.run_opening()
-    assert not any(member.memory.late_openers for member in third.members)
-
-
-def drop_backups(sender, peer, message):
-    return None if isinstance(message, BackupReply) else message
-
-
-def test_three_roles_suffice_and_fewer_delay_the_opening():
-    network = create_finalized_network()
-    network.rewrite = drop_backups
-    holders = list({role: holder for holder, role in network.get_roles(0).items()}.values())[:3]
-    network.crash_member(0)
-    for holder in set(network.roster.neighbors[0]) - set(holders):
-        network.restart_member(holder).storage.pop("contribution/HeldDealing/0")
-    network.run_opening()
-
-    network.members[holders[0]].storage.pop("contribution/HeldDealing/0")
-    members = [network.restart_member(member.own_index) for member in network.get_live_members()]
-    for member in members:
-        member.opening.start(network.manifest)
-    network.run_ticks()
+    for holder in set(holders) - {role_holders[role] for role in range(role_count)}:
+        hide_holding(network, holder, 0)
+    network.run_mixing()
+    if role_count == 3:
+        network.check_totals()
     name = network.roster.members[0].name
-    for member in members:
-        assert (name in (member.opening.describe_delay() or "")) == (0 in member.neighbors)
-        assert member.opening.get_value(0) is None
+    for member in network.get_live_members():
+        assert (
+            (name in (member.opening.describe_delay() or ""))
+            == (member.lane_totals is None)
+            == (role_count == 2)
+        )
 
 
 @pytest.mark.parametrize("has_backups", [True, False])
@@ -160,19 +161,20 @@ def test_backup_restores_the_only_honest_holder_of_a_block(has_backups):
     network.rewrite = lambda sender, peer, message: (
         None
         if sender == 0
-        or (sender in cheaters and getattr(message, "vertex", getattr(message, "dealer", None)) == 0)
+        or (
+            sender in cheaters
+            and (getattr(message, "dealer", None) == 0 or isinstance(message, ClaimVector | ValueChallenge))
+        )
         or (isinstance(message, BackupReply) and not has_backups)
         else message
     )
+    network.liars = {0, *cheaters}
     network.restart_member(holder, keep_storage=False)
-    for member in network.members:
-        member.opening.start(network.manifest)
-    network.run_ticks()
-    network.members[holder].contribution.backups.restore_roles(network.manifest)
-    network.run_ticks()
-    for neighbor in set(network.roster.neighbors[0]) - set(cheaters):
-        value = network.members[neighbor].opening.get_value(0)
-        assert np.array_equal(value, network.members[0].opening.get_value(0)) == has_backups
+    network.run_mixing()
+    if has_backups:
+        network.check_totals()
+    else:
+        assert all(member.lane_totals is None for member in network.get_honest_members())
 
 
 def test_backups_are_bounded_and_never_overwritten():
@@ -189,23 +191,25 @@ def test_backups_are_bounded_and_never_overwritten():
 
 
 def test_difference_is_fetched_from_further_holders_if_the_first_lie():
-    network = create_finalized_network()
-    *liars, victim = network.roster.neighbors[0][:3]
-    network.crash_member(0)
-    network.restart_member(victim, keep_storage=False)
+    network = create_network()
+    dealer, head = next(item for item in enumerate(network.graph.heads.tolist()) if item[0] != item[1])
+    network.restart_member(head, keep_storage=False)
 
     def corrupt_difference(sender, peer, message):
-        if sender in liars and isinstance(message, VertexShares) and message.vertex == 0:
+        is_response = isinstance(message, ValueShares) and (peer, message.dealer) == (head, dealer)
+        if is_response and message.dealings[0].difference and len(network.liars) < 3:
+            network.liars.add(sender)
             dealing = replace(message.dealings[0], difference=bytes(4 * network.layout.length))
             return replace(message, dealings=(dealing,))
         return message
 
     network.rewrite = corrupt_difference
-    run_openings(network)
-    reports = [text for _, peer, text in network.violations if peer == victim]
-    reports += [text for _, text in network.members[victim].observations]
-    assert reports
-    assert all("the difference does not match its hash" in text for text in reports)
+    mix_exactly(network)
+    assert head in {sender for sender, _, _ in network.get_sent_messages(ClaimVector)}
+    assert len(network.liars) == 3
+    assert (
+        list_blamed(network, "the difference does not match") == list_blamed(network) == sorted(network.liars)
+    )
 
 
 def test_only_the_seeds_of_the_received_mask_count_as_disclosed():
@@ -216,19 +220,19 @@ def test_only_the_seeds_of_the_received_mask_count_as_disclosed():
     )
     network.run_contribution()
     network.finalize_manifest()
-    network.run_opening()
-    message = msgspec.msgpack.decode(network.members[0].opening.get_value_proof(0), type=VertexShares)
+    network.run_mixing()
+    message = request_shares(network, 0)
     (seeds,) = message.disclosed_seeds
     for disclosed_seeds, is_valid in (((seeds,), True), ((seeds[::-1],), False), ((), False)):
-        evidence = msgspec.msgpack.encode(replace(message, disclosed_seeds=disclosed_seeds))
-        assert (verify_evidence(network, 0, evidence) is not None) == is_valid
+        value = compute_value(network, 0, replace(message, disclosed_seeds=disclosed_seeds))
+        assert (value is not None) == is_valid
 
 
 def test_opening_rejects_foreign_dealings_headers_blocks_and_senders():
     network = create_finalized_network()
     member = network.restart_member(network.roster.neighbors[0][0], keep_storage=False)
     network.rewrite = lambda *_: None
-    member.opening.start(network.manifest)
+    member.start_mixing()
     network.run_ticks()
     dealing, other = (network.members[index].contribution.records.load_dealing(index) for index in (0, 15))
     seed = network.members[0].contribution.records.load_holding(0, dealing.digest).get_seeds(0)[9]
@@ -238,31 +242,14 @@ def test_opening_rejects_foreign_dealings_headers_blocks_and_senders():
         (0, DealingShares(dealing.digest, other.header, None, ()), "does not match its digest"),
         (0, DealingShares(dealing.digest, dealing.header, None, (Share(0, -1, seed),)), "seed -1 of item 0"),
         (0, DealingShares(dealing.digest, None, None, (Share(0, 8, seed),)), "seed 8 of item 0"),
-        (outsider, DealingShares(dealing.digest, None, None, ()), "shares no dealing"),
+        (outsider, DealingShares(dealing.digest, None, None, ()), "holds no seeds"),
     ]:
-        network.deliver_frame(
-            sender, member.own_index, msgspec.msgpack.encode(VertexShares(0, (shares,), ()))
-        )
+        network.deliver_frame(sender, member.own_index, msgspec.msgpack.encode(ValueShares(0, (shares,), ())))
         assert reason in network.violations.pop()[2]
-
-
-def test_padded_or_incomplete_evidence_is_rejected():
-    network = create_finalized_network()
-    network.run_opening()
-    evidence = network.members[0].opening.get_value_proof(0)
-    assert verify_evidence(network, 0, evidence) is not None
-    message = msgspec.msgpack.decode(evidence, type=VertexShares)
-    (dealing,) = message.dealings
-    unused_share = replace(dealing.shares[0], seed=bytes(1000))
-    for padded in (
-        replace(message, dealings=(replace(dealing, shares=(*dealing.shares, unused_share)),)),
-        replace(message, dealings=(dealing, dealing)),
-        replace(message, dealings=(replace(dealing, shares=dealing.shares[1:]),)),
-        replace(message, dealings=(replace(dealing, difference=None),)),
-        replace(message, disclosed_seeds=(bytes(1000),)),
-        [*msgspec.msgpack.decode(evidence), bytes(1000)],
-    ):
-        assert verify_evidence(network, 0, msgspec.msgpack.encode(padded)) is None
+    for dealer in (-1, 16):
+        assert "has no dealer" in deliver_message(network, 0, member.own_index, ValueShares(dealer, (), ()))
+    stranger = next(index for index in range(16) if index not in (member.own_index, *member.neighbors))
+    assert "holds no seeds" in deliver_message(network, 0, member.own_index, ShareRequest(stranger, False))
 
 
 def test_both_dealings_of_an_equivocating_issuer_cancel():
@@ -298,25 +285,25 @@ def test_both_dealings_of_an_equivocating_issuer_cancel():
     network.finalize_manifest()
     assert len(network.manifest.get_dealing_digests(0)) == 2
     network.crash_member(0)
-    run_openings(network)
+    mix_exactly(network)
 
 
-def test_opening_evidence_proves_the_value_and_no_other():
-    network = create_finalized_network(omitted=[1])
-    network.crash_member(2)
-    network.run_opening()
+def test_shares_prove_the_value_and_no_other():
+    network = create_network(omitted=(1,))
+    network.run_mixing()
     generator = random.Random(0)
-    for vertex in (0, 1, 2):
-        for neighbor in set(network.roster.neighbors[vertex]) - {2}:
-            opening = network.members[neighbor].opening
-            value, evidence = opening.get_value(vertex), opening.get_value_proof(vertex)
-            assert np.array_equal(verify_evidence(network, vertex, evidence), value)
-            assert verify_evidence(network, 3, evidence) is None
-            assert verify_evidence(network, vertex, evidence[:-1]) is None
-            for _ in range(20):
-                mutated = mutate_message(msgspec.msgpack.decode(evidence, type=VertexShares), generator)
-                result = verify_evidence(network, vertex, msgspec.msgpack.encode(mutated))
-                assert result is None or np.array_equal(result, value)
+    for dealer in (0, 1, 2):
+        message = request_shares(network, dealer)
+        (dealing,), value = message.dealings, compute_value(network, dealer, message)
+        assert value is not None
+        assert compute_value(network, 3, message) is None
+        for incomplete in {replace(dealing, shares=dealing.shares[1:]), replace(dealing, difference=None)} - {
+            dealing
+        }:
+            assert compute_value(network, dealer, replace(message, dealings=(incomplete,))) is None
+        for _ in range(160):
+            result = compute_value(network, dealer, mutate_message(message, generator))
+            assert result is None or np.array_equal(result, value)
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -324,5 +311,5 @@ def test_lying_issuer_and_holder_change_no_value(seed):
     network = create_finalized_network(seed=seed, omitted=[seed])
     issuer = network.manifest.lane_mask_issuers[seed % 3]
     network.add_liars([issuer, network.roster.neighbors[issuer][0]])
-    run_openings(network)
-    assert {sender for sender, peer, _ in network.violations if peer not in network.liars} == network.liars
+    mix_exactly(network)
+    assert list_blamed(network) == sorted(network.liars)

@@ -38,7 +38,7 @@ def list_entries(absent=(), removed_edges=()):
 
 
 def is_private(entries, root=ROOT):
-    columns = build_manifest(ROSTER, entries, (), None).columns
+    columns = build_manifest(ROSTER, entries, ()).columns
     columns = msgspec.structs.replace(columns, root=encode_bitmap(np.isin(MEMBERS, root)))
     return satisfies_privacy_rule(Manifest(ROSTER, columns), bytes(32))
 
@@ -122,10 +122,9 @@ def test_member_without_a_dealing_neighbor_is_dropped_with_the_users_of_its_mask
 
 
 def test_manifest_needs_a_quorum_of_entries():
-    manifest = plan_entries(list_entries())
     entries = list_entries()[: ROSTER.quorum - 1]
     with pytest.raises(ProtocolViolationError, match="fewer than a quorum"):
-        decode_manifest(ROSTER, encode_manifest(build_manifest(ROSTER, entries, (), manifest.schedule)))
+        decode_manifest(ROSTER, encode_manifest(build_manifest(ROSTER, entries, ())))
 
 
 def test_padding_of_used_masks_is_zero():
@@ -173,7 +172,7 @@ def test_guest_that_breaks_the_rule_is_neither_planned_nor_accepted(absent, mask
     entries = [*list_entries(absent), create_guest_entry(mask_count)]
     planned = plan_entries(entries)
     assert not planned.guests
-    forged = build_manifest(ROSTER, entries, planned.lane_mask_issuers, planned.schedule)
+    forged = build_manifest(ROSTER, entries, planned.lane_mask_issuers)
     with pytest.raises(ProtocolViolationError, match=violation):
         decode_manifest(ROSTER, encode_manifest(forged))
 

@@ -7,7 +7,7 @@ from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
 MEMBER_COUNT = 100
-PHASES = ("contribution", "agreement", "mixing", "audit", "lanes")
+PHASES = ("contribution", "agreement", "mixing", "certification")
 
 
 @pytest.mark.parametrize("phase", PHASES)

@@ -25,6 +25,7 @@ from peermean.node.session_log import SessionLog
 from peermean.protocol.core.frames import encode
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
+from peermean.protocol.manifest.mixing_graph import list_standing_peers
 from peermean.protocol.status import LossCause, SessionStatus
 from peermean.storage.store import NEW_MEMBER_KEY, Store
 
@@ -211,7 +212,8 @@ class EngineGroup:
         for roster in (version.roster for version in active):
             own_index = roster.get_index(self._identity.name)
             mask_peers = (*roster.mask_issuers[own_index], *roster.mask_users[own_index])
-            standing_names.update(roster.members[peer].name for peer in mask_peers)
+            distant_peers = (*mask_peers, *list_standing_peers(roster, own_index))
+            standing_names.update(roster.members[peer].name for peer in distant_peers)
             for neighbor in roster.neighbors[own_index]:
                 neighbor_names.add(roster.members[neighbor].name)
                 standing_names.update(roster.members[other].name for other in roster.neighbors[neighbor])

@@ -14,8 +14,6 @@ PHASES = (
     "contribution",
     "agreement",
     "mixing",
-    "audit",
-    "lanes",
     "prices",
     "certification",
     "finished",

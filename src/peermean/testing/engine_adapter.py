@@ -21,12 +21,7 @@ FRAME_TYPE_NAMES = tuple(
     sorted(kind.__name__ for kind in {*get_args(Frame), *MESSAGE_TYPES} - {Direct, Gossip, Relayed})
 )
 LARGE_ALLIANCE_THRESHOLDS = {
-    "manifest.mixing_schedule.MIN_CLUSTERED_LENGTH": 1,
-    "manifest.mixing_schedule.MIN_CLUSTERED_DEALER_COUNT": 1,
-    "phases.audit.auditor.MAX_DIRECT_ELEMENT_COUNT": 0,
-    "phases.audit.evidence_parts.MAX_INLINE_EVIDENCE_BYTES": 0,
-    "phases.lane_opening.issuer.MIN_JOINT_LENGTH": 1,
-    "phases.lane_opening.stage.MIN_STRIPE_LENGTH": 16,
+    "phases.mixing.phase.MAX_REDUNDANT_BYTES": 0,
     "delivery.gossip.MAX_FLOODED_BYTES": 256,
 }
 """Constants in `peermean.protocol`, with values at which a few members and lanes count as many."""

@@ -155,7 +155,7 @@ class FrameFuzzer:
             case inspect.BytesType():
                 value = generator.choice((generator.randbytes, bytes))(generator.choice(_BYTE_LENGTHS))
             case inspect.StrType():
-                value = generator.choice(("", "manifest", "audit", "prices"))
+                value = generator.choice(("", "manifest", "result", "prices"))
             case inspect.BoolType():
                 value = generator.random() < 0.5
         return value

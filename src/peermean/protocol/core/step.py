@@ -103,7 +103,7 @@ class Context(Protocol):
     def call_after_idle_ticks(self, tick_count: float, callback: Callback) -> None:
         """Like `call_after_ticks`, but time under load hardly counts.
 
-        For timeouts that exclude, distrust or replace a member, which must not hit one that is only slow.
+        For timeouts that exclude or replace a member, which must not hit one that is only slow.
         They start when the grace period has ended.
         """
 
@@ -148,16 +148,10 @@ class PeerMemory:
     def __init__(self) -> None:
         self.late_members: set[int] = set()
         """Members that answer probes but ran into a timeout. No step waits for them until they deliver."""
-        self.distrusted_members: dict[int, int] = {}
-        """Members whose mixing states are recomputed, with the number of sessions for which that holds."""
         self.late_holders: set[int] = set()
         """Neighbors whose receipt for a role timed out. They are the last to get a role."""
-        self.late_openers: set[int] = set()
-        """Neighbors whose opening timed out. Opening and mixing bypass them until they send one."""
         self.receipt_batches: dict[int, SignatureBatch] = {}
         """Per neighbor, the latest batch of this member's receipts for it."""
-        self.failure_reports: dict[int, tuple[int, ...]] = {}
-        """Per member, the `failed_sources` of the last mixing state that was accepted from it."""
 
 
 class Step:

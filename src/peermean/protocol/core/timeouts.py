@@ -40,48 +40,17 @@ VIEW_TIMEOUT_TICKS = 2 * REPORT_TIMEOUT_TICKS
 DEALING_DEADLINE_TICKS = 3 * VIEW_TIMEOUT_TICKS - REPORT_TIMEOUT_TICKS // 4
 """From the start of the session, so that a false `ProgressReply` wastes two views rather than all."""
 
-# Opening
-DEALER_TIMEOUT_TICKS = 4
-HOLDER_TIMEOUT_TICKS = 3
-
-# Mixing
-FIRST_STATE_TIMEOUT_TICKS = 2
-CHECK_INTERVAL_TICKS = 1
-REPLY_TIMEOUT_TICKS = 3
-CONNECT_TIMEOUT_TICKS = 3
-ROUND_DEADLINE_BASE_TICKS = 16
-ROUND_DEADLINE_STEP_TICKS = 3
-REPLACEMENT_INTERVAL_TICKS = 8
-
-# Audit and blame
-MIXING_TIMEOUT_TICKS = 140
-MIXING_SLACK_TICKS = 16
-"""Beyond one tick per round. Then the auditor adds the values without mixing, which bounds any stalling."""
-TAKEOVER_TICKS = 16
-"""Per earlier auditor, counted from this member's own mixing result."""
-CANDIDATE_TIMEOUT_TICKS = 3
-"""The same while no auditor has started. It also runs under load, since a second audit is harmless."""
-ROW_CHECK_TICKS = 2
-VALUE_RETRY_TICKS = 2
-GROUP_SUM_TIMEOUT_TICKS = 4 * VALUE_RETRY_TICKS
-ACCUSATION_TICKS = 8
-BLAME_LIFETIME_TICKS = 4 * ACCUSATION_TICKS
-
-# Lane opening
-PARTNER_TIMEOUT_TICKS = 3
-"""How long an issuer waits for the values of the other issuers."""
-ISSUER_TIMEOUT_TICKS = 5
-"""How long a holder waits for its issuer's first message."""
-JOINT_RELEASE_TIMEOUT_TICKS = 5
-"""From an issuer's joint attempt until it releases its own mask alone."""
-RELEASE_TIMEOUT_TICKS = 12
-"""How long a holder waits for the table after the issuer's notice, and for the release after the table."""
-ROLE_TIMEOUT_TICKS = 1
-BLOCK_TIMEOUT_TICKS = 3
-SHARE_FLOOD_TICKS = 20
-"""In idle ticks: flooded shares cost at least ten times the bytes of a release."""
-TURN_TICKS = 1.5
-DELAY_REPORT_TICKS = 30
+# From the manifest to the totals
+SOURCE_ROUND_TRIPS = 1
+"""Before a further source is asked for a vector."""
+CLAIM_ROUND_TRIPS = 3 * SOURCE_ROUND_TRIPS
+"""For a claim and its attestations, and for the last replicas of a vertex."""
+VERTEX_ROUND_TRIPS = 4 * CLAIM_ROUND_TRIPS
+"""Before the silent replicas of a vertex are probed."""
+SOURCE_HEDGE_SHARE = 0.4
+"""The share of the time since the manifest that a hedge adds to its round trips."""
+MAX_SOURCE_HEDGE_SECONDS = 5.0
+MIN_UPLINK_BYTES_PER_SECOND = 2.5e6
 
 # Gossip
 GOSSIP_REQUEST_TICKS = 1

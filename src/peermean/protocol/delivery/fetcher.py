@@ -1,6 +1,7 @@
 """Requests for missing data, which move on to further sources after each timeout."""
 
 from collections.abc import Callable, Hashable, Iterable
+from functools import partial
 from typing import Generic, TypeVar
 
 from peermean.protocol.core.step import Callback, Context, Message
@@ -36,6 +37,10 @@ class Fetcher(Generic[Source]):
         self._attempt_count = attempt_count
         self._repeats_requests = repeats_requests
 
+    @property
+    def is_exhausted(self) -> bool:
+        return self.attempt + 1 >= self._attempt_count
+
     def start(self) -> None:
         attempt = self.attempt
         self.send_requests()
@@ -58,7 +63,7 @@ class Fetcher(Generic[Source]):
 
     def start_next_attempt(self) -> None:
         """End the current attempt before its timeout, unless it is the last."""
-        if self.attempt + 1 < self._attempt_count:
+        if not self.is_exhausted:
             self.attempt += 1
             if self._repeats_requests:
                 self.asked_sources.clear()
@@ -79,9 +84,10 @@ def create_message_fetcher(
     attempt_count: float = 2,
 ) -> MessageFetcher:
     """Return a fetcher of several items, whose sources are pairs of a member and the request to it."""
+    send = partial(send_requests, context)
+    return Fetcher(context.call_after_ticks, timeout_ticks, choose_requests, send, attempt_count)
 
-    def send_requests(requests: list[tuple[int, Message]]) -> None:
-        for member, request in requests:
-            context.send(member, request)
 
-    return Fetcher(context.call_after_ticks, timeout_ticks, choose_requests, send_requests, attempt_count)
+def send_requests(context: Context, requests: list[tuple[int, Message]]) -> None:
+    for member, request in requests:
+        context.send(member, request)

@@ -23,22 +23,13 @@ from peermean.protocol.core.frames import (
 from peermean.protocol.core.step import Context, ProtocolViolationError
 from peermean.protocol.core.timeouts import GOSSIP_REQUEST_TICKS
 from peermean.protocol.delivery.outbox import Outbox
-from peermean.protocol.liveness.failure_rules import SOURCE_RULE
+from peermean.protocol.liveness.failure_rules import RELAY_RULE
 
 MAX_FLOODED_BYTES = 1024
 MAX_SHORTCUT_BYTES = 2**20
 """Sending more than this to the grandchildren together takes longer than the hop that it saves."""
 MAX_DIGESTS_PER_PEER = 8192
 MAX_DIGESTS_PER_TWO_HOP_PEER = 256
-
-
-class Pipelined:
-    """Marks one of several parts of a large value. Each level forwards it while the next part is sent.
-
-    It gets no shortcut to the grandchildren, which would delay the later parts.
-    """
-
-    __slots__ = ()
 
 
 class Broadcaster:
@@ -68,11 +59,10 @@ class Broadcaster:
         are_children_served = digest in self._digests_served_to_children
         if are_children_served:
             subtrees = {
-                child: members for child, members in subtrees.items() if SOURCE_RULE.is_failed(context, child)
+                child: members for child, members in subtrees.items() if RELAY_RULE.is_failed(context, child)
             }
         grandchildren = [member for members in subtrees.values() for member in members]
-        max_shortcut_bytes = 0 if isinstance(message, Pipelined) else MAX_SHORTCUT_BYTES
-        if len(grandchildren) * len(body) <= max_shortcut_bytes and (grandchildren or is_small):
+        if len(grandchildren) * len(body) <= MAX_SHORTCUT_BYTES and (grandchildren or is_small):
             frame = prefix + body
             for member in grandchildren:
                 self._outbox.send_once(member, frame)
@@ -115,7 +105,7 @@ class Broadcaster:
             return
         parent = self._find_parent(self._context.own_index, frame.origin)
         self._missing[frame.digest] = (parent, [peer])
-        if SOURCE_RULE.is_failed(self._context, parent):
+        if RELAY_RULE.is_failed(self._context, parent):
             self._request_message(frame.digest)
         self._schedule_request(frame.digest)
 
@@ -127,7 +117,7 @@ class Broadcaster:
 
     def handle_peer_change(self) -> None:
         for digest, (expected_sender, _) in list(self._missing.items()):
-            if SOURCE_RULE.is_failed(self._context, expected_sender):
+            if RELAY_RULE.is_failed(self._context, expected_sender):
                 self._request_message(digest)
 
     def _get_subtrees(self, origin: int) -> dict[int, list[int]]:

@@ -18,7 +18,6 @@ from peermean.protocol.engine.repair import reset_unrepairable_store
 from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.liveness.clock import LogicalClock
-from peermean.protocol.liveness.liar_store import LiarStore
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
 
 STORAGE_CHECK_ROUNDS = 4
@@ -38,7 +37,6 @@ class Engine:
         self._unsynchronized_neighbors = set(self._neighbors)
         reset_unrepairable_store(host)
         memory = PeerMemory()
-        self._liar_store = LiarStore(host, memory)
         job_queue = self._job_queue = JobQueue(host)
         clock = self._clock = LogicalClock(
             host,
@@ -165,7 +163,6 @@ class Engine:
         self.chain.queue_update()
 
     def _handle_round(self) -> None:
-        self._liar_store.save_changes()
         lifecycle, has_settled = self.lifecycle, self._failure_detector.round_count > STORAGE_CHECK_ROUNDS
         if not self._rollback_detector.is_ready and has_settled and lifecycle.is_caught_up():
             # Nobody acts in a slot before a session or a proposal has reached it.

@@ -208,14 +208,12 @@ class OwnerApi:
         return outcome
 
     def get_neighbor_health(self) -> dict[int, str]:
-        """Return `up`, `down`, `late` or `distrusted` for each neighbor."""
+        """Return `up`, `down` or `late` for each neighbor."""
         memory, neighbors = self._services.memory, self._services.neighbors
         health = dict.fromkeys(neighbors, "up")
         for neighbor in neighbors:
             if self._services.failure_detector.is_unreachable(neighbor):
                 health[neighbor] = "down"
-            elif neighbor in memory.distrusted_members:
-                health[neighbor] = "distrusted"
             elif neighbor in memory.late_members:
                 health[neighbor] = "late"
         return health

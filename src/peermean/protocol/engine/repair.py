@@ -9,7 +9,7 @@ check ends. If the disk fails the check they are discarded, because a later requ
 | `outcome/`    | It is fetched from the neighbors and verified                                       |
 | `submission/` | The session has no input, and says why. Its locks stay                              |
 | `lock/`       | `SubmissionStore` treats every submission as a possible repeat                      |
-| `liars`       | Blame finds them again                                                              |
+| `liars`       | Only release 0.2.0 reads it                                                         |
 | any other     | The roster version starts as on an empty disk, but with the locks                   |
 """
 
@@ -20,7 +20,6 @@ from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import OutcomeReply, OutcomeRequest, encode
 from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.liveness.liar_store import LIARS_KEY
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.sessions.catch_up import MAX_OUTCOME_FETCHES
 from peermean.protocol.sessions.outcome import verify_outcome
@@ -33,7 +32,7 @@ _OUTCOME_PREFIX = "outcome/"
 _SUBMISSION_PREFIX = "submission/"
 _UNCHECKED_INPUT_PREFIX = "unchecked-input/"
 _RETAINED_PREFIXES = ("node/", LOCK_PREFIX)
-_REPAIRABLE_PREFIXES = (_SCRATCH_PREFIX, _OUTCOME_PREFIX, _SUBMISSION_PREFIX, LOCK_PREFIX, LIARS_KEY)
+_REPAIRABLE_PREFIXES = (_SCRATCH_PREFIX, _OUTCOME_PREFIX, _SUBMISSION_PREFIX, LOCK_PREFIX, "liars")
 _LOST_SUBMISSION_REASON = "this node's submission was damaged on its disk; submit it again before the close"
 _DISCARDED_SUBMISSION_REASON = (
     "this node discarded its submission, because its disk may lack a correction or withdrawal; "

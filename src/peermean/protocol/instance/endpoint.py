@@ -23,7 +23,6 @@ from peermean.protocol.delivery.early_messages import EarlyMessageBuffer
 from peermean.protocol.instance.context import InstanceContext
 from peermean.protocol.phases.agreement import messages as agreement_messages
 from peermean.protocol.phases.audit import messages as audit_messages
-from peermean.protocol.phases.blame import messages as blame_messages
 from peermean.protocol.phases.certification import messages as certification_messages
 from peermean.protocol.phases.composition import messages as composition_messages
 from peermean.protocol.phases.contribution import messages as contribution_messages
@@ -39,7 +38,6 @@ _MESSAGE_MODULES = (
     opening_messages,
     mixing_messages,
     audit_messages,
-    blame_messages,
     lane_opening_messages,
     prices_messages,
     certification_messages,

@@ -6,13 +6,9 @@ from typing import Any
 
 import numpy as np
 
-from peermean.crypto.field import FieldVector, encode_vector
+from peermean.crypto.field import encode_vector
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.batch_layout import BatchLayout
-from peermean.protocol.core.frames import (
-    InstanceFrame,
-    Relayed,
-)
 from peermean.protocol.core.quorum import encode_bitmap
 from peermean.protocol.core.slots import compute_consensus_id
 from peermean.protocol.core.step import Message, Step
@@ -21,11 +17,10 @@ from peermean.protocol.instance.endpoint import Endpoint
 from peermean.protocol.instance.results import SessionOpening
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.instance.transitions import Event, Phase, get_next_phase
+from peermean.protocol.manifest.mixing_graph import MixingGraph
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.agreement.phase import ManifestAgreement
-from peermean.protocol.phases.audit.messages import CertifiedSum
 from peermean.protocol.phases.audit.phase import Audit
-from peermean.protocol.phases.blame.phase import Blame
 from peermean.protocol.phases.certification.messages import ResultCertificate
 from peermean.protocol.phases.certification.phase import Certification
 from peermean.protocol.phases.composition.messages import Composition
@@ -49,7 +44,6 @@ class Instance(Endpoint):
     agreement_class = ManifestAgreement
     opening_class = Opening
     mixing_class = Mixing
-    blame_class = Blame
     audit_class = Audit
     lane_opening_class = LaneOpening
     price_agreement_class = PriceAgreement
@@ -73,23 +67,19 @@ class Instance(Endpoint):
         self.phase = Phase.CONTRIBUTION
         self.phase_started_at_seconds = services.host.get_unix_seconds()
         self.price_decision: Decision | None = None
-        self.certified_sum: CertifiedSum | None = None
         self._services = services
         self._on_result = on_result
         self.contribution = self.contribution_class(context, self._handle_report)
         self.agreement = self.agreement_class(context, self.contribution)
-        self.opening = self.opening_class(context, self.contribution.records, self._handle_value)
-        self.mixing = self.mixing_class(context, self.opening.get_value, self._handle_mixing_result)
-        self.blame = self.blame_class(context, self.mixing)
-        self.audit = self.audit_class(
-            context, self.opening, self._handle_certified_sum, self.blame.start_trace
-        )
-        self.lane_opening = self.lane_opening_class(context, self.contribution.records, self._handle_totals)
+        self.opening = self.opening_class(context, self.contribution.records)
+        self.audit = self.audit_class(context, self.opening)
+        self.lane_opening = self.lane_opening_class(context, self.contribution.records, self.audit)
+        self.mixing = self.mixing_class(context, self.audit, self.lane_opening, self._handle_totals)
         self.certification = self.certification_class(context, self._finish_if_certified)
         self._steps: list[Step] = []
         self._handlers: defaultdict[type[Message], list[Callable[[int, Any], None]]] = defaultdict(list)
         self._add_steps(*self.contribution.steps, *self.agreement.steps, self.opening, self.lane_opening)
-        self._add_steps(self.mixing, self.blame, *self.audit.steps)
+        self._add_steps(self.audit, self.mixing)
         self._add_steps(*self.certification.steps)
         self.price_agreement = None
         if layout.needs_price_agreement:
@@ -116,23 +106,15 @@ class Instance(Endpoint):
         self.contribution.stop()
         self.context.layout.circuit.release_constraints()
         self.context.watched_peers.clear()
-        self._add_steps(self.audit.participant)
-        self._deliver_early_messages()
         self.contribution.backups.restore_roles(manifest)
-        self.audit.start(manifest)
-        self.mixing.start(manifest)
-        self.opening.start(manifest)
-        self.lane_opening.start(manifest)
+        graph = MixingGraph(manifest.roster, manifest.entry_mask)
+        for step in (self.opening, self.audit, self.lane_opening, self.mixing):
+            step.start(manifest, graph)
 
     def mark_finished(self) -> None:
         """Note that the result is stored, whether it came from this instance or from a peer."""
         self._apply_event(Event.RESULT_STORED)
         self.contribution.stop()
-
-    def handle_frame(self, peer: int, frame: InstanceFrame | Relayed) -> None:
-        if self.phase is Phase.MIXING:
-            self._services.failure_detector.expect_frames(self.mixing.list_awaited_peers)
-        super().handle_frame(peer, frame)
 
     def _apply_event(self, event: Event) -> bool:
         """Enter the phase that follows `event`. Return False if the event is obsolete in this phase."""
@@ -149,28 +131,9 @@ class Instance(Endpoint):
         self._apply_event(Event.ENTRY_REPORTED)
         self.agreement.submit_report()
 
-    def _handle_value(self, vertex: int) -> None:
-        self.mixing.handle_value(vertex)
-        self.audit.handle_value(vertex)
-
-    def _handle_mixing_result(self, result: FieldVector) -> None:
-        if self._apply_event(Event.MIXED):
-            self.audit.handle_mixing_result(result)
-
-    def _handle_certified_sum(self, certified: CertifiedSum, masked_sum: FieldVector) -> None:
-        self._apply_event(Event.SUM_CERTIFIED)
-        self.certified_sum = certified
-        mixing_result = self.mixing.result
-        if mixing_result is not None and np.array_equal(mixing_result, masked_sum):
-            self.context.call_soon(self.mixing.stop)  # After any accusation that `blame` has queued.
-        elif mixing_result is not None:
-            self._services.counters["wrong_mixing_results"] += 1
-        self.audit.stop()
-        self.blame.handle_certified_sum(masked_sum)
-        self.lane_opening.handle_certified_sum(masked_sum)
-
     def _handle_totals(self, totals: PassTotals) -> None:
         self._totals = totals
+        self._services.counters["bypassed_claims"] += self.audit.bypass_count
         if self.price_agreement is None:
             self._certify_openings()
         elif self._apply_event(Event.SOLVER_NEEDED):

@@ -7,8 +7,6 @@ class Phase(StrEnum):
     CONTRIBUTION = auto()
     AGREEMENT = auto()
     MIXING = auto()
-    AUDIT = auto()
-    LANES = auto()
     PRICES = auto()
     CERTIFICATION = auto()
     FINISHED = auto()
@@ -17,8 +15,6 @@ class Phase(StrEnum):
 class Event(Enum):
     ENTRY_REPORTED = auto()
     MANIFEST_DECIDED = auto()
-    MIXED = auto()
-    SUM_CERTIFIED = auto()
     SOLVER_NEEDED = auto()
     TOTALS_COMPLETED = auto()
     RESULT_STORED = auto()
@@ -27,9 +23,7 @@ class Event(Enum):
 TRANSITIONS: dict[Phase, dict[Event, Phase]] = {
     Phase.CONTRIBUTION: {Event.ENTRY_REPORTED: Phase.AGREEMENT, Event.MANIFEST_DECIDED: Phase.MIXING},
     Phase.AGREEMENT: {Event.MANIFEST_DECIDED: Phase.MIXING},
-    Phase.MIXING: {Event.MIXED: Phase.AUDIT, Event.SUM_CERTIFIED: Phase.LANES},
-    Phase.AUDIT: {Event.SUM_CERTIFIED: Phase.LANES},
-    Phase.LANES: {Event.SOLVER_NEEDED: Phase.PRICES, Event.TOTALS_COMPLETED: Phase.CERTIFICATION},
+    Phase.MIXING: {Event.SOLVER_NEEDED: Phase.PRICES, Event.TOTALS_COMPLETED: Phase.CERTIFICATION},
     Phase.PRICES: {Event.TOTALS_COMPLETED: Phase.CERTIFICATION},
     Phase.CERTIFICATION: {},
     Phase.FINISHED: {},

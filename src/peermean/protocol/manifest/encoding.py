@@ -19,7 +19,6 @@ from peermean.protocol.core.batch_layout import decode_sessions
 from peermean.protocol.core.dealers import get_holders, get_member, is_guest
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.manifest.guest_rule import find_guest_violation
-from peermean.protocol.manifest.mixing_schedule import check_schedule_limits
 from peermean.protocol.manifest.model import LANE_MASK_ISSUER_COUNT, Manifest, ManifestColumns, Retry
 
 _decoder = msgspec.msgpack.Decoder(ManifestColumns)
@@ -50,8 +49,6 @@ def decode_manifest(roster: Roster, data: bytes) -> Manifest:
     _check_lane_mask_issuers(manifest)
     _check_accusations(manifest)
     _check_absences(manifest)
-    _require_condition(columns.schedule is not None, "the schedule is missing")
-    check_schedule_limits(manifest.schedule)
     return manifest
 
 

@@ -1,215 +1,166 @@
-"""The graph on which the values are mixed: the dealers' subgraph, or an overlay of cluster heads.
+"""Who adds which values: the cluster heads, and the replicated vertices of a Hamming graph.
 
-The opening gives every member the values of its neighbors, so a dealer can add them without a message. In a
-large instance only a dominating set mixes, about a quarter of the dealers. Each such head starts from the
-sum of its cluster. Heads are joined over the standing links to members within two hops. Apart from the
-auditors and replacements for absent members, they depend only on the roster, so that a cheating head is
-exposed once. Every member derives the same graph (journal/mixing.md).
+A *head* adds the values of a few of its neighbors, whose differences it holds. A *vertex* adds the sums of
+its heads. It consists of up to 3F + 1 *replicas* with a common neighbor, so at most F of them cheat.
 
-The fault bound says nothing about neighborhoods of the overlay. That affects only speed: the audit checks the
-sum against the roster's graph, and adds the values in another way if mixing fails or stalls.
+Vertices are numbered in a mixed radix, and are adjacent if they differ in one digit. In round r, each takes
+the Laplacian step `x <- q x - L_r x` along digit r of radix q, which gives it the sum of its line. After r
+rounds, the `strides[r]` vertices of a *block* have one state, and after the last round it is the total.
+
+Roster and manifest determine all of this. Absences move as few roles as possible, because the members keep
+standing links for the graph in which nobody is absent.
 """
 
-from collections.abc import Collection, Sequence
-from dataclasses import dataclass
+import math
+from functools import lru_cache
+from itertools import accumulate
+from operator import mul
 
 import numpy as np
-from numba import njit, types
 from numpy.typing import NDArray
 
-from peermean.crypto.field import MODULUS, FieldMatrix, expand_seed
-from peermean.crypto.hashing import compute_digest
-from peermean.membership.roster import Roster
-from peermean.protocol.core.quorum import MemberMask, get_leader
+from peermean.membership.roster import FAULT_BOUND, Roster
+from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
+from peermean.protocol.core.dealers import get_holders, get_vertex
+from peermean.protocol.core.quorum import MemberMask
 
-AUDIT_ROLE = "audit"
-PROMPT_VIEW_COUNT = 8
-"""The auditors of these views are always heads. Members answer later ones after a delay."""
-OVERLAY_DEGREE = 8
-_EDGE_PASSES = (
-    (OVERLAY_DEGREE, OVERLAY_DEGREE, False),
-    (OVERLAY_DEGREE, OVERLAY_DEGREE, True),
-    (OVERLAY_DEGREE - 1, OVERLAY_DEGREE + 1, True),
-)
-"""Per pass: the bounds on the smaller and larger degree of an edge's ends, and if it may close a triangle."""
-_NEIGHBOR_ARRAY = types.Array(types.int32, 2, "C", readonly=True)
-_MASK = types.Array(types.boolean, 1, "C", readonly=True)
+REPLICA_COUNT = 3 * FAULT_BOUND + 1
+MEMBERS_PER_VERTEX = 64
+MAX_RADIX = 4
+MIN_RADICES = (2, 2)
+
+_IDLE_WEIGHT, _REPLICA_WEIGHT, _OUTBOUND_ONLY_WEIGHT = 100, 60, 1
+"""How suitable a member is for a further role."""
+
+_Indexes = NDArray[np.intp]
 
 
-class _NeighborRows(Sequence[tuple[int, ...]]):
-    """The rows of a padded neighbor array, converted on demand because a member reads only a few."""
-
-    def __init__(self, neighbor_array: NDArray[np.int32]) -> None:
-        self._neighbor_array = neighbor_array
-
-    def __len__(self) -> int:
-        return len(self._neighbor_array)
-
-    def __getitem__(self, member: int) -> tuple[int, ...]:  # type: ignore[override]
-        return tuple(other for other in self._neighbor_array[member].tolist() if other != member)
+def choose_radices(member_count: int) -> list[int]:
+    radices = list(MIN_RADICES)
+    while math.prod(radices) * MEMBERS_PER_VERTEX < member_count:
+        if min(radices) == MAX_RADIX:
+            radices = [min(MIN_RADICES)] * (len(radices) + 1)
+        else:
+            radices[radices.index(min(radices))] += 1
+    return radices
 
 
-@dataclass(frozen=True, eq=False)
 class MixingGraph:
-    vertex_mask: MemberMask
-    neighbors: Sequence[tuple[int, ...]]
-    """Per member. A neighbor outside `vertex_mask` has no state, but can forward and recompute states."""
-    neighbor_array: NDArray[np.int32]
-    """The same with rows of equal length. A row is padded with its own index."""
-    heads: NDArray[np.intp] | None = None
-    """Per member, the vertex whose cluster has its value, or -1. None if each dealer is a vertex."""
+    """The roles if only the members of `is_present` are expected to take part."""
 
-    @property
-    def is_clustered(self) -> bool:
-        return self.heads is not None
+    def __init__(self, roster: Roster, is_present: MemberMask) -> None:
+        defaults = _get_defaults(roster)
+        is_usable = _select_usable(is_present, defaults.has_address)
+        self._roster = roster
+        self.strides = defaults.strides
+        self.round_count = len(self.strides) - 1
+        self.home_vertices = defaults.home_vertices
+        """Per member, the vertex that gets its cluster sum and lane mask, and sends it the totals."""
+        ranks = defaults.head_ranks + roster.member_count * ~is_usable
+        self.heads = _select_heads(defaults.neighborhoods, ranks)
+        self.replicas: list[tuple[int, ...]] = []
+        for vertex, center in enumerate(defaults.centers):
+            if np.count_nonzero(is_usable[roster.neighbor_array[center]]) <= RECEIPT_THRESHOLD:
+                center = _select_center(roster, vertex, self.strides[-1], is_usable)
+            candidates = sorted(roster.neighbors[center], key=lambda member: not is_usable[member])
+            count = np.clip(np.count_nonzero(is_usable[candidates]), RECEIPT_THRESHOLD, REPLICA_COUNT)
+            self.replicas.append(tuple(candidates[:count]))
+        self._sender_offsets = defaults.home_offsets.copy()
+        for replicas in self.replicas:
+            self._sender_offsets[list(replicas)] = range(len(replicas))
 
-    @property
-    def vertex_count(self) -> int:
-        return int(np.count_nonzero(self.vertex_mask))
+    def get_head(self, dealer: int) -> int:
+        return int(self.heads[get_vertex(self._roster, dealer)])
 
-    def list_adjacent_vertices(self, member: int) -> list[int]:
-        return [other for other in self.neighbors[member] if self.vertex_mask[other]]
+    def list_senders(self, vertex: int, receiver: int) -> tuple[int, ...]:
+        """Return the replicas of `vertex`, starting with the one that sends `receiver` whole vectors."""
+        replicas = self.replicas[vertex]
+        offset = int(self._sender_offsets[receiver]) % len(replicas)
+        return replicas[offset:] + replicas[:offset]
 
-    def list_cluster(self, vertex: int) -> list[int]:
-        """Return the dealers whose values add up to the first state of `vertex`."""
-        members: list[int] = [vertex] if self.heads is None else np.flatnonzero(self.heads == vertex).tolist()
-        return members
+    def list_vertices(self, replica: int) -> list[int]:
+        return [vertex for vertex, replicas in enumerate(self.replicas) if replica in replicas]
 
-    def sum_clusters(self, columns: FieldMatrix) -> FieldMatrix:
-        """Return the first state of each vertex, given `columns` with one row of values per member."""
-        if self.heads is None:
-            return columns
-        sums, is_dealer = np.zeros(columns.shape, np.uint64), self.heads >= 0
-        np.add.at(sums, self.heads[is_dealer], columns[is_dealer])
-        return (sums % MODULUS).astype(np.uint32)
-
-    def is_within_two_hops(self, member: int, vertex: int) -> bool:
-        neighbors = self.neighbors[vertex]
-        return member != vertex and (
-            member in neighbors or not set(neighbors).isdisjoint(self.neighbors[member])
-        )
-
-    def is_within_distance(self, member: int, vertex: int, hop_count: int) -> bool:
-        is_reached = np.arange(len(self.neighbors)) == member
-        for _ in range(min(hop_count, len(self.neighbors))):
-            if is_reached[vertex]:
-                break
-            is_reached |= is_reached[self.neighbor_array].any(axis=1)
-        return hop_count >= 0 and bool(is_reached[vertex])
+    def list_adjacent_vertices(self, vertex: int, round_index: int) -> list[int]:
+        stride, next_stride = self.strides[round_index : round_index + 2]
+        first = vertex - vertex % next_stride + vertex % stride
+        return [other for other in range(first, first + next_stride, stride) if other != vertex]
 
 
-def build_mixing_graph(
-    roster: Roster,
-    dealer_mask: MemberMask,
-    rotation_seed: bytes,
-    is_clustered: bool,
-    avoided_members: Collection[int] = (),
-) -> MixingGraph:
-    """A member of `avoided_members` is a head only as an auditor, or if no neighbor can take its value."""
-    if not is_clustered:
-        return MixingGraph(dealer_mask, roster.neighbors, roster.neighbor_array)
-    keys = expand_seed(compute_digest("mixing graph", roster.roster_id), roster.member_count).astype(
-        np.uint64
+def list_preferred_holders(roster: Roster, dealer: int) -> list[int]:
+    """Return the holders in the order in which they should get the difference. The usual head is first."""
+    head = _get_defaults(roster).heads[get_vertex(roster, dealer)]
+    return sorted(
+        get_holders(roster, dealer), key=lambda peer: (peer != head, (peer - dealer) % roster.member_count)
     )
-    auditors = [get_leader(roster, rotation_seed, AUDIT_ROLE, view) for view in range(PROMPT_VIEW_COUNT)]
-    is_avoided = np.zeros(roster.member_count, np.bool_)
-    is_avoided[[member for member in avoided_members if 0 <= member < roster.member_count]] = True
-    order = np.argsort(keys, kind="stable")
-    heads = _assign_heads(roster.neighbor_array, dealer_mask, np.array(auditors), order, is_avoided)
-    vertex_mask = heads == np.arange(roster.member_count)
-    neighbor_array = _select_edges(_list_candidate_edges(roster, vertex_mask, keys), roster.member_count)
-    return MixingGraph(vertex_mask, _NeighborRows(neighbor_array), neighbor_array, heads)
 
 
-@njit(  # type: ignore[untyped-decorator]
-    types.void(types.intp[::1], _NEIGHBOR_ARRAY, _MASK, types.intp), cache=True
-)
-def _add_cluster(
-    heads: NDArray[np.intp], neighbors: NDArray[np.int32], is_dealer: MemberMask, head: int
-) -> None:
-    heads[head] = head
-    for member in neighbors[head]:
-        if is_dealer[member] and heads[member] == -1:
-            heads[member] = head
+def list_standing_peers(roster: Roster, member: int) -> list[int]:
+    """Return the members with which `member` exchanges sums and states if few members are absent."""
+    graph, centers = (
+        MixingGraph(roster, np.ones(roster.member_count, np.bool_)),
+        _get_defaults(roster).centers,
+    )
+    peers = set(roster.neighbors[centers[graph.home_vertices[member]]])
+    for vertex in (vertex for vertex, center in enumerate(centers) if member in roster.neighbors[center]):
+        peers.update(np.flatnonzero(graph.home_vertices == vertex).tolist())
+        for round_index in range(graph.round_count):
+            for other in graph.list_adjacent_vertices(vertex, round_index):
+                peers.update(roster.neighbors[centers[other]])
+    return sorted(peers - {member})
 
 
-@njit(  # type: ignore[untyped-decorator]
-    types.intp[::1](_NEIGHBOR_ARRAY, _MASK, types.intp[::1], types.intp[::1], _MASK), cache=True
-)
-def _assign_heads(
-    neighbors: NDArray[np.int32],
-    is_dealer: MemberMask,
-    auditors: NDArray[np.intp],
-    order: NDArray[np.intp],
-    is_avoided: MemberMask,
-) -> NDArray[np.intp]:
-    """Make a head of each auditor, of a maximal independent set, and of each dealer that no cluster takes."""
-    is_covered = np.zeros(len(order), np.bool_)
-    first_heads = []
-    for member in order:
-        if not is_covered[member]:
-            for other in neighbors[member]:
-                is_covered[other] = True
-            if is_dealer[member] and not is_avoided[member]:
-                first_heads.append(member)
-    for auditor in auditors:
-        if is_dealer[auditor]:
-            first_heads.append(auditor)
-    heads = np.full(len(order), -1, np.intp)
-    for head in first_heads:
-        heads[head] = head
-    for head in first_heads:
-        _add_cluster(heads, neighbors, is_dealer, head)
-    for member in order:
-        if is_dealer[member] and heads[member] == -1:
-            head = member
-            for other in neighbors[member]:
-                if is_avoided[head] and is_dealer[other] and not is_avoided[other]:
-                    head = other
-            _add_cluster(heads, neighbors, is_dealer, head)
+class _Defaults:
+    """The choices that depend on the roster alone."""
+
+    def __init__(self, roster: Roster) -> None:
+        member_count = roster.member_count
+        self.strides = list(accumulate(choose_radices(member_count), mul, initial=1))
+        vertex_count = self.strides[-1]
+        self.neighborhoods: _Indexes = np.column_stack((np.arange(member_count), roster.neighbor_array))
+        self.has_address = np.array([member.address is not None for member in roster.members])
+        weights = np.where(self.has_address, _IDLE_WEIGHT, _OUTBOUND_ONLY_WEIGHT)
+        self.centers: list[int] = []
+        for vertex in range(vertex_count):
+            self.centers.append(_select_center(roster, vertex, vertex_count, weights))
+            np.minimum.at(weights, roster.neighbor_array[self.centers[-1]], _REPLICA_WEIGHT)
+        heads = _find_dominating_set(self.neighborhoods, weights)
+        self.head_ranks = np.argsort([*heads, *np.setdiff1d(range(member_count), heads)])
+        self.heads = _select_heads(self.neighborhoods, self.head_ranks)
+        self.home_vertices = self.head_ranks[self.heads] % vertex_count
+        self.home_vertices[heads] = self.head_ranks[heads] % vertex_count
+        self.home_offsets = self.home_vertices.argsort(kind="stable").argsort()
+
+
+_get_defaults = lru_cache(maxsize=8)(_Defaults)
+
+
+def _select_usable(is_present: MemberMask, has_address: MemberMask) -> MemberMask:
+    """Return the present members that every other member can connect to."""
+    scores = 2 * is_present + has_address
+    is_usable: MemberMask = scores == scores.max()
+    return is_usable
+
+
+def _select_center(roster: Roster, vertex: int, vertex_count: int, weights: _Indexes | MemberMask) -> int:
+    """Return the first of the centers reserved for `vertex` whose neighbors have the largest weight."""
+    scores = weights[roster.neighbor_array[vertex::vertex_count]].sum(axis=1)
+    return vertex + vertex_count * int(scores.argmax())
+
+
+def _select_heads(neighborhoods: _Indexes, ranks: _Indexes) -> _Indexes:
+    heads: _Indexes = neighborhoods[np.arange(len(ranks)), ranks[neighborhoods].argmin(axis=1)]
     return heads
 
 
-def _list_candidate_edges(
-    roster: Roster, vertex_mask: MemberMask, keys: NDArray[np.uint64]
-) -> NDArray[np.intp]:
-    """Return the pairs of heads that are within two hops, in a pseudorandom order."""
-    vertices = np.flatnonzero(vertex_mask)
-    adjacent = roster.neighbor_array[vertices]
-    nearby = np.hstack((adjacent, roster.neighbor_array[adjacent].reshape(-1, adjacent.shape[1] ** 2)))
-    rows, slots = np.nonzero(vertex_mask[nearby] & (nearby > vertices[:, None]))
-    pairs: NDArray[np.intp] = np.stack((vertices[rows], nearby[rows, slots]), axis=1)
-    edge_keys = keys[pairs[:, 0]] * keys[pairs[:, 1]] % MODULUS
-    # The index in the low bits breaks ties, which is several times faster than a stable sort.
-    return pairs[np.sort(edge_keys << 32 | np.arange(len(pairs), dtype=np.uint64)).astype(np.uint32)]
-
-
-@njit("int32[:, ::1](intp[:, ::1], intp)", cache=True)  # type: ignore[untyped-decorator]
-def _select_edges(edges: NDArray[np.intp], member_count: int) -> NDArray[np.int32]:
-    """Return a nearly regular subgraph of `edges`, with sorted rows as in `MixingGraph.neighbor_array`."""
-    neighbors = np.empty((member_count, OVERLAY_DEGREE + 1), np.int32)
-    for member in range(member_count):
-        neighbors[member] = member
-    degrees = np.zeros(member_count, np.intp)
-    for smaller_bound, larger_bound, allows_triangles in _EDGE_PASSES:
-        for index in range(len(edges)):
-            first, second = edges[index, 0], edges[index, 1]
-            first_degree, second_degree = degrees[first], degrees[second]
-            is_allowed = (
-                min(first_degree, second_degree) < smaller_bound
-                and max(first_degree, second_degree) < larger_bound
-            )
-            for slot in range(first_degree if is_allowed else 0):
-                other = neighbors[first, slot]
-                is_allowed &= other != second
-                for second_slot in range(0 if allows_triangles else second_degree):
-                    is_allowed &= other != neighbors[second, second_slot]
-            if is_allowed:
-                for member, other in ((first, second), (second, first)):
-                    slot = degrees[member]
-                    while slot > 0 and neighbors[member, slot - 1] > other:
-                        neighbors[member, slot] = neighbors[member, slot - 1]
-                        slot -= 1
-                    neighbors[member, slot] = other
-                    degrees[member] += 1
-    return neighbors
+def _find_dominating_set(neighborhoods: _Indexes, weights: _Indexes) -> list[int]:
+    """Greedily pick the member with the largest weighted count of uncovered members in its neighborhood."""
+    is_covered = np.zeros(len(weights), np.bool_)
+    uncovered_counts = np.full(len(weights), neighborhoods.shape[1])
+    heads: list[int] = []
+    while not is_covered.all():
+        heads.append(int((weights * uncovered_counts).argmax()))
+        members = neighborhoods[heads[-1]]
+        np.subtract.at(uncovered_counts, neighborhoods[members[~is_covered[members]]], 1)
+        is_covered[members] = True
+    return heads

@@ -18,7 +18,6 @@ from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT, decode_sessio
 from peermean.protocol.core.certificates import Entry, Receipt
 from peermean.protocol.core.dealers import get_holders, get_mask_issuers, get_member, get_vertex, is_guest
 from peermean.protocol.core.quorum import MemberMask, decode_bitmap, encode_bitmap, get_leader
-from peermean.protocol.manifest.mixing_schedule import Schedule
 
 LANE_MASK_ISSUER_COUNT = FAULT_BOUND + 1
 LANE_MASK_NEIGHBORHOOD_COUNT = 3
@@ -77,7 +76,6 @@ class ManifestColumns(msgspec.Struct, array_like=True, frozen=True):
     used_masks: bytes = b""
     """Per entry, a row of `Roster.mask_issuer_array`: 0 for no used mask, or k for the k-th dealing."""
     lane_mask_issuers: tuple[int, ...] = ()
-    schedule: Schedule | None = None
     accusations: tuple[Accusation, ...] = ()
     absences: tuple[tuple[int, AbsenceCause], ...] = ()
     """Why members have no entry, in ascending order. Only the coordinator vouches for the causes."""
@@ -130,12 +128,6 @@ class Manifest:
         rows = np.frombuffer(self.columns.used_masks, dtype=np.uint8)
         matrix[self.entry_mask] = rows.reshape(-1, self.roster.mask_issuer_array.shape[1])
         return matrix
-
-    @property
-    def schedule(self) -> Schedule:
-        if self.columns.schedule is None:
-            raise ValueError("a retry has no mixing schedule")
-        return self.columns.schedule
 
     @property
     def is_retry(self) -> bool:
@@ -295,7 +287,6 @@ def build_manifest(
     roster: Roster,
     entries: Iterable[Entry],
     lane_mask_issuers: Iterable[int],
-    schedule: Schedule | None,
     coordinator: int = 0,
     accusations: Iterable[Accusation] = (),
 ) -> Manifest:
@@ -340,7 +331,6 @@ def build_manifest(
             if is_guest(roster, entry.member)
         ),
         lane_mask_issuers=tuple(sorted(lane_mask_issuers)),
-        schedule=schedule,
         accusations=tuple(sorted(accusations, key=lambda accusation: accusation.accused)),
     )
     return Manifest(roster, columns)

@@ -11,7 +11,6 @@ from peermean.protocol.core.dealers import get_member, is_guest
 from peermean.protocol.core.quorum import MemberMask, encode_bitmap
 from peermean.protocol.manifest.closure import grow_set
 from peermean.protocol.manifest.guest_rule import find_guest_violation
-from peermean.protocol.manifest.mixing_schedule import ScheduleError, plan_schedule
 from peermean.protocol.manifest.model import (
     LANE_MASK_ISSUER_COUNT,
     AbsenceCause,
@@ -57,8 +56,6 @@ def plan_manifest(
     entries: Collection[Entry],
     accusations: Collection[Accusation],
     absences: Mapping[int, AbsenceCause],
-    length: int = 0,
-    distrusted_members: Collection[int] = (),
 ) -> Generator[None, None, Manifest]:
     """Return a valid manifest with as many of `entries` as possible, or a retry.
 
@@ -67,7 +64,7 @@ def plan_manifest(
     retry = create_retry(roster, coordinator, len({get_member(roster, entry.member) for entry in entries}))
     non_guest_entries = kept_entries = [entry for entry in entries if not is_guest(roster, entry.member)]
     while True:
-        draft = build_manifest(roster, kept_entries, (), None)
+        draft = build_manifest(roster, kept_entries, ())
         yield
         selection = (yield from select_entries(draft)) if draft.entry_count >= roster.quorum else None
         if selection is None:
@@ -76,7 +73,7 @@ def plan_manifest(
         yield
         if np.count_nonzero(kept) < draft.entry_count:
             kept_entries = [entry for entry in kept_entries if kept[entry.member]]
-            draft = build_manifest(roster, kept_entries, (), None)
+            draft = build_manifest(roster, kept_entries, ())
         is_disconnected = find_disconnected_entries(draft)
         if not is_disconnected.any():
             break
@@ -90,13 +87,7 @@ def plan_manifest(
         if is_guest(roster, entry.member) and find_guest_violation(draft, entry) is None
     }
     if guest_entries:
-        draft = build_manifest(roster, [*kept_entries, *guest_entries.values()], (), None)
-    yield
-    avoided = {*distrusted_members, *np.flatnonzero(draft.dealer_mask & ~draft.entry_mask).tolist()}
-    try:
-        schedule = plan_schedule(roster, draft.dealer_mask, rotation_seed, length, avoided)
-    except ScheduleError:
-        return retry
+        draft = build_manifest(roster, [*kept_entries, *guest_entries.values()], ())
     is_pruned = np.isin(range(roster.member_count), [entry.member for entry in non_guest_entries]) & ~kept
     columns = msgspec.structs.replace(
         draft.columns,
@@ -104,7 +95,6 @@ def plan_manifest(
         pruned_members=encode_bitmap(is_pruned),
         root=encode_bitmap(root),
         lane_mask_issuers=issuers,
-        schedule=schedule,
         accusations=tuple(sorted(accusations, key=lambda accusation: accusation.accused)),
         absences=tuple(sorted(absences.items())),
     )

@@ -18,9 +18,9 @@ from peermean.protocol.phases.contribution.holder import Holder
 from peermean.protocol.phases.contribution.messages import Dealing, DealingReceipt, EntryReceipt, RoleGrant
 from peermean.protocol.phases.contribution.phase import Contribution
 from peermean.protocol.phases.contribution.role_assigner import RoleAssigner
-from peermean.protocol.phases.mixing.messages import StallReply
+from peermean.protocol.phases.mixing.messages import StateKey, StateRequest
 
-GREETING = StallReply(vertex=-1, round_index=-1)
+GREETING = StateRequest(StateKey(stage=-1, round_count=-1, block=-1), needs_payload=False)
 
 
 class CollusionContext(InstanceContext):

@@ -1,20 +1,17 @@
-"""Building blocks of cheating coordinators and auditors."""
+"""Building blocks of cheating coordinators."""
 
 import random
 from collections.abc import Collection
 
 import numpy as np
 
-from peermean.crypto.field import FieldVector
 from peermean.protocol.chain.slot import Slot
 from peermean.protocol.consensus.proposer import Proposer
 from peermean.protocol.consensus.replica import Consensus
 from peermean.protocol.core.step import Context
-from peermean.protocol.manifest.mixing_schedule import plan_schedule
 from peermean.protocol.manifest.model import Accusation, Manifest, build_manifest
 from peermean.protocol.manifest.planning import select_lane_mask_issuers
 from peermean.protocol.phases.agreement.subject import SlotAgreement
-from peermean.protocol.phases.audit.auditor import Auditor
 from peermean.protocol.phases.composition.phase import CompositionExchange
 
 
@@ -60,17 +57,6 @@ def omit_entries(
     roster = context.roster
     members = [member for member in np.flatnonzero(manifest.entry_mask).tolist() if member not in omitted]
     entries = [entry for entry in map(manifest.get_entry, members) if entry is not None]
-    draft = build_manifest(roster, entries, (), None)
+    draft = build_manifest(roster, entries, ())
     issuers = select_lane_mask_issuers(roster, context.rotation_seed, draft.entry_mask) or ()
-    schedule = plan_schedule(roster, draft.dealer_mask, context.rotation_seed)
-    return build_manifest(roster, entries, issuers, schedule, context.own_index, accusations)
-
-
-class EagerAuditor(Auditor):
-    """Starts as soon as it has a mixing result, whatever its rank."""
-
-    def handle_mixing_result(self, result: FieldVector) -> None:
-        self._mixing_result = result
-        self._find_own_view(self.context.roster.member_count)
-        if not self._has_started:
-            self._begin_audit()
+    return build_manifest(roster, entries, issuers, context.own_index, accusations)

@@ -1,20 +1,19 @@
 """Gives wrong block keys to as many holders as it can while still getting a certificate.
 
-In the opening, it corrupts every seed that it sends, its own and those that it holds for others. It gives
-an auditor no value.
+In the opening, it corrupts every seed that it sends, its own and those that it holds for others.
 
 Defense: holders check their seeds against the header's hashes, so an honest one holds each block. The opening
 accepts only seeds that match their hash.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
 from peermean.protocol.core.certificates import ROLE_COUNT
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.phases.contribution.dealer import Dealer
-from peermean.protocol.phases.opening.messages import DealingShares, VertexShares
+from peermean.protocol.phases.opening.messages import DealingShares, ValueShares
 from peermean.protocol.phases.opening.phase import Opening
 from peermean.testing.cheaters._collusion import ColludingAssigner, ColludingContribution, ColludingInstance
 
@@ -35,14 +34,11 @@ class _Contribution(ColludingContribution):
 
 
 class _Opening(Opening):
-    def get_value_proof(self, vertex: int) -> bytes | None:
-        return None
-
-    def send_shares(self, peers: Sequence[int], message: VertexShares) -> None:
-        super().send_shares(peers, replace(message, dealings=tuple(map(_corrupt_shares, message.dealings))))
+    def send_shares(self, peers: Iterable[int], message: ValueShares) -> None:
+        super().send_shares(peers, replace(message, dealings=tuple(map(corrupt_shares, message.dealings))))
 
 
-def _corrupt_shares(dealing: DealingShares) -> DealingShares:
+def corrupt_shares(dealing: DealingShares) -> DealingShares:
     shares = tuple(replace(share, seed=share.seed[::-1]) for share in dealing.shares)
     return replace(dealing, shares=shares)
 

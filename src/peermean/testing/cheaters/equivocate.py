@@ -1,24 +1,19 @@
-"""Contributes its submitted input, then sends each neighbor a different state inside the trim band.
+"""Contributes its submitted input, then uses another bias for each head and each receiver of a state.
 
 Defense: as for `drift`.
 """
 
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import Instance
-from peermean.protocol.phases.mixing.messages import MixingState
-from peermean.testing.cheaters._states import BiasedMixing
+from peermean.testing.cheaters._states import BiasContext, BiasedInstance, Role
 
 
-class _Mixing(BiasedMixing):
-    def choose_bias(self, peer: int, state: MixingState) -> int:
-        neighbors = self.graph.neighbors[self.context.own_index]
-        if state.vertex != self.context.own_index or peer not in neighbors:
-            return 0
-        return neighbors.index(peer) - len(neighbors) // 2
+class _Context(BiasContext):
+    def choose_bias(self, role: Role, peer: int) -> int:
+        return 1 + peer
 
 
-class _Instance(Instance):
-    mixing_class = _Mixing
+class _Instance(BiasedInstance):
+    context_class = _Context
 
 
 class CheatingEngine(Engine):

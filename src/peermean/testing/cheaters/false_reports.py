@@ -1,8 +1,8 @@
 """Tries to have honest members excluded, replaced or named as cheaters.
 
 It refuses receipts to every honest neighbor, signs complaints about it and reports it as down. It reports
-every adjacent coordinator as faulty, announces a far later view, and sends invalid votes and false audit
-rows. As a coordinator, it omits a victim and attaches an accusation with forged complaints.
+every adjacent coordinator as faulty, announces a far later view, and sends invalid votes.
+As a coordinator, it omits a victim and attaches an accusation with forged complaints.
 
 Defense: each of these claims needs F + 1 neighbors, and every signature is verified.
 """
@@ -18,7 +18,6 @@ from peermean.protocol.engine.engine import Engine
 from peermean.protocol.manifest.model import Accusation, Manifest
 from peermean.protocol.phases.agreement.phase import ManifestAgreement
 from peermean.protocol.phases.agreement.subject import SlotAgreement
-from peermean.protocol.phases.audit.messages import RowReport
 from peermean.protocol.phases.contribution.messages import Dealing
 from peermean.testing.cheaters._collusion import (
     ColludingContribution,
@@ -38,8 +37,6 @@ class _Context(CollusionContext):
     def send_to_collector(self, collector: int, message: Message) -> None:
         if isinstance(message, Vote):
             message = replace(message, signature=self.identity.sign_vote(message.digest[::-1]))
-        elif isinstance(message, RowReport):
-            message = replace(message, rows=bytes(len(message.rows)))
         super().send_to_collector(collector, message)
 
 

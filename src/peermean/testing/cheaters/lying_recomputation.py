@@ -1,36 +1,35 @@
-"""Forces recomputations with states outside the trim band, and lies in every state that serves one.
+"""Drifts, so that its claims are recomputed, and then serves false differences, seeds and lane blocks.
 
-Those are the states that it recomputes or forwards for a neighbor, and its own states for a non-neighbor.
-
-Defense: the filter discards the first kind. For the second, blame names the source of a wrong state rather
-than its vertex, and members then skip that source.
+Defense: each of those is checked against a hash in the certified header, and fetched from another holder.
 """
 
-import numpy as np
+from collections.abc import Iterable
 
+from msgspec.structs import replace
+
+from peermean.protocol.core.step import Message
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import Instance
-from peermean.protocol.manifest.mixing_schedule import LIMB_COUNT
-from peermean.protocol.phases.mixing.codec import encode_codes
-from peermean.protocol.phases.mixing.messages import MixingState
-from peermean.testing.cheaters._states import BiasedMixing
-from peermean.testing.cheaters.drift import BIAS
+from peermean.protocol.phases.lane_opening.messages import BlockShare
+from peermean.protocol.phases.opening.messages import ValueShares
+from peermean.testing.cheaters._states import BiasContext, BiasedInstance
+from peermean.testing.cheaters.bad_shares import corrupt_shares
 
 
-class _Mixing(BiasedMixing):
-    def choose_bias(self, peer: int, state: MixingState) -> int:
-        return BIAS
+class _Context(BiasContext):
+    def multicast(self, peers: Iterable[int], message: Message) -> None:
+        if isinstance(message, BlockShare):
+            message = replace(message, elements=bytes(len(message.elements)))
+        elif isinstance(message, ValueShares):
+            dealings = (
+                replace(corrupt_shares(item), difference=item.difference and bytes(len(item.difference)))
+                for item in message.dealings
+            )
+            message = replace(message, dealings=tuple(dealings))
+        super().multicast(peers, message)
 
-    def get_outgoing_state(self, peer: int, state: MixingState) -> MixingState | None:
-        context = self.context
-        if state.vertex != context.own_index or peer not in self.graph.neighbors[context.own_index]:
-            return super().get_outgoing_state(peer, state)
-        codes = np.full(LIMB_COUNT * context.layout.length, np.iinfo(np.int8).min, np.int8)
-        return MixingState(state.vertex, state.round_index, encode_codes(codes))
 
-
-class _Instance(Instance):
-    mixing_class = _Mixing
+class _Instance(BiasedInstance):
+    context_class = _Context
 
 
 class CheatingEngine(Engine):

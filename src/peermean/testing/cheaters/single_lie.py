@@ -1,29 +1,24 @@
-"""Changes one code of one round's state by the smallest step, for one neighbor.
+"""Changes one element of one vector by one, in the latest of its roles.
 
-Defense: as for `drift`. Blame has a single accuser, so both ends of that link are distrusted.
+Defense: as for `drift`.
 """
 
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import Instance
-from peermean.protocol.phases.mixing.messages import MixingState
-from peermean.testing.cheaters._states import BiasedMixing
+from peermean.testing.cheaters._states import BiasContext, BiasedInstance, Role
 
 
-class _Mixing(BiasedMixing):
+class _Context(BiasContext):
     biased_positions = slice(0, 1)
+    _has_lied = False
 
-    def choose_bias(self, peer: int, state: MixingState) -> int:
-        context = self.context
-        choice = int.from_bytes(context.instance_id[:4]) + context.own_index
-        neighbors = self.graph.neighbors[context.own_index]
-        victim = neighbors[choice % len(neighbors)]
-        # A lie in the last rounds is too small to change the rounded sum.
-        round_index = 1 + choice % (self.manifest.schedule.round_count // 2)
-        return int((state.vertex, state.round_index, peer) == (context.own_index, round_index, victim))
+    def choose_bias(self, role: Role, peer: int) -> int:
+        is_lie = role is self.roles[-1] and not self._has_lied
+        self._has_lied |= is_lie
+        return int(is_lie)
 
 
-class _Instance(Instance):
-    mixing_class = _Mixing
+class _Instance(BiasedInstance):
+    context_class = _Context
 
 
 class CheatingEngine(Engine):

@@ -5,7 +5,7 @@ waited for the cheater is still in time.
 """
 
 from collections.abc import Iterable
-from functools import cached_property, partial
+from functools import partial
 
 from peermean.protocol.consensus.messages import Certificate, Proposal
 from peermean.protocol.consensus.proposer import Proposer
@@ -14,12 +14,8 @@ from peermean.protocol.core import timeouts
 from peermean.protocol.core.quorum import Vote
 from peermean.protocol.core.step import Message
 from peermean.protocol.core.timeouts import (
-    DEALER_TIMEOUT_TICKS,
     GRACE_TICKS,
     REPORT_TIMEOUT_TICKS,
-    ROUND_DEADLINE_BASE_TICKS,
-    ROUND_DEADLINE_STEP_TICKS,
-    TAKEOVER_TICKS,
     VIEW_TIMEOUT_TICKS,
 )
 from peermean.protocol.engine.engine import Engine
@@ -27,12 +23,9 @@ from peermean.protocol.instance.context import InstanceContext
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.agreement.messages import Report
-from peermean.protocol.phases.audit.auditor import Auditor
-from peermean.protocol.phases.audit.phase import Audit
+from peermean.protocol.phases.audit.messages import Attestation, ClaimCertificate
 from peermean.protocol.phases.contribution import messages
-from peermean.protocol.phases.lane_opening.messages import LaneValues, TableCertified
 from peermean.protocol.phases.mixing.messages import MixingState
-from peermean.protocol.phases.opening.messages import VertexShares
 from peermean.testing.cheaters._leadership import create_agreement_class, create_slot_class
 
 MARGIN_TICKS = 2
@@ -44,31 +37,20 @@ TIMEOUT_TICKS: dict[type[Message], float] = {
     messages.EntryReceipt: timeouts.ESCALATION_TICKS,
     Report: REPORT_TIMEOUT_TICKS / 2,
     Vote: GRACE_TICKS,
-    VertexShares: DEALER_TIMEOUT_TICKS,
-    LaneValues: timeouts.PARTNER_TIMEOUT_TICKS,
-    TableCertified: timeouts.JOINT_RELEASE_TIMEOUT_TICKS,
 }
 
 
 class SlowContext(InstanceContext):
-    @cached_property
-    def _mixing_start_ticks(self) -> float:
-        return self._services.clock.now_ticks
-
     def get_delay_ticks(self, message: Message) -> float:
-        if isinstance(message, MixingState):
-            deadline = (
-                self._mixing_start_ticks
-                + ROUND_DEADLINE_BASE_TICKS
-                + ROUND_DEADLINE_STEP_TICKS * message.round_index
-            )
-            return deadline - DEALER_TIMEOUT_TICKS - self._services.clock.now_ticks - MARGIN_TICKS
         return TIMEOUT_TICKS.get(type(message), 0) - MARGIN_TICKS
 
     def multicast(self, peers: Iterable[int], message: Message) -> None:
         for peer in peers:
             if peer != self.own_index and (delay_ticks := self.get_delay_ticks(message)) > 0:
                 self.call_after_ticks(delay_ticks, partial(super().multicast, [peer], message))
+            elif isinstance(message, Attestation | ClaimCertificate | MixingState):
+                delay_seconds = (timeouts.CLAIM_ROUND_TRIPS - 1) * self.get_round_trip_seconds()
+                self.call_later(delay_seconds, partial(super().multicast, [peer], message))
             else:
                 super().multicast([peer], message)
 
@@ -86,19 +68,8 @@ class _Proposer(Proposer[Manifest]):
         self.context.call_after_ticks(delay_ticks, partial(super().send_certificate, certificate))
 
 
-class _Auditor(Auditor):
-    def _begin_audit(self) -> None:
-        self._has_started = True
-        self.context.call_after_ticks(TAKEOVER_TICKS - MARGIN_TICKS, super()._begin_audit)
-
-
-class _Audit(Audit):
-    auditor_class = _Auditor
-
-
 class _Instance(Instance):
     context_class = SlowContext
-    audit_class = _Audit
 
 
 class CheatingEngine(Engine):

@@ -1,22 +1,19 @@
-"""Each cheater starts to drift in another round, so the errors of the earlier ones excuse the later ones.
+"""Drifts in only one of its roles, and in another one in each slot.
 
-Defense: as for `drift`. Every fallback exposes at least the earliest liar that is still trusted.
+Defense: as for `drift`. No check depends on what a member did before.
 """
 
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.instance.state_machine import Instance
-from peermean.protocol.phases.mixing.messages import MixingState
-from peermean.testing.cheaters.drift import DriftingMixing
+from peermean.testing.cheaters._states import BIAS, BiasContext, BiasedInstance, Role
 
 
-class _Mixing(DriftingMixing):
-    def choose_bias(self, peer: int, state: MixingState) -> int:
-        first_round = 1 + self.context.own_index % (2 * self.manifest.schedule.round_count // 3)
-        return super().choose_bias(peer, state) if state.round_index >= first_round else 0
+class _Context(BiasContext):
+    def choose_bias(self, role: Role, peer: int) -> int:
+        return BIAS * (role is self.roles[(self.slot_number + self.own_index) % len(self.roles)])
 
 
-class _Instance(Instance):
-    mixing_class = _Mixing
+class _Instance(BiasedInstance):
+    context_class = _Context
 
 
 class CheatingEngine(Engine):

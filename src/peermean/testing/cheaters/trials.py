@@ -9,17 +9,15 @@ from dataclasses import dataclass, field
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from peermean.membership.roster import Roster
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
-from peermean.protocol.core.frames import Gossip, decode_frame
 from peermean.protocol.core.quorum import get_leader
 from peermean.protocol.core.slots import compute_rotation_seed
-from peermean.protocol.core.step import Message, ProtocolViolationError
-from peermean.protocol.instance.endpoint import decode_message
 from peermean.protocol.instance.state_machine import Instance
-from peermean.protocol.phases.audit.messages import MIXING_ATTEMPT, Candidate, DirectSumRequest
+from peermean.protocol.manifest.mixing_graph import MixingGraph
 from peermean.protocol.sessions.outcome import verify_outcome
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import Constraint, Objective
@@ -34,8 +32,8 @@ DEGREE = 8
 LANE_COUNT = 6
 TIMEOUT_SECONDS = 300.0
 READY_TIMEOUT_SECONDS = 30.0
-BLAME_SECONDS = 3.0
-"""The pause after a session, in which the verdict of its blame spreads."""
+SETTLING_SECONDS = 3.0
+"""The pause after a session, in which its instance ends."""
 MAX_PLACEMENT_ATTEMPTS = 10_000
 LINKED_LANES = {"CHI-ATL": 1.0, "ATL-CHI": -1.0}
 LINKED_OBJECTIVE = Objective("quadratic", constraints=(Constraint(LINKED_LANES, 0, 0),))
@@ -60,14 +58,8 @@ class SessionReport:
     """Live honest members that are not counted although they have 2F + 1 live honest neighbors."""
     isolated_honest: list[int] = field(default_factory=list)
     """Live honest members that are not counted and have fewer."""
-    has_direct_sum: bool = False
-    """Whether an auditor added the values without mixing, by itself or in groups."""
-
-
-def _is_fallback_message(message: Message) -> bool:
-    if isinstance(message, Candidate):
-        return bool(message.attempt != MIXING_ATTEMPT and message.positions)
-    return isinstance(message, DirectSumRequest)
+    has_bypass: bool = False
+    """Whether an honest member fetched the parts of a claim, in any of the concurrent sessions."""
 
 
 def check_results(
@@ -114,6 +106,12 @@ def get_first_leader(roster: Roster, role: str, view: int = 0) -> int:
     return get_leader(roster, compute_rotation_seed(roster, 0), role, view)
 
 
+def get_largest_head(roster: Roster) -> int:
+    """Return the head of the largest cluster if nobody is absent, other than member 0."""
+    cluster_sizes = np.bincount(MixingGraph(roster, np.ones(roster.member_count, np.bool_)).heads)
+    return 1 + int(cluster_sizes[1:].argmax())
+
+
 def place_coalition(
     roster: Roster, count: int | None, seed: int, required: Collection[int] = ()
 ) -> list[int]:
@@ -150,9 +148,7 @@ class Trial:
         self.simulation = Simulation(member_count, seed, DEGREE, engine_classes, roster_seed)
         self.sessions: list[FreightSession] = []
         self._price_market_seeds = generate_price_market_seeds(member_count)
-        self._direct_sum_ids: set[bytes] = set()
         self._recorder = InstanceRecorder(self.simulation)
-        self.simulation.frame_listeners.append(self._detect_direct_sum)
 
     def list_honest_members(self) -> list[int]:
         return [member for member in self.simulation.list_live_members() if member not in self.strategies]
@@ -171,20 +167,17 @@ class Trial:
         for session in sessions:
             session.close()
         start_seconds = simulation.now_seconds
-        durations = []
+        durations, bypass_count = [], self._count_bypasses()
         for session in sessions:
             with suppress(SimulationTimeoutError):
                 remaining_seconds = start_seconds + timeout_seconds - simulation.now_seconds
                 simulation.wait_until_final(session.id, self.list_honest_members(), remaining_seconds)
             durations.append(simulation.now_seconds - start_seconds)
-        simulation.run_for(BLAME_SECONDS)
+        simulation.run_for(SETTLING_SECONDS)
         reports = [self._check_session(session) for session in sessions]
-        for report, session, duration_seconds in zip(reports, sessions, durations, strict=True):
+        for report, duration_seconds in zip(reports, durations, strict=True):
             report.duration_seconds = duration_seconds
-            report.has_direct_sum = any(
-                instance.context.instance_id in self._direct_sum_ids
-                for instance in self._recorder.list_instances(session.id)
-            )
+            report.has_bypass = self._count_bypasses() > bypass_count
         return reports
 
     def get_instance(self) -> Instance:
@@ -207,6 +200,10 @@ class Trial:
             .engine.owner.get_status(self.sessions[-1].id)
             .observations
         )
+
+    def _count_bypasses(self) -> int:
+        nodes = (node for node in self.simulation.nodes if node.index not in self.strategies)
+        return sum(node.engine.counters["bypassed_claims"] for node in nodes)
 
     def _create_session(self, number: int, submitters: list[int]) -> FreightSession:
         """Each session gets its own market, because an exact session refuses data that it has seen."""
@@ -239,11 +236,3 @@ class Trial:
         verify_outcome(simulation.roster, simulation.nodes[members[0]].engine.owner.get_outcome(session.id))
         results = {member: simulation.get_result(member, session.id) for member in members}
         return check_results(simulation.roster, session.market, self.strategies, results)
-
-    def _detect_direct_sum(self, source: int, destination: int, frame: bytes) -> None:
-        # Member 0 is honest, and floods each valid message.
-        if source == 0:
-            with suppress(ProtocolViolationError):
-                decoded = decode_frame(frame)
-                if isinstance(decoded, Gossip) and _is_fallback_message(decode_message(decoded.body)):
-                    self._direct_sum_ids.add(decoded.instance_id)

@@ -15,7 +15,6 @@ const HEALTH_DESCRIPTIONS = {
   up: "Reachable.",
   late: "Answered late recently; this node recomputes its messages instead of waiting.",
   down: "Unreachable. Run peermean doctor for the cause.",
-  distrusted: "Sent a wrong message; this node recomputes its messages.",
 };
 
 const NEIGHBOR_COLUMNS = [

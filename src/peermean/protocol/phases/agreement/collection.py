@@ -13,7 +13,7 @@
 """
 
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
@@ -91,7 +91,6 @@ class ReportCollector(Step):
         self._is_dealing_overdue = False
         self._suspicions: defaultdict[int, set[int]] = defaultdict(set)
         self._downtimes: defaultdict[int, dict[int, int]] = defaultdict(dict)
-        self._stalled_sources: dict[int, set[int]] = {}
         self._complaints: defaultdict[int, dict[int, Receipt]] = defaultdict(dict)
 
     def get_handlers(self) -> Handlers:
@@ -161,15 +160,6 @@ class ReportCollector(Step):
         isolated = np.flatnonzero((live_counts < RECEIPT_THRESHOLD) & has_host).tolist()
         return len(set(isolated) - self._store.entries.keys())
 
-    def list_stalled_members(self) -> list[int]:
-        """Return those that stalled the mixing of more than F others, or have an entry but sent no report."""
-        counts = Counter(member for sources in self._stalled_sources.values() for member in sources)
-        return [
-            member
-            for member, has_reported in enumerate(self._has_reported.tolist())
-            if counts[member] > FAULT_BOUND or (not has_reported and member in self._store.entries)
-        ]
-
     def _handle_report(self, sender: int, report: Report) -> None:
         roster = self.context.roster
         neighbors = roster.neighbors[sender]
@@ -191,7 +181,6 @@ class ReportCollector(Step):
             self._is_suspected[suspect] = len(self._suspicions[suspect]) > FAULT_BOUND
         for suspect, downtime_seconds in zip(report.suspects, report.downtimes, strict=False):
             self._downtimes[suspect][sender] = downtime_seconds
-        self._stalled_sources[sender] = set(report.stalled_sources[: len(neighbors)])
         self._reports.record_answer(sender)
         self.queue_evaluation()
 

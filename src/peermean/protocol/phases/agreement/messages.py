@@ -32,8 +32,6 @@ class Report(Message, tag=49, frozen=True):
     """The neighbors that it has seen as down, late or cheating."""
     complaints: tuple[tuple[int, Receipt], ...]
     """Its signed complaints, each with the accused neighbor."""
-    stalled_sources: tuple[int, ...] = ()
-    """Members that have recently stalled its mixing, which the coordinator should not make heads."""
     downtimes: tuple[int, ...] = ()
     """Per suspect, the seconds for which it has been down."""
 

@@ -89,8 +89,6 @@ class ManifestAgreement:
             entries,
             accusations,
             absences,
-            context.layout.length,
-            [*context.memory.distrusted_members, *self.collector.list_stalled_members()],
         )
         if not context.is_retry and should_retry_attempt(manifest, isolated_count):
             return create_retry(context.roster, context.own_index, manifest.entry_count)

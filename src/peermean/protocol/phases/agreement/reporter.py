@@ -8,7 +8,6 @@ each member that resumes and starts dealing, and in a large roster there is alwa
 from peermean.protocol.core.certificates import Entry
 from peermean.protocol.core.step import Callback, Context, Handlers, Step
 from peermean.protocol.core.timeouts import REFRESH_INTERVAL_TICKS
-from peermean.protocol.liveness.failure_rules import list_stalled_members
 from peermean.protocol.phases.agreement.attestation import compute_attestation
 from peermean.protocol.phases.agreement.evidence import CertificateStore, ContributionView
 from peermean.protocol.phases.agreement.messages import CertificateSet, ProgressQuery, ProgressReply, Report
@@ -120,11 +119,8 @@ class Reporter(Step):
             (*evidence.entries, *contribution.list_guest_certificates()), evidence.dealings
         )
         complaints = tuple(sorted(contribution.complaints.items()))
-        stalled_sources = list_stalled_members(context.memory)[: len(context.neighbors)]
         downtimes = tuple(map(context.get_downtime_seconds, suspects))
-        return Report(
-            own_certificate, attestations, evidence, suspects, complaints, stalled_sources, downtimes
-        )
+        return Report(own_certificate, attestations, evidence, suspects, complaints, downtimes)
 
     def _attest_entries(self, neighbors: set[int]) -> bool:
         """Set `attested_entries`, and return whether they are final. Otherwise their proofs are pending."""

@@ -4,7 +4,7 @@
 |-------------------------------------------|----------------------------|-----------------------------|
 | Structure, coordinator, lane-mask issuers | every voter                |                             |
 | The certificates of a vertex              | its neighbors              | they are attached           |
-| Privacy rule, schedule, signed complaints | one of a few neighborhoods | every verifier checks it    |
+| Privacy rule and signed complaints        | one of a few neighborhoods | every verifier checks it    |
 """
 
 import msgspec
@@ -22,7 +22,6 @@ from peermean.protocol.core.quorum import (
     get_leader,
 )
 from peermean.protocol.core.step import Context, ProtocolViolationError
-from peermean.protocol.manifest.mixing_schedule import verify_schedule
 from peermean.protocol.manifest.model import Manifest, get_lane_mask_candidates
 from peermean.protocol.manifest.privacy_rule import satisfies_privacy_rule
 from peermean.protocol.phases.agreement.known_certificates import KnownCertificates
@@ -68,9 +67,7 @@ class ManifestValidator:
         check_lane_mask_candidates(context.roster, context.rotation_seed, manifest)
         is_in_committee = any(center in context.neighbors for center in self._committee_centers)
         if is_in_committee and not self._verify_global_rules(manifest):
-            raise ProtocolViolationError(
-                "the manifest breaks the privacy rule, or has a wrong schedule or accusation"
-            )
+            raise ProtocolViolationError("the manifest breaks the privacy rule, or has a wrong accusation")
 
     def find_awaited_vertices(self, manifest: Manifest, signers: MemberMask) -> list[int]:
         """Return what `signers` leave uncovered, unless the members with an entry cannot cover it."""
@@ -102,12 +99,8 @@ class ManifestValidator:
 
     def _verify_global_rules(self, manifest: Manifest) -> bool:
         if self._global_verdict is None or self._global_verdict[0] != manifest.digest:
-            is_valid = (
-                verify_accusations(manifest.columns.instance_id, manifest)
-                and satisfies_privacy_rule(manifest, self._context.generate_random_bytes(DIGEST_SIZE))
-                and verify_schedule(
-                    manifest.roster, manifest.dealer_mask, manifest.schedule, self._context.rotation_seed
-                )
+            is_valid = verify_accusations(manifest.columns.instance_id, manifest) and satisfies_privacy_rule(
+                manifest, self._context.generate_random_bytes(DIGEST_SIZE)
             )
             self._global_verdict = (manifest.digest, is_valid)
         return self._global_verdict[1]

@@ -1,107 +1,69 @@
-"""Messages of the audit. `view` selects the auditor, who signs what it broadcasts."""
+"""Wire format of the audit. A claim is identified by `stage` and by its source, the sender or receiver."""
 
-from peermean.protocol.core.quorum import QuorumCertificate
 from peermean.protocol.core.step import Message
-from peermean.protocol.phases.opening.value_fetcher import ValueReply, ValueRequest
+from peermean.protocol.dealing.structures import Record
+from peermean.protocol.phases.opening.messages import ValueShares
 
-MIXING_ATTEMPT = 0
-DIRECT_ATTEMPT = 4
-"""The auditor has every value and needs no reports. The attempts before it audit totals of group sums."""
-MAX_TRACED_POSITIONS = 4
+CLUSTER_STAGE = -1
+"""The `stage` of a cluster sum. That of a lane mask is the stage of the lane opening."""
 
 
-class Candidate(Message, tag=90, frozen=True):
-    view: int
-    attempt: int
-    masked_sum: bytes
-    positions: tuple[int, ...]
-    """Positions where the auditor's mixing result differs. Reports include the values there, for blame."""
+class RoleReceipt(Record, frozen=True):
+    signer: int
+    role: int | None
+    """Set if the signer has checked only the blocks of that role."""
     signature: bytes
 
 
-class CandidateDigest(Message, tag=87, frozen=True):
-    """Precedes a long `Candidate`, so that members report their rows while it spreads."""
+class AttestedTable(Record, frozen=True):
+    """The fingerprints of one dealer's parts of a claim."""
 
-    view: int
-    attempt: int
-    digest: bytes
-    positions: tuple[int, ...]
+    table: bytes
+    receipts: tuple[RoleReceipt, ...]
+
+
+class ValueChallenge(Message, tag=90, frozen=True):
+    """From a head to a dealer and its holders."""
+
+    challenge_seed: bytes
+    shares: ValueShares
+
+
+class Attestation(Message, tag=91, frozen=True):
+    stage: int
+    dealer: int
+    role: int | None
     signature: bytes
 
 
-class RowReport(Message, tag=91, frozen=True):
-    """The fingerprints of the values of the sender's neighbors, in roster order."""
+class ClaimRequest(Message, tag=92, frozen=True):
+    """From a member that is not a replica of the source's vertex."""
 
-    candidate_digest: bytes
-    rows: bytes
-    """Each fingerprint is followed by the value's elements at the candidate's `positions`."""
+    stage: int
 
 
-class Table(Message, tag=92, frozen=True):
-    view: int
-    attempt: int
-    rows: bytes
-    signature: bytes
+class ClaimMessage(Message, frozen=True):
+    stage: int
 
 
-class DirectSumRequest(Message, tag=93, frozen=True):
-    """Asks every vertex for a `ValueReply`."""
-
-    view: int
-    signature: bytes
+class ClaimNotice(ClaimMessage, tag=93, frozen=True):
+    """Precedes the work on a claim, so that a silent source is bypassed while others still send."""
 
 
-class GroupSumRequest(Message, tag=88, frozen=True):
-    """`responsive_members` is a bitmap of the sources to ask first."""
-
-    vertices: tuple[int, ...]
-    responsive_members: bytes
+class ClaimVector(ClaimMessage, tag=94, frozen=True):
+    vector: bytes
 
 
-class GroupSum(Message, tag=89, frozen=True):
-    total: bytes
+class ClaimCertificate(ClaimMessage, tag=95, frozen=True):
+    tables: tuple[AttestedTable, ...]
+    """One for each dealer of the claim."""
 
 
-class AuditCertificate(Message, tag=96, frozen=True):
-    """`evidence` opens the value of each uncovered vertex, in ascending order."""
-
-    view: int
-    candidate_digest: bytes
-    table_digest: bytes
-    quorum: QuorumCertificate
-    evidence: tuple[bytes, ...]
-
-
-class EvidencePart(Message, tag=86, frozen=True):
-    """The evidence for one uncovered vertex of `certificate`, which has none itself."""
-
-    certificate: AuditCertificate
-    vertex: int
-    evidence: bytes
-
-
-class CertifiedSumRequest(Message, tag=97, frozen=True):
-    """Sent by a member that has a certificate but not the candidate and table that it names."""
-
-
-class CertifiedSum(Message, tag=98, frozen=True):
-    masked_sum: bytes
-    rows: bytes
-    certificate: AuditCertificate
-
-
-MESSAGE_TYPES = (
-    Candidate,
-    CandidateDigest,
-    RowReport,
-    Table,
-    DirectSumRequest,
-    GroupSumRequest,
-    GroupSum,
-    ValueRequest,
-    ValueReply,
-    AuditCertificate,
-    EvidencePart,
-    CertifiedSumRequest,
-    CertifiedSum,
+MESSAGE_TYPES: tuple[type[Message], ...] = (
+    ValueChallenge,
+    Attestation,
+    ClaimRequest,
+    ClaimNotice,
+    ClaimVector,
+    ClaimCertificate,
 )

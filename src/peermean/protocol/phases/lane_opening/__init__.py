@@ -1,1 +1,1 @@
-"""Opens the lane masks on the groups that the certified sum selects."""
+"""Opens the lane masks on the groups that the manifest and the totals so far select."""

@@ -75,7 +75,6 @@ def create_shares(
             BlockShare(
                 stage.index,
                 issuer,
-                None,
                 header,
                 block,
                 segment_digests,

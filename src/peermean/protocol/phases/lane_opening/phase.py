@@ -1,147 +1,160 @@
-"""Removes the lane masks from the certified sum, stage by stage.
+"""Reveals the three lane masks, stage by stage, on the groups that may be opened and on no others.
 
-Stage 0 opens the counts of the sessions with enough inputs. It follows from the manifest, so it runs during
-mixing. Every member derives each later stage's groups itself, from the certified sum and the earlier stages,
-so an honest issuer or holder reveals nothing of any other group. The values are unique and carry their own
-evidence, so they need no global vote.
+An issuer sends its mask to its vertex as a claim of the audit. Its holders see no values: each checks the
+table's fingerprints of its own blocks, and signs the whole table. If the claim fails, its receivers fetch the
+blocks from the holders instead. Issuers and holders answer for a stage only once `add_stage` has given them
+its groups.
 """
 
-from collections.abc import Callable
 from functools import partial
 
 import numpy as np
 
-from peermean.crypto.field import FieldVector, add_vectors
-from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
-from peermean.protocol.core.timeouts import DELAY_REPORT_TICKS
+from peermean.crypto.field import FieldVector, encode_vector, sum_vectors
+from peermean.crypto.fingerprint import Challenge
+from peermean.protocol.core.quorum import format_member_names
+from peermean.protocol.core.step import Context, Message, ProtocolViolationError
+from peermean.protocol.core.terms import Term
+from peermean.protocol.dealing.items import require_equal
 from peermean.protocol.dealing.lane_masks import GroupMask
-from peermean.protocol.dealing.records import DealingStore
-from peermean.protocol.delivery.early_messages import MAX_BYTES_PER_SENDER, EarlyMessageBuffer
-from peermean.protocol.liveness.failure_rules import ISSUER_RULE
-from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.phases.lane_opening import messages
-from peermean.protocol.phases.lane_opening.messages import StageMessage
+from peermean.protocol.dealing.records import DealingStore, Holding
+from peermean.protocol.phases.audit.phase import Audit
+from peermean.protocol.phases.audit.transfer import ClaimReceiver, ClaimSender
+from peermean.protocol.phases.lane_opening.block_shares import create_shares
+from peermean.protocol.phases.lane_opening.messages import (
+    MESSAGE_TYPES,
+    BlockOffer,
+    BlockQuery,
+    BlockRequest,
+    BlockShare,
+    StageMessage,
+    TableRequest,
+)
+from peermean.protocol.phases.lane_opening.recovery import Recovery
 from peermean.protocol.phases.lane_opening.stage import Stage
-from peermean.protocol.phases.lane_opening.stage_runner import StageRunner
-from peermean.statistics.plan import PassTotals
-
-COUNT_STAGE = 0
+from peermean.protocol.phases.opening.summing_step import SummingStep
 
 
-class LaneOpening(Step):
-    """Call `start` if a session is viable, then `handle_certified_sum`. `on_complete` is called once."""
+class LaneOpening(SummingStep):
+    message_types = MESSAGE_TYPES
 
-    runner_class = StageRunner
-
-    _manifest: Manifest
-    _total: FieldVector
-    """The opened masks, plus the certified sum once it is known."""
-
-    def __init__(
-        self, context: Context, records: DealingStore, on_complete: Callable[[PassTotals], None]
-    ) -> None:
+    def __init__(self, context: Context, records: DealingStore, audit: Audit) -> None:
         super().__init__(context)
-        self.records = records
-        self._on_complete = on_complete
-        self._opened_groups: GroupMask = np.zeros(context.layout.group_count, np.bool_)
-        self._postponed_messages: EarlyMessageBuffer[StageMessage] = EarlyMessageBuffer(
-            max_bytes=MAX_BYTES_PER_SENDER
-        )
-        self._stage_index = COUNT_STAGE
-        self._runner: StageRunner | None = None
-        self._has_sum = False
-        self._is_waiting_for_sum = False
-        self._overdue_stage_index: int | None = None
-        self._replacement_stages: dict[int, int] = {}
-        """Per issuer, the last stage in which its holders opened its mask."""
-        self._senders: set[int] = set()
-        records.holding_listeners.append(self._handle_holding)
+        self.stages: list[Stage] = []
+        self._records = records
+        self._audit = audit
+        self._recoveries: dict[tuple[int, int], Recovery] = {}
+        """By stage and issuer, like `_checked_tables`."""
+        self._checked_tables: set[tuple[int, int]] = set()
+        self._served_requests: set[tuple[int, StageMessage]] = set()
+        self._shares: dict[BlockRequest, list[BlockShare]] = {}
+        records.holding_listeners.append(lambda _: self.replay_messages() if self.stages else None)
 
-    def get_handlers(self) -> Handlers:
-        return dict.fromkeys(messages.MESSAGE_TYPES, self._handle_message)
+    def list_participants(self) -> set[int]:
+        """Return the issuers and their holders, who need the groups of each stage."""
+        issuers = self.manifest.lane_mask_issuers
+        return set(issuers).union(*map(self._records.scheme.get_holders, issuers))
 
-    def start(self, manifest: Manifest) -> None:
-        layout = self.context.layout
-        self._manifest, self._total = manifest, np.zeros(layout.length, np.uint32)
-        groups = layout.select_count_groups(manifest.get_opened_sessions(layout.session_count))
-        self.context.call_soon(partial(self._begin_stage, groups))
+    def add_stage(self, groups: GroupMask) -> None:
+        context = self.context
+        stage = Stage(context, self._records.scheme, self.manifest, len(self.stages), groups)
+        self.stages.append(stage)
+        self.replay_messages()
+        is_issuer = context.own_index in self.manifest.lane_mask_issuers
+        if is_issuer and (holding := self._load_holding(stage, context.own_index)):
+            sender = self._audit.announce_claim(stage.create_claim(context.own_index))
+            blocks = stage.expand_seeds(_get_seeds(holding).values())
+            self.send_mask(sender, sum_vectors(blocks), blocks)
 
-    def handle_certified_sum(self, masked_sum: FieldVector) -> None:
-        self._total, self._has_sum = add_vectors(self._total, masked_sum), True
-        if self._is_waiting_for_sum:
-            self.context.call_soon(self._select_stage)
+    def send_mask(self, sender: ClaimSender, mask: FieldVector, blocks: list[FieldVector]) -> None:
+        claim, encoded_mask = sender.claim, encode_vector(mask)
+        seed = claim.compute_challenge_seed(encoded_mask)
+        table = encode_vector(_compute_fingerprints(seed, blocks))
+        self.context.multicast(self.context.neighbors, TableRequest(claim.stage, claim.source, seed, table))
+        sender.send_vector(encoded_mask, seed, {claim.source: table})
 
-    def handle_peer_change(self) -> None:
-        if self._runner is not None:
-            self._runner.check_progress()
+    def create_mask_receiver(self, stage_index: int, issuer: int, term: Term) -> ClaimReceiver:
+        stage = self.stages[stage_index]
+        return ClaimReceiver(stage.create_claim(issuer), term, partial(self._start_recovery, stage, issuer))
+
+    def handle_message(self, sender: int, message: Message) -> bool:
+        assert isinstance(message, StageMessage)
+        issuer, is_reply = message.issuer, isinstance(message, BlockOffer | BlockShare)
+        if issuer not in self.manifest.lane_mask_issuers:
+            raise ProtocolViolationError(f"member {issuer} is not a lane-mask issuer")
+        source = sender if is_reply else self.context.own_index
+        if source not in (issuer, *self._records.scheme.get_holders(issuer)):
+            raise ProtocolViolationError(f"member {source} holds no lane mask of issuer {issuer}")
+        if not 0 <= message.stage < len(self.stages):
+            return False
+        return (self._handle_reply if is_reply else self._handle_request)(sender, message)
 
     def describe_delay(self) -> str | None:
-        if self._runner is None or self._overdue_stage_index != self._stage_index:
-            return None
-        members = self.context.roster.members
-        names = ", ".join(members[issuer].name for issuer in sorted(self._runner.releases.missing_issuers))
-        return f"too few neighbors of {names} are reachable to open its lane mask"
+        recoveries = self._recoveries.items()
+        issuers = [issuer for (_, issuer), item in recoveries if item.is_overdue and item.term.is_needed]
+        names = format_member_names(self.context.roster, issuers)
+        return f"too few neighbors of {names} are reachable to open its lane mask" if issuers else None
 
-    def _handle_holding(self, dealer: int) -> None:
-        if self._runner is not None:
-            self.context.call_soon(partial(self._runner.load_holding, dealer))
+    def _start_recovery(self, stage: Stage, issuer: int, term: Term) -> None:
+        self._recoveries[stage.index, issuer] = Recovery(self, stage, issuer, term)
+        self.replay_messages()
 
-    def _advance_stage(self) -> None:
-        self._stage_index += 1
-        self._is_waiting_for_sum = not self._has_sum
-        if self._has_sum:
-            self._select_stage()
+    def _load_holding(self, stage: Stage, issuer: int) -> Holding | None:
+        holding = self._records.load_holding(issuer, stage.get_dealing_digest(issuer))
+        return holding if holding is not None and holding.block_keys else None
 
-    def _select_stage(self) -> None:
-        groups = self.context.layout.select_groups(self._total, self._opened_groups) & ~self._opened_groups
-        if groups.any():
-            self._begin_stage(groups)
-        else:
-            self._on_complete(PassTotals(self._total, self._opened_groups))
+    def _handle_reply(self, sender: int, message: StageMessage) -> bool:
+        recovery = self._recoveries.get((message.stage, message.issuer))
+        if recovery is None:
+            return False
+        if isinstance(message, BlockOffer):
+            recovery.add_offer(sender, message)
+        elif isinstance(message, BlockShare):
+            recovery.add_share(sender, message)
+        return True
 
-    def _begin_stage(self, groups: GroupMask) -> None:
-        context = self.context
-        stage = Stage(context, self.records.scheme, self._manifest, self._stage_index, groups)
-        on_change = partial(context.call_soon, self._check_stage)
-        self._runner = self.runner_class(stage, self.records, self._is_issuer_failed, on_change)
-        self._runner.start()
-        context.call_after_ticks(DELAY_REPORT_TICKS, partial(self._mark_overdue, stage.index))
-        self._check_stage()
+    def _handle_request(self, sender: int, request: StageMessage) -> bool:
+        stage = self.stages[request.stage]
+        holding = self._load_holding(stage, request.issuer)
+        if holding is None:
+            return False
+        if isinstance(request, TableRequest):
+            self._sign_table(sender, request, stage, holding)
+        elif (sender, request) not in self._served_requests:
+            for reply in self._create_replies(request, stage, holding):
+                self.context.send(sender, reply)
+            self._served_requests.add((sender, request))
+        return True
 
-    def _check_stage(self) -> None:
-        runner = self._runner
-        if runner is None:
-            return
-        if runner.releases.missing_issuers:
-            self._postponed_messages.replay_messages(self.context, self._handle_message, "lane opening")
-            runner.check_progress()
-            return
-        self._runner, stage = None, runner.stage
-        for message_type in (messages.LaneValues, messages.BlockShare):
-            self.context.withdraw(message_type)
-        self._replacement_stages |= dict.fromkeys(runner.releases.replaced_issuers, stage.index)
-        # The issuers subtracted their masks.
-        masked_values = self._total.take(stage.positions)
-        self._total[stage.positions] = add_vectors(masked_values, runner.releases.compute_total())
-        self._opened_groups |= stage.groups
-        self._advance_stage()
+    def _create_replies(self, request: StageMessage, stage: Stage, holding: Holding) -> list[StageMessage]:
+        seeds = _get_seeds(holding)
+        if isinstance(request, BlockQuery):
+            return [BlockOffer(stage.index, request.issuer, tuple(seeds))]
+        if not isinstance(request, BlockRequest) or request.block not in seeds:
+            raise ProtocolViolationError(
+                f"request for a block of issuer {request.issuer} that was not offered"
+            )
+        if request not in self._shares:
+            header, block = holding.dealing.header, request.block
+            self._shares[request] = create_shares(stage, request.issuer, header, block, seeds[block])
+        return list(self._shares[request])
 
-    def _is_issuer_failed(self, issuer: int) -> bool:
-        """An issuer that was only late for the counts, under the load of mixing, has not failed."""
-        stage_index = self._replacement_stages.get(issuer)
-        is_replaced = stage_index is not None and (stage_index != COUNT_STAGE or issuer not in self._senders)
-        return is_replaced or ISSUER_RULE.is_failed(self.context, issuer)
+    def _sign_table(self, sender: int, request: TableRequest, stage: Stage, holding: Holding) -> None:
+        issuer, seed = request.issuer, request.challenge_seed
+        if sender != issuer:
+            raise ProtocolViolationError(f"member {sender} sent the lane table of issuer {issuer}")
+        if (stage.index, issuer) not in self._checked_tables:
+            self._checked_tables.add((stage.index, issuer))
+            claim, seeds = stage.create_claim(issuer), _get_seeds(holding)
+            expected = claim.decode_table(request.table)[list(seeds)]
+            actual = _compute_fingerprints(seed, stage.expand_seeds(seeds.values()))
+            require_equal(actual, expected, "a block of the lane mask")
+            self.context.send(issuer, claim.sign_table(seed, issuer, request.table, holding.role))
 
-    def _mark_overdue(self, stage_index: int) -> None:
-        self._overdue_stage_index = stage_index
 
-    def _handle_message(self, sender: int, message: StageMessage) -> None:
-        if self.context.roster.get_distances(self.context.own_index)[sender] > 2:
-            raise ProtocolViolationError(f"member {sender} is too distant to take part in a lane opening")
-        if isinstance(message, messages.LaneValues | messages.TableRequest):
-            self._senders.add(sender)
-        if message.stage < self._stage_index:
-            return
-        runner = self._runner if message.stage == self._stage_index else None
-        if runner is None or not runner.handle_message(sender, message):
-            self._postponed_messages.add_message(sender, message)
+def _get_seeds(holding: Holding) -> dict[int, bytes]:
+    return holding.get_seeds(holding.dealing.lane_item)
+
+
+def _compute_fingerprints(challenge_seed: bytes, blocks: list[FieldVector]) -> FieldVector:
+    return np.stack(list(map(Challenge(challenge_seed, len(blocks[0])).compute_fingerprint, blocks)))

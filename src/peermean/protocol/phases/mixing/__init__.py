@@ -1,1 +1,1 @@
-"""Laplacian consensus on the opened values, with a neighbor filter and recomputation."""
+"""Laplacian consensus on a Hamming graph of replicated vertices, with a filter over their copies."""

@@ -1,50 +1,36 @@
-"""Wire format of mixing."""
-
-from typing import Annotated
-
-import msgspec
+"""Wire format of the mixing."""
 
 from peermean.protocol.core.step import Message
+from peermean.protocol.dealing.structures import Record
 
-MAX_FAILED_SOURCES = 8
+TOTALS_STAGE = -1
 
 
-class MixingState(Message, tag=70, frozen=True):
-    """The state of `vertex` in one round: its value in round 0, and compressed codes afterwards."""
+class StateKey(Record, frozen=True):
+    """Names the state of the vertices of `block` after `round_count` rounds of a stage.
 
-    vertex: int
-    round_index: int
+    The state after the last round is not sent. Its key names the bitmap of the groups that it selects for the
+    next stage. Under `TOTALS_STAGE`, it names the final totals followed by the bitmap of all opened groups.
+    """
+
+    stage: int
+    round_count: int
+    block: int
+
+
+class StateDigest(Message, tag=70, frozen=True):
+    key: StateKey
+    digest: bytes
+
+
+class MixingState(Message, tag=71, frozen=True):
+    key: StateKey
     payload: bytes
-    failed_sources: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_FAILED_SOURCES)] = ()
-    """Sources that the sender has had to bypass. Whoever replaces the sender need not wait for them again."""
 
 
-class StreamRequest(Message, tag=71, frozen=True):
-    """Subscribes to the states of `vertex` from `first_round` on. The `nonce` changes with each restart."""
-
-    vertex: int
-    first_round: int
-    nonce: bytes
+class StateRequest(Message, tag=72, frozen=True):
+    key: StateKey
+    needs_payload: bool
 
 
-class StallQuery(Message, tag=72, frozen=True):
-    """Asks a source why a state is overdue."""
-
-    vertex: int
-    round_index: int
-
-
-class StallReply(Message, tag=73, frozen=True):
-    """Says that the source takes part, and sends the state as soon as it has the inputs."""
-
-    vertex: int
-    round_index: int
-
-
-class FailureHint(Message, tag=74, frozen=True):
-    """Says that the sender has found `vertex`, its neighbor in the roster, to be down or late."""
-
-    vertex: int
-
-
-MESSAGE_TYPES: tuple[type[Message], ...] = (MixingState, StreamRequest, StallQuery, StallReply, FailureHint)
+MESSAGE_TYPES: tuple[type[Message], ...] = (StateDigest, MixingState, StateRequest)

@@ -1,25 +1,21 @@
-"""Computes the value v of one vertex from verified seeds, whoever supplies them.
+"""Computes the value v of one dealer from verified seeds, whoever supplies them.
 
     entry's dealing:    + difference + pad + (unused masks) + (lane mask, unless chosen) - (disclosed masks)
     any other dealing:  - (used masks)
     a guest's dealing:  + difference + pad - (disclosed masks)
 
-Over all vertices this adds up to the inputs of the entries minus the chosen lane masks. The pad of a dealing
+Over all dealers this adds up to the inputs of the entries minus the chosen lane masks. The pad of a dealing
 without an entry, and the used masks of a dealing with one, are never opened.
 """
 
 from collections.abc import Callable
 from contextlib import suppress
-from functools import cached_property, reduce
+from functools import cached_property
 
-import msgspec
 import numpy as np
 
 from peermean.crypto.expansions import add_expansions, subtract_expansions
-from peermean.crypto.field import FieldVector, add_vectors, decode_vector, encode_vector, reduce_integers
-from peermean.decoding import decode_peer_data
-from peermean.membership.roster import Roster
-from peermean.protocol.core.batch_layout import BatchLayout
+from peermean.crypto.field import FieldVector, decode_vector, encode_vector, reduce_integers
 from peermean.protocol.core.dealers import is_guest
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.dealing.entries import compute_seeds_fingerprint
@@ -28,10 +24,7 @@ from peermean.protocol.dealing.items import BLOCK_COUNT, FIRST_MASK_ITEM, PAD_IT
 from peermean.protocol.dealing.records import Holding
 from peermean.protocol.dealing.scheme import PublicDealing, Scheme
 from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.phases.opening.messages import DealingShares, Share, VertexShares
-
-_evidence_decoder = msgspec.msgpack.Decoder(VertexShares)
-_proofs_decoder = msgspec.msgpack.Decoder(list[bytes])
+from peermean.protocol.phases.opening.messages import DealingShares, Share, ValueShares
 
 
 def is_entry_dealing(manifest: Manifest, dealer: int, digest: bytes) -> bool:
@@ -79,18 +72,18 @@ class _DealingAssembler:
             self.shares[share.item, share.block] = share
 
 
-class VertexAssembler:
+class ValueAssembler:
     """Keeps what was valid in a message, even if another part of it raises ProtocolViolationError.
 
     It holds seeds only. A vector exists only in `compute_value`, unless a peer supplied the difference.
     """
 
-    def __init__(self, scheme: Scheme, manifest: Manifest, vertex: int) -> None:
-        self.vertex = vertex
+    def __init__(self, scheme: Scheme, manifest: Manifest, dealer: int) -> None:
+        self.dealer = dealer
         self._scheme = scheme
         self._manifest = manifest
-        self._digests = manifest.get_dealing_digests(vertex)
-        self._entry_digest = self._digests[0] if manifest.has_entry(vertex) else None
+        self._digests = manifest.get_dealing_digests(dealer)
+        self._entry_digest = self._digests[0] if manifest.has_entry(dealer) else None
         self._dealings: dict[bytes, _DealingAssembler] = {}
         self._load_difference: Callable[[], bytes | None] | None = None
         self._disclosed_seeds: tuple[bytes, ...] | None = () if self._entry_digest is None else None
@@ -106,7 +99,7 @@ class VertexAssembler:
             and not self.needs_difference
             and len(self._dealings) == len(self._digests)
             and all(assembler.is_complete for assembler in self._dealings.values())
-            and (not is_guest(self._scheme.roster, self.vertex) or self._has_valid_pad)
+            and (not is_guest(self._scheme.roster, self.dealer) or self._has_valid_pad)
         )
 
     @cached_property
@@ -121,7 +114,7 @@ class VertexAssembler:
             reduce_integers(block_sum)
         )
 
-    def add_shares(self, message: VertexShares) -> None:
+    def add_shares(self, message: ValueShares) -> None:
         for dealing_shares in message.dealings:
             self._add_dealing_shares(dealing_shares)
         self.add_disclosed_seeds(message.disclosed_seeds)
@@ -139,7 +132,7 @@ class VertexAssembler:
         if self._disclosed_seeds is not None or self._entry_digest not in self._dealings:
             return
         dealing = self._dealings[self._entry_digest].dealing
-        used_masks = self._manifest.get_used_masks(self.vertex)
+        used_masks = self._manifest.get_used_masks(self.dealer)
         offsets = [
             offset
             for offset, mask in enumerate(dealing.header.commitment.received_masks)
@@ -170,18 +163,13 @@ class VertexAssembler:
         subtract_expansions(total, b"".join(subtracted_seeds))
         return total
 
-    def export_value_proof(self) -> bytes:
-        """Return the only valid evidence for v. The assembler must be complete."""
+    def export_seeds(self) -> ValueShares:
+        """Return what a holder of the header and the difference needs to compute v."""
         dealings = tuple(
-            DealingShares(
-                digest,
-                self._dealings[digest].dealing.header,
-                self._get_difference() if digest == self._entry_digest else None,
-                tuple(share for _, share in sorted(self._dealings[digest].shares.items())),
-            )
-            for digest in self._digests
+            DealingShares(digest, None, None, tuple(assembler.shares.values()))
+            for digest, assembler in self._dealings.items()
         )
-        return msgspec.msgpack.encode(VertexShares(self.vertex, dealings, self._disclosed_seeds or ()))
+        return ValueShares(self.dealer, dealings, self._disclosed_seeds or ())
 
     def _get_difference(self) -> bytes | None:
         return None if self._load_difference is None else self._load_difference()
@@ -194,13 +182,13 @@ class VertexAssembler:
     def _add_dealing_shares(self, dealing_shares: DealingShares) -> None:
         digest, difference = dealing_shares.dealing_digest, dealing_shares.difference
         if digest not in self._digests:
-            raise ProtocolViolationError(f"the manifest has no such dealing of vertex {self.vertex}")
+            raise ProtocolViolationError(f"the manifest has no such dealing of dealer {self.dealer}")
         if digest not in self._dealings:
             if dealing_shares.header is None:
                 return
-            dealing = PublicDealing(self._scheme, self.vertex, dealing_shares.header)
+            dealing = PublicDealing(self._scheme, self.dealer, dealing_shares.header)
             if dealing.digest != digest:
-                raise ProtocolViolationError(f"the header of vertex {self.vertex} does not match its digest")
+                raise ProtocolViolationError(f"the header of dealer {self.dealer} does not match its digest")
             self._add_dealing(dealing)
         assembler = self._dealings[digest]
         if difference is not None and digest == self._entry_digest and self.needs_difference:
@@ -208,42 +196,3 @@ class VertexAssembler:
             self._load_difference = lambda: difference
         for share in dealing_shares.shares:
             assembler.add_share(share)
-
-
-def verify_value_proof(
-    roster: Roster, instance_id: bytes, layout: BatchLayout, manifest: Manifest, vertex: int, evidence: bytes
-) -> FieldVector | None:
-    """Return the value of `vertex` that `evidence` proves, or None if it is invalid or incomplete.
-
-    Evidence with any unused part is invalid. Padding could make a certificate exceed the frame size limit.
-    """
-    if not 0 <= vertex < roster.member_count:
-        return None
-    scheme, dealers = Scheme(roster, instance_id, layout), manifest.list_dealers(vertex)
-    try:
-        proofs = [evidence] if len(dealers) == 1 else decode_peer_data(evidence, _proofs_decoder, "shares")
-    except ProtocolViolationError:
-        return None
-    if len(proofs) != len(dealers) or join_value_proofs(proofs) != evidence:
-        return None
-    parts = []
-    for dealer, proof in zip(dealers, proofs, strict=True):
-        if (part := _verify_dealer_proof(VertexAssembler(scheme, manifest, dealer), proof)) is None:
-            return None
-        parts.append(part)
-    return reduce(add_vectors, parts)
-
-
-def join_value_proofs(proofs: list[bytes]) -> bytes:
-    """Return the evidence for a vertex, given that of each of its dealers."""
-    return proofs[0] if len(proofs) == 1 else msgspec.msgpack.encode(proofs)
-
-
-def _verify_dealer_proof(assembler: VertexAssembler, evidence: bytes) -> FieldVector | None:
-    try:
-        assembler.add_shares(decode_peer_data(evidence, _evidence_decoder, "shares"))
-    except ProtocolViolationError:
-        return None
-    if not assembler.is_complete or assembler.export_value_proof() != evidence:
-        return None
-    return assembler.compute_value()

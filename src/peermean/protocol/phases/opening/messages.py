@@ -21,19 +21,21 @@ class DealingShares(Record, frozen=True):
     shares: tuple[Share, ...]
 
 
-class VertexShares(Message, frozen=True, tag=25):
-    """What the sender knows of the items that make up the value of `vertex`."""
+class ValueShares(Message, frozen=True, tag=25):
+    """What the sender knows of the items that make up the value of `dealer`."""
 
-    vertex: int
+    dealer: int
     dealings: tuple[DealingShares, ...]
     disclosed_seeds: tuple[bytes, ...]
+    has_difference: bool = False
+    """Whether the sender could supply the difference."""
 
 
 class ShareRequest(Message, frozen=True, tag=26):
-    """Asks `vertex` or one of its neighbors for a `VertexShares` with headers."""
+    """Asks `dealer` or one of its holders for a `ValueShares` with headers."""
 
-    vertex: int
+    dealer: int
     needs_difference: bool
 
 
-MESSAGE_TYPES: tuple[type[Message], ...] = (VertexShares, ShareRequest)
+MESSAGE_TYPES: tuple[type[Message], ...] = (ValueShares, ShareRequest)

@@ -1,238 +1,188 @@
-"""After the manifest is final, each member learns its own value and those of its neighbors.
+"""Once the manifest is final, a dealer and its holders reveal the seeds that make up its value.
 
-A dealer sends the seeds of its opened items to its neighbors unasked. A member that cannot complete a value
-from them, because the dealer is down, late or lying, or because the member stored nothing, asks all holders.
-If it lacks the difference, it asks a few of them for that, and then all. The same recovers the own value
-after a disk loss. A holder serves only the vertex and its neighbors, and answers again if it gains a role.
-A guest's dealing is opened in the same way, under its guest ID, and is added to the value of its host.
+All of them send their seeds to the dealer's head unasked, so the head waits for no particular one. The value
+is public, and any other member may request it, as the replicas do if a head fails. Whoever lacks the
+difference asks the dealer, and then one more holder after each timeout. A holder that gains a role, as by a
+restore after a disk loss, answers again. A guest's dealing is opened in the same way, under its guest ID.
 """
 
-from collections import Counter, defaultdict
-from collections.abc import Callable, Sequence
-from functools import partial, reduce
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from functools import partial
 
 from msgspec.structs import replace
 
-from peermean.crypto.field import FieldVector, add_vectors
-from peermean.protocol.core.dealers import get_member, get_vertex
-from peermean.protocol.core.step import Context, Handlers, Message, Step
-from peermean.protocol.core.timeouts import DEALER_TIMEOUT_TICKS, HOLDER_TIMEOUT_TICKS
+from peermean.protocol.core.dealers import get_holders, get_member, get_vertex
+from peermean.protocol.core.quorum import format_member_names
+from peermean.protocol.core.step import Context, Message, ProtocolViolationError
+from peermean.protocol.core.terms import Term
+from peermean.protocol.core.timeouts import SOURCE_ROUND_TRIPS
 from peermean.protocol.dealing.records import DealingStore, Holding, SignedEntry
-from peermean.protocol.delivery.early_messages import (
-    MAX_BYTES_PER_SENDER,
-    EarlyMessageBuffer,
-    dispatch_message,
-)
-from peermean.protocol.delivery.fetcher import MessageFetcher, create_message_fetcher
-from peermean.protocol.liveness.failure_rules import SOURCE_RULE, is_responsive
+from peermean.protocol.delivery.fetcher import Fetcher, MessageFetcher, send_requests
+from peermean.protocol.manifest.mixing_graph import MixingGraph
 from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.phases.contribution.rounds import require_neighborhood
-from peermean.protocol.phases.opening.assembler import (
-    VertexAssembler,
-    is_entry_dealing,
-    join_value_proofs,
-    list_opened_shares,
-)
-from peermean.protocol.phases.opening.messages import DealingShares, ShareRequest, VertexShares
-
-DIFFERENCE_SOURCE_COUNT = 2
-"""Holders that are asked for the difference at first."""
-RESPONSE_LIMIT = 8
-"""Responses per requester and vertex. A requester asks again after each restart."""
+from peermean.protocol.phases.opening.assembler import ValueAssembler, is_entry_dealing, list_opened_shares
+from peermean.protocol.phases.opening.messages import MESSAGE_TYPES, DealingShares, ShareRequest, ValueShares
+from peermean.protocol.phases.opening.summing_step import SummingStep
 
 
-class Opening(Step):
-    """Calls `on_value(vertex)` once for this member and once for each neighbor, never from `start`."""
+class Opening(SummingStep):
+    message_types = MESSAGE_TYPES
 
-    _manifest: Manifest
-
-    def __init__(self, context: Context, records: DealingStore, on_value: Callable[[int], None]) -> None:
+    def __init__(self, context: Context, records: DealingStore) -> None:
         super().__init__(context)
-        self._on_value = on_value
         self.records = records
-        self._scheme = records.scheme
-        self._early_messages: EarlyMessageBuffer[Message] | None = EarlyMessageBuffer(
-            max_bytes=MAX_BYTES_PER_SENDER
+        self._assemblers: dict[int, ValueAssembler] = {}
+        """By dealer ID, like the other dictionaries."""
+        self._fetches: defaultdict[int, list[tuple[Term, MessageFetcher]]] = defaultdict(list)
+        self._difference_sources: defaultdict[int, dict[int, None]] = defaultdict(dict)
+        self._served_requests: defaultdict[ShareRequest, set[int]] = defaultdict(set)
+        self._served_differences: dict[int, bytes | None] = {}
+
+    def start(self, manifest: Manifest, graph: MixingGraph) -> None:
+        super().start(manifest, graph)
+        context = self.context
+        for vertex in (context.own_index, *context.neighbors):
+            for dealer in manifest.list_dealers(vertex):
+                self._send_seeds_to_head(dealer)
+        self.records.holding_listeners.append(self._handle_holding)
+
+    def get_assembler(self, dealer: int) -> ValueAssembler:
+        if dealer not in self._assemblers:
+            self._assemblers[dealer] = ValueAssembler(self.records.scheme, self.manifest, dealer)
+            self._add_holdings(dealer)
+        return self._assemblers[dealer]
+
+    def require_source(self, dealer: int, member: int) -> None:
+        """Raise ProtocolViolationError unless `dealer` is in the manifest, and `member` is a source."""
+        if dealer < 0 or not self.manifest.get_dealing_digests(dealer):
+            raise ProtocolViolationError(f"the manifest has no dealer {dealer}")
+        if member not in self._list_sources(dealer):
+            raise ProtocolViolationError(f"member {member} holds no seeds of dealer {dealer}")
+
+    def fetch_value(self, dealer: int, term: Term) -> None:
+        """Resolve `term` as the head of `dealer`, or in place of that head, which has then failed."""
+        context, source_count = self.context, len(self._list_sources(dealer))
+        fetcher: MessageFetcher = Fetcher(
+            self.call_after_hedge,
+            SOURCE_ROUND_TRIPS,
+            lambda attempt: self._choose_requests(dealer, attempt) if term.is_needed else (),
+            partial(send_requests, context),
+            attempt_count=source_count + 1,
         )
-        self._values: dict[int, FieldVector] = {}
-        self._assemblers: dict[int, VertexAssembler] = {}
-        """By dealer ID, like `_complete_dealers`, `_recoveries` and the `vertex` of the messages."""
-        self._complete_dealers: set[int] = set()
-        self._recoveries: dict[int, MessageFetcher] = {}
-        self._response_counts: defaultdict[int, Counter[int]] = defaultdict(Counter)
-        """By vertex and requester."""
+        self._fetches[dealer].append((term, fetcher))
+        self._check_value(dealer)
+        if get_member(context.roster, dealer) in (context.own_index, self.graph.get_head(dealer)):
+            fetcher.start_next_attempt()
+        else:
+            fetcher.start()
 
-    def get_handlers(self) -> Handlers:
-        return {VertexShares: self._handle_shares, ShareRequest: self._handle_request}
-
-    def start(self, manifest: Manifest) -> None:
-        self._manifest = manifest
-        own_index = self.context.own_index
-        for dealer in (own_index, *manifest.guests):
-            if get_member(manifest.roster, dealer) == own_index and manifest.get_dealing_digests(dealer):
-                response = self._create_response(dealer, includes_difference=False)
-                dealings = tuple(replace(dealing, header=None) for dealing in response.dealings)
-                self.send_shares(self._list_sources(dealer), replace(response, dealings=dealings))
-        self.context.call_soon(self._assemble_values)
-
-    def get_value(self, vertex: int) -> FieldVector | None:
-        """Return the verified value of this member or a neighbor. It is zero outside V."""
-        return self._values.get(vertex)
-
-    def get_value_proof(self, vertex: int) -> bytes | None:
-        """Return what `verify_value_proof` needs, once the value of `vertex` is known."""
-        if vertex not in self._values:
-            return None
-        dealers = self._manifest.list_dealers(vertex)
-        return join_value_proofs([self._assemblers[dealer].export_value_proof() for dealer in dealers])
-
-    def send_shares(self, peers: Sequence[int], message: VertexShares) -> None:
+    def send_shares(self, peers: Iterable[int], message: ValueShares) -> None:
         self.context.multicast(peers, message)
 
-    def handle_peer_change(self) -> None:
-        for vertex in self._list_incomplete_vertices():
-            member = get_member(self.context.roster, vertex)
-            if vertex in self._recoveries:
-                self._recoveries[vertex].send_requests()
-            elif member == self.context.own_index or SOURCE_RULE.is_failed(self.context, member):
-                self._start_recovery(vertex)
+    def handle_message(self, sender: int, message: Message) -> bool:
+        match message:
+            case ValueShares(dealer):
+                self.require_source(dealer, sender)
+                if message.has_difference:
+                    self._difference_sources[dealer][sender] = None
+                try:
+                    self.get_assembler(dealer).add_shares(message)
+                finally:
+                    self._check_value(dealer)
+                    for _, fetcher in self._fetches[dealer]:
+                        fetcher.send_requests()
+            case ShareRequest(dealer) if sender not in self._served_requests.get(message, ()):
+                self.require_source(dealer, self.context.own_index)
+                self._served_requests[message].add(sender)
+                self.send_shares((sender,), self._create_response(dealer, message.needs_difference))
+        return True
 
     def describe_delay(self) -> str | None:
         roster = self.context.roster
-        dealers = (dealer for dealer, fetcher in self._recoveries.items() if fetcher.attempt > 0)
-        names = [roster.members[get_vertex(roster, dealer)].name for dealer in dealers]
-        if not names:
-            return None
-        return f"too few neighbors of {', '.join(names)} are reachable to open its shares"
+        vertices = [
+            get_vertex(roster, dealer)
+            for dealer, fetches in self._fetches.items()
+            if any(term.is_needed and fetcher.is_exhausted for term, fetcher in fetches)
+        ]
+        names = format_member_names(roster, vertices)
+        return f"too few neighbors of {names} are reachable to open its shares" if vertices else None
 
-    def _list_incomplete_vertices(self) -> list[int]:
-        return [vertex for vertex in self._assemblers if vertex not in self._complete_dealers]
+    def _list_sources(self, dealer: int) -> tuple[int, ...]:
+        """Return the dealer's member, then its holders, and the host if it is a guest."""
+        roster = self.context.roster
+        return tuple(
+            dict.fromkeys(
+                (get_member(roster, dealer), *get_holders(roster, dealer), get_vertex(roster, dealer))
+            )
+        )
 
-    def _list_sources(self, dealer: int) -> list[int]:
-        """Return the other members that learn the value of `dealer`."""
-        vertex = get_vertex(self.context.roster, dealer)
+    def _choose_requests(self, dealer: int, attempt: int) -> list[tuple[int, Message]]:
+        own_index, sources = self.context.own_index, self._list_sources(dealer)
+        needs_difference = self.get_assembler(dealer).needs_difference
+        if attempt == 0 and needs_difference:
+            return [(sources[0], ShareRequest(dealer, True))]
+        if attempt == 0 and self.graph.get_head(dealer) == own_index:
+            return []
+        difference_sources = list(self._difference_sources[dealer])[: attempt * needs_difference]
         return [
-            peer
-            for peer in (*self.context.roster.neighbors[vertex], vertex)
-            if peer != self.context.own_index
+            *((peer, ShareRequest(dealer, False)) for peer in sources if peer != own_index),
+            *((peer, ShareRequest(dealer, True)) for peer in difference_sources),
         ]
 
-    def _list_holdings(self, vertex: int) -> list[Holding]:
-        digests = self._manifest.get_dealing_digests(vertex)
-        return list(filter(None, (self.records.load_holding(vertex, digest) for digest in digests)))
+    def _check_value(self, dealer: int) -> None:
+        assembler = self.get_assembler(dealer)
+        for term, fetcher in self._fetches.pop(dealer, ()) if assembler.is_complete else ():
+            fetcher.stop()
+            if term.is_needed:
+                term.set_value(assembler.compute_value())
+
+    def _list_holdings(self, dealer: int) -> list[Holding]:
+        digests = self.manifest.get_dealing_digests(dealer)
+        return list(filter(None, (self.records.load_holding(dealer, digest) for digest in digests)))
 
     def _find_difference_loader(self, holding: Holding) -> Callable[[], bytes | None] | None:
         """Return None unless `holding` is the dealing of an entry and its difference is stored."""
-        vertex, digest = holding.dealing.dealer, holding.dealing.digest
-        stored = self.records.load_dealing(vertex)
-        if stored is None or stored.digest != digest or not is_entry_dealing(self._manifest, vertex, digest):
+        dealer, digest = holding.dealing.dealer, holding.dealing.digest
+        stored = self.records.load_dealing(dealer)
+        if stored is None or stored.digest != digest or not is_entry_dealing(self.manifest, dealer, digest):
             return None
-        return partial(self.records.load_blob, vertex, "difference")
+        load_difference = partial(self.records.load_blob, dealer, "difference")
+        return None if load_difference() is None else load_difference
 
-    def _load_disclosed_seeds(self, vertex: int) -> tuple[bytes, ...]:
-        has_entry = self._manifest.has_entry(vertex)
-        signed_entry = self.records.load_record(vertex, SignedEntry) if has_entry else None
+    def _load_disclosed_seeds(self, dealer: int) -> tuple[bytes, ...]:
+        has_entry = self.manifest.has_entry(dealer)
+        signed_entry = self.records.load_record(dealer, SignedEntry) if has_entry else None
         return () if signed_entry is None else signed_entry.disclosed_seeds
 
-    def _create_response(self, vertex: int, includes_difference: bool) -> VertexShares:
-        dealings = []
-        for holding in self._list_holdings(vertex):
-            load_difference = self._find_difference_loader(holding) if includes_difference else None
-            difference = None if load_difference is None else load_difference()
-            shares = list_opened_shares(self._manifest, holding)
+    def _create_response(self, dealer: int, includes_difference: bool) -> ValueShares:
+        dealings, has_difference = [], False
+        for holding in self._list_holdings(dealer):
+            load_difference, difference = self._find_difference_loader(holding), None
+            has_difference |= load_difference is not None
+            if includes_difference and load_difference is not None:
+                # The outbox retains each response, so all share one copy.
+                difference = self._served_differences.get(dealer) or load_difference()
+                self._served_differences[dealer] = difference
+            shares = list_opened_shares(self.manifest, holding)
             dealings.append(DealingShares(holding.dealing.digest, holding.dealing.header, difference, shares))
-        return VertexShares(vertex, tuple(dealings), self._load_disclosed_seeds(vertex))
+        return ValueShares(dealer, tuple(dealings), self._load_disclosed_seeds(dealer), has_difference)
 
-    def _assemble_values(self) -> None:
-        for vertex in (self.context.own_index, *self.context.neighbors):
-            for dealer in self._manifest.list_dealers(vertex):
-                self._assemblers[dealer] = VertexAssembler(self._scheme, self._manifest, dealer)
-                self._add_holdings(dealer)
-        self.records.release_records()
-        self.records.holding_listeners.append(self._handle_holding)
-        early_messages, self._early_messages = self._early_messages, None
-        if early_messages is not None:
-            early_messages.replay_messages(
-                self.context, partial(dispatch_message, self.get_handlers()), "opening"
-            )
-        self.handle_peer_change()
-        self.context.call_after_ticks(DEALER_TIMEOUT_TICKS, self._handle_dealer_timeout)
+    def _send_seeds_to_head(self, dealer: int) -> None:
+        head = self.graph.get_head(dealer)
+        if head != self.context.own_index and (response := self._create_response(dealer, False)).dealings:
+            dealings = tuple(replace(dealing, header=None) for dealing in response.dealings)
+            self.send_shares((head,), replace(response, dealings=dealings))
 
-    def _add_holdings(self, vertex: int) -> None:
-        if vertex in self._complete_dealers:
-            return
-        assembler = self._assemblers[vertex]
-        for holding in self._list_holdings(vertex):
+    def _add_holdings(self, dealer: int) -> None:
+        assembler = self._assemblers[dealer]
+        for holding in self._list_holdings(dealer):
             assembler.add_holding(holding, self._find_difference_loader(holding))
-        assembler.add_disclosed_seeds(self._load_disclosed_seeds(vertex))
-        self._check_value(vertex)
+        assembler.add_disclosed_seeds(self._load_disclosed_seeds(dealer))
 
-    def _handle_holding(self, vertex: int) -> None:
-        if vertex not in self._assemblers:
-            return
-        self._add_holdings(vertex)
-        if requesters := list(self._response_counts[vertex]):
-            self.send_shares(requesters, self._create_response(vertex, includes_difference=False))
-
-    def _check_value(self, dealer: int) -> None:
-        if not self._assemblers[dealer].is_complete:
-            return
-        self._complete_dealers.add(dealer)
-        if dealer in self._recoveries:
-            self._recoveries.pop(dealer).stop()
-        vertex = get_vertex(self.context.roster, dealer)
-        if self._complete_dealers.issuperset(dealers := self._manifest.list_dealers(vertex)):
-            parts = (self._assemblers[dealer].compute_value() for dealer in dealers)
-            self._values[vertex] = reduce(add_vectors, parts)
-            self._on_value(vertex)
-
-    def _handle_dealer_timeout(self) -> None:
-        vertices = self._list_incomplete_vertices()
-        self.context.memory.late_openers.update(set(vertices).intersection(self.context.neighbors))
-        for vertex in vertices:
-            self._start_recovery(vertex)
-
-    def _start_recovery(self, vertex: int) -> None:
-        if vertex not in self._recoveries and vertex not in self._complete_dealers:
-            choose_requests = partial(self._choose_requests, vertex)
-            fetcher = create_message_fetcher(self.context, HOLDER_TIMEOUT_TICKS, choose_requests)
-            self._recoveries[vertex] = fetcher
-            fetcher.start()
-
-    def _choose_requests(self, vertex: int, attempt: int) -> list[tuple[int, Message]]:
-        context = self.context
-        sources = self._list_sources(vertex)
-        if not self._assemblers[vertex].needs_difference:
-            difference_sources = []
-        elif attempt == 0:
-            difference_sources = [peer for peer in sources if is_responsive(context, peer)]
-            del difference_sources[DIFFERENCE_SOURCE_COUNT:]
-        else:
-            difference_sources = sources
-        return [(peer, ShareRequest(vertex, peer in difference_sources)) for peer in sources]
-
-    def _handle_shares(self, sender: int, message: VertexShares) -> None:
-        vertex = message.vertex
-        require_neighborhood(self.context, get_vertex(self.context.roster, vertex), sender)
-        if sender == vertex:
-            self.context.memory.late_openers.discard(vertex)
-        if self._early_messages is not None:
-            self._early_messages.add_message(sender, message)
-        elif vertex in self._assemblers and vertex not in self._complete_dealers:
-            try:
-                self._assemblers[vertex].add_shares(message)
-            finally:
-                self._check_value(vertex)
-                if sender == get_member(self.context.roster, vertex):
-                    self._start_recovery(vertex)
-
-    def _handle_request(self, sender: int, message: ShareRequest) -> None:
-        require_neighborhood(self.context, get_vertex(self.context.roster, message.vertex), sender)
-        if self._early_messages is not None:
-            self._early_messages.add_message(sender, message)
-        elif (
-            message.vertex in self._assemblers
-            and self._response_counts[message.vertex][sender] < RESPONSE_LIMIT
-        ):
-            self._response_counts[message.vertex][sender] += 1
-            self.send_shares((sender,), self._create_response(message.vertex, message.needs_difference))
+    def _handle_holding(self, dealer: int) -> None:
+        if dealer in self._assemblers:
+            self._add_holdings(dealer)
+            self._check_value(dealer)
+        if requesters := self._served_requests.get(ShareRequest(dealer, False)):
+            self.send_shares(sorted(requesters), self._create_response(dealer, False))

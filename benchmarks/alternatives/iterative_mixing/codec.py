@@ -8,10 +8,10 @@ import numpy as np
 import zstandard
 from numba import types
 
+from benchmarks.alternatives.iterative_mixing.recurrence import Codes
+from benchmarks.alternatives.iterative_mixing.schedule import LIMB_COUNT
 from peermean.crypto.modular import compile_kernel
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.manifest.mixing_schedule import LIMB_COUNT
-from peermean.protocol.phases.mixing.recurrence import Codes
 
 _CODE_TYPE = np.dtype(np.int8)
 

@@ -7,15 +7,12 @@ rounding noise alone, whatever the data. The planner propagates those variances 
 - The scale of a round follows the average over the modes, so that a typical code has `CODE_DEVIATION`.
 - The trim band follows the worst mode, up to `MAX_CODE`. A vertex's variance is a convex combination of the
   modes' variances, so honest codes are hardly ever clipped, and later rounds correct it if they are.
-- The round count follows the average, with a margin for vertices that converge more slowly. A miss costs
-  only time: the audit then adds the values directly.
+- The round count follows the average, with a margin for vertices that converge more slowly.
 
 The planner uses only correctly rounded operations, so that all machines derive the same integers.
 """
 
 import math
-from collections.abc import Collection
-from contextlib import suppress
 from functools import lru_cache
 
 import msgspec
@@ -23,9 +20,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermean.crypto.field import MODULUS
-from peermean.membership.roster import Roster
-from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.manifest.mixing_graph import MixingGraph, build_mixing_graph
 from peermean.protocol.manifest.spectrum import SPECTRUM_TOLERANCE, compute_spectrum
 
 LIMB_COUNT = 2
@@ -42,23 +36,13 @@ MAX_ROUND_COUNT = 200
 MAX_CODE = 127
 CODE_DEVIATION = 6.0
 """Resolution of the codes. A lower value saves bytes and adds rounds: see journal/mixing.md."""
-CLUSTERED_CODE_DEVIATION = 4.0
-MIN_CLUSTERED_LENGTH = 16_384
-MIN_CLUSTERED_DEALER_COUNT = 48
-"""From both of these on, only cluster heads mix. Otherwise their further hops cost more than they save."""
-ALWAYS_CLUSTERED_DEALER_COUNT = 256
-"""From this many dealers on, the frames and pauses of the others outweigh those hops at any length."""
-MAX_AVOIDED_MEMBER_COUNT = 1024
 SAFETY_DEVIATIONS = 7.0
 SLOW_VERTEX_FACTOR = 1.7
 """The allowance for the error of a vertex with few neighbors, relative to the average error."""
 SPECTRUM_PADDING = 1.03
 """The coefficients cover a wider interval, because modes at its very ends amplify the rounding noise."""
 
-_MAX_MAGNITUDE = 2**62
-_MAX_COEFFICIENT = 2**24
 _GRID_SIZE = 257
-_BOUND_SLACK = 2
 
 
 class ScheduleError(ValueError):
@@ -80,78 +64,20 @@ class Schedule(msgspec.Struct, array_like=True, frozen=True):
     """Per round: the change of potential that one unit of a code stands for."""
     bands: tuple[int, ...]
     """Per round: the largest magnitude of a code. Round 0 has no codes, and a band of 0."""
-    is_clustered: bool = False
-    """Selects the graph: see `mixing_graph`."""
-    avoided_members: tuple[int, ...] = ()
-    """The dealers that the coordinator expects to fail as heads. Any choice affects only speed."""
 
     @property
     def round_count(self) -> int:
         return len(self.scales)
 
 
-def plan_schedule(
-    roster: Roster,
-    dealer_mask: NDArray[np.bool_],
-    rotation_seed: bytes = b"",
-    length: int = 0,
-    avoided_members: Collection[int] = (),
-) -> Schedule:
-    """Return the schedule for the dealers' vectors of `length` elements, or raise ScheduleError."""
-    is_long = length >= MIN_CLUSTERED_LENGTH
-    if np.count_nonzero(dealer_mask) >= (
-        MIN_CLUSTERED_DEALER_COUNT if is_long else ALWAYS_CLUSTERED_DEALER_COUNT
-    ):
-        with suppress(ScheduleError):
-            avoided = tuple(sorted(avoided_members))[:MAX_AVOIDED_MEMBER_COUNT]
-            schedule = plan_graph_schedule(
-                build_mixing_graph(roster, dealer_mask, rotation_seed, True, avoided)
-            )
-            return msgspec.structs.replace(schedule, avoided_members=avoided)
-    return plan_graph_schedule(build_mixing_graph(roster, dealer_mask, rotation_seed, is_clustered=False))
-
-
-def plan_graph_schedule(graph: MixingGraph) -> Schedule:
-    return derive_schedule(*_compute_bounds(graph), graph.vertex_count, graph.is_clustered)
-
-
-def verify_schedule(
-    roster: Roster, dealer_mask: NDArray[np.bool_], schedule: Schedule, rotation_seed: bytes = b""
-) -> bool:
-    """Return whether `schedule` converges on the graph that it selects, without needless rounds."""
-    graph = build_mixing_graph(
-        roster, dealer_mask, rotation_seed, schedule.is_clustered, schedule.avoided_members
+def plan_schedule(neighbor_array: NDArray[np.int32], dealer_mask: NDArray[np.bool_]) -> Schedule:
+    """Return the schedule for the subgraph of the dealers, or raise ScheduleError."""
+    spectrum = compute_spectrum(neighbor_array, dealer_mask)
+    return derive_schedule(
+        math.floor((spectrum.second_smallest - SPECTRUM_TOLERANCE) / EIGENVALUE_UNIT),
+        math.ceil((spectrum.largest + SPECTRUM_TOLERANCE) / EIGENVALUE_UNIT),
+        int(np.count_nonzero(dealer_mask)),
     )
-    lower_bound, upper_bound = _compute_bounds(graph)
-    # Another machine's eigenvalues can round to the adjacent unit, which SPECTRUM_TOLERANCE covers.
-    if not (
-        -_BOUND_SLACK <= schedule.lower_bound - lower_bound <= 1
-        and -_BOUND_SLACK <= upper_bound - schedule.upper_bound <= 1
-    ):
-        return False
-    try:
-        return msgspec.structs.replace(schedule, avoided_members=()) == derive_schedule(
-            schedule.lower_bound, schedule.upper_bound, graph.vertex_count, graph.is_clustered
-        )
-    except ScheduleError:
-        return False
-
-
-def check_schedule_limits(schedule: Schedule) -> None:
-    """Raise ProtocolViolationError unless `schedule` is safe to execute. It may still fail to converge."""
-    if not 1 <= schedule.round_count <= MAX_ROUND_COUNT or len(schedule.bands) != schedule.round_count:
-        raise ProtocolViolationError(f"schedule needs 1 to {MAX_ROUND_COUNT} scales and as many bands")
-    if len(schedule.avoided_members) > MAX_AVOIDED_MEMBER_COUNT:
-        raise ProtocolViolationError(f"schedule avoids more than {MAX_AVOIDED_MEMBER_COUNT} members")
-    coefficients = (schedule.lower_bound, schedule.upper_bound, schedule.damping, schedule.inverse_step)
-    if not all(0 < coefficient <= _MAX_COEFFICIENT for coefficient in coefficients):
-        raise ProtocolViolationError(f"schedule coefficients {coefficients} are out of range")
-    if min(schedule.bands) < 0 or max(schedule.bands) > MAX_CODE:
-        raise ProtocolViolationError(f"a schedule band is outside [0, {MAX_CODE}]")
-    for scale, band in zip(schedule.scales, schedule.bands, strict=True):
-        divisor = compute_divisor(schedule, scale)
-        if divisor < 1 or max(scale, divisor, band * divisor) > _MAX_MAGNITUDE:
-            raise ProtocolViolationError(f"schedule scale {scale} with band {band} is out of range")
 
 
 def compute_divisor(schedule: Schedule, scale: int) -> int:
@@ -160,9 +86,7 @@ def compute_divisor(schedule: Schedule, scale: int) -> int:
 
 
 @lru_cache(maxsize=16)
-def derive_schedule(
-    lower_bound: int, upper_bound: int, vertex_count: int, is_clustered: bool = False
-) -> Schedule:
+def derive_schedule(lower_bound: int, upper_bound: int, vertex_count: int) -> Schedule:
     """Return the schedule for `vertex_count` vertices and a spectral interval, or raise ScheduleError."""
     if not 0 < lower_bound <= upper_bound:
         raise ScheduleError(f"the subgraph of {vertex_count} dealers is disconnected or nearly so")
@@ -174,21 +98,11 @@ def derive_schedule(
         if len(scales) == MAX_ROUND_COUNT:
             raise ScheduleError(f"spectrum [{lower}, {upper}] needs more than {MAX_ROUND_COUNT} rounds")
         typical_change, worst_change = model.get_change_deviations()
-        scale = math.ceil(typical_change / (CLUSTERED_CODE_DEVIATION if is_clustered else CODE_DEVIATION))
+        scale = math.ceil(typical_change / CODE_DEVIATION)
         scales.append(scale)
         bands.append(min(MAX_CODE, math.ceil(SAFETY_DEVIATIONS * worst_change / scale)))
         model.advance_round(scale)
-    return Schedule(
-        lower_bound, upper_bound, damping, inverse_step, tuple(scales), tuple(bands), is_clustered
-    )
-
-
-def _compute_bounds(graph: MixingGraph) -> tuple[int, int]:
-    spectrum = compute_spectrum(graph.neighbor_array, graph.vertex_mask)
-    return (
-        math.floor((spectrum.second_smallest - SPECTRUM_TOLERANCE) / EIGENVALUE_UNIT),
-        math.ceil((spectrum.largest + SPECTRUM_TOLERANCE) / EIGENVALUE_UNIT),
-    )
+    return Schedule(lower_bound, upper_bound, damping, inverse_step, tuple(scales), tuple(bands))
 
 
 def _choose_coefficients(lower: float, upper: float) -> tuple[int, int]:

@@ -10,8 +10,7 @@ The number of rounds grows with the width of the values, so each field element i
 limbs, which are mixed side by side. A state has one code per limb, and those of one position are adjacent.
 
 Only the differences of potentials matter, so a vertex accumulates them in one `flow` vector and keeps no
-state per neighbor. Positions are independent of each other, which lets `replay_columns` repeat a few of them
-for the whole graph.
+state per neighbor.
 """
 
 from collections.abc import Sequence
@@ -21,9 +20,7 @@ import numpy as np
 from numba import njit, types
 from numpy.typing import NDArray
 
-from peermean.crypto.field import MODULUS, FieldVector
-from peermean.crypto.modular import INPUT_VECTOR, VECTOR, compile_kernel
-from peermean.protocol.manifest.mixing_schedule import (
+from benchmarks.alternatives.iterative_mixing.schedule import (
     DAMPING_BITS,
     FRACTION_BITS,
     LIMB_BASE,
@@ -31,6 +28,8 @@ from peermean.protocol.manifest.mixing_schedule import (
     Schedule,
     compute_divisor,
 )
+from peermean.crypto.field import MODULUS, FieldVector
+from peermean.crypto.modular import INPUT_VECTOR, VECTOR, compile_kernel
 
 Codes = NDArray[np.signedinteger[Any]]
 """16-bit integers in round 0, and 8-bit integers afterwards."""
@@ -84,33 +83,6 @@ class Recurrence:
         total = np.empty(len(self.codes) // LIMB_COUNT, np.uint32)
         _join_limbs(self._state, vertex_count, total)
         return total
-
-
-def replay_columns(
-    schedule: Schedule,
-    neighbor_array: NDArray[np.int32],
-    dealer_mask: NDArray[np.bool_],
-    columns: FieldVector,
-) -> list[Codes]:
-    """Return per round the correct codes of every member, given `columns` with one row per member.
-
-    The rows of members outside `dealer_mask` are ignored and their codes are meaningless.
-    """
-    is_edge = dealer_mask[:, None] & dealer_mask[neighbor_array]
-    # A missing edge becomes a self-loop, which carries no flow.
-    targets = np.where(is_edge, neighbor_array, np.arange(len(dealer_mask))[:, None]).T
-    recurrence = Recurrence(schedule, columns.ravel())
-    history = []
-    while not recurrence.is_finished:
-        codes = recurrence.codes.reshape(len(columns), -1)
-        history.append(codes)
-        recurrence.advance_round([codes.take(indexes, axis=0).ravel() for indexes in targets])
-    return history
-
-
-def select_positions(codes: Codes, positions: list[int]) -> Codes:
-    """Return the codes of every limb at `positions`, in the order of `replay_columns`."""
-    return codes.reshape(-1, LIMB_COUNT)[positions].ravel()
 
 
 @compile_kernel(INPUT_VECTOR, types.int16[::1])

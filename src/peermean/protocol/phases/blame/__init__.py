@@ -1,1 +1,0 @@
-"""Identifies the members that sent wrong mixing states."""
