@@ -8,7 +8,7 @@ from peermean.statistics.curves import tabulate_curves
 from peermean.statistics.spec import Constraint, Objective, decode_spec
 from peermean.statistics.submission import create_extreme_submission
 from peermean.testing.cheaters import get_engine_class
-from peermean.testing.cheaters.trials import BLAME_SECONDS
+from peermean.testing.cheaters.trials import SETTLING_SECONDS
 from peermean.testing.freight import MAX_VOLUME, generate_market
 from peermean.testing.simulator import Simulation
 from tests.cheaters.attack_log import AttackLog
@@ -93,7 +93,7 @@ def test_cheaters_do_not_change_the_statistics_of_the_counted_inputs(name, strat
     simulation.close(session_id)
     honest_members = set(range(member_count)) - cheaters.keys()
     simulation.wait_until_final(session_id, honest_members)
-    simulation.run_for(BLAME_SECONDS)
+    simulation.run_for(SETTLING_SECONDS)
 
     assert attack_log.list_attackers(dict(zip(cheaters, strategies, strict=True))) == sorted(cheaters)
     result = simulation.get_result(0, session_id)
