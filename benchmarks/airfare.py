@@ -52,7 +52,9 @@ def main() -> None:
         resources.callback(cluster.stop)
         cluster.start()
         clients = [resources.enter_context(node.create_client()) for node in cluster.nodes]
-        session_id = clients[0].create_session({"topic": "airfare", "period": "all", "lanes": lanes})
+        session_id = clients[0].create_session(
+            {"topic": "airfare", "period": "all", "mode": "exact", "lanes": lanes}
+        )
         for client, costs in zip(clients, carriers, strict=True):
             client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
             rows = "".join(f"{route},{cents / 100:.2f}\n" for route, cents in costs.items())

@@ -18,8 +18,8 @@ from peermean.statistics.spec import decode_encoded_spec, encode_spec
 from peermean.testing.freight import generate_market
 from peermean.testing.topic import Topic
 from tests.statistics.liars import list_strategies, run_periods
-from tests.statistics.markets import SESSIONS, compute_errors, generate_table
-from tests.statistics.subtraction import attack_member
+from tests.statistics.markets import SESSIONS, compute_errors, generate_table, split_modes
+from tests.statistics.subtraction import attack_lone_carriers, attack_member
 
 PROCESS_COUNT = 8
 SEEDS = (21, 22, 23)
@@ -57,10 +57,6 @@ def print_rows(header, measure, cases):
     with ProcessPoolExecutor(PROCESS_COUNT) as executor:
         for case, row in zip(cases, executor.map(measure, *zip(*cases, strict=True)), strict=True):
             print(*case, row, sep=" | ", flush=True)
-
-
-def split_modes(table):
-    return table.scale_costs(np.where(np.random.default_rng(1).random(table.costs.shape) < 0.75, 0.8, 1.6))
 
 
 def thin_out(table, share):
@@ -155,6 +151,12 @@ def print_subtraction():
     )
 
 
+def print_collusion():
+    print("Sessions | Error of four colluders on a lone carrier")
+    for session_count in (1, 12, 100):
+        print(session_count, format_errors(attack_lone_carriers(100, session_count)), sep=" | ")
+
+
 def print_costs():
     print(
         "Session | History | Elements | KB of proof | ms: layout | compilation | witness | history | result"
@@ -193,6 +195,7 @@ SECTIONS = {
     "accuracy": print_accuracy,
     "liars": print_liars,
     "subtraction": print_subtraction,
+    "collusion": print_collusion,
     "costs": print_costs,
 }
 

@@ -1,4 +1,4 @@
-"""The mean and the volume-weighted mean over two periods. The second has noise, so the files can repeat."""
+"""The mean and the volume-weighted mean over two periods. Noise hides that the files repeat."""
 
 from local_alliance import announce_session, finish_session, start_alliance
 
@@ -16,5 +16,7 @@ with start_alliance() as clients:
             rows = f"lane,cost,volume\nCHI-ATL,{1600 + 50 * index},{20 + 5 * index}"
             client.submit_file(session_id, rows.encode())
         lane = finish_session(clients, session_id)["CHI-ATL"]
-        print(f"{period} mean {lane.mean:.2f}; one member can have moved it by {lane.influence:.2f}")
-        print(f"{period} weighted_mean {lane.weighted_mean:.2f}; by {lane.weighted_mean_influence:.2f}")
+        print(f"{period} mean {lane.mean:.2f} ± {lane.margin:.2f}; influence {lane.influence:.2f}")
+        print(
+            f"{period} weighted_mean {lane.weighted_mean:.2f}; influence {lane.weighted_mean_influence:.2f}"
+        )

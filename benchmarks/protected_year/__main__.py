@@ -1,6 +1,6 @@
 """Run 12 months on node processes for each number of liars, check every figure, and print the targets.
 
-python -m benchmarks.protected_year --nodes 64 --liars 2
+python -m benchmarks.protected_year --nodes 64 --liars 1 2 3 5 10
 """
 
 import argparse
@@ -18,15 +18,17 @@ def main() -> None:
     parser.add_argument("--lanes", type=int, default=2000)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--carriers", type=int, default=20, help="of the median lane; 1,000 members have 20")
-    parser.add_argument("--liars", type=int, default=2, help="one cluster runs for each count from 0 to this")
+    parser.add_argument(
+        "--liars", type=int, nargs="+", default=[1, 2], help="one cluster runs for each, and for 0"
+    )
     options = parser.parse_args()
-    settings = Settings(options.nodes, options.lanes, options.seed, options.liars, options.carriers)
-    with tempfile.TemporaryDirectory(prefix="peermean-year-") as directory, ThreadPoolExecutor() as executor:
-        futures = [
-            executor.submit(Year(settings, count, Path(directory, str(count))).run_months)
-            for count in range(options.liars + 1)
-        ]
-        years = {count: future.result() for count, future in enumerate(futures)}
+    settings = Settings(options.nodes, options.lanes, options.seed, max(options.liars), options.carriers)
+    with tempfile.TemporaryDirectory(prefix="peermean-year-") as directory, ThreadPoolExecutor(2) as executor:
+        futures = {
+            count: executor.submit(Year(settings, count, Path(directory, str(count))).run_months)
+            for count in (0, *options.liars)
+        }
+        years = {count: future.result() for count, future in futures.items()}
     print("| | Measured | Target |\n|---|---|---|")
     for row in list_rows(years):
         print("|", " | ".join(row), "|")

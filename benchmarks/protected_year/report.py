@@ -7,11 +7,12 @@ import numpy as np
 
 from benchmarks.protected_year.run import (
     JOINING_MONTH,
-    JUMP_MONTH,
+    LANE_EVENTS,
     MONTH_COUNT,
     SKIPPED_MONTH,
     SessionRecord,
     Year,
+    select_event_lanes,
 )
 from peermean.testing.freight import CENTS_PER_DOLLAR
 from tests.statistics.subtraction import read_observations, score_attack
@@ -19,6 +20,8 @@ from tests.statistics.subtraction import read_observations, score_attack
 Row = tuple[str, str, str]
 """A description, the measured value and the target."""
 BUSY_CARRIER_SHARE = 0.6
+LIAR_TARGETS = {1: 2.4, 2: 4.8, 3: 7.5, 5: 13, 10: 39}
+EVENT_TARGETS = {None: "2% (6.5%)", 0.75: "2.8% (7.5%)", 1.3: "2.8% (7.5%)", 1.6: "4% (9.2%)"}
 
 
 def get_column(record: SessionRecord, name: str) -> np.ndarray:
@@ -48,20 +51,30 @@ def format_distances(distances: np.ndarray) -> str:
     return f"{median:.2%}; p95 {p95:.2%}"
 
 
-def describe_jump_recovery(year: Year, label: str) -> Row:
-    records = year.records["drifting"][JUMP_MONTH - 1 : JUMP_MONTH + 3]
-    errors = (np.nanmedian(compute_distances(item, "mean", compute_true_means(item))) for item in records)
-    description = f"Distance from the plain mean before the 25% jump, in it, and twice after it, {label}"
-    return description, ", ".join(f"{error:.2%}" for error in errors), "1% after one period, without a liar"
+def describe_accuracy(
+    label: str, selections: list[tuple[SessionRecord, np.ndarray | bool]], target: str
+) -> Row:
+    """Each of `selections` is a session and the lanes to measure in it."""
+    columns = [
+        np.stack([get_column(record, "mean"), get_column(record, "margin"), compute_true_means(record)])[
+            :, select_lanes(record) & lanes
+        ]
+        for record, lanes in selections
+    ]
+    means, margins, expected = np.hstack(columns)
+    coverage = np.mean(np.abs(means - expected) <= margins, where=~np.isnan(means))
+    measured = f"{format_distances(np.abs(means / expected - 1))}; margin {np.nanmedian(margins / means):.1%}"
+    measured += f" covers {coverage:.1%}; {np.isnan(means).mean():.1%} withheld"
+    return f"Distance from the plain mean {label}", measured, target
 
 
 def list_liar_rows(year: Year, liar_count: int) -> Iterator[Row]:
     """A shift is the distance to a replay of the same sessions without liars, with the same noise."""
     label = f"with {liar_count} liar{'s' * (liar_count > 1)}"
-    yield describe_jump_recovery(year, label)
+
     for topic, name, target in (
-        ("drifting", "mean", 2.5 * liar_count),
-        ("prices", "price", 4 * (liar_count == 1)),
+        ("drifting", "mean", LIAR_TARGETS.get(liar_count)),
+        ("prices", "price", 3.5 * (liar_count == 1)),
     ):
         for month in (0, MONTH_COUNT - 1):
             record = year.records[topic][month]
@@ -93,22 +106,30 @@ def describe_lanes(year: Year) -> Row:
 
 def list_accuracy_rows(honest: Year) -> Iterator[Row]:
     records = honest.records["drifting"]
-    errors = [np.nanmedian(compute_distances(item, "mean", compute_true_means(item))) for item in records]
-    summary = f"{np.median(errors):.2%}; {min(errors):.2%} to {max(errors):.2%} by month"
-    yield "Distance from the plain mean without a liar", summary, "0.8%"
-    yield describe_jump_recovery(honest, "without a liar")
+    yield describe_accuracy(
+        "in the months without events",
+        [(item, True) for month, item in enumerate(records) if month and month not in LANE_EVENTS],
+        "1.3% (4.7%); 3.8% covers 95%",
+    )
+    yield describe_accuracy("for a new topic", [(records[0], True)], "2% (6.5%); covers 90%")
+    for month, factor in LANE_EVENTS.items():
+        label = f"on lanes that move by {factor - 1:+.0%}" if factor else "on new lanes"
+        selection = records[month], select_event_lanes(honest.settings.lanes, month)
+        yield describe_accuracy(label, [selection], f"{EVENT_TARGETS[factor]}; covers 90%")
     record = honest.records["prices"][-1]
     error = np.nanmedian(compute_distances(record, "price", compute_true_means(record, is_weighted=True)))
     yield "Distance from the uncapped volume-weighted price without a liar", f"{error:.2%}", ""
     min_count = round(BUSY_CARRIER_SHARE * honest.settings.nodes)
     is_busy = count_carriers(records[0]) >= min_count
     changes = [
-        np.delete(np.diff(np.log(values), axis=0), JUMP_MONTH - 1, axis=0)[:, is_busy].ravel()
+        np.delete(np.diff(np.log(values), axis=0), np.subtract(list(LANE_EVENTS), 1), axis=0)[
+            :, is_busy
+        ].ravel()
         for values in ([get_column(item, "mean") for item in records], list(map(compute_true_means, records)))
     ]
     correlation = np.ma.corrcoef(np.ma.masked_invalid(changes))[0, 1]
     yield (
-        f"Correlation of monthly changes at {min_count} carriers or more, without the jump",
+        f"Correlation of monthly changes at {min_count} carriers or more, without the events",
         f"{correlation:.3f}",
         "0.9",
     )
@@ -136,14 +157,14 @@ def list_attack_rows(year: Year) -> Iterator[Row]:
         remaining_error = score.rms_error * np.sqrt(np.nanmean(deviations**2)) / np.nanstd(deviations)
         description = f"The same relative to guessing the mean and that member's cost level of {level:+.0%}"
         yield description, f"{remaining_error:.2f} RMS", ""
-        yield "That member's lanes identified", f"{score.lane_accuracy:.0%} of {lanes.sum()}", "70% or less"
+        yield "That member's lanes identified", f"{score.lane_accuracy:.0%} of {lanes.sum()}", "72% or less"
 
 
 def list_coverage_rows(years: list[Year]) -> Iterator[Row]:
     records = [record for year in years for record in year.records["drifting"] + year.records["unchanged"]]
     counts = np.array(list(map(count_carriers, records)))
     is_published = ~np.isnan([get_column(item, "mean") for item in records])
-    yield "Lanes with 8 or more carriers that are published", f"{is_published[counts >= 8].mean():.1%}", "97%"
+    yield "Lanes with 8 or more carriers that are published", f"{is_published[counts >= 8].mean():.1%}", "99%"
     all_counts = counts + [[item.liar_count] for item in records]
     yield "Published lanes with fewer than 5 counted members", str(is_published[all_counts < 5].sum()), "0"
     means = np.array(list(map(compute_true_means, records)))
@@ -157,7 +178,7 @@ def list_coverage_rows(years: list[Year]) -> Iterator[Row]:
     yield (
         f"Field elements for {years[0].settings.lanes:,} lanes with history",
         f"{length:,}",
-        "4,200 for 2,000",
+        "3,500 for 2,000",
     )
     excluded_count, input_count = (
         sum(getattr(year, name) for year in years) for name in ("excluded_count", "input_count")

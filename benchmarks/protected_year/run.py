@@ -28,10 +28,11 @@ from peermean.statistics.results import SessionResult
 from peermean.testing.freight import MAX_VOLUME, Market, generate_market
 
 MONTH_COUNT = 12
-# Month indexes start at 0. In the first two of these, only the observed member's attendance changes.
-SKIPPED_MONTH, JOINING_MONTH, JUMP_MONTH = 3, 8, 6
-ABSENCE_MONTHS, ABSENT_SHARE = (5, 10), 0.05
-JUMP_FACTOR = 1.25
+# Month indexes start at 0. In these two, only the observed member's attendance changes.
+SKIPPED_MONTH, JOINING_MONTH = 3, 8
+ABSENT_SHARES = {5: 0.05, 10: 0.15}
+# In each of these months, another fifth of the lanes moves by the factor. Those with None are new.
+LANE_EVENTS = {2: 0.75, 4: None, 6: 1.3, 9: 1.6}
 TOPIC_FIELDS = {
     "unchanged": {},
     "drifting": {},
@@ -61,6 +62,10 @@ class SessionRecord:
     liar_count: int
     duration_seconds: float
     figures_without_liars: np.ndarray
+
+
+def select_event_lanes(lane_count: int, month: int) -> np.ndarray:
+    return np.resize([-1, *LANE_EVENTS], lane_count) == month
 
 
 def wait_until(predicate: Callable[[], bool]) -> None:
@@ -117,19 +122,27 @@ class Year:
                 if month == JOINING_MONTH:
                     self._add_member(resources)
                 self._run_month(month)
-                self._advance_markets(JUMP_FACTOR if month + 1 == JUMP_MONTH else 1)
+                self._advance_markets(month + 1)
         return self
 
-    def _advance_markets(self, factor: float) -> None:
+    def _advance_markets(self, month: int) -> None:
+        factors = np.where(select_event_lanes(self.settings.lanes, month), LANE_EVENTS.get(month) or 1, 1)
         for topic in ("drifting", "prices"):
             market = self._markets[topic].advance_period()
-            self._markets[topic] = replace(market, base_costs=market.base_costs * factor)
+            self._markets[topic] = replace(market, base_costs=market.base_costs * factors)
 
     def _get_market(self, topic: str, member: int) -> Market:
         """The two observed members serve a random half of the lanes, so guessing a lane succeeds in 50%."""
-        if member not in self._served_lanes:
-            return self._markets[topic]
-        return replace(self._markets[topic], lane_popularity=np.where(self._served_lanes[member], np.inf, 0))
+        market = self._markets[topic]
+        popularity = (
+            np.where(self._served_lanes[member], np.inf, 0)
+            if member in self._served_lanes
+            else market.lane_popularity
+        )
+        for month, factor in LANE_EVENTS.items():
+            if factor is None and topic != "unchanged" and market.period < month:
+                popularity = np.where(select_event_lanes(self.settings.lanes, month), 0, popularity)
+        return replace(market, lane_popularity=popularity)
 
     def _get_member_directory(self, member: int) -> Path:
         return self._directory / "nodes" / self._plan.get_name(member)
@@ -137,8 +150,8 @@ class Year:
     def _run_month(self, month: int) -> None:
         period, organizer = f"2027-{month + 1:02}", self._clients[0]
         absent = [self.skipping_member] if month == SKIPPED_MONTH else []
-        if month in ABSENCE_MONTHS:
-            absent_count = round(ABSENT_SHARE * self.settings.nodes)
+        if month in ABSENT_SHARES:
+            absent_count = round(ABSENT_SHARES[month] * self.settings.nodes)
             absent = self._generator.choice(self._submitters[1:-2], absent_count, replace=False).tolist()
         for member in absent:
             self._cluster.nodes[member].send_signal(signal.SIGTERM)

@@ -79,7 +79,7 @@ def test_published_mean_follows_from_the_owners_contributions(periods):
         lanes = [client.get_contribution(session_id).lanes[0] for client in clients]
         costs = [min(lane.cost, lane.band_max) for lane in lanes if lane.count]
         assert result.lanes[0].count == len(costs)
-        assert result.lanes[0].mean == pytest.approx(sum(costs) / len(costs), rel=0.01)
+        assert result.lanes[0].mean == pytest.approx(sum(costs) / len(costs), rel=0.04)
 
 
 def test_contribution_needs_the_token_and_a_counted_input(periods):

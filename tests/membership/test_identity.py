@@ -62,3 +62,12 @@ def test_a_signed_record_with_an_unusable_key_is_rejected(field, value):
     member = replace(ALICE.describe_member(None), **{field: value})
     with pytest.raises(InvalidInputError, match=field):
         verify_member(replace(member, signature=ALICE.sign(member.compute_statement())))
+
+
+def test_noise_secret_survives_key_rotations(tmp_path):
+    first = Identity.generate("alpha")
+    second = first.generate_successor()
+    second.generate_successor().save(tmp_path / "key")
+    third = Identity.load(tmp_path / "key")
+    assert third.noise_secret == third.find_identity(second.signing_key).noise_secret == first.noise_secret
+    assert Identity.generate("alpha").noise_secret != first.noise_secret

@@ -106,3 +106,8 @@ def compute_errors(values, reference):
     """Return the relative distances in percent on the published lanes."""
     errors = 100 * np.abs(values / reference - 1)
     return errors[~np.isnan(errors)]
+
+
+def split_modes(table):
+    """Give a quarter of the carriers twice the costs of the others."""
+    return table.scale_costs(np.where(np.random.default_rng(1).random(table.costs.shape) < 0.75, 0.8, 1.6))

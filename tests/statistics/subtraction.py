@@ -11,6 +11,9 @@ import numpy as np
 from peermean.statistics.protected.layout import ProtectedLayout
 from peermean.statistics.protected.opening import merge_columns
 from peermean.testing.topic import Topic
+from tests.statistics.liars import Liar
+from tests.statistics.markets import compute_errors
+from tests.statistics.support import create_spec, create_submissions
 
 
 @dataclass(frozen=True)
@@ -87,3 +90,28 @@ def score_attack(observations, participates, is_served, deviations):
         median_error=np.median(np.abs(errors)) / np.median(np.abs(deviations)),
         lane_accuracy=np.mean(is_guessed == is_served),
     )
+
+
+def estimate_lone_costs(topic, spec, submission, session_count):
+    """Four colluders subtract their own inputs from each sum, and steer the center onto their estimate."""
+    estimates = [np.full(spec.lane_count, 190_000.0)]
+    for _ in range(session_count):
+        liar = Liar(1, references=np.nanmean(estimates, axis=0))
+        session = topic.run_session(spec, [submission], [liar] * 4)
+        layout, totals = session.plan.layout, session.totals
+        classes = layout.open_classes(totals.total, totals.opened_groups)
+        own_costs = layout.describe_levels(layout.create_levels(liar.references), None).costs
+        sums = merge_columns(
+            classes, lambda item: np.where(item.is_published, 5 * item.sums.plain_means, np.nan)
+        )
+        estimates.append(sums - 4 * own_costs)
+    return np.nanmean(estimates[1:], axis=0)
+
+
+def attack_lone_carriers(carrier_count, session_count, **topic_fields):
+    """Return the colluders' errors in percent on 10 lanes of each carrier."""
+    spec = create_spec([(400, 6000)] * 10, mode="protected")
+    (submission,) = create_submissions([np.linspace(150_000, 230_000, 10)])
+    topics = (Topic(seed=seed, **topic_fields) for seed in range(carrier_count))
+    estimates = [estimate_lone_costs(topic, spec, submission, session_count) for topic in topics]
+    return compute_errors(np.array(estimates), submission.costs)

@@ -11,11 +11,11 @@ from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.curves import tabulate_curves
 from peermean.statistics.policy import check_policy
 from peermean.statistics.protected.inputs import MemberInputs
-from peermean.statistics.protected.opening import merge_columns
 from peermean.statistics.spec import Objective, SessionSpec
 from peermean.testing.topic import Topic
 from tests.statistics.liars import Liar, run_periods
 from tests.statistics.markets import compute_errors, generate_table
+from tests.statistics.subtraction import attack_lone_carriers
 from tests.statistics.support import create_spec, create_submissions
 
 
@@ -39,29 +39,9 @@ def test_very_wide_range_does_not_let_a_liar_displace_the_mean(factor):
     assert np.quantile(shifts, 0.95) < 7
 
 
-def estimate_lone_costs(topic, spec, submission, session_count):
-    """Four colluders subtract their own inputs from each sum, and steer the center onto their estimate."""
-    estimates = [np.full(spec.lane_count, 190_000.0)]
-    for _ in range(session_count):
-        liar = Liar(1, references=np.nanmean(estimates, axis=0))
-        session = topic.run_session(spec, [submission], [liar] * 4)
-        layout, totals = session.plan.layout, session.totals
-        classes = layout.open_classes(totals.total, totals.opened_groups)
-        own_costs = layout.describe_levels(layout.create_levels(liar.references), None).costs
-        sums = merge_columns(
-            classes, lambda item: np.where(item.is_published, 5 * item.sums.plain_means, np.nan)
-        )
-        estimates.append(sums - 4 * own_costs)
-    return np.nanmean(estimates[1:], axis=0)
-
-
 @pytest.mark.parametrize(("persistent_noise", "min_error", "max_error"), [(0.04, 2.3, 4), (0, 0, 0.6)])
 def test_colluders_cannot_average_away_the_persistent_factor(persistent_noise, min_error, max_error):
-    spec = create_spec([(400, 6000)] * 10, mode="protected")
-    (submission,) = create_submissions([np.linspace(150_000, 230_000, 10)])
-    topics = (Topic(seed=seed, persistent_noise=persistent_noise) for seed in range(40))
-    estimates = np.array([estimate_lone_costs(topic, spec, submission, 40) for topic in topics])
-    assert min_error < np.median(compute_errors(estimates, submission.costs)) < max_error
+    assert min_error < np.median(attack_lone_carriers(40, 40, persistent_noise=persistent_noise)) < max_error
 
 
 def compute_inputs(cost, bounds=(400, 6000), name="CHI-ATL", secret=b"secret", **fields):

@@ -54,6 +54,13 @@ def test_close_costs_give_their_mean_within_the_margin_in_any_range(member_count
         assert np.nanmedian(errors) <= 0.03 * abs(center) / spec.scale
 
 
+def test_five_carriers_always_get_a_mean_on_the_only_lane():
+    submissions = create_submissions([[180_000 + 5000 * index] for index in range(5)])
+    for seed in range(40):
+        (lane,) = Topic(12, seed=seed).run_session(create_protected_spec([RANGE]), submissions).lanes
+        assert (lane.count, lane.mean) == (5, pytest.approx(1900, rel=0.12))
+
+
 def test_widely_spread_costs_get_a_margin_that_covers_the_error():
     costs = np.random.default_rng(0).integers(40_000, 600_000, (14, 100))
     spec, topic = create_protected_spec([RANGE] * 100), Topic(20)
@@ -270,16 +277,20 @@ def test_the_owner_sees_which_values_are_limited():
     assert contribution.volumes[0] == pytest.approx(limits[2].limited, abs=1)
 
 
-def test_results_and_history_are_bit_identical_on_every_machine():
+@pytest.mark.parametrize(
+    ("lane_count", "fields", "expected"),
+    [
+        (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "2a5845b23db1bb5a"),
+        (600, {"objective": Objective("quadratic")}, "fae67b9022547dff"),
+    ],
+)
+def test_results_and_history_are_bit_identical_on_every_machine(lane_count, fields, expected):
     """Every node must derive the same layouts, also from stored outcomes, so a change needs a new version."""
-    spec = create_protected_spec(
-        [(400 - 90 * index, 6000 + index) for index in range(9)],
-        statistics=STATISTIC_NAMES,
-        max_volume=97,
-        objective=Objective("quadratic", below_cost_penalty=3),
-    )
-    costs, topic, hasher = 160_000 + np.arange(17 * 9).reshape(17, 9) ** 3 % 70_001, Topic(), hashlib.sha256()
+    ranges = [(400 - 90 * (index % 9), 6000 + index) for index in range(lane_count)]
+    spec, topic, hasher = create_protected_spec(ranges, max_volume=97, **fields), Topic(), hashlib.sha256()
+    costs = 160_000 + np.arange(40 * lane_count).reshape(40, -1) ** 3 % 170_001
+    present = np.arange(40)[:, np.newaxis] < 40 - np.arange(lane_count) % 37
     for _ in range(3):
-        lanes = topic.run_session(spec, create_submissions(costs, costs % 97 + 1)).lanes
+        lanes = topic.run_session(spec, create_submissions(costs, costs % 97 + 1, present)).lanes
         hasher.update(msgspec.json.encode(lanes) + topic.history)
-    assert hasher.hexdigest()[:16] == "48a4f7f8f3d60caf"
+    assert hasher.hexdigest()[:16] == expected

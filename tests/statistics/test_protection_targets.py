@@ -11,7 +11,7 @@ from peermean.statistics.spec import decode_spec
 from peermean.testing.freight import generate_market
 from peermean.testing.topic import Topic
 from tests.statistics.liars import Liar, claim_maximum, run_periods
-from tests.statistics.markets import compute_errors, generate_table
+from tests.statistics.markets import compute_errors, generate_table, split_modes
 from tests.statistics.subtraction import attack_member
 
 MAX_INPUT = (claim_maximum, claim_maximum)
@@ -122,6 +122,14 @@ def test_the_mean_and_its_margin_follow_a_new_topic_and_market_moves(lane_count)
         moved, moved_topic = table.scale_costs(factor), replace(topic)
         for limits in (max_errors, (1.3, 4.7)):
             check_accuracy(moved_topic.run_session(spec, moved.create_submissions(spec)), moved, limits, 0.9)
+
+
+@pytest.mark.parametrize("lane_count", [400, 1200])
+def test_a_busy_lane_counts_a_minority_with_twice_the_costs(lane_count):
+    table, topic = split_modes(generate_table(100, 200, lane_count, member_count=6000)), Topic()
+    spec = table.create_spec()
+    sessions = [topic.run_session(spec, table.create_submissions(spec)) for _ in range(3)]
+    check_accuracy(sessions[-1], table, (3.2, 6), 0.9)
 
 
 @pytest.mark.parametrize(("participation", "skipped_count"), [([1, 0], 0), ([0, 1], 0), ([1, 1, 1, 0], 2)])

@@ -2,7 +2,7 @@
 
     python -m tests.upgrade.generate_version2_outcomes
 
-Released outcomes must keep their results, so do not run it to make a test pass.
+Run it only in a checkout of release 0.2.0, because released outcomes must keep their results.
 """
 
 import tarfile

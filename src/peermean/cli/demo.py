@@ -148,6 +148,7 @@ class _Demo:
         plain = market.compute_expected(counted, self._liar_indexes)
         is_published = np.array([lane.mean is not None for lane in result.lanes])
         indexes = np.flatnonzero(is_published & (honest.counts > 0))
+        margins = np.array([result.lanes[index].margin for index in indexes])
         for name, dividends, divisors in (
             ("mean", "sums", "counts"),
             ("price", "weighted_sums", "volume_sums"),
@@ -158,14 +159,25 @@ class _Demo:
             )
             published = np.array([getattr(result.lanes[index], name) for index in indexes])
             if has_tables:
-                columns = honest.counts[indexes], honest_values, plain_values, published
+                columns = {
+                    "honest members": honest.counts[indexes],
+                    f"honest {name}": honest_values,
+                    f"plain {name} with the liar": plain_values,
+                    "published": published,
+                }
+                if name == "mean":
+                    columns["margin"] = margins
                 lane_names = [market.lane_names[index] for index in indexes]
-                rows = list(zip(lane_names, *(column.round(2).tolist() for column in columns), strict=True))
+                rows = list(
+                    zip(lane_names, *(column.round(2).tolist() for column in columns.values()), strict=True)
+                )
                 print()
                 print_table(
-                    ("lane", "honest members", f"honest {name}", f"plain {name} with the liar", "published"),
+                    ("lane", *columns),
                     rows[:: max(len(rows) // SHOWN_LANE_COUNT, 1)][:SHOWN_LANE_COUNT],
                 )
+            if name == "mean":
+                print(f"The median margin is {np.median(margins / published):.1%}; the liar widens it.")
             errors = np.abs(np.stack([plain_values, published]) / honest_values - 1)
             is_thin = honest.counts[indexes] < THIN_LANE_MEMBER_COUNT
             for label, is_selected in ((f"{THIN_LANE_MEMBER_COUNT}+", ~is_thin), ("fewer", is_thin)):

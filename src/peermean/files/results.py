@@ -24,7 +24,7 @@ _PROTECTION_DESCRIPTIONS = {
     "has_volume_caps": "Volumes far above their lane's average were capped.",
 }
 _VERSION_2_DESCRIPTIONS = _PROTECTION_DESCRIPTIONS | {
-    "has_random_weights": "Members had secret random weights, so figures and member counts are estimates.",
+    "has_random_weights": "Members added secret noise, so figures and member counts are estimates.",
 }
 
 

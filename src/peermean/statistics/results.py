@@ -118,4 +118,4 @@ class SessionResult(msgspec.Struct, frozen=True):
     history_session: str | UnsetType | None = UNSET
     """The earlier session from which the bands derive."""
     counted_in_earlier_passes: list[list[str]] | UnsetType = UNSET
-    """Those passes only located the bands. Every figure comes from the members in `counted`."""
+    """Only outcome format 2 had such passes. Every figure comes from the members in `counted`."""

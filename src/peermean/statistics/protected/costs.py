@@ -18,10 +18,15 @@ from peermean.statistics.spec import FloatArray, IntegerArray, Objective, Sessio
 
 
 def build_cost(
-    spec: SessionSpec, constraints: PriceConstraints, totals: Totals, classes: Sequence[OpenedClass]
+    spec: SessionSpec,
+    constraints: PriceConstraints,
+    totals: Totals,
+    classes: Sequence[OpenedClass],
+    has_bounds: bool,
 ) -> SummedCost:
+    """Without `has_bounds`, the cost gives only prices, and takes half the time to build."""
     if spec.objective is not None and spec.objective.is_tabulated:
-        return _WinsorizedCost(spec, constraints, totals, _build_table(spec.objective, classes))
+        return _WinsorizedCost(spec, constraints, totals, _build_table(spec.objective, classes, has_bounds))
     return QuadraticCost(spec, constraints, totals, _WinsorizedAverage(spec, classes))
 
 
@@ -82,7 +87,7 @@ class _WinsorizedCost(TabulatedCost):
         return self._table.prices[0], self._table.prices[-1]
 
 
-def _build_table(objective: Objective, classes: Sequence[OpenedClass]) -> SlopeTable:
+def _build_table(objective: Objective, classes: Sequence[OpenedClass], has_bounds: bool) -> SlopeTable:
     name: WeightName = "steepness" if objective.type == "curve" else "volume"
     row_count = max(len(item.sums.lane_class.prices) for item in classes) + 2
 
@@ -94,30 +99,28 @@ def _build_table(objective: Objective, classes: Sequence[OpenedClass]) -> SlopeT
         fractions = np.arange(1, padding_count + 1)[:, np.newaxis] / padding_count
         padding = knots[-1] + fractions * (np.maximum(maximums - knots[-1], 0) + 1)
         prices = np.vstack([np.minimum(knots[0], minimums) - 1, knots, padding])
-        variants = sums, sums.remove_members(1, True), sums.remove_members(1, False)
-        tables = []
-        for variant in variants:
+        tables, unshifted = [], prices - sums.get_shifts(name)
+        for variant in [
+            sums,
+            *(sums.remove_members(1, are_highest) for are_highest in (True, False) if has_bounds),
+        ]:
             if objective.type == "curve":
-                slopes = _extend_curves(variant, prices - sums.get_shifts(name))
+                slopes = _extend_curves(variant, unshifted)
             else:
-                slopes = _tabulate_penalty(
-                    variant, prices - sums.get_shifts(name), objective.below_cost_penalty
-                )
+                slopes = _tabulate_penalty(variant, unshifted, objective.below_cost_penalty)
             if name in sums.tiers and variant is not sums:
-                slopes = interpolate_slopes(
-                    prices, slopes, prices + sums.get_shifts(name) - variant.get_shifts(name)
-                )
+                slopes = interpolate_slopes(unshifted + variant.get_shifts(name), slopes, prices)
             tables.append(slopes)
         return np.concatenate([[prices], item.compute_weight_units(name) * tables])
 
-    prices, slopes, *alternatives = merge_columns(classes, tabulate_class)
+    prices, slopes, *_ = tables = merge_columns(classes, tabulate_class)
     return SlopeTable(
         prices,
         slopes,
         is_opened=np.ones(prices.shape, bool),
         rounding_errors=np.zeros(prices.shape[1]),
-        min_member_slopes=np.minimum(slopes - np.maximum(*alternatives), 0),
-        max_member_slopes=np.maximum(slopes - np.minimum(*alternatives), 0),
+        min_member_slopes=slopes - tables[1:].max(axis=0),
+        max_member_slopes=slopes - tables[1:].min(axis=0),
     )
 
 

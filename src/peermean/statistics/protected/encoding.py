@@ -93,6 +93,8 @@ class ClassEncoding:
         )
 
     def _compute_omission_rates(self, costs: FloatArray) -> FloatArray | float:
+        if self.spec.lane_count == 1:
+            return 0.0  # The list of the counted members shows who serves the lane.
         if not self.has_band:
             return _GRID_OMISSION_RATE
         spare_counts = self._counts - self._contributor_threshold + 1

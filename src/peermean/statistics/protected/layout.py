@@ -175,9 +175,8 @@ class ProtectedLayout(Layout):
         bands = compute_next_bands(self.bands, classes, turnout)
         if self.spec.objective is None:
             return bands
-        return replace(
-            bands, prices=self._update_prices(self._build_cost(total, opened_groups, classes), prices)
-        )
+        cost = self._build_cost(total, opened_groups, classes, has_bounds=False)
+        return replace(bands, prices=self._update_prices(cost, prices))
 
     def _compute_levels(
         self, submission: Submission, random_seed: bytes, member_secret: bytes
@@ -195,10 +194,14 @@ class ProtectedLayout(Layout):
         return self._build_cost(total, opened_groups, self.open_classes(total, opened_groups))
 
     def _build_cost(
-        self, total: FieldVector, opened_groups: BooleanArray, classes: list[OpenedClass]
+        self,
+        total: FieldVector,
+        opened_groups: BooleanArray,
+        classes: list[OpenedClass],
+        has_bounds: bool = True,
     ) -> SummedCost:
         counts, is_published = (
             merge_columns(classes, attrgetter(name)) for name in ("counts", "is_published")
         )
         totals = Totals(total, opened_groups[np.newaxis], is_published, np.where(is_published, counts, 1))
-        return build_cost(self.spec, self._constraints, totals, classes)
+        return build_cost(self.spec, self._constraints, totals, classes, has_bounds)

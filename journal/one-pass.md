@@ -1,0 +1,80 @@
+# One pass for every protected session
+
+## Problem
+
+A band that missed cost further runs of the whole protocol. On 1,000 nodes a calm burst took 7.8 s, 17.5 s with 1% new lanes, and 45.5 s in five passes when 3% of the lanes rose by 60%.
+A band that half missed gave a wrong figure without a warning: 478 on a lane whose costs ran from 529 to 712. Noise was proportional to the distance from the center, so four colluders
+removed it by steering the center onto a lone carrier.
+
+## Design
+
+Members contribute one level on knots that reach beyond the band. The sums are the survival function of the costs, averaged over each segment. Means, ranks and penalty prices all follow from that
+one representation, after winsorizing by rank. Only curves need slopes of their own. A persistent factor precedes every limit that an organizer chooses.
+
+Figures are medians (95th percentiles) in percent on lanes with 10 to 30 carriers, from `benchmarks.statistics_protection` unless stated.
+
+## Vector length, for 2,000 lanes with history
+
+| Option | Elements |
+|---|---|
+| Several passes, per pass | 2,683 |
+| Every field sized for 1,000 contributors; steps 1, 1, 31, 3, 1 | 4,683 (computed) |
+| **Lanes with a peak count up to 32 sized for 48; steps 1, 1, 7, 1, 1 in one element** | **3,204** |
+
+Seven core steps round with a standard deviation of 3.4%, about what the fresh factor had to add anyway, so rounding replaces it. The calm error is 1.26 with 7 steps and 1.25 with 31.
+The proof has 8 bits on such a lane instead of 11. The price is a lane withheld once if its count jumps past 48. The peak count is scaled to full turnout and decays by 5% per session.
+More than 48 members at one outermost knot of such a lane overflow a field unnoticed. That needs a cartel that is the lane's majority, or a count and a price that both more than double in one period.
+
+Not built: one counter for both outermost knots would raise the capacity to about 100, but makes `liar_bound` ambiguous. A count-only vector for lanes that are known to be thin would save 6 to 27 elements each,
+but withholds a lane in the period in which it fills.
+
+## The preliminary estimate and the ramp
+
+Distances are measured from a preliminary estimate, which winsorizes a share of the members. The subtracted count rises between two distances, in half-widths. Catalogs of over 500 lanes:
+
+| Share, ramp | New topic | -25% | +60% | 10 liars, first period | 12th | 12th, small catalog |
+|---|---|---|---|---|---|---|
+| 1/3, 0.7 to 1.25 | 1.88 | 2.27 | 4.22 (9.7) | 39 (120) | 33 | 45 |
+| 0.45, 0.7 to 1.25 | 2.17 | 2.26 | 3.14 (9.0) | 23 (119) | 27 | 27 |
+| 1/3, 0.9 to 1.3 | 1.67 | 1.47 | 3.09 (9.3) | 41 (119) | 37 | 50 |
+| 0.45, 0.85 to 1.45 | 1.70 | 1.52 | 2.55 (8.7) | 24 (117) | 27 | 34 |
+| **0.48, 0.9 to 1.3** | 1.70 | 1.50 | 2.46 (8.6) | 23 (41) | 27 | 29 |
+
+Ten liars are 37% of the median lane, so they dragged an estimate that dropped a third. The share fixes cartels, and the ramp fixes moves. Moving the first outer knot from 1.3 to 1.36 times the band's edge
+was a wrong guess: +30% went from 2.0 to 4.2.
+
+## Weights without history
+
+The first version weighed all members of a new lane equally, since no cap was known. With volumes of 300 for the cheaper half and 100 for the rest, the weighted mean was 7.1% off.
+Weighting every grid segment under every cap would take over 100 fields. Instead, each cap carries the weight and its products with the cosine and sine of the level. Both are linear in the
+level's bits, so they need no digits, and a liar cannot choose them apart from its level. That brought the error to 1.2%, for 9 more elements on a new lane. Six caps were too coarse for
+the 2^20 range of curves (3.5%), so the number now follows the range. One liar shifts a first weighted price by 2.8%, against 1.4% with equal weights.
+
+## The margin
+
+| Formula | Calm: margin, coverage | Twice the spread | Three times | Two modes |
+|---|---|---|---|---|
+| 2 deviations and 0.8 of what winsorizing changed | 3.4, 94.5 | 88.5 | 68 | 79 |
+| 2.05 deviations, all of that change, and 15% beyond an outermost knot | 3.5, 95.6 | 95.4 | 90 | 93 |
+| **With the variance of omitting distant members** | 3.4, 95.5 | 96.4 | 93 | 95 |
+
+## What got worse
+
+Bands no longer stretch. Costs spread evenly from 400 to 6,000 over 14 carriers are 6% off instead of under 5%, and real panels with a spread of 34% to 42% are 5% to 6% off.
+A stretch from the pooled tail counts was rejected on paper: at twice the spread 6% of a lane is in each tail, and two liars are 12%. Only a split core could tell them apart, and it does not fit in one element.
+The margin states the error instead. A calm mean went from 0.8 to 1.3, mostly from the persistent factor.
+
+## Attacks
+
+A model-made review found the constraints sound. It and the author found these:
+
+| Attack | Outcome |
+|---|---|
+| On a grid, a public count of the members inside the range lets an organizer bisect a lone carrier's cost without colluders | A grid's public count has every member |
+| A range cuts a curve's minimizer to a known value, whose product with the factor then shows the factor | The minimizer is kept, or gets no factor if it is the range's end. For a function, colluders can still test whether the minimum is inside a range, with one manual submission per test |
+| With `decimals` 0, a cost of 2 is recognizable, and so is its factor | The noisy cost is rounded to whole units |
+| A fresh key gives a fresh factor to average | It derives from the oldest seed |
+| A changed range forces a grid, whose histogram shows an absent outlier's step | Stated as a limit |
+| `np.log` and `np.power` differ between machines | Knots use square roots, and distances a rational function |
+
+Omissions withheld the only lane of five carriers in 18% of first sessions, and hid nothing, since the counted members are public. A catalog of one lane has none.
