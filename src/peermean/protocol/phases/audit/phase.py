@@ -3,9 +3,10 @@
 A receiver bypasses a source, and fetches the self-proving parts of its claim, in any of these cases:
 
 - The claim is invalid.
-- The notice is late, or the source sent none for an earlier claim.
-- Most claims of the vertex are verified, and a hedge has passed.
-- The vector could have crossed the slowest supported uplink.
+- The notice is late, or an earlier claim of the source has failed.
+- The vector has arrived, and the certificate has not followed within a hedge.
+- Most other vectors of the vertex have arrived, and a hedge has passed.
+- In stage 0, the vector could have crossed the slowest supported uplink. Later, a long hedge has passed.
 
 A needless bypass costs only traffic, so nothing is remembered across instances.
 """
@@ -16,7 +17,7 @@ from functools import partial
 from peermean.crypto.field import ELEMENT_SIZE, FieldVector, encode_vector, sum_vectors
 from peermean.crypto.fingerprint import Challenge
 from peermean.protocol.core.dealers import get_holders, is_guest
-from peermean.protocol.core.step import Context, Message, ProtocolViolationError
+from peermean.protocol.core.step import Callback, Context, Message, ProtocolViolationError
 from peermean.protocol.core.terms import Term
 from peermean.protocol.core.timeouts import (
     CLAIM_ROUND_TRIPS,
@@ -30,7 +31,9 @@ from peermean.protocol.phases.audit.messages import (
     MESSAGE_TYPES,
     Attestation,
     ClaimMessage,
+    ClaimNotice,
     ClaimRequest,
+    ClaimVector,
     ValueChallenge,
 )
 from peermean.protocol.phases.audit.transfer import ClaimReceiver, ClaimSender
@@ -38,9 +41,19 @@ from peermean.protocol.phases.opening.phase import Opening
 from peermean.protocol.phases.opening.summing_step import SummingStep
 
 
-def compute_upload_seconds(length: int) -> float:
-    """Return how long the slowest supported uplink takes to send `length` elements to every replica."""
-    return REPLICA_COUNT * ELEMENT_SIZE * length / MIN_UPLINK_BYTES_PER_SECOND
+def call_after_uploads(
+    context: Context, round_trip_count: int, upload_count: int, callback: Callback
+) -> None:
+    """Wait for the round trips, and then for `upload_count` vectors per replica on the slowest uplink."""
+    byte_count = upload_count * REPLICA_COUNT * ELEMENT_SIZE * context.layout.length
+    wait_for_uploads = partial(context.call_later, byte_count / MIN_UPLINK_BYTES_PER_SECOND, callback)
+    context.call_after_round_trips(round_trip_count, wait_for_uploads)
+
+
+def _bypass_sources(receivers: Sequence[ClaimReceiver], missing_type: type[ClaimMessage]) -> None:
+    for receiver in receivers:
+        if missing_type not in receiver.received_types:
+            receiver.bypass_source()
 
 
 class Audit(SummingStep):
@@ -53,6 +66,8 @@ class Audit(SummingStep):
         """By stage."""
         self._receivers: dict[tuple[int, int], ClaimReceiver] = {}
         """By stage and source."""
+        self._siblings: dict[ClaimReceiver, Sequence[ClaimReceiver]] = {}
+        """Per receiver, all receivers of its vertex and stage."""
         self._challenged_dealers: set[int] = set()
 
     @property
@@ -120,34 +135,25 @@ class Audit(SummingStep):
 
     def receive_claims(self, receivers: Sequence[ClaimReceiver], needs_requests: bool) -> None:
         """Obtain the claims of one vertex. Its replicas get them without requests."""
-        context, pending = self.context, set(receivers)
-        silent_sources = {
-            item.claim.source for item in self._receivers.values() if item.is_bypassed and not item.has_notice
-        }
-
-        def bypass_sources(spares_announced: bool = False) -> None:
-            for receiver in receivers:
-                if not (spares_announced and receiver.has_notice):
-                    receiver.bypass_source()
-
-        def handle_verified(receiver: ClaimReceiver) -> None:
-            pending.remove(receiver)
-            if len(pending) == len(receivers) // 3 > 0:
-                self.call_after_hedge(SOURCE_ROUND_TRIPS / 2, bypass_sources)
-
+        context, stage = self.context, receivers[-1].claim.stage
+        failed_sources = {item.claim.source for item in self._receivers.values() if item.has_failed}
         for receiver in receivers:
-            claim, receiver.on_verified = receiver.claim, partial(handle_verified, receiver)
+            claim = receiver.claim
             self._receivers[claim.stage, claim.source] = receiver
+            self._siblings[receiver] = receivers
             if needs_requests:
                 context.send(claim.source, ClaimRequest(claim.stage))
-            if claim.source in silent_sources:
+            if claim.source in failed_sources:
                 receiver.bypass_source()
         self.replay_messages()
-        context.call_after_round_trips(SOURCE_ROUND_TRIPS + needs_requests, partial(bypass_sources, True))
-        upload_seconds = compute_upload_seconds(max(receiver.claim.length for receiver in receivers))
         context.call_after_round_trips(
-            CLAIM_ROUND_TRIPS, partial(context.call_later, upload_seconds, bypass_sources)
+            SOURCE_ROUND_TRIPS + needs_requests, partial(_bypass_sources, receivers, ClaimNotice)
         )
+        bypass_late_sources = partial(_bypass_sources, receivers, ClaimVector)
+        if stage > 0:
+            self.call_after_hedge(CLAIM_ROUND_TRIPS, bypass_late_sources)
+        else:
+            call_after_uploads(context, CLAIM_ROUND_TRIPS, 1, bypass_late_sources)
 
     def handle_message(self, sender: int, message: Message) -> bool:
         match message:
@@ -158,10 +164,21 @@ class Audit(SummingStep):
             case ClaimRequest(stage) if stage in self._senders:
                 self._senders[stage].add_receiver(sender)
             case ClaimMessage(stage) if (stage, sender) in self._receivers:
-                self._receivers[stage, sender].add_message(message)
+                self._handle_claim_message(self._receivers[stage, sender], message)
             case _:
                 return False
         return True
+
+    def _handle_claim_message(self, receiver: ClaimReceiver, message: ClaimMessage) -> None:
+        if type(message) in receiver.received_types:
+            return
+        if isinstance(message, ClaimVector):
+            self.call_after_hedge(SOURCE_ROUND_TRIPS, receiver.bypass_source)
+            siblings = self._siblings[receiver]
+            earlier_count = sum(ClaimVector in item.received_types for item in siblings)
+            if 2 * (earlier_count + 1) >= sum(not item.has_failed for item in siblings):
+                self.call_after_hedge(SOURCE_ROUND_TRIPS, partial(_bypass_sources, siblings, ClaimVector))
+        receiver.add_message(message)
 
     def _create_cluster_claim(self, head: int) -> ClusterClaim:
         return ClusterClaim(self.context, self.manifest, self.graph, head)

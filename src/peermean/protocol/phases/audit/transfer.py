@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable
 
-from peermean.protocol.core.step import Callback, Context, ProtocolViolationError
+from peermean.protocol.core.step import Context, ProtocolViolationError
 from peermean.protocol.core.terms import Term
 from peermean.protocol.phases.audit.claims import Claim
 from peermean.protocol.phases.audit.messages import (
@@ -72,13 +72,21 @@ class ClaimReceiver:
     def __init__(self, claim: Claim, term: Term, fetch_parts: Callable[[Term], None]) -> None:
         self.claim = claim
         self.term = term
-        self.has_notice = False
+        self.received_types: set[type[ClaimMessage]] = set()
         self.is_bypassed = False
-        self.on_verified: Callback = lambda: None
         self._fetch_parts = fetch_parts
-        self._vector: bytes | None = None
-        self._tables: tuple[AttestedTable, ...] | None = None
-        self._is_checked = False
+        self._vector = b""
+        self._tables: tuple[AttestedTable, ...] = ()
+        self._is_invalid = False
+
+    @property
+    def is_complete(self) -> bool:
+        return self.received_types >= {ClaimVector, ClaimCertificate}
+
+    @property
+    def has_failed(self) -> bool:
+        """False again if the claim was only late."""
+        return self.is_bypassed and (self._is_invalid or not self.is_complete)
 
     def bypass_source(self) -> None:
         """Fetch the parts as well. The claim still counts if it arrives first."""
@@ -87,17 +95,20 @@ class ClaimReceiver:
             self._fetch_parts(self.term)
 
     def add_message(self, message: ClaimMessage) -> None:
-        self.has_notice = True
-        if self._is_checked or not self.term.is_needed:
+        """Add the first message of its type."""
+        self.received_types.add(type(message))
+        if not self.term.is_needed or isinstance(message, ClaimNotice):
             return
         if isinstance(message, ClaimVector):
             self._vector = message.vector
         elif isinstance(message, ClaimCertificate):
             self._tables = message.tables
-        if self._vector is not None and self._tables is not None:
-            vector, self._vector, self._is_checked = self._vector, None, True
+        if self.is_complete:
+            encoded_vector, self._vector = self._vector, b""
             try:
-                self.term.set_value(self.claim.verify_vector(vector, self._tables))
-            finally:
+                vector = self.claim.verify_vector(encoded_vector, self._tables)
+            except ProtocolViolationError:
+                self._is_invalid = True
                 self.bypass_source()
-            self.on_verified()
+                raise
+            self.term.set_value(vector)

@@ -26,7 +26,7 @@ from peermean.protocol.core.step import Callback
 from peermean.protocol.core.timeouts import CLAIM_ROUND_TRIPS, SOURCE_ROUND_TRIPS, VERTEX_ROUND_TRIPS
 from peermean.protocol.delivery.fetcher import Fetcher
 from peermean.protocol.manifest.mixing_graph import REPLICA_COUNT
-from peermean.protocol.phases.audit.phase import compute_upload_seconds
+from peermean.protocol.phases.audit.phase import call_after_uploads
 from peermean.protocol.phases.mixing.messages import MixingState, StateDigest, StateKey, StateRequest
 from peermean.protocol.phases.opening.summing_step import SummingStep
 
@@ -72,10 +72,7 @@ class StateFilter:
             self._payload_sender = None
             context.multicast(self._replica_sets[self._attempt], StateRequest(self._key, False))
         context.call_after_round_trips(VERTEX_ROUND_TRIPS, self._start_probing)
-        upload_seconds = LONG_TIMEOUT_FACTOR * compute_upload_seconds(context.layout.length)
-        context.call_after_round_trips(
-            LONG_TIMEOUT_FACTOR * VERTEX_ROUND_TRIPS, partial(context.call_later, upload_seconds, abandon)
-        )
+        call_after_uploads(context, LONG_TIMEOUT_FACTOR * VERTEX_ROUND_TRIPS, LONG_TIMEOUT_FACTOR, abandon)
         self.check_progress()
 
     def stop(self) -> None:
