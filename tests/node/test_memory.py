@@ -6,6 +6,7 @@ import pytest
 
 from peermean.node import memory
 from peermean.node.memory import InstanceReclaimer
+from peermean.protocol.phases.mixing.messages import MixingState
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
@@ -65,7 +66,8 @@ def test_finished_session_holds_no_mixing_states_or_constraints():
     freight.close()
     simulation.run_until(simulation.nodes[0].engine.chain.list_instances, step_seconds=0.001)
     (instance,) = simulation.nodes[0].engine.chain.list_instances()
+    simulation.run_until(lambda: instance.mixing._replies, step_seconds=0.001)
     simulation.run_until(lambda: instance.phase == "finished")
-    assert instance.mixing.result is not None
-    assert not instance.mixing.streams
+    assert not instance.mixing._replies
+    assert not instance.context.outbox._retained[MixingState]
     assert "constraint_system" not in vars(instance.context.layout.circuit)

@@ -59,13 +59,14 @@ def test_issuer_that_withholds_in_several_stages_changes_no_value(dropped_types,
     assert (2, issuer) in list_recoveries(network)
 
 
-def test_silent_issuer_is_bypassed_at_once_after_the_counts():
+@pytest.mark.parametrize("dropped_types", [ClaimMessage, ClaimCertificate])
+def test_failed_issuer_is_bypassed_at_once_after_the_counts(dropped_types):
     network = create_network()
     issuer = network.manifest.lane_mask_issuers[0]
     replica = network.members[
         max(set(network.graph.replicas[network.graph.home_vertices[issuer]]) - {issuer})
     ]
-    network.crash_member(issuer)
+    drop_messages(network, dropped_types, issuer)
     network.run_mixing(tick_count=0)
     while len(replica.lane_opening.stages) < 2:
         network.run_ticks(0.01)

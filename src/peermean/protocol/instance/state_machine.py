@@ -114,6 +114,7 @@ class Instance(Endpoint):
     def mark_finished(self) -> None:
         """Note that the result is stored, whether it came from this instance or from a peer."""
         self._apply_event(Event.RESULT_STORED)
+        self.mixing.stop()
         self.contribution.stop()
 
     def _apply_event(self, event: Event) -> bool:

@@ -76,6 +76,13 @@ class Mixing(SummingStep):
             if context.own_index in self._lanes.list_participants():
                 self._receive_groups(0)
 
+    def stop(self) -> None:
+        """Free the states once the result is stored. A member that still lacks one fetches the outcomes."""
+        self._replies.clear()
+        self.context.withdraw(MixingState)
+        for state_filter in self._filters.values():
+            state_filter.stop()
+
     def send_state(self, key: StateKey, payload: bytes, receivers: Iterable[tuple[int, int]]) -> None:
         """Send a state to `receivers`, each with the own vertex from which it expects it."""
         context, pairs = self.context, list(receivers)
