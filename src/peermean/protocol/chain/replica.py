@@ -101,9 +101,11 @@ class Chain:
 
     @property
     def has_reached_lost_slot(self) -> bool:
-        """Whether this member knows the sessions on which it may have dealt before it lost its state."""
-        known_number = self.head.number - (self.head.exchange.composition is None)
-        return known_number >= self._services.rollback_detector.lost_slot_number
+        """Whether every slot is decided in which this member may have dealt before it lost its state.
+
+        A proposal does not suffice: the member may lack its closes, or have dealt on another one.
+        """
+        return self.head.number > self._services.rollback_detector.lost_slot_number
 
     def start(self) -> None:
         host = self._services.host

@@ -1,0 +1,37 @@
+"""A member that has dealt on a session acknowledges no change to its input, even if it lacks the close."""
+
+import contextlib
+
+import pytest
+
+from peermean.errors import ConflictError, UnavailableError
+from peermean.testing.engine_adapter import describe_frame
+from peermean.testing.scenario import FreightSession
+from tests.protocol.chain_support import MEMBERS, create_simulation
+
+
+@pytest.mark.parametrize("loses_disk", [False, True])
+def test_acknowledged_withdrawal_is_not_counted(loses_disk):
+    simulation = create_simulation()
+    session, node = FreightSession(simulation, dense=True), simulation.nodes[5]
+    informed_host = node.host if loses_disk else None
+
+    def is_dropped(source, destination, data):
+        type_name = describe_frame(data).type_name
+        is_uninformed = destination == node.index and node.host is not informed_host
+        return type_name == "Certificate" or (type_name == "Close" and is_uninformed)
+
+    stop_dropping = simulation.drop_frames(is_dropped)
+    session.close()
+    simulation.run_for(0.5)
+    if loses_disk:
+        node.disk = {}
+        simulation.restart(node.index)
+        simulation.run_for(3.0)
+    is_withdrawn = False
+    with contextlib.suppress(ConflictError, UnavailableError):
+        node.engine.owner.withdraw_input(session.id)
+        is_withdrawn = True
+    stop_dropping()
+
+    assert (node.index in session.list_counted(session.wait_for_result(MEMBERS))) != is_withdrawn
