@@ -50,6 +50,10 @@ def list_consensus_ids(engine: Engine) -> list[bytes]:
     return [slot.context.consensus_id for slot in engine.chain.slots.values()]
 
 
+def has_unverified_disk(engine: Engine) -> bool:
+    return engine.services.rollback_detector.loss_cause == "unverified-disk"
+
+
 def get_slot_leader(roster: Roster, slot_number: int, role: str) -> int:
     return get_leader(roster, compute_rotation_seed(roster, slot_number), role, 0)
 

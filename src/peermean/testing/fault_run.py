@@ -18,8 +18,14 @@ from typing import Any
 import numpy as np
 
 from peermean.membership.roster import Roster
+from peermean.protocol.engine.engine import Engine
 from peermean.testing.cheaters import CHAIN_STRATEGIES, ORGANIZER_STRATEGIES, STRATEGIES, get_engine_class
-from peermean.testing.engine_adapter import DecisionRecorder, get_slot_leader, use_large_alliance_paths
+from peermean.testing.engine_adapter import (
+    DecisionRecorder,
+    get_slot_leader,
+    has_unverified_disk,
+    use_large_alliance_paths,
+)
 from peermean.testing.fault_injector import FaultInjector, list_record_kinds
 from peermean.testing.fault_schedule import (
     DISK_FAULT_KINDS,
@@ -141,6 +147,9 @@ class FaultRun:
         self._trace = hashlib.sha256()
         self.simulation.frame_listeners += [self._recorder.handle_frame, self._hash_frame]
         self.simulation.engine_listeners.append(DecisionRecorder(self.history).inspect_engine)
+        self._unverified_engines: set[Engine] = set()
+        if options.excess_disk_count:
+            self.simulation.engine_listeners.append(self._record_unverified_disk)
         self.injector = FaultInjector(self.simulation, self.history)
         session_count = options.organizer_count - 1 + generator.choice((1, 1, 2, 2, 3))
         self._close_times = [generator.uniform(1.0, 1.5) for _ in range(session_count)]
@@ -291,6 +300,12 @@ class FaultRun:
                 for member in range(len(self.simulation.nodes)) if self._mode == "protected" else ():
                     self._client.submit_inputs(member, session_id, [market.get_submission(member)])
         self.simulation.call_later(POLL_SECONDS, self._poll_periodically)
+
+    def _record_unverified_disk(self, engine: Engine) -> None:
+        """With more than F lost witnesses, a member cannot check its disk, and discards its inputs."""
+        if has_unverified_disk(engine) and engine not in self._unverified_engines:
+            self._unverified_engines.add(engine)
+            self.history.record_disk_loss(engine.services.own_index)
 
     def _list_remaining_members(self) -> list[int]:
         return [item for item in self.history.honest_members if item not in self.injector.departed_members]
