@@ -194,7 +194,7 @@ class CatchUp:
             sources.append(peer)
         if not is_running:
             self._fetch_outcomes()
-        elif len(sources) == 1 and result_id not in self._outcome_fetches:
+        elif result_id not in self._outcome_fetches:
             self._track_outcome_fetch(result_id, OWN_FINISH_TICKS)
 
     def handle_outcome_request(self, peer: int, frame: OutcomeRequest) -> None:
