@@ -10,8 +10,8 @@ from peermean.testing.scenario import FreightSession
 from tests.protocol.chain_support import MEMBERS, create_simulation
 
 
-@pytest.mark.parametrize("loses_disk", [False, True])
-def test_acknowledged_withdrawal_is_not_counted(loses_disk):
+@pytest.mark.parametrize(("loses_disk", "restarts_again"), [(False, False), (True, False), (True, True)])
+def test_acknowledged_withdrawal_is_not_counted(loses_disk, restarts_again):
     simulation = create_simulation()
     session, node = FreightSession(simulation, dense=True), simulation.nodes[5]
     informed_host = node.host if loses_disk else None
@@ -28,10 +28,18 @@ def test_acknowledged_withdrawal_is_not_counted(loses_disk):
         node.disk = {}
         simulation.restart(node.index)
         simulation.run_for(3.0)
+    paused_members = simulation.roster.neighbors[node.index][:3] if restarts_again else ()
+    if restarts_again:  # The disk check then lacks one answer.
+        for member in paused_members:
+            simulation.pause(member)
+        simulation.restart(node.index)
+        simulation.run_for(5.0)
     is_withdrawn = False
     with contextlib.suppress(ConflictError, UnavailableError):
         node.engine.owner.withdraw_input(session.id)
         is_withdrawn = True
+    for member in paused_members:
+        simulation.resume(member)
     stop_dropping()
 
     assert (node.index in session.list_counted(session.wait_for_result(MEMBERS))) != is_withdrawn

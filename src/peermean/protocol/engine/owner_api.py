@@ -52,7 +52,10 @@ class OwnerApi:
     @property
     def accepts_submissions(self) -> bool:
         """It also holds while the check of the disk waits for one neighbor to return."""
-        return self.is_ready or (self._is_caught_up and self._services.rollback_detector.is_probably_current)
+        is_current = (
+            self._services.rollback_detector.is_probably_current and self._chain.has_reached_lost_slot
+        )
+        return self.is_ready or (self._is_caught_up and is_current)
 
     @property
     def is_storage_intact(self) -> bool:
