@@ -6,6 +6,7 @@ Four members share a core, and a byte costs 15 ns at each end. All cases continu
 """
 
 import argparse
+import gc
 import multiprocessing
 from collections import Counter
 
@@ -83,6 +84,7 @@ def main():
     instances = [slot.instance for slot in slots]
     print(f"{instances[0].context.layout.length} elements\n")
     print("| Fault | Seconds | Vectors sent, mean | Maximum | Bypasses |\n|---|---|---|---|---|", flush=True)
+    gc.freeze()  # A collection in a fork would be charged to one member.
     for name in CASES:
         process = multiprocessing.get_context("fork").Process(
             target=measure_case, args=(simulation, instances, name)

@@ -8,7 +8,6 @@ from peermean.crypto.expansions import expand_shared_seed
 from peermean.crypto.field import encode_vector
 from peermean.protocol.dealing import lane_masks
 from peermean.protocol.dealing.items import BLOCK_COUNT, ROLE_BLOCKS
-from peermean.protocol.delivery.early_messages import MAX_MESSAGES_PER_SENDER
 from peermean.protocol.phases.audit.messages import Attestation, ClaimCertificate, ClaimMessage, ClaimVector
 from peermean.protocol.phases.lane_opening.messages import (
     BlockOffer,
@@ -18,6 +17,7 @@ from peermean.protocol.phases.lane_opening.messages import (
     StageMessage,
     TableRequest,
 )
+from peermean.protocol.phases.opening.summing_step import MAX_EARLY_MESSAGES
 from peermean.statistics.submission import Submission
 from tests.protocol.contribution_harness import Network
 from tests.protocol.mixing_harness import (
@@ -189,6 +189,6 @@ def test_lying_issuer_and_two_holders_change_no_value(seed):
 
 def test_backlog_is_bounded():
     network = create_network()
-    for stage in range(MAX_MESSAGES_PER_SENDER + 3):
+    for stage in range(MAX_EARLY_MESSAGES + 3):
         deliver_message(network, 1, 0, BlockQuery(stage, 0))
     assert len(network.violations) == 3

@@ -162,6 +162,18 @@ def test_liars_crashes_and_restarts_never_change_the_totals(network, seed):
     assert set(list_blamed(network)) <= network.liars
 
 
+def test_states_and_claims_of_members_without_that_role_are_not_buffered(network):
+    graph = network.graph
+    sender = min(
+        set(range(1, MEMBER_COUNT)).difference(
+            graph.heads, network.manifest.lane_mask_issuers, *graph.replicas
+        )
+    )
+    network.members[0].start_mixing()
+    assert "is no replica" in deliver_message(network, sender, 0, MixingState(StateKey(9, 0, 0), b""))
+    assert "is no head or issuer" in deliver_message(network, sender, 0, ClaimVector(9, b""))
+
+
 def test_each_request_is_answered_once(network):
     mix_exactly(network)
     head, replica = network.graph.get_head(0), network.graph.replicas[0][0]

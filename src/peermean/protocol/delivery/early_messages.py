@@ -6,7 +6,7 @@ from typing import Generic, TypeVar
 
 import msgspec
 
-from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError
+from peermean.protocol.core.step import Context, ProtocolViolationError
 
 MAX_MESSAGES_PER_SENDER = 1024
 MAX_BYTES_PER_SENDER = 16 * 2**20
@@ -55,6 +55,13 @@ class EarlyMessageBuffer(Generic[Item]):
             popped += [(peer, message) for message in self._messages.pop(peer, ())]
         return popped
 
+    def remove_messages(self, is_handled: Callable[[int, Item], bool]) -> None:
+        """Offer each message to `is_handled`. The others stay, without being compared or encoded again."""
+        for sender, messages in self._messages.items():
+            messages[:] = [message for message in messages if not is_handled(sender, message)]
+            if not messages:
+                del self._byte_counts[sender]
+
     def replay_messages(self, context: Context, handler: Callable[[int, Item], None], subject: str) -> None:
         """Pass each message to `handler`, which may add it again, and record violations as observations."""
         for sender, message in self.pop_messages():
@@ -62,7 +69,3 @@ class EarlyMessageBuffer(Generic[Item]):
                 handler(sender, message)
             except ProtocolViolationError as error:
                 context.record_observation(sender, f"sent an invalid {subject}: {error}")
-
-
-def dispatch_message(handlers: Handlers, sender: int, message: Message) -> None:
-    handlers[type(message)](sender, message)

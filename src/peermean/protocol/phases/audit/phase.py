@@ -6,7 +6,7 @@ A receiver bypasses a source, and fetches the self-proving parts of its claim, i
 - The notice is late, or an earlier claim of the source has failed.
 - The vector has arrived, and the certificate has not followed within a hedge.
 - Most other vectors of the vertex have arrived, and a hedge has passed.
-- In stage 0, the vector could have crossed the slowest supported uplink. Later, a long hedge has passed.
+- In stage 0, the vector could have crossed the slowest supported uplink. Later, two hedges have passed.
 
 A needless bypass costs only traffic, so nothing is remembered across instances.
 """
@@ -68,6 +68,7 @@ class Audit(SummingStep):
         """By stage and source."""
         self._siblings: dict[ClaimReceiver, Sequence[ClaimReceiver]] = {}
         """Per receiver, all receivers of its vertex and stage."""
+        self._sources: set[int] = set()
         self._challenged_dealers: set[int] = set()
 
     @property
@@ -76,6 +77,7 @@ class Audit(SummingStep):
 
     def start(self, manifest: Manifest, graph: MixingGraph) -> None:
         super().start(manifest, graph)
+        self._sources = {*graph.heads[manifest.dealer_mask].tolist(), *manifest.lane_mask_issuers}
         claim = self._create_cluster_claim(self.context.own_index)
         if not claim.dealers:
             return
@@ -151,7 +153,8 @@ class Audit(SummingStep):
         )
         bypass_late_sources = partial(_bypass_sources, receivers, ClaimVector)
         if stage > 0:
-            self.call_after_hedge(CLAIM_ROUND_TRIPS, bypass_late_sources)
+            # Two hedges last about as long as the earlier stages did.
+            self.call_after_hedge(CLAIM_ROUND_TRIPS, partial(self.call_after_hedge, 0, bypass_late_sources))
         else:
             call_after_uploads(context, CLAIM_ROUND_TRIPS, 1, bypass_late_sources)
 
@@ -165,6 +168,8 @@ class Audit(SummingStep):
                 self._senders[stage].add_receiver(sender)
             case ClaimMessage(stage) if (stage, sender) in self._receivers:
                 self._handle_claim_message(self._receivers[stage, sender], message)
+            case ClaimMessage() if sender not in self._sources:
+                raise ProtocolViolationError(f"member {sender} sent a claim but is no head or issuer")
             case _:
                 return False
         return True

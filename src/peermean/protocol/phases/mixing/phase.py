@@ -18,7 +18,7 @@ import numpy as np
 from peermean.crypto.field import ELEMENT_SIZE, FieldVector, add_vectors, encode_vector
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.quorum import decode_bitmap, encode_bitmap
-from peermean.protocol.core.step import Callback, Context, Message
+from peermean.protocol.core.step import Callback, Context, Message, ProtocolViolationError
 from peermean.protocol.core.terms import Term
 from peermean.protocol.dealing.items import decode_peer_vector
 from peermean.protocol.dealing.lane_masks import GroupMask
@@ -106,6 +106,8 @@ class Mixing(SummingStep):
                     self.context.send(sender, self._replies[message])
             case StateDigest(key) | MixingState(key) if key in self._filters:
                 self._filters[key].add_message(sender, message)
+            case StateDigest() | MixingState() if not self.graph.list_vertices(sender):
+                raise ProtocolViolationError(f"member {sender} sent a mixing state but is no replica")
             case _:
                 return False
         return True

@@ -1,10 +1,15 @@
 """The base class of the steps that turn a manifest into totals."""
 
-from peermean.protocol.core.step import Callback, Context, Handlers, Message, Step
+from functools import partial
+
+from peermean.protocol.core.step import Callback, Context, Handlers, Message, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import MAX_SOURCE_HEDGE_SECONDS, SOURCE_HEDGE_SHARE
 from peermean.protocol.delivery.early_messages import MAX_BYTES_PER_SENDER, EarlyMessageBuffer
 from peermean.protocol.manifest.mixing_graph import MixingGraph
 from peermean.protocol.manifest.model import Manifest
+
+MAX_EARLY_MESSAGES = 128
+"""Per sender. An honest one sends a few per dealer or stage."""
 
 
 class SummingStep(Step):
@@ -17,7 +22,9 @@ class SummingStep(Step):
     def __init__(self, context: Context) -> None:
         super().__init__(context)
         self._started_at_seconds: float | None = None
-        self._early_messages: EarlyMessageBuffer[Message] = EarlyMessageBuffer(max_bytes=MAX_BYTES_PER_SENDER)
+        self._early_messages: EarlyMessageBuffer[Message] = EarlyMessageBuffer(
+            MAX_EARLY_MESSAGES, MAX_BYTES_PER_SENDER
+        )
 
     def get_handlers(self) -> Handlers:
         return dict.fromkeys(self.message_types, self._receive_message)
@@ -32,9 +39,7 @@ class SummingStep(Step):
         raise NotImplementedError
 
     def replay_messages(self) -> None:
-        self.context.call_soon(
-            lambda: self._early_messages.replay_messages(self.context, self._receive_message, "message")
-        )
+        self.context.call_soon(partial(self._early_messages.remove_messages, self._replay_message))
 
     def call_after_hedge(self, round_trip_count: float, callback: Callback) -> None:
         """Wait for the round trips plus a share of the time since `start`, which grows with size and load."""
@@ -43,6 +48,13 @@ class SummingStep(Step):
         elapsed_seconds = context.get_monotonic_seconds() - self._started_at_seconds
         hedge_seconds = min(SOURCE_HEDGE_SHARE * elapsed_seconds, MAX_SOURCE_HEDGE_SECONDS)
         context.call_later(hedge_seconds + round_trip_count * context.get_round_trip_seconds(), callback)
+
+    def _replay_message(self, sender: int, message: Message) -> bool:
+        try:
+            return self.handle_message(sender, message)
+        except ProtocolViolationError as error:
+            self.context.record_observation(sender, str(error))
+            return True
 
     def _receive_message(self, sender: int, message: Message) -> None:
         if self._started_at_seconds is None or not self.handle_message(sender, message):
