@@ -1,86 +1,129 @@
-"""Measure the contribution and the opening alone, per member, on the tests' in-memory network.
+"""Measure the dealing alone, in the simulator with shared processors.
 
-    python -m benchmarks.dealing [--lanes 2000 80000] [--profile]
+    python -m benchmarks.dealing [--members 128] [--sessions 16] [--seeds 3]
 
-Nobody deals a lane mask, as is the case for 98% of 1,000 members. TLS and the disk are not included, and the
-members share one cache of signature verdicts. The range proofs' time is reported separately.
+Times are virtual seconds from the first mask offer. Each job costs its measured processor time, and each byte
+30 ns. Members are paused at the rate of `benchmarks.burst`, and the cheaters are new to their neighbors.
 """
 
 import argparse
-import cProfile
-import pstats
-import time
-from collections.abc import Callable
-from typing import Any
+import json
+from functools import partial
+from itertools import cycle
 
-from peermean.crypto.range_proof import Prover
-from peermean.protocol.dealing import entries
-from peermean.protocol.manifest import model
-from peermean.protocol.manifest.mixing_graph import MixingGraph
-from peermean.protocol.phases.contribution.dealer import Dealer
-from tests.protocol.contribution_harness import Network
+import msgspec
+import numpy as np
 
-MEMBER_COUNT = 16
-proof_seconds: list[float] = []
+from peermean.protocol.consensus.messages import Proposal
+from peermean.protocol.core.frames import decode_frame
+from peermean.protocol.manifest.encoding import decode_manifest
+from peermean.protocol.phases.contribution.messages import EntryCertified, MaskOffer
+from peermean.testing.cheaters import get_engine_class
+from peermean.testing.placement import place_cheaters
+from peermean.testing.resources import CostModel, Resources
+from peermean.testing.scenario import FreightSession
+from peermean.testing.simulator import Simulation
 
-
-def time_calls(owner: object, name: str) -> None:
-    """Add the duration of each call of the attribute `name` to `proof_seconds`."""
-    function: Callable[..., Any] = getattr(owner, name)
-
-    def call_timed(*arguments: object) -> object:
-        started_at = time.process_time()
-        result = function(*arguments)
-        proof_seconds.append(time.process_time() - started_at)
-        return result
-
-    setattr(owner, name, call_timed)
+MEAN_PAUSE_SECONDS = 17.5
+LEAD_SECONDS = 7.0
+_decoder = msgspec.msgpack.Decoder(MaskOffer | EntryCertified | Proposal)
 
 
-def measure_dealing(lane_count: int) -> str:
-    network = Network(MEMBER_COUNT, lane_count)
-    network.duplicate_probability = 0
-    proof_seconds.clear()
-    started_at = time.process_time()
-    network.run_contribution()
-    manifest = model.build_manifest(network.roster, network.get_entries().values(), ())
-    for member in network.members:
-        for step in (member.opening, member.audit):
-            step.start(manifest, MixingGraph(network.roster, manifest.entry_mask))
-    network.run_ticks()
-    elapsed_seconds = time.process_time() - started_at - sum(proof_seconds)
-    if not network.sent_bytes["ClaimCertificate"]:
-        raise RuntimeError("no cluster sum was attested")
-    proof_bytes = network.sent_bytes["EntryRequest"]
-    stored_bytes = sum(len(value) for member in network.members for value in member.storage.values())
-    totals = {
-        "ms without proofs": 1000 * elapsed_seconds,
-        "ms of proofs": 1000 * sum(proof_seconds),
-        "KB sent without entry requests": (network.sent_bytes.total() - proof_bytes) / 1000,
-        "KB of entry requests": proof_bytes / 1000,
-        "KB stored": stored_bytes / 1000,
-        "messages": len(network.sent_messages),
+class DealingTrace:
+    """Follows the frames up to the first proposal of a manifest with entries."""
+
+    def __init__(self, simulation: Simulation) -> None:
+        self.simulation = simulation
+        self.start_totals: np.ndarray | None = None
+        self.entry_seconds: dict[int, float] = {}
+        self.manifest = None
+        simulation.frame_listeners.append(self.record_frame)
+
+    def read_totals(self) -> np.ndarray:
+        """Return the time, and the mean processor seconds and sent bytes of a member."""
+        totals = [(node.processor_seconds, node.sent_bytes) for node in self.simulation.nodes]
+        return np.array([self.simulation.now_seconds, *np.mean(totals, axis=0)])
+
+    def record_frame(self, source: int, _destination: int, data: bytes) -> None:
+        try:
+            message = _decoder.decode(getattr(decode_frame(data), "body", b""))
+        except msgspec.DecodeError:
+            return
+        if self.start_totals is None:
+            self.start_totals = self.read_totals()
+        if isinstance(message, EntryCertified):
+            self.entry_seconds.setdefault(source, self.simulation.now_seconds - self.start_totals[0])
+        elif isinstance(message, Proposal) and self.manifest is None:
+            manifest = decode_manifest(self.simulation.roster, message.value)
+            self.manifest = manifest if manifest.entry_count else None
+
+
+def measure_dealing(options: argparse.Namespace, seed: int) -> dict[str, object]:
+    costs = CostModel(frame_seconds=60e-6, byte_seconds=15e-9)
+    resources = Resources(costs, 32, 8, uplink_bits_per_second=options.uplink)
+    neighbors = Simulation(options.members, seed).roster.neighbors
+    positions = [index for index in place_cheaters(neighbors, None, seed) if index][
+        : round(options.cheater_share * options.members)
+    ]
+    cheaters = dict(zip(positions, cycle(map(get_engine_class, options.cheaters)), strict=False))
+    simulation = Simulation(options.members, seed, cheaters=cheaters, resources=resources)
+    sessions = [
+        FreightSession(simulation, number, options.lanes, mode="protected", **options.session_fields)
+        for number in range(options.sessions)
+    ]
+    honest_members = [index for index in range(1, options.members) if index not in cheaters]
+    for member in simulation.random.sample(honest_members, round(options.absent * options.members)):
+        simulation.pause(member)
+        simulation.call_later(
+            simulation.random.uniform(0, 2 * options.pause), partial(simulation.resume, member)
+        )
+    for member in honest_members:
+        simulation.nodes[member].max_commit_seconds = 0.02
+        pause_seconds = simulation.random.expovariate(0.05 / MEAN_PAUSE_SECONDS)
+        simulation.call_later(pause_seconds, partial(simulation.pause, member))
+    simulation.run_for(LEAD_SECONDS)
+    trace = DealingTrace(simulation)
+    honest_members = [member for member in honest_members if not simulation.nodes[member].is_paused]
+    for session in sessions:
+        session.close()
+    while trace.manifest is None:
+        if simulation.now_seconds > 120:
+            return {"seed": seed, "manifest_seconds": None}
+        simulation.run_for(0.01)
+    elapsed_seconds, processor_seconds, sent_bytes = trace.read_totals() - trace.start_totals
+    live_members = [member for member in honest_members if not simulation.nodes[member].is_paused]
+    entry_seconds = [trace.entry_seconds[member] for member in live_members if member in trace.entry_seconds]
+    is_live = np.isin(range(options.members), live_members) & trace.manifest.entry_mask
+    is_live_link = is_live[:, np.newaxis] & is_live[simulation.roster.neighbor_array]
+    return {
+        "seed": seed,
+        "entry_seconds_p50_p90_max": np.percentile(entry_seconds, [50, 90, 100]).round(2).tolist(),
+        "manifest_seconds": round(elapsed_seconds, 2),
+        "live_counted_share": round(trace.manifest.input_mask[live_members].mean(), 4),
+        "used_mask_share": round(trace.manifest.used_masks[:, :8][is_live_link].mean(), 3),
+        "cpu_milliseconds": round(1000 * processor_seconds),
+        "megabytes_sent": round(sent_bytes / 1e6, 2),
     }
-    figures = ", ".join(f"{total / MEMBER_COUNT:.1f} {unit}" for unit, total in totals.items())
-    return f"{network.layout.length} elements: {figures}"
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("--lanes", type=int, nargs="+", default=[2000, 80_000])
-    parser.add_argument("--profile", action="store_true")
+    add = parser.add_argument
+    add("--members", type=int, default=128)
+    add("--sessions", type=int, default=16, help="protected sessions without history")
+    add("--lanes", type=int, default=2000)
+    add("--session-fields", type=json.loads, default={})
+    add(
+        "--absent", type=float, default=0.04, help="share that is paused before the first of the other pauses"
+    )
+    add("--cheater-share", type=float, default=0.02)
+    add("--cheaters", nargs="*", default=["slow", "false-load", "false-reports"])
+    add("--pause", type=float, default=MEAN_PAUSE_SECONDS, help="mean seconds until those resume")
+    add("--uplink", type=float, help="bits per second")
+    add("--seeds", type=int, default=3)
     options = parser.parse_args()
-    model.LANE_MASK_NEIGHBORHOOD_COUNT = 0
-    for owner, name in ((Dealer, "create_prover"), (Prover, "prove"), (entries, "verify_proof")):
-        time_calls(owner, name)
-    measure_dealing(20)
-    profiler = cProfile.Profile()
-    for lane_count in options.lanes:
-        print(
-            profiler.runcall(measure_dealing, lane_count) if options.profile else measure_dealing(lane_count)
-        )
-    if options.profile:
-        pstats.Stats(profiler).sort_stats("tottime").print_stats(25)
+    for seed in range(options.seeds):
+        print(json.dumps(measure_dealing(options, seed)), flush=True)
 
 
 if __name__ == "__main__":

@@ -2,7 +2,7 @@
 
 import pytest
 
-from peermean.protocol.phases.contribution.messages import DealingCertified, EntryCertified, EntryReceipt
+from peermean.protocol.phases.contribution.messages import DealingCertified, DealingReceipt, EntryCertified
 from peermean.protocol.phases.opening.messages import ShareRequest
 from peermean.testing.cheaters import trials
 from peermean.testing.scenario import FreightSession
@@ -50,7 +50,7 @@ def test_input_attack_needs_no_submission(strategy, is_counted):
 @pytest.mark.parametrize("strategy", ["out-of-range", "value-without-presence"])
 def test_forged_witness_fails_the_range_proof(strategy):
     trial = create_trial(strategy)
-    receipts = record_messages(trial, EntryReceipt)
+    receipts = record_messages(trial, DealingReceipt)
     assert run_exact_session(trial).counted == trial.list_honest_members()
     assert list_observed(trial, "the range proof is invalid") == sorted(trial.strategies)
     signers = {signer for signer, member, _ in receipts if member in trial.strategies}

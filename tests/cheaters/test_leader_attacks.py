@@ -6,10 +6,9 @@ import pytest
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.consensus.messages import Certificate, Phase, Proposal
 from peermean.protocol.core.frames import Probe, ProbeReply, decode_frame
-from peermean.protocol.core.timeouts import CERTIFICATE_TIMEOUT_TICKS, OPTIONAL_ANSWER_TICKS
 from peermean.protocol.manifest.encoding import decode_manifest
 from peermean.protocol.phases.agreement.messages import Report
-from peermean.protocol.phases.contribution.messages import DealingCertified, MaskChallenge
+from peermean.protocol.phases.contribution.messages import DealingCertified
 from peermean.testing.cheaters import slow, trials
 from tests.cheaters.attack_log import AttackLog
 from tests.cheaters.support import (
@@ -87,7 +86,6 @@ def test_manifest_of_a_stalling_coordinator_is_decided_in_a_later_view():
 
 @pytest.mark.parametrize("seed", range(3))
 def test_slow_members_exclude_nobody_and_cost_only_their_own_masks(seed):
-    assert slow.TIMEOUT_TICKS[DealingCertified] - slow.MARGIN_TICKS > OPTIONAL_ANSWER_TICKS
     trial = create_trial("slow", [COORDINATOR], seed)
     attack_log = AttackLog(trial.simulation, trial.strategies)
     assert run_exact_session(trial).counted == EVERYONE
@@ -103,25 +101,15 @@ def test_slow_members_exclude_nobody_and_cost_only_their_own_masks(seed):
     assert attack_log.list_attackers(trial.strategies) == sorted(trial.strategies)
 
 
-@pytest.mark.parametrize("uses_masks", [True, False])
-def test_late_certificate_is_awaited_only_where_it_gives_the_only_edge(monkeypatch, uses_masks):
-    monkeypatch.setattr(slow, "TIMEOUT_TICKS", {DealingCertified: CERTIFICATE_TIMEOUT_TICKS - 4})
-    cheater, multicast = 5, slow.SlowContext.multicast
-
-    def decline_masks(context, peers, message):
-        multicast(context, peers, MaskChallenge(None) if isinstance(message, MaskChallenge) else message)
-
-    if not uses_masks:
-        monkeypatch.setattr(slow.SlowContext, "multicast", decline_masks)
+def test_member_with_a_late_certificate_is_counted_through_the_masks_that_it_uses(monkeypatch):
+    monkeypatch.setattr(slow, "DELAY_HEDGES", {DealingCertified: 10})
+    cheater = 5
     trial = trials.Trial(MEMBER_COUNT, {cheater: "slow"}, seed=0)
-    trial.spec_fields = {"grace_seconds": 0}
-
     assert run_exact_session(trial).counted == EVERYONE
-
     used_masks = trial.get_instance().manifest.used_masks
     for slot, neighbor in enumerate(ROSTER.neighbors[cheater]):
-        assert used_masks[cheater, slot] == uses_masks
-        assert used_masks[neighbor, ROSTER.neighbors[neighbor].index(cheater)] != uses_masks
+        assert used_masks[cheater, slot]
+        assert not used_masks[neighbor, ROSTER.neighbors[neighbor].index(cheater)]
 
 
 def test_false_load_delays_a_victim_but_excludes_nobody():
@@ -139,7 +127,3 @@ def test_false_load_delays_a_victim_but_excludes_nobody():
     assert run_exact_session(trial).counted == EVERYONE
     assert {cheater, victim} <= loaded_members
     assert trial.get_instance().manifest.used_masks[victim, ROSTER.neighbors[victim].index(cheater)] == 0
-
-    loaded_members.clear()
-    assert run_exact_session(trial).counted == EVERYONE
-    assert victim not in loaded_members

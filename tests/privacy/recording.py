@@ -33,7 +33,6 @@ from peermean.protocol.phases.contribution.messages import (
     GuestMessage,
     MaskOffer,
     RoleBackup,
-    RoleGrant,
 )
 from peermean.statistics.layout import build_layout
 from peermean.testing.instance_recorder import InstanceRecorder
@@ -132,7 +131,7 @@ class Recording:
             source: decode_vector(message.difference, self.layout.length)
             for (source, _), messages in self.messages.items()
             for message in messages
-            if isinstance(message, Dealing)
+            if isinstance(message, Dealing) and message.difference
         }
 
     @cached_property
@@ -219,7 +218,7 @@ class Recording:
         for message in self.messages[source, destination]:
             if isinstance(message, MaskOffer):
                 yield decrypt_payload(context, SEEDS_PURPOSE, source, message.encrypted_seeds)
-            elif isinstance(message, RoleGrant):
+            elif isinstance(message, Dealing):
                 yield decrypt_payload(context, KEYS_PURPOSE, source, message.encrypted_keys)
             elif isinstance(message, RoleBackup) and source in key_owners:
                 owner = self._create_context(source)

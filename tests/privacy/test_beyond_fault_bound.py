@@ -31,8 +31,9 @@ class ShiftingBuilder(DealingBuilder):
     def get_shift(self):
         return ((self.scheme.layout.position_groups == 0) * SHIFT_CENTS).astype(np.uint32)
 
-    def commit_input(self, input_vector, *arguments):
-        return super().commit_input(add_vectors(input_vector, self.get_shift()), *arguments)
+    def subtract_items(self):
+        super().subtract_items()
+        self._partial_sum = add_vectors(self._partial_sum, self.get_shift())
 
     def create_header(self, commitment, user_seeds):
         header = super().create_header(commitment, user_seeds)
@@ -56,7 +57,7 @@ class ShiftingDealer(Dealer):
 
 
 class UncheckingHolder(Holder):
-    def verify_role(self, dealing, role):
+    def verify_dealing(self, dealing, role, message):
         pass
 
 

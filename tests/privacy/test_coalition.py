@@ -13,8 +13,7 @@ import pytest
 
 from peermean.crypto.field import MODULUS
 from peermean.protocol.dealing.items import BLOCK_COUNT
-from peermean.protocol.dealing.structures import EntryRequest
-from peermean.protocol.phases.contribution.messages import RoleGrant
+from peermean.protocol.phases.contribution.messages import Dealing
 from peermean.protocol.phases.lane_opening.messages import BlockShare
 from peermean.statistics.layout import PUBLIC_GROUP
 from tests.privacy.linear_algebra import reduce_rows
@@ -31,7 +30,7 @@ def list_messages(recording, message_type):
 
 def collect_elements(recording, view):
     """Return every aligned word of the strings in `view`, without those of the range proofs."""
-    proof_size = min(len(request.proof) for _, request in list_messages(recording, EntryRequest))
+    proof_size = min(len(dealing.proof) for _, dealing in list_messages(recording, Dealing) if dealing.proof)
     strings = [string for string in view.strings if len(string) % 4 == 0 and len(string) < proof_size]
     return np.frombuffer(b"".join(strings), "<u4")
 
@@ -144,7 +143,7 @@ def test_coalition_learns_nothing_on_a_withheld_lane(recording):
 
 def test_control_three_neighbors_learn_the_input_of_the_excluded_member(recording):
     member, position = recording.excluded_member, list_lane_positions(recording, is_published=True)[0]
-    grants = list_messages(recording, RoleGrant)
+    grants = list_messages(recording, Dealing)
     holders = {grant.role: holder for (dealer, holder), grant in grants if dealer == member}
     functions = compute_revealed_functions(recording, list(holders.values())[:3], position)
     assert describe_sum(recording, [member], position) in functions

@@ -10,6 +10,7 @@ from typing import Union
 
 import msgspec
 
+from peermean.crypto.circuit import Circuit
 from peermean.crypto.hashing import compute_digest
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Policy, create_local_roster
@@ -101,7 +102,7 @@ class MemoryContext(HarnessContext):
         self.instance_id = self.consensus_id = SESSION_ID
         self.rotation_seed = network.rotation_seed
         self.memory = PeerMemory()
-        self.layout = SimpleNamespace(length=0)
+        self.layout = SimpleNamespace(length=0, circuit=Circuit((), 0))
         self.is_alive = True
         self.manifest = None
         self.steps = ()
@@ -212,7 +213,7 @@ class Network:
         self.classes = {}
         self.abstainers = set()
         self.report_ticks = {}
-        self.now_ticks = 0.0
+        self.now = 0.0
         self.contexts = {}
         self.agreements = {}
         self.decisions = defaultdict(list)
@@ -332,17 +333,17 @@ class Network:
         self.schedule(0 if sender == receiver else self.random.uniform(0, self.max_delay_ticks), deliver)
 
     def schedule(self, tick_count, callback, *arguments):
-        event = (self.now_ticks + tick_count, next(self._event_order), partial(callback, *arguments))
+        event = (self.now + tick_count, next(self._event_order), partial(callback, *arguments))
         heapq.heappush(self._events, event)
 
     def run_until(self, predicate, tick_limit):
         """Run for at most `tick_limit` ticks, and return whether `predicate` became true."""
-        end_ticks = self.now_ticks + tick_limit
+        end_ticks = self.now + tick_limit
         while not predicate():
             if not self._events or self._events[0][0] > end_ticks:
-                self.now_ticks = end_ticks
+                self.now = end_ticks
                 return False
-            self.now_ticks, _, callback = heapq.heappop(self._events)
+            self.now, _, callback = heapq.heappop(self._events)
             callback()
         return True
 

@@ -18,10 +18,10 @@ from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.certificates import verify_entry_certificate
 from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
 from peermean.protocol.instance.endpoint import MESSAGE_TYPES
-from peermean.protocol.manifest.mixing_graph import MixingGraph
+from peermean.protocol.manifest.mixing_graph import MixingGraph, list_preferred_holders
 from peermean.protocol.manifest.model import build_manifest, get_lane_mask_centers
 from peermean.protocol.phases.audit.phase import Audit
-from peermean.protocol.phases.contribution.messages import RoleGrant
+from peermean.protocol.phases.contribution.messages import Dealing
 from peermean.protocol.phases.contribution.phase import Contribution
 from peermean.protocol.phases.lane_opening.phase import LaneOpening
 from peermean.protocol.phases.mixing.phase import Mixing
@@ -198,6 +198,12 @@ class Network:
             callback()
         self.now = deadline
 
+    def run_until_sent(self, sender, message_type):
+        deadline = self.now + 100
+        while all(record[0] != sender for record in self.get_sent_messages(message_type)):
+            assert self.now < deadline
+            self.run_ticks(0.01)
+
     def crash_member(self, index):
         self.down_members.add(index)
         for member in self.get_live_members():
@@ -219,18 +225,14 @@ class Network:
     def get_roles(self, dealer):
         """Return the roles that `dealer` has sent, by holder, after checking that each holder has one."""
         grants = {
-            (peer, grant.role)
-            for sender, peer, grant in self.get_sent_messages(RoleGrant)
-            if sender == dealer
+            (peer, grant.role) for sender, peer, grant in self.get_sent_messages(Dealing) if sender == dealer
         }
         assert len(dict(grants)) == len(grants)
         return dict(sorted(grants))
 
     def list_signers(self, dealer):
         """Return the holders that get the roles of `dealer` at first, unless it deals a lane mask."""
-        return sorted(
-            self.roster.neighbors[dealer], key=lambda holder: (holder - dealer) % len(self.members)
-        )[:5]
+        return list_preferred_holders(self.roster, dealer)[:5]
 
     def run_contribution(self, tick_count=100):
         for member in self.get_live_members():

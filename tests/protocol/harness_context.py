@@ -36,12 +36,6 @@ class HarnessContext:
     def call_after_idle_ticks(self, tick_count, callback):
         self.call_after_ticks(tick_count, callback)
 
-    def call_after_grace_period(self, callback):
-        self.call_soon(callback)
-
-    def end_grace_period(self):
-        pass
-
     def get_monotonic_seconds(self):
         return self.network.now * TICK_SECONDS
 

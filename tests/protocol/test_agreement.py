@@ -71,7 +71,7 @@ def test_neighbors_supply_the_late_entry_of_a_member_that_withholds_its_report()
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize(("report_ticks", "is_counted"), [(70, True), (225, True), (100_000, False)])
+@pytest.mark.parametrize(("report_ticks", "is_counted"), [(48, True), (70, False), (100_000, False)])
 def test_member_with_a_slow_clock_is_awaited_for_a_bounded_time(report_ticks, is_counted, seed):
     network = Network(seed=seed)
     (slow_member,) = pick_followers(network, 1)
@@ -84,7 +84,18 @@ def test_member_with_a_slow_clock_is_awaited_for_a_bounded_time(report_ticks, is
     assert manifest.list_counted() == [
         member for member in network.members if is_counted or member != slow_member
     ]
-    assert network.get_decision().view <= 2
+    assert network.get_decision().view == 0
+
+
+@pytest.mark.parametrize("is_dealing", [True, False])
+def test_member_that_reports_without_an_entry_is_awaited_only_if_it_is_dealing(is_dealing):
+    network = Network()
+    (member,) = pick_followers(network, 1)
+    entry = network.contributions[member].own_entry_certificate.entry
+    network.remove_entry(member)
+    network.contributions[member].is_in_progress = is_dealing
+    network.schedule(20, network.certify_entry, entry)
+    assert (member in network.start().run_to_decision().list_counted()) == is_dealing
 
 
 def test_coordinator_checks_no_signature_of_an_attested_certificate(monkeypatch):
@@ -128,17 +139,20 @@ def test_member_with_too_few_live_neighbors_is_not_awaited():
     assert len(network.start().run_to_decision(tick_limit=10).list_counted()) == 95
 
 
-def test_member_that_resumes_during_the_dealings_is_not_awaited():
+def test_member_that_resumes_during_the_dealings_is_awaited():
     network = Network()
     (member,) = pick_followers(network, 1)
+    entry = network.contributions[member].own_entry_certificate.entry
     network.remove_entry(member)
     network.report_ticks = dict.fromkeys(network.members, 20)
     network.start().crash(member)
-    network.schedule(19, network.restart, member)
-    assert list(network.run_to_decision(tick_limit=30).get_exclusions()) == [member]
+    network.schedule(14, network.restart, member)
+    network.schedule(30, network.certify_entry, entry)
+    assert not network.run_to_decision().get_exclusions()
 
 
-def test_two_suspicions_do_not_end_the_wait():
+@pytest.mark.parametrize("suspicion_count", [2, 5])
+def test_suspicions_do_not_end_the_wait_while_three_neighbors_hear_the_member(suspicion_count):
     network = Network()
     (slow_member,) = pick_followers(network, 1)
     entry = network.contributions[slow_member].own_entry_certificate.entry
@@ -146,8 +160,8 @@ def test_two_suspicions_do_not_end_the_wait():
     network.report_ticks[slow_member] = 10
     network.schedule(9, network.certify_entry, entry)
     network.start()
-    for neighbor in network.roster.neighbors[slow_member][:2]:
-        network.contexts[neighbor].memory.late_members.add(slow_member)
+    for neighbor in network.roster.neighbors[slow_member][:suspicion_count]:
+        network.contexts[neighbor].is_down = slow_member.__eq__
     assert slow_member in network.run_to_decision().list_counted()
 
 

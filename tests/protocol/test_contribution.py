@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from peermean.crypto.field import MODULUS, add_vectors, encode_vector
 from peermean.protocol.core.certificates import compute_complaint_statement, verify_receipts
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.core.timeouts import ESCALATION_TICKS, OFFER_TIMEOUT_TICKS
 from peermean.protocol.dealing.builder import DealingBuilder
 from peermean.protocol.dealing.items import ITEM_SEEDS_SIZE, derive_block_keys, derive_seeds, hash_secret
 from peermean.protocol.dealing.records import OwnStart
@@ -31,7 +30,6 @@ from peermean.protocol.phases.contribution.messages import (
     EntryReceipt,
     MaskChallenge,
     MaskOffer,
-    RoleGrant,
 )
 from peermean.testing.placement import place_cheaters
 from tests.protocol.contribution_harness import (
@@ -41,6 +39,7 @@ from tests.protocol.contribution_harness import (
     create_contribution_class,
     create_members,
 )
+from tests.protocol.harness_context import HEDGE_TICKS
 
 ROSTER = create_members(16)[1]
 CHEATER = min(get_lane_mask_candidates(ROSTER, ROTATION_SEED))
@@ -55,7 +54,7 @@ def get_complainants(network, accused):
     return [member.own_index for member in network.members if accused in member.contribution.complaints]
 
 
-def test_honest_members_use_every_mask_and_send_five_proofs():
+def test_honest_members_use_every_mask_and_send_five_proofs_and_differences():
     network = Network()
     network.submissions[3] = None
     network.run_contribution()
@@ -68,7 +67,12 @@ def test_honest_members_use_every_mask_and_send_five_proofs():
             assert contribution.get_entry_certificate(neighbor).entry == entries[neighbor]
             assert contribution.get_dealing_certificate(neighbor, entries[neighbor].dealing_digest)
         assert len(network.members[member].report_ticks) == 1
-    assert len(network.get_sent_messages(EntryRequest)) == 5 * 16
+    dealings = [message for _, _, message in network.get_sent_messages(Dealing)]
+    assert (
+        sum(bool(item.proof) for item in dealings)
+        == sum(bool(item.difference) for item in dealings)
+        == 5 * 16
+    )
     network.finish_session()
     assert network.violations == []
 
@@ -82,29 +86,18 @@ def test_values_add_up_to_the_inputs_whenever_members_crash(seed):
         network.schedule_event(generator.uniform(0, 3), lambda member=member: network.crash_member(member))
     network.run_contribution()
     assert set(network.get_entries()) >= set(range(24)) - set(crashed)
-    assert all(member.memory.late_members == set() for member in network.get_live_members())
     network.finish_session(omitted=[generator.randrange(24)])
     assert network.violations == []
 
 
-def test_silent_neighbor_costs_one_timeout_and_is_then_skipped():
+def test_silent_neighbor_costs_one_hedge():
     network = Network()
     network.rewrite = lambda sender, peer, message: None if sender == CHEATER else message
     network.run_contribution()
     assert set(network.get_entries()) == set(range(16)) - {CHEATER}
     for member in network.members:
         if member.own_index != CHEATER:
-            assert member.memory.late_members == {CHEATER} & set(member.neighbors)
-            assert member.report_ticks[0] < 2 * OFFER_TIMEOUT_TICKS
-    network.finish_session()
-
-
-def test_late_member_is_awaited_again_after_it_delivers():
-    network = Network()
-    neighbor = network.members[ROSTER.neighbors[CHEATER][0]]
-    neighbor.memory.late_members.add(CHEATER)
-    network.run_contribution()
-    assert neighbor.memory.late_members == set()
+            assert member.report_ticks[0] < 7 * network.max_delay + HEDGE_TICKS
     network.finish_session()
 
 
@@ -112,7 +105,7 @@ def test_holders_of_wrong_keys_complain_and_are_replaced():
     network, victims = Network(), []
 
     def corrupt_keys(sender, peer, message):
-        if sender != CHEATER or not isinstance(message, RoleGrant) or len(victims) == 2:
+        if sender != CHEATER or not isinstance(message, Dealing) or len(victims) == 2:
             return message
         victims.append(peer)
         return replace(
@@ -180,6 +173,14 @@ class ShiftedInputBuilder(DealingBuilder):
         return super().commit_input(add_vectors(input_vector, np.ones_like(input_vector)), *arguments)
 
 
+class ShiftedDifferenceBuilder(DealingBuilder):
+    """The same, but its header has the fingerprint of the proven vector."""
+
+    def subtract_items(self):
+        super().subtract_items()
+        self._partial_sum = add_vectors(self._partial_sum, np.ones_like(self._partial_sum))
+
+
 class FalseEmptyFlagBuilder(DealingBuilder):
     def commit_input(self, input_vector, proof_commitment, empty_sessions, offers):
         return super().commit_input(input_vector, proof_commitment, b"\1", offers)
@@ -189,10 +190,9 @@ def create_justifier_class(change_first):
     """Return a `MaskJustifier` that applies `change_first` to the excerpt of the first mask."""
 
     class CheatingJustifier(MaskJustifier):
-        def create_request(self):
-            request = super().create_request()
-            first, *others = request.mask_justification
-            return replace(request, mask_justification=(change_first(first), *others))
+        def justify_masks(self):
+            first, *others = super().justify_masks()
+            return (change_first(first), *others)
 
     return CheatingJustifier
 
@@ -219,11 +219,12 @@ def check_exclusion(network, reason, complaint_count):
         (WrongDifferenceFingerprintBuilder, "the difference does not match its fingerprint", 5),
         (WrongLaneRootBuilder, "does not match its root", 5),
         (WrongHashBuilder, "does not match its hash", 5),
-        (WrongDifferenceHashBuilder, "the difference does not match its hash", 8),
-        (NonCanonicalDifferenceBuilder, "not below the modulus", 8),
-        (NoLaneMaskBuilder, "must deal a lane mask", 8),
-        (ShiftedInputBuilder, "the range proof is invalid", 8),
-        (FalseEmptyFlagBuilder, "the range proof is invalid", 8),
+        (WrongDifferenceHashBuilder, "the difference does not match its hash", 5),
+        (NonCanonicalDifferenceBuilder, "not below the modulus", 5),
+        (NoLaneMaskBuilder, "must deal a lane mask", 5),
+        (ShiftedInputBuilder, "the range proof is invalid", 5),
+        (ShiftedDifferenceBuilder, "does not have the proven fingerprint", 8),
+        (FalseEmptyFlagBuilder, "the range proof is invalid", 5),
     ],
 )
 def test_invalid_dealing_excludes_only_its_member(builder_class, reason, complaint_count):
@@ -236,7 +237,10 @@ def test_invalid_dealing_excludes_only_its_member(builder_class, reason, complai
         (lambda _: None, "neither used nor disclosed"),
         (lambda _: bytes(ITEM_SEEDS_SIZE), "disclosed mask 0 do not match"),
         (lambda excerpt: replace(excerpt, binding_seeds=bytes(256)), "lacks the user's binding"),
-        (lambda excerpt: replace(excerpt, mask_fingerprints=bytes(128)), "the range proof is invalid"),
+        (
+            lambda excerpt: replace(excerpt, mask_fingerprints=bytes(128)),
+            "does not have the proven fingerprint",
+        ),
     ],
 )
 def test_invalid_mask_justification_excludes_only_its_member(change_first, reason):
@@ -261,37 +265,16 @@ def test_user_discloses_a_seed_that_differs_from_the_dealt_mask():
     network.finish_session()
 
 
-def test_entry_goes_to_more_neighbors_if_verifiers_do_not_sign():
+def test_any_five_holders_certify_an_entry_without_a_timeout():
     network = Network()
-    silent = ROSTER.neighbors[0][:2]
+    silent = network.list_signers(0)[:3]
     network.rewrite = lambda sender, peer, message: (
-        None if sender in silent and isinstance(message, EntryReceipt) else message
+        None if sender in silent and peer == 0 and isinstance(message, EntryReceipt) else message
     )
-    network.run_contribution()
-    assert len(network.get_entries()) == 16
-
-
-def test_suspected_verifier_is_replaced_before_the_timeout():
-    network = Network()
-    member, suspects = network.members[0], set()
-    member.is_suspected = suspects.__contains__
-
-    def drop_first_request(sender, peer, message):
-        if sender != 0 or not isinstance(message, EntryRequest) or suspects:
-            return message
-        suspects.add(peer)
-        member.call_soon(member.contribution.dealer.handle_peer_change)
-        return None
-
-    network.rewrite = drop_first_request
-    for member_context in network.members:
-        member_context.contribution.start([network.submissions[member_context.own_index]])
-    while not suspects:
-        network.run_ticks(0.1)
-    network.run_ticks(ESCALATION_TICKS / 2)
+    network.run_contribution(tick_count=0)
+    network.run_until_sent(0, EntryRequest)
+    network.run_ticks(2 * network.max_delay)
     assert 0 in network.get_entries()
-    delivered_count = [sender for sender, _, _ in network.get_sent_messages(EntryRequest)].count(0)
-    assert delivered_count == 5
 
 
 def test_neighbor_signs_an_entry_only_once_it_holds_the_dealing():
@@ -313,7 +296,7 @@ def test_neighbor_signs_an_entry_only_once_it_holds_the_dealing():
     assert 0 in network.get_entries()
 
 
-def test_user_with_a_late_challenge_discloses_the_seed_and_blames_nobody():
+def test_user_with_a_lost_challenge_discloses_the_seed_and_blames_nobody():
     network = Network()
     issuer = ROSTER.neighbors[0][0]
     network.rewrite = lambda sender, peer, message: (
@@ -329,7 +312,7 @@ def test_member_without_a_witness_releases_no_dealing_and_no_seed():
     network = Network()
     network.members[CHEATER].is_witnessed = False
     network.run_contribution()
-    senders = {sender for sender, _, _ in network.get_sent_messages(Dealing | RoleGrant | EntryRequest)}
+    senders = {sender for sender, _, _ in network.get_sent_messages(Dealing | EntryRequest)}
     assert senders == set(network.get_entries()) == set(range(16)) - {CHEATER}
     network.finish_session()
 
@@ -338,16 +321,14 @@ def test_holder_signs_nothing_before_its_write_is_durable():
     network = Network()
 
     def stop_commits_after_challenge(sender, _peer, message):
-        """A member without a challenge would get only spare roles, which need no receipt."""
+        """Its neighbors give it roles, and disclose its masks for lack of a certificate."""
         if sender == CHEATER and isinstance(message, MaskChallenge):
             network.members[CHEATER].call_when_durable = lambda _: None
-        return message
+        return None if sender == CHEATER and isinstance(message, DealingCertified) else message
 
     network.rewrite = stop_commits_after_challenge
     network.run_contribution()
-    assert any(
-        peer == CHEATER and grant.needs_receipt for _, peer, grant in network.get_sent_messages(RoleGrant)
-    )
+    assert any(peer == CHEATER and grant.proof for _, peer, grant in network.get_sent_messages(Dealing))
     assert CHEATER not in {
         sender for sender, _, _ in network.get_sent_messages(DealingReceipt | EntryReceipt)
     }

@@ -28,9 +28,11 @@ class Transcript:
     network: Network
     dealing: PublicDealing
 
-    def find_message(self, message_type):
+    def find_message(self, message_type, receiver=None):
         return next(
-            item for sender, _, item in self.network.get_sent_messages(message_type) if sender == DEALER
+            item
+            for sender, peer, item in self.network.get_sent_messages(message_type)
+            if sender == DEALER and receiver in (None, peer)
         )
 
     def change_commitment(self, **fields):
@@ -71,6 +73,7 @@ def test_header_with_a_field_of_another_size_is_rejected(transcript):
         change(proof_commitment=bytes(33)),
         replace(header, binding_seeds=header.binding_seeds + b"\0"),
         replace(header, difference_fingerprint=bytes(32)),
+        replace(header, input_fingerprint=bytes(32)),
     ]:
         with pytest.raises(ProtocolViolationError, match="does not fit 8 mask users"):
             transcript.create_dealing(changed_header)
@@ -86,6 +89,7 @@ def test_digest_covers_every_fingerprint_and_the_challenge_covers_the_commitment
         replace(header, block_fingerprints=table[size:] + table[:size]),
         replace(header, block_fingerprints=flip_first_bit(table)),
         replace(header, difference_fingerprint=flip_first_bit(header.difference_fingerprint)),
+        replace(header, input_fingerprint=flip_first_bit(header.input_fingerprint)),
         replace(header, binding_seeds=flip_first_bit(header.binding_seeds)),
     ]:
         assert transcript.create_dealing(changed_header).digest != dealing.digest
@@ -110,7 +114,10 @@ def test_receipt_counts_only_for_its_role(transcript):
 
 
 def test_entry_needs_the_certificate_of_its_own_dealing(transcript):
-    dealing, request = transcript.find_message(messages.Dealing), transcript.find_message(EntryRequest)
+    dealing, request = (
+        transcript.find_message(messages.Dealing, HOLDER),
+        transcript.find_message(EntryRequest),
+    )
     certificate = request.dealing_certificate
     assert deliver_messages(DEALER, dealing, request) == ""
     forged = replace(request, dealing_certificate=replace(certificate, receipts=certificate.receipts[::-1]))
@@ -153,8 +160,13 @@ def test_mask_that_was_not_added_or_has_too_few_seeds_is_rejected(transcript):
 )
 def test_invalid_role_is_rejected(transcript, role, size, needs_receipt, reason):
     keys = encrypt_payload(transcript.network.members[DEALER], KEYS_PURPOSE, HOLDER, bytes(size))
-    grant = messages.RoleGrant(role, keys, needs_receipt)
-    assert reason in deliver_messages(DEALER, transcript.find_message(messages.Dealing), grant)
+    message = replace(transcript.find_message(messages.Dealing), role=role, encrypted_keys=keys)
+    assert reason in deliver_messages(DEALER, message if needs_receipt else replace(message, proof=b""))
+
+
+def test_holder_without_a_receipt_rejects_a_false_difference(transcript):
+    message = replace(transcript.find_message(messages.Dealing, HOLDER), difference=bytes(4), proof=b"")
+    assert "the difference does not match its hash" in deliver_messages(DEALER, message)
 
 
 def test_fields_of_the_first_rounds_need_their_sizes(transcript):
@@ -180,6 +192,7 @@ def test_certificates_must_be_valid_and_of_their_sender(transcript):
 def test_every_message_of_a_member_that_takes_no_part_is_rejected(transcript):
     """Members at distance 2 exchange only backups, and those only about a common neighbor."""
     special_messages = [messages.Abstention(), messages.BackupRequest(0), messages.BackupReply(0, None, ())]
+    special_messages += [messages.BindingRequest(0, b"", b""), messages.BindingReceipt(0, b"")]
     examples = {type(message): message for message in special_messages}
     non_neighbor = min(set(range(16)) - {DEALER, *ROSTER.neighbors[DEALER]})
     retry_types = {messages.LiveNeighbors, messages.HostChoice, messages.GuestList, messages.GuestMessage}

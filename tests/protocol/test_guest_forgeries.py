@@ -9,7 +9,7 @@ from peermean.protocol.dealing.builder import DealingBuilder
 from peermean.protocol.dealing.items import ROLE_BLOCKS, derive_block_keys
 from peermean.protocol.dealing.records import HeldRole, OwnStart
 from peermean.protocol.phases.contribution.encryption import KEYS_PURPOSE, encrypt_payload
-from peermean.protocol.phases.contribution.messages import GuestMessage, RoleGrant
+from peermean.protocol.phases.contribution.messages import Dealing, GuestMessage
 from tests.protocol.absence_support import ROSTER, create_session
 from tests.protocol.contribution_harness import Network
 from tests.protocol.test_absence import GUEST, get_guest_id, get_instance
@@ -24,10 +24,11 @@ def test_host_takes_no_role_from_its_guest():
     host = get_vertex(ROSTER, guest_id)
     instance = get_instance(simulation, host)
     records = instance.contribution.records
-    simulation.run_until(lambda: records.load_dealing(guest_id), step_seconds=0.001)
+    simulation.run_until(lambda: dealer.records.load_dealing(guest_id), step_seconds=0.001)
     block_keys = derive_block_keys(dealer.records.load_record(guest_id, OwnStart).master_seed)
     keys = b"".join(block_keys[block] for block in ROLE_BLOCKS[0])
-    grant = RoleGrant(0, encrypt_payload(dealer.context, KEYS_PURPOSE, host, keys), needs_receipt=True)
+    header = dealer.records.load_dealing(guest_id).header
+    grant = Dealing(header, 0, encrypt_payload(dealer.context, KEYS_PURPOSE, host, keys), b"", b"")
     with pytest.raises(ProtocolViolationError, match="takes part"):
         instance.dispatch(GUEST, GuestMessage(guest_id, msgspec.msgpack.encode(grant)))
     assert records.load_record(guest_id, HeldRole) is None

@@ -15,11 +15,11 @@ from peermean.protocol.phases.audit.messages import ClaimVector, ValueChallenge
 from peermean.protocol.phases.contribution.messages import (
     BackupReply,
     BackupRequest,
+    Dealing,
     DealingCertified,
     DealingReceipt,
     EntryReceipt,
     RoleBackup,
-    RoleGrant,
 )
 from peermean.protocol.phases.opening.assembler import ValueAssembler
 from peermean.protocol.phases.opening.messages import DealingShares, Share, ShareRequest, ValueShares
@@ -127,9 +127,7 @@ def test_three_roles_suffice_and_fewer_delay_the_opening(role_count):
     network = create_network()
     network.rewrite = lambda sender, peer, message: None if isinstance(message, BackupReply) else message
     holders = network.roster.neighbors[0]
-    has_difference = [
-        bool(member.contribution.records.load_blob(0, "difference")) for member in network.members
-    ]
+    has_difference = [bool(member.contribution.records.load_difference(0)) for member in network.members]
     role_holders = {
         get_holding(network, holder, 0).role: holder for holder in holders if has_difference[holder]
     }
@@ -153,7 +151,7 @@ def test_backup_restores_the_only_honest_holder_of_a_block(has_backups):
     """The dealer grants no spare role, and it and two holders are silent. The third holder loses its disk."""
     network = Network()
     network.rewrite = lambda sender, peer, message: (
-        None if sender == 0 and isinstance(message, RoleGrant) and not message.needs_receipt else message
+        None if sender == 0 and isinstance(message, Dealing) and not message.proof else message
     )
     network.run_contribution()
     network.finalize_manifest()
@@ -262,7 +260,7 @@ def test_both_dealings_of_an_equivocating_issuer_cancel():
     def send_from_instance(instance, audience, peer, message):
         if peer in audience:
             network.send_message(0, peer, message)
-        elif peer in colluders and isinstance(message, RoleGrant):
+        elif peer in colluders and isinstance(message, Dealing):
             digest = instance.contribution.records.load_dealing(0).digest
             statement = compute_dealing_statement(SESSION_ID, 0, digest, message.role)
             receipt = DealingReceipt(network.identities[peer].sign(statement))
@@ -277,8 +275,8 @@ def test_both_dealings_of_an_equivocating_issuer_cancel():
 
     first.send = partial(send_from_instance, first, honest_neighbors[:3])
     second.send = partial(send_from_instance, second, honest_neighbors[3:])
-    first.is_suspected = honest_neighbors[3:].__contains__
-    second.is_suspected = honest_neighbors[:3].__contains__
+    first.is_down = honest_neighbors[3:].__contains__
+    second.is_down = honest_neighbors[:3].__contains__
     network.rewrite = route_to_instances
     second.contribution.start([None])
     network.run_contribution()

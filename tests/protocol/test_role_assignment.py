@@ -5,11 +5,11 @@ from itertools import combinations
 
 import pytest
 
-from peermean.protocol.core.timeouts import ESCALATION_TICKS, LAST_WAVE_TICKS
 from peermean.protocol.dealing.items import BLOCK_COUNT, ROLE_BLOCKS
 from peermean.protocol.manifest.model import get_lane_mask_candidates
-from peermean.protocol.phases.contribution.messages import DealingReceipt, RoleGrant
+from peermean.protocol.phases.contribution.messages import Dealing, DealingReceipt
 from tests.protocol.contribution_harness import ROTATION_SEED, Network, create_members
+from tests.protocol.harness_context import HEDGE_TICKS
 
 ROSTER = create_members(24)[1]
 DEALER = min(set(range(24)) - get_lane_mask_candidates(ROSTER, ROTATION_SEED))
@@ -33,6 +33,12 @@ def create_network(silent_count):
     return network, silent, receipts
 
 
+def count_proofs(network):
+    return sum(
+        sender == DEALER and bool(item.proof) for sender, _, item in network.get_sent_messages(Dealing)
+    )
+
+
 def test_two_roles_miss_a_block_and_three_cover_all():
     for count, missing_count in ((2, 1), (3, 0)):
         for roles in combinations(ROLE_BLOCKS, count):
@@ -51,60 +57,35 @@ def test_roles_follow_a_fixed_order_and_the_spares_get_distinct_ones_without_sig
     assert {sender for sender, peer, _ in receipts if peer == DEALER} == set(signers)
 
 
-@pytest.mark.parametrize(("silent_count", "timeout_ticks"), [(2, ESCALATION_TICKS), (3, LAST_WAVE_TICKS)])
-def test_silent_holders_are_replaced_after_their_timeout_and_come_last_next_time(silent_count, timeout_ticks):
-    network, silent, _ = create_network(silent_count)
-    network.run_ticks(timeout_ticks - 0.1)
+@pytest.mark.parametrize(("silent_count", "hedge_count"), [(1, 1), (2, 1), (3, 8)])
+def test_silent_holders_are_replaced_after_their_timeout(silent_count, hedge_count):
+    network, _, _ = create_network(silent_count)
+    network.run_ticks(hedge_count * HEDGE_TICKS)
     assert len(network.get_roles(DEALER)) == 5
-    network.run_ticks(0.7)
-    assert len(network.get_roles(DEALER)) == 5 + silent_count
+    network.run_ticks(2 * network.max_delay + 1)
+    assert count_proofs(network) == 5 + silent_count
     network.run_ticks()
+    assert count_proofs(network) == 5 + silent_count
     assert all(network.get_entries()[DEALER].used_dealings)
     network.finish_session()
 
-    later = Network(24)
-    later.members[DEALER].memory = network.members[DEALER].memory
-    later.run_contribution()
-    assert set(silent).isdisjoint(
-        sender for sender, peer, _ in later.get_sent_messages(DealingReceipt) if peer == DEALER
-    )
+
+def test_silent_spare_holder_is_replaced_too():
+    network, silent, _ = create_network(1)
+    silent.append(network.members[DEALER].contribution.dealer._assigner.rank_holders()[0])
+    network.run_ticks()
+    assert count_proofs(network) == 7
+    assert all(network.get_entries()[DEALER].used_dealings)
 
 
 def test_spares_are_kept_until_they_suffice_for_every_missing_role():
     network, silent, receipts = create_network(5)
-    network.run_ticks(2 * LAST_WAVE_TICKS)
+    network.run_ticks()
     assert len(network.get_roles(DEALER)) == 5
     del silent[2:]
     for record in list(receipts):
         network.send_message(*record)
     network.run_ticks()
-    assert DEALER in network.get_entries()
-
-
-def test_suspected_holder_is_replaced_before_the_timeout():
-    network, silent, _ = create_network(1)
-    network.members[DEALER].is_suspected = silent.__contains__
-    network.run_ticks(ESCALATION_TICKS / 2)
-    assert len(network.get_roles(DEALER)) > 5
-
-
-@pytest.mark.parametrize("silent_count", [0, 1])
-def test_no_further_role_leaves_unless_it_is_witnessed(silent_count):
-    network, _, _ = create_network(silent_count)
-    network.members[DEALER].is_witnessed = False
-    network.run_ticks()
-    assert len(network.get_roles(DEALER)) == 5
-
-
-def test_restart_keeps_the_roles_although_other_holders_would_now_come_first():
-    network, silent, _ = create_network(2)
-    roles = network.get_roles(DEALER)
-    member = network.restart_member(DEALER)
-    member.memory.late_holders.update(silent)
-    network.resend_messages(DEALER)
-    member.contribution.start([network.submissions[DEALER]])
-    network.run_ticks()
-    assert roles.items() < network.get_roles(DEALER).items()
     assert DEALER in network.get_entries()
 
 
@@ -116,7 +97,7 @@ def test_holder_signs_only_its_first_role_even_after_a_restart():
     signed = [record for record in network.get_sent_messages(DealingReceipt) if record[:2] == (first, DEALER)]
     grant = next(
         item
-        for sender, peer, item in network.get_sent_messages(RoleGrant)
+        for sender, peer, item in network.get_sent_messages(Dealing)
         if (sender, peer) == (DEALER, second)
     )
     network.sent_messages.clear()

@@ -204,9 +204,7 @@ class Slot(Endpoint):
             max(part.plan.spec.grace_seconds for part in instance.parts), MAX_IN_SLOT_GRACE_SECONDS
         )
         closed_seconds = min(map(self._environment.queue.get_closed_seconds, self.composition.session_ids))
-        closed_at_seconds = self._environment.services.host.get_monotonic_seconds() - closed_seconds
-        on_end = partial(instance.handle_peer_change, self.context.own_index)
-        instance.context.start_grace_period(closed_at_seconds, grace_seconds, on_end)
+        instance.agreement.collector.start_grace_period(grace_seconds, closed_seconds)
 
     def _contribute_once(self) -> None:
         """Deal once the disk has been checked. Announcing a stored entry needs no check."""

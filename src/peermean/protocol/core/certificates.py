@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import msgspec
 
 from peermean.crypto.hashing import compute_digest
-from peermean.crypto.signature_batches import verify_batched_signature
+from peermean.crypto.signatures import verify_signature
 from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.dealers import get_holders
 
@@ -14,7 +14,7 @@ ROLE_COUNT = RECEIPT_THRESHOLD
 
 
 class Receipt(msgspec.Struct, array_like=True, frozen=True, gc=False):
-    """A plain or batched Ed25519 signature of the member with index `signer`."""
+    """An Ed25519 signature of the member with index `signer`."""
 
     signer: int
     signature: bytes
@@ -82,7 +82,7 @@ def verify_role_receipts(
         len(signers) == len(statements)
         and signers.issubset(get_holders(roster, vertex))
         and all(
-            verify_batched_signature(roster.members[receipt.signer].signing_key, statement, receipt.signature)
+            verify_signature(roster.members[receipt.signer].signing_key, statement, receipt.signature)
             for statement, receipt in zip(statements, receipts, strict=True)
         )
     )

@@ -8,7 +8,6 @@ import msgspec
 from peermean.decoding import ProtocolViolationError as ProtocolViolationError
 
 if TYPE_CHECKING:
-    from peermean.crypto.signature_batches import SignatureBatch
     from peermean.membership.identity import Identity
     from peermean.membership.roster import Roster
     from peermean.protocol.core.batch_layout import BatchLayout
@@ -75,8 +74,7 @@ class Context(Protocol):
     def is_down(self, peer: int) -> bool:
         """Return whether `peer` has stopped answering probes. Asking starts probing a non-neighbor.
 
-        A change for any probed peer calls `Step.handle_peer_change`. During the grace period, a neighbor that
-        went down recently counts as up.
+        A change for any probed peer calls `Step.handle_peer_change`.
         """
 
     def is_suspected(self, peer: int) -> bool:
@@ -104,14 +102,7 @@ class Context(Protocol):
         """Like `call_after_ticks`, but time under load hardly counts.
 
         For timeouts that exclude or replace a member, which must not hit one that is only slow.
-        They start when the grace period has ended.
         """
-
-    def call_after_grace_period(self, callback: Callback) -> None:
-        """Call `callback` once the grace period has ended."""
-
-    def end_grace_period(self) -> None:
-        """End the grace period now, if it is still running."""
 
     def call_soon(self, callback: Callback) -> None:
         """Call `callback` as a separate job, after the messages already queued for this session."""
@@ -148,10 +139,6 @@ class PeerMemory:
     def __init__(self) -> None:
         self.late_members: set[int] = set()
         """Members that answer probes but ran into a timeout. No step waits for them until they deliver."""
-        self.late_holders: set[int] = set()
-        """Neighbors whose receipt for a role timed out. They are the last to get a role."""
-        self.receipt_batches: dict[int, SignatureBatch] = {}
-        """Per neighbor, the latest batch of this member's receipts for it."""
 
 
 class Step:

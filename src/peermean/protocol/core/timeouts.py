@@ -1,20 +1,14 @@
 """The timeouts of the protocol. Ticks are those of the logical clock; see `Context`."""
 
-# Contribution
-OFFER_TIMEOUT_TICKS = 6
-CHALLENGE_TIMEOUT_TICKS = 2 * OFFER_TIMEOUT_TICKS
-CERTIFICATE_TIMEOUT_TICKS = 3 * OFFER_TIMEOUT_TICKS
-"""The timeouts grow, so that a neighbor that waited out one round is in time for the next."""
-HOST_SELECTION_TICKS = 2
-OPTIONAL_ANSWER_TICKS = 2
-"""For the certificate of a neighbor that can use this member's mask. Their edge needs only one direction."""
-ESCALATION_TICKS = 4
-LAST_WAVE_TICKS = 2 * ESCALATION_TICKS
-"""Before more than F holders are replaced at once, which can use up every spare holder."""
-ISOLATION_CHECK_TICKS = 2
-"""Until an isolated member abstains, its neighbors wait for it, and the coordinator for them."""
-ENTRY_TIMEOUT_TICKS = CERTIFICATE_TIMEOUT_TICKS + CHALLENGE_TIMEOUT_TICKS + 5 * OFFER_TIMEOUT_TICKS
-"""The three rounds, and four times the first as slack for the receipts."""
+# Contribution and reports. See `HedgeTimer`.
+HEDGE_SHARE = 0.15
+MAX_HEDGE_SECONDS = 1.0
+STALL_HEDGES = 16
+"""Without progress for this long, a member reports without an entry, and stops waiting for certificates."""
+SLOW_MEMBER_SECONDS_PER_PERCENT = 5.0
+MAX_SLOW_MEMBER_SECONDS = 4.0
+MIN_UPLINK_BYTES_PER_SECOND = 2.5e6
+"""A live member has this long to deal for each percent of the roster that it is, plus time to upload."""
 
 # Collection of votes and reports
 STALL_TICKS = 8
@@ -23,10 +17,6 @@ COVERAGE_STALL_TICKS = 2
 """The same above the quorum, for the neighbors of uncovered vertices."""
 GRACE_TICKS = 8
 """The longest wait for coverage since the quorum, or since the number of uncovered vertices last halved."""
-REFRESH_INTERVAL_TICKS = 2
-POLL_AFTER_IDLE_TICKS = 3
-ASK_NEIGHBORS_AFTER_TICKS = 12
-"""In idle ticks: under load, many members are late, and each would cost F + 2 connections."""
 REPORT_TIMEOUT_TICKS = 40
 ASK_ALL_AFTER_TICKS = 2
 CERTIFICATE_FETCH_TICKS = 12
@@ -37,8 +27,6 @@ VALUE_REQUEST_TICKS = 3
 """How long the first sender of a certificate has to supply its value, before all neighbors are asked."""
 VIEW_TIMEOUT_TICKS = 2 * REPORT_TIMEOUT_TICKS
 """A coordinator that waits out the report timeout has as long again to fetch, plan and propose."""
-DEALING_DEADLINE_TICKS = 3 * VIEW_TIMEOUT_TICKS - REPORT_TIMEOUT_TICKS // 4
-"""From the start of the session, so that a false `ProgressReply` wastes two views rather than all."""
 
 # From the manifest to the totals
 SOURCE_ROUND_TRIPS = 1

@@ -44,6 +44,9 @@ class DealingBuilder:
         """By block and item."""
         self.difference = b""
         """Encoded. It is set by `commit_input`."""
+        self.offers: Sequence[OfferedMask | None] = ()
+        """Per issuer: the mask that `commit_input` has added."""
+        self._input_vector: FieldVector = np.zeros(0, np.uint32)
         self._partial_sum: FieldVector = np.zeros(0, np.uint32)
         self._seed_hashes: tuple[bytes, ...] = ()
         self._lane_roots: tuple[bytes, ...] = ()
@@ -75,7 +78,7 @@ class DealingBuilder:
         """Complete `difference` with `input_vector` and the offered masks."""
         total, self._partial_sum = add_vectors(self._partial_sum, input_vector), np.zeros(0, np.uint32)
         add_expansions(total, b"".join(offer.seeds for offer in offers if offer is not None))
-        self.difference = encode_vector(total)
+        self.difference, self.offers, self._input_vector = encode_vector(total), offers, input_vector
         received_masks = tuple(
             None if offer is None else ReceivedMask(offer.issuer_commitment, hash_secret(offer.seeds))
             for offer in offers
@@ -96,10 +99,12 @@ class DealingBuilder:
         challenge_seed = compute_challenge_seed(scheme.instance_id, self.dealer, commitment)
         binding_seeds = b"".join(user_seed or challenge_seed for user_seed in user_seeds)
         difference = decode_vector(self.difference, scheme.layout.length)
+        challenge = scheme.create_challenge(challenge_seed)
         return DealingHeader(
             commitment,
             binding_seeds,
-            encode_vector(scheme.create_challenge(challenge_seed).compute_fingerprint(difference)),
+            encode_vector(challenge.compute_fingerprint(self._input_vector)),
+            encode_vector(challenge.compute_fingerprint(difference)),
             encode_vector(scheme.compute_block_fingerprints(self.block_seeds, challenge_seed, binding_seeds)),
         )
 

@@ -2,9 +2,9 @@
 
 Under the member's challenge, the fingerprint of its input must be that of its difference, plus those of its
 blocks, minus those of the masks that it received. The fingerprint of a used mask comes from the issuer's
-binding, which the issuer's holders verified. That of an unused mask comes from its disclosed seeds. The range
-proof is then checked against the result. The manifest, not the entry, ensures that each used dealing is
-certified.
+binding, which the issuer's holders verified. That of an unused mask comes from its disclosed seeds. The
+result must be the header's input fingerprint, against which the dealing's signers have verified the range
+proof. The manifest, not the entry, ensures that each used dealing is certified.
 """
 
 from collections.abc import Sequence
@@ -12,17 +12,17 @@ from collections.abc import Sequence
 import numpy as np
 
 from peermean.crypto.expansions import sum_expansions
-from peermean.crypto.field import ELEMENT_SIZE, FieldVector, reduce_integers
+from peermean.crypto.field import ELEMENT_SIZE, encode_vector, reduce_integers
 from peermean.crypto.fingerprint import FINGERPRINT_LENGTH
-from peermean.crypto.range_proof import verify_proof
-from peermean.protocol.core.certificates import Entry
+from peermean.protocol.core.certificates import Entry, verify_role_receipts
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.dealing.headers import (
     FINGERPRINT_SIZE,
+    compute_binding_statement,
     compute_dealing_digest,
     decode_block_fingerprints,
 )
-from peermean.protocol.dealing.items import SEED_SIZE, decode_peer_vector
+from peermean.protocol.dealing.items import SEED_SIZE, covers_every_block, decode_peer_vector
 from peermean.protocol.dealing.scheme import PublicDealing
 from peermean.protocol.dealing.structures import EntryRequest, Excerpt, MaskJustification
 
@@ -38,12 +38,8 @@ def verify_entry(dealing: PublicDealing, request: EntryRequest) -> Entry:
     if len(justifications) != len(commitment.received_masks):
         raise ProtocolViolationError(f"expected justifications for {len(commitment.received_masks)} masks")
     entry = create_entry(dealing, justifications)
-    fingerprint = compute_input_fingerprint(dealing, justifications)
-    circuit = dealing.scheme.layout.get_circuit(commitment.empty_sessions)
-    if not verify_proof(
-        circuit, commitment.proof_commitment, dealing.challenge_seed, fingerprint, request.proof
-    ):
-        raise ProtocolViolationError("the range proof is invalid")
+    if not is_input_fingerprint_justified(dealing, justifications):
+        raise ProtocolViolationError("the dealt input does not have the proven fingerprint")
     return entry
 
 
@@ -55,10 +51,10 @@ def create_entry(dealing: PublicDealing, justifications: Sequence[MaskJustificat
     return Entry(dealing.dealer, dealing.digest, dealing.header.commitment.empty_sessions, used_dealings)
 
 
-def compute_input_fingerprint(
+def is_input_fingerprint_justified(
     dealing: PublicDealing, justifications: Sequence[MaskJustification]
-) -> FieldVector:
-    """Return the fingerprint that the dealer's input has if `justifications` are right."""
+) -> bool:
+    """Return whether the header's input fingerprint follows from its other ones and `justifications`."""
     header = dealing.header
     mask_fingerprints, disclosed_seeds = b"", b""
     for offset, justification in enumerate(justifications):
@@ -74,9 +70,10 @@ def compute_input_fingerprint(
     if disclosed_seeds:
         mask_fingerprints += compute_seeds_fingerprint(dealing, disclosed_seeds)
     block_sum = decode_block_fingerprints(header)[:, 0].sum(axis=0, dtype=np.int64)
-    return reduce_integers(
+    total = (
         _sum_fingerprints(header.difference_fingerprint) + block_sum - _sum_fingerprints(mask_fingerprints)
     )
+    return encode_vector(reduce_integers(total)) == header.input_fingerprint
 
 
 def compute_used_digest(dealing: PublicDealing, offset: int, excerpt: Excerpt) -> bytes:
@@ -93,7 +90,19 @@ def compute_used_digest(dealing: PublicDealing, offset: int, excerpt: Excerpt) -
 def find_binding(dealing: PublicDealing, offset: int, excerpt: Excerpt) -> bytes | None:
     """Return the fingerprint of the mask at `offset`, if `excerpt` binds it to the challenge of `dealing`."""
     scheme = dealing.scheme
-    users = scheme.get_mask_users(scheme.get_mask_issuers(dealing.dealer)[offset], excerpt.extra_users)
+    issuer = scheme.get_mask_issuers(dealing.dealer)[offset]
+    if (binding := excerpt.late_binding) is not None:
+        if len(binding.roles) > scheme.roster.policy.degree or not covers_every_block(binding.roles):
+            return None
+        digest, table = compute_used_digest(dealing, offset, excerpt), binding.block_fingerprints
+        statements = [
+            compute_binding_statement(digest, dealing.dealer, dealing.challenge_seed, table, role)
+            for role in binding.roles
+        ]
+        if not verify_role_receipts(scheme.roster, issuer, statements, binding.receipts):
+            return None
+        return encode_vector(reduce_integers(_sum_fingerprints(table)))
+    users = scheme.get_mask_users(issuer, excerpt.extra_users)
     if dealing.dealer not in users:
         return None
     index = users.index(dealing.dealer)

@@ -9,6 +9,7 @@ of the header. Every digest covers the instance and the dealer.
 """
 
 import numpy as np
+from msgspec.structs import replace
 
 from peermean.crypto.field import ELEMENT_SIZE, FieldMatrix, encode_vector, reduce_integers
 from peermean.crypto.fingerprint import FINGERPRINT_LENGTH
@@ -50,7 +51,11 @@ def decode_block_fingerprints(header: DealingHeader) -> FieldMatrix:
 
 def create_excerpt(header: DealingHeader, challenge_seed: bytes) -> Excerpt:
     body_digest = compute_digest(
-        "dealing body", challenge_seed, header.difference_fingerprint, header.block_fingerprints
+        "dealing body",
+        challenge_seed,
+        header.input_fingerprint,
+        header.difference_fingerprint,
+        header.block_fingerprints,
     )
     bindings = decode_block_fingerprints(header)[:, FIRST_MASK_ITEM:]
     mask_fingerprints = reduce_integers(bindings.sum(axis=0, dtype=np.int64))
@@ -62,7 +67,20 @@ def create_excerpt(header: DealingHeader, challenge_seed: bytes) -> Excerpt:
 def compute_dealing_digest(
     instance_id: bytes, dealer: int, issuer_commitment: bytes, excerpt: Excerpt
 ) -> bytes:
-    return compute_digest("dealing", instance_id, dealer, issuer_commitment, excerpt)
+    return compute_digest(
+        "dealing", instance_id, dealer, issuer_commitment, replace(excerpt, late_binding=None)
+    )
+
+
+def decode_binding(block_fingerprints: bytes) -> FieldMatrix:
+    """Return the fingerprints of a late binding, with one row per block."""
+    return decode_peer_vector(block_fingerprints, BLOCK_COUNT * FINGERPRINT_LENGTH).reshape(BLOCK_COUNT, -1)
+
+
+def compute_binding_statement(
+    dealing_digest: bytes, user: int, challenge_seed: bytes, block_fingerprints: bytes, role: int
+) -> bytes:
+    return compute_digest("late binding", dealing_digest, user, challenge_seed, block_fingerprints, role)
 
 
 def compute_header_digests(instance_id: bytes, dealer: int, header: DealingHeader) -> HeaderDigests:
@@ -89,7 +107,7 @@ def validate_header(header: DealingHeader, user_count: int, issuer_count: int) -
         and len(commitment.lane_roots) in (0, BLOCK_COUNT)
         and len(commitment.received_masks) == issuer_count
         and len(header.binding_seeds) == user_count * SEED_SIZE
-        and len(header.difference_fingerprint) == FINGERPRINT_SIZE
+        and len(header.input_fingerprint) == len(header.difference_fingerprint) == FINGERPRINT_SIZE
         and set(map(len, commitment.seed_hashes)) == {BLOCK_COUNT * DIGEST_SIZE}
         and set(map(len, digests)) == {DIGEST_SIZE}
     ):

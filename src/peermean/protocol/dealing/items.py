@@ -11,6 +11,7 @@ of F roles, and it is withheld from exactly those. So F holders miss a block, an
 one of which an honest holder fills. A block's seeds derive from its key, which is never opened.
 """
 
+from collections.abc import Collection
 from itertools import combinations
 
 from blake3 import blake3
@@ -35,6 +36,14 @@ ROLE_BLOCKS = tuple(
 ITEM_SEEDS_SIZE = BLOCK_COUNT * SEED_SIZE
 
 _SEED_HASH_KEY = compute_digest("seed hash")
+
+
+def covers_every_block(roles: Collection[int | None]) -> bool:
+    """Return whether distinct holders with `roles` include F + 1, and so an honest one, for each block."""
+    return all(
+        sum(role in range(ROLE_COUNT) and role not in excluded_roles for role in roles) > FAULT_BOUND
+        for excluded_roles in _EXCLUDED_ROLES
+    )
 
 
 def derive_block_keys(master_seed: bytes) -> dict[int, bytes]:

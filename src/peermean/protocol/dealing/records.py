@@ -1,21 +1,29 @@
 """What the contribution step stores, and what a restart and the openings read back.
 
-Differences and the own proof are stored as they are, and are not kept in memory.
+Differences are stored as they are, and are not kept in memory.
 """
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
-from typing import Literal, TypeVar
+from typing import TypeVar
 
 import msgspec
+import numpy as np
 
+from peermean.crypto.expansions import expand_shared_seed
+from peermean.crypto.field import FieldMatrix
 from peermean.protocol.core.certificates import DealingCertificate, EntryCertificate
 from peermean.protocol.core.step import Context
-from peermean.protocol.dealing.builder import OfferedMask
 from peermean.protocol.dealing.headers import HeaderDigests
-from peermean.protocol.dealing.items import ROLE_BLOCKS, derive_block_keys, derive_seeds, split_seeds
+from peermean.protocol.dealing.items import (
+    FIRST_MASK_ITEM,
+    ROLE_BLOCKS,
+    derive_block_keys,
+    derive_seeds,
+    split_seeds,
+)
 from peermean.protocol.dealing.scheme import PublicDealing, Scheme
-from peermean.protocol.dealing.structures import DealingHeader, MaskJustification, Record
+from peermean.protocol.dealing.structures import DealingHeader, Record
 
 DEALING_KEY_PREFIX = "contribution/"
 
@@ -24,29 +32,6 @@ class OwnStart(Record, frozen=True):
     """The secret of this member's only dealing of the instance."""
 
     master_seed: bytes
-    extra_users: tuple[int, ...] = ()
-
-
-class OwnChallenge(Record, frozen=True):
-    challenge_seed: bytes
-    input_fingerprint: bytes
-    offers: tuple[OfferedMask | None, ...]
-    """Per issuer: the mask that was added."""
-
-
-class OwnRoles(Record, frozen=True):
-    roles: dict[int, int]
-    """By holder. An assignment is never changed or removed."""
-    certificate: DealingCertificate | None
-
-
-class OwnRequest(Record, frozen=True):
-    """This member's entry request, without the proof."""
-
-    mask_justification: tuple[MaskJustification, ...]
-    used_certificates: tuple[DealingCertificate, ...]
-    has_late_issuer: bool
-    """Whether a mask is disclosed because its issuer had sent no certificate."""
 
 
 class OwnEntry(Record, frozen=True):
@@ -60,6 +45,7 @@ class HeldDealing(Record, frozen=True):
 
     header: DealingHeader
     digests: HeaderDigests
+    has_difference: bool
 
 
 class HeldRole(Record, frozen=True):
@@ -94,9 +80,15 @@ class Holding:
         """Return the seeds of `item` by block. They match the header's hashes."""
         return {block: derive_seeds(key, item + 1)[item] for block, key in self.block_keys.items()}
 
+    def compute_binding(self, user: int, challenge_seed: bytes) -> FieldMatrix:
+        """Return the fingerprint of each held block of the mask of `user`."""
+        scheme = self.dealing.scheme
+        challenge, length = scheme.create_challenge(challenge_seed), scheme.layout.length
+        seeds = self.get_seeds(FIRST_MASK_ITEM + self.dealing.users.index(user)).values()
+        return np.stack([challenge.compute_fingerprint(expand_shared_seed(seed, length)) for seed in seeds])
+
 
 RecordType = TypeVar("RecordType", bound=Record)
-BlobKind = Literal["difference", "proof"]
 
 
 class DealingStore:
@@ -122,19 +114,21 @@ class DealingStore:
         data = self._context.load(key)
         return None if data is None else msgspec.msgpack.decode(data, type=record_type)
 
-    def store_blob(self, member: int, kind: BlobKind, data: bytes) -> None:
-        self._context.store(_get_key(kind, member), data)
-
-    def load_blob(self, member: int, kind: BlobKind) -> bytes | None:
-        return self._context.load(_get_key(kind, member))
+    def load_difference(self, dealer: int) -> bytes | None:
+        return self._context.load(_get_key("difference", dealer))
 
     def store_dealing(self, dealing: PublicDealing, difference: bytes) -> None:
-        self.store_record(dealing.dealer, HeldDealing(dealing.header, dealing.digests))
-        self.store_blob(dealing.dealer, "difference", difference)
+        self.store_record(dealing.dealer, HeldDealing(dealing.header, dealing.digests, bool(difference)))
+        if difference:
+            self._context.store(_get_key("difference", dealing.dealer), difference)
 
     def load_dealing(self, dealer: int) -> PublicDealing | None:
         held = self.load_record(dealer, HeldDealing)
         return None if held is None else PublicDealing(self.scheme, dealer, held.header, held.digests)
+
+    def has_difference(self, dealer: int, digest: bytes) -> bool:
+        held = self.load_record(dealer, HeldDealing)
+        return held is not None and held.digests.dealing_digest == digest and held.has_difference
 
     def store_role(self, dealer: int, role: HeldRole) -> None:
         self.store_record(dealer, role)

@@ -10,8 +10,9 @@ from functools import cached_property
 
 from peermean.crypto.expansions import compute_expansion_fingerprints, expand_shared_seed
 from peermean.crypto.field import FieldMatrix, FieldVector, encode_vector
-from peermean.crypto.fingerprint import Challenge
+from peermean.crypto.fingerprint import FINGERPRINT_LENGTH, Challenge
 from peermean.crypto.hashing import DIGEST_SIZE
+from peermean.crypto.range_proof import verify_proof
 from peermean.membership.roster import Roster
 from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.dealers import get_holders, get_mask_issuers, is_guest
@@ -136,6 +137,14 @@ class PublicDealing:
         for block, seeds in zip(block_keys, block_seeds, strict=True) if self.has_lane_mask else ():
             if scheme.compute_lane_root(seeds[self.lane_item]) != header.commitment.lane_roots[block]:
                 raise ProtocolViolationError(f"block {block} of the lane mask does not match its root")
+
+    def verify_range_proof(self, proof: bytes) -> None:
+        """Check that the committed input is in range, and has the header's input fingerprint."""
+        commitment = self.header.commitment
+        circuit = self.scheme.layout.get_circuit(commitment.empty_sessions)
+        fingerprint = decode_peer_vector(self.header.input_fingerprint, FINGERPRINT_LENGTH)
+        if not verify_proof(circuit, commitment.proof_commitment, self.challenge_seed, fingerprint, proof):
+            raise ProtocolViolationError("the range proof is invalid")
 
     def verify_disclosed_seeds(self, offset: int, seeds: bytes) -> None:
         """Check the concatenated `seeds` of the mask that the dealer received from its issuer at `offset`."""

@@ -5,7 +5,7 @@
 
 import msgspec
 
-from peermean.protocol.core.certificates import DealingCertificate
+from peermean.protocol.core.certificates import DealingCertificate, Receipt
 from peermean.protocol.core.step import Message
 
 
@@ -43,10 +43,20 @@ class DealingHeader(Record, frozen=True):
     commitment: Commitment
     binding_seeds: bytes
     """Per user: its challenge seed, or the dealer's own if that did not arrive in time."""
+    input_fingerprint: bytes
     difference_fingerprint: bytes
     block_fingerprints: bytes
     """Per block: the fingerprint of the sum of all its expansions under the dealer's challenge, and then per
     user the binding, which is the fingerprint of its mask's expansion under its binding seed."""
+
+
+class LateBinding(Record, frozen=True):
+    """The binding of a mask whose user's challenge is not in the header."""
+
+    block_fingerprints: bytes
+    receipts: tuple[Receipt, ...]
+    roles: tuple[int, ...]
+    """Of the receipts' signers."""
 
 
 class Excerpt(Record, frozen=True):
@@ -57,6 +67,8 @@ class Excerpt(Record, frozen=True):
     mask_fingerprints: bytes
     """Per user: the sum of its bindings, which is the fingerprint of its mask under its binding seed."""
     extra_users: tuple[int, ...] = ()
+    late_binding: LateBinding | None = None
+    """For the user that receives or presents this excerpt. The dealing digest does not cover it."""
 
 
 MaskJustification = Excerpt | bytes | None
@@ -64,9 +76,8 @@ MaskJustification = Excerpt | bytes | None
 
 
 class EntryRequest(Message, frozen=True, tag=15):
-    """Round 4, from a member to a neighbor."""
+    """Round 4, from a member to all its holders."""
 
     dealing_certificate: DealingCertificate
     mask_justification: tuple[MaskJustification, ...]
     """Per issuer."""
-    proof: bytes

@@ -17,7 +17,6 @@ from peermean.protocol.core.step import Callback, Message, PeerMemory
 from peermean.protocol.delivery.gossip import Broadcaster
 from peermean.protocol.delivery.outbox import Outbox
 from peermean.protocol.delivery.relay import MAX_RELAYED_BYTES, Relay
-from peermean.protocol.instance.grace_period import GracePeriod
 from peermean.protocol.liveness.clock import ACTIVE_INTERVAL_SECONDS, LogicalClock
 from peermean.protocol.liveness.failure_detector import FailureDetector, PeerState
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
@@ -82,7 +81,6 @@ class InstanceContext:
         self.slot_number = self.priority = slot_number
         self.outbox = Outbox(services.host, services.failure_detector)
         self.broadcaster = Broadcaster(self, self.outbox)
-        self.grace_period = GracePeriod()
         self.alive_until_ticks = 0.0
         self.watched_peers: set[int] = set()
         """The non-neighbors whose state a step of the current phase has asked for."""
@@ -161,9 +159,7 @@ class InstanceContext:
         self.broadcaster.broadcast(message, origin)
 
     def is_down(self, peer: int) -> bool:
-        if peer == self.own_index or not (state := self._watch_peer(peer)).is_down:
-            return False
-        return not (peer in self.neighbors and self.grace_period.is_awaited(state))
+        return peer != self.own_index and self._watch_peer(peer).is_down
 
     def is_suspected(self, peer: int) -> bool:
         return peer != self.own_index and self._watch_peer(peer).is_suspected
@@ -189,20 +185,7 @@ class InstanceContext:
         self._services.clock.call_after_ticks(tick_count, self._defer_callback(callback))
 
     def call_after_idle_ticks(self, tick_count: float, callback: Callback) -> None:
-        start_timer = self._services.clock.call_after_idle_ticks
-        self.grace_period.call_after_end(partial(start_timer, tick_count, self._defer_callback(callback)))
-
-    def start_grace_period(self, closed_at_seconds: float, duration_seconds: float, on_end: Callback) -> None:
-        host = self._services.host
-        if (remaining_seconds := closed_at_seconds + duration_seconds - host.get_monotonic_seconds()) > 0:
-            self.grace_period.start(closed_at_seconds, duration_seconds, self._defer_callback(on_end))
-            host.call_later(remaining_seconds, self.grace_period.end)
-
-    def call_after_grace_period(self, callback: Callback) -> None:
-        self.grace_period.call_after_end(self._defer_callback(callback))
-
-    def end_grace_period(self) -> None:
-        self.grace_period.end()
+        self._services.clock.call_after_idle_ticks(tick_count, self._defer_callback(callback))
 
     def call_soon(self, callback: Callback) -> None:
         self._services.job_queue.add_job(self.priority, partial(self._run_job, callback))

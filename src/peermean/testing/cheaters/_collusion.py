@@ -15,7 +15,7 @@ from peermean.protocol.dealing.structures import EntryRequest
 from peermean.protocol.instance.context import InstanceContext
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.contribution.holder import Holder
-from peermean.protocol.phases.contribution.messages import Dealing, DealingReceipt, EntryReceipt, RoleGrant
+from peermean.protocol.phases.contribution.messages import Dealing, DealingReceipt, EntryReceipt
 from peermean.protocol.phases.contribution.phase import Contribution
 from peermean.protocol.phases.contribution.role_assigner import RoleAssigner
 from peermean.protocol.phases.mixing.messages import StateKey, StateRequest
@@ -46,16 +46,8 @@ class ColludingHolder(Holder):
             return
         dealing = PublicDealing(self.scheme, sender, message.header)
         self._dealings[dealing.digest] = dealing
-
-    def _handle_grant(self, sender: int, message: RoleGrant) -> None:
-        if sender not in get_accomplices(self.context):
-            super()._handle_grant(sender, message)
-            return
-        for dealing in self._dealings.values():
-            if dealing.dealer == sender:
-                instance_id = self.context.instance_id
-                statement = compute_dealing_statement(instance_id, sender, dealing.digest, message.role)
-                self._sign_when_durable(sender, DealingReceipt, statement)
+        statement = compute_dealing_statement(self.context.instance_id, sender, dealing.digest, message.role)
+        self._send_receipt(sender, DealingReceipt, statement)
 
     def _handle_entry_request(self, sender: int, message: EntryRequest) -> None:
         dealing = self._dealings.get(message.dealing_certificate.dealing_digest)
@@ -63,9 +55,7 @@ class ColludingHolder(Holder):
             super()._handle_entry_request(sender, message)
             return
         entry = create_entry(dealing, message.mask_justification)
-        self._sign_when_durable(
-            sender, EntryReceipt, compute_entry_statement(self.context.instance_id, entry)
-        )
+        self._send_receipt(sender, EntryReceipt, compute_entry_statement(self.context.instance_id, entry))
 
 
 class ColludingAssigner(RoleAssigner):

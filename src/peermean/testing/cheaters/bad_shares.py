@@ -19,10 +19,10 @@ from peermean.testing.cheaters._collusion import ColludingAssigner, ColludingCon
 
 
 class _Assigner(ColludingAssigner):
-    def send_grant(self, holder: int, role: int, block_keys: Mapping[int, bytes]) -> None:
+    def send_dealing(self, holder: int, role: int, block_keys: Mapping[int, bytes]) -> None:
         if self._certificate is not None and list(self.roles).index(holder) >= ROLE_COUNT:
             block_keys = {block: key[::-1] for block, key in block_keys.items()}
-        super().send_grant(holder, role, block_keys)
+        super().send_dealing(holder, role, block_keys)
 
 
 class _Dealer(Dealer):

@@ -5,12 +5,13 @@ waited for the cheater is still in time.
 """
 
 from collections.abc import Iterable
-from functools import partial
+from functools import cached_property, partial
 
 from peermean.protocol.consensus.messages import Certificate, Proposal
 from peermean.protocol.consensus.proposer import Proposer
 from peermean.protocol.consensus.views import VOTING_TIMEOUT_SHARE
 from peermean.protocol.core import timeouts
+from peermean.protocol.core.hedge_timer import HedgeTimer
 from peermean.protocol.core.quorum import Vote
 from peermean.protocol.core.step import Message
 from peermean.protocol.core.timeouts import (
@@ -22,31 +23,42 @@ from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.context import InstanceContext
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.manifest.model import Manifest
+from peermean.protocol.phases.agreement.collection import VICTIM_DELAY_HEDGES
 from peermean.protocol.phases.agreement.messages import Report
 from peermean.protocol.phases.audit.messages import Attestation, ClaimCertificate
 from peermean.protocol.phases.contribution import messages
 from peermean.protocol.phases.mixing.messages import MixingState
 from peermean.testing.cheaters._leadership import create_agreement_class, create_slot_class
 
+DELAY_HEDGES: dict[type[Message], float] = {
+    messages.MaskOffer: 0.8,
+    messages.MaskChallenge: 0.8,
+    messages.DealingReceipt: 0.8,
+    messages.DealingCertified: 0.8,
+    messages.EntryReceipt: 0.8,
+    messages.EntryCertified: VICTIM_DELAY_HEDGES - 1,
+}
 MARGIN_TICKS = 2
 """A timer fires at the end of a round of the clock, up to 1.5 ticks late."""
 TIMEOUT_TICKS: dict[type[Message], float] = {
-    messages.MaskOffer: timeouts.OFFER_TIMEOUT_TICKS,
-    messages.MaskChallenge: timeouts.CHALLENGE_TIMEOUT_TICKS - timeouts.OFFER_TIMEOUT_TICKS,
-    messages.DealingCertified: timeouts.CERTIFICATE_TIMEOUT_TICKS,
-    messages.EntryReceipt: timeouts.ESCALATION_TICKS,
     Report: REPORT_TIMEOUT_TICKS / 2,
     Vote: GRACE_TICKS,
 }
 
 
 class SlowContext(InstanceContext):
+    @cached_property
+    def _timer(self) -> HedgeTimer:
+        return HedgeTimer(self)
+
     def get_delay_ticks(self, message: Message) -> float:
         return TIMEOUT_TICKS.get(type(message), 0) - MARGIN_TICKS
 
     def multicast(self, peers: Iterable[int], message: Message) -> None:
         for peer in peers:
-            if peer != self.own_index and (delay_ticks := self.get_delay_ticks(message)) > 0:
+            if hedge_count := DELAY_HEDGES.get(type(message)):
+                self._timer.call_after_hedges(hedge_count, partial(super().multicast, [peer], message))
+            elif peer != self.own_index and (delay_ticks := self.get_delay_ticks(message)) > 0:
                 self.call_after_ticks(delay_ticks, partial(super().multicast, [peer], message))
             elif isinstance(message, Attestation | ClaimCertificate | MixingState):
                 delay_seconds = (timeouts.CLAIM_ROUND_TRIPS - 1) * self.get_round_trip_seconds()

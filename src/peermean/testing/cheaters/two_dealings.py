@@ -39,8 +39,8 @@ class _PartialContext:
         if peer in self.audience:
             self._context.send(peer, message)
 
-    def is_suspected(self, peer: int) -> bool:
-        return peer not in self.audience or self._context.is_suspected(peer)
+    def is_down(self, peer: int) -> bool:
+        return peer not in self.audience or self._context.is_down(peer)
 
     def multicast(self, peers: Iterable[int], message: Message) -> None:
         for peer in peers:
@@ -51,6 +51,11 @@ class _PartialContext:
 
     def load(self, key: str) -> bytes | None:
         return self._context.load(self._key_prefix + key)
+
+
+class _Dealer(Dealer):
+    def _select_awaited_issuers(self, issuers: set[int]) -> None:
+        super()._select_awaited_issuers(issuers & cast(_PartialContext, self.context).audience)
 
 
 class _Multiplexer(Step):
@@ -74,6 +79,8 @@ class _Multiplexer(Step):
 
 
 class _Contribution(ColludingContribution):
+    dealer_class = _Dealer
+
     def __init__(self, context: Context, on_report: Callback) -> None:
         self._context = context
         self._first_context = _PartialContext(context, "")
@@ -81,7 +88,7 @@ class _Contribution(ColludingContribution):
         super().__init__(context, on_report)
         self.dealer.context = cast(Context, self._first_context)
         second_context = cast(Context, self._second_context)
-        self._second_dealer = Dealer(
+        self._second_dealer = _Dealer(
             second_context, DealingStore(second_context), CertificateDirectory(context), on_report
         )
         self.steps = (_Multiplexer(context, (self.dealer, self._second_dealer)), self.holder, self.backups)

@@ -15,15 +15,14 @@ from typing import cast
 import numpy as np
 from msgspec.structs import replace
 
-from peermean.crypto.field import FieldVector, add_vectors, encode_vector
+from peermean.crypto.field import add_vectors, encode_vector
 from peermean.crypto.range_proof import Prover
 from peermean.protocol.core.certificates import DealingCertificate, Entry
 from peermean.protocol.core.step import Context
-from peermean.protocol.dealing.builder import DealingBuilder, OfferedMask
+from peermean.protocol.dealing.builder import DealingBuilder
 from peermean.protocol.dealing.headers import create_excerpt, decode_block_fingerprints
 from peermean.protocol.dealing.items import FIRST_MASK_ITEM, ROLE_BLOCKS, split_seeds
 from peermean.protocol.dealing.records import OwnEntry
-from peermean.protocol.dealing.scheme import PublicDealing
 from peermean.protocol.dealing.structures import Commitment, DealingHeader
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.manifest.model import Accusation
@@ -53,17 +52,10 @@ def _is_colluding_issuer(context: Context, member: int) -> bool:
 class _Builder(DealingBuilder):
     context: Context
 
-    def commit_input(
-        self,
-        input_vector: FieldVector,
-        proof_commitment: bytes,
-        empty_sessions: bytes,
-        offers: Sequence[OfferedMask | None],
-    ) -> Commitment:
+    def add_offsets(self) -> None:
         for issuer in self.scheme.get_mask_issuers(self.dealer):
             if _is_colluding_issuer(self.context, issuer):
-                input_vector = add_offset(input_vector)
-        return super().commit_input(input_vector, proof_commitment, empty_sessions, offers)
+                self._partial_sum = add_offset(self._partial_sum)
 
     def create_header(self, commitment: Commitment, user_seeds: Sequence[bytes | None]) -> DealingHeader:
         header, scheme = super().create_header(commitment, user_seeds), self.scheme
@@ -85,8 +77,10 @@ class _Dealer(Dealer):
     builder_class = _Builder
     assigner_class = ColludingAssigner
 
-    def send_dealing(self, dealing: PublicDealing) -> None:
-        super().send_dealing(dealing)
+    def _create_dealing(self, builder: DealingBuilder, commitment: Commitment, proof: bytes) -> None:
+        super()._create_dealing(builder, commitment, proof)
+        dealing = self.records.load_dealing(self.context.own_index)
+        assert dealing is not None
         certificate = DealingCertificate(dealing.dealer, dealing.digest, ())
         message = DealingCertified(certificate, create_excerpt(dealing.header, dealing.challenge_seed))
         self.context.multicast(
@@ -95,6 +89,7 @@ class _Dealer(Dealer):
 
     def _commit_input(self, builder: DealingBuilder, prover: Prover, empty_sessions: bytes) -> None:
         cast(_Builder, builder).context = self.context
+        cast(_Builder, builder).add_offsets()
         super()._commit_input(builder, prover, empty_sessions)
 
     def _handle_dealing_certificate(self, sender: int, message: DealingCertified) -> None:

@@ -1,12 +1,9 @@
 """The coordinator's collection of reports, which must count every live honest member without waiting long.
 
 1. It waits for a quorum of reports, however long that takes.
-2. It waits for each other member until it has the member's report or entry certificate, F + 1 neighbors
-   suspect the member, too few of its neighbors are unsuspected to certify it, the member does not answer
-   probes, or `REPORT_TIMEOUT_TICKS` have passed. After a long wait for the quorum, suspicions and probes are
-   ignored, because they date from the outage.
-   Until `DEALING_DEADLINE_TICKS`, the timeout starts again while an awaited member says that it is still
-   dealing. One neighbor that reports load makes a member's clock far slower than the coordinator's.
+2. It waits for each other member until that has an entry, abstains, or is absent according to its neighbors.
+   The deadline grows with the share of the members that it would exclude. It is never before a slow member
+   can have dealt, also one that returns at the end of the grace period. No other timeout excludes a member.
 3. It fetches the certificate of each used dealing that no entry certificate implies, and drops the users of
    those that nobody supplies. An honest user always has them, and so does a neighbor that would object to its
    omission. It also fetches each attested entry certificate that it lacks, for the same objections.
@@ -17,6 +14,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import zip_longest
 
 import numpy as np
 
@@ -29,15 +27,15 @@ from peermean.protocol.core.certificates import (
     verify_receipts,
 )
 from peermean.protocol.core.dealers import get_member
+from peermean.protocol.core.hedge_timer import HedgeTimer
 from peermean.protocol.core.quorum import compute_coverage, describe_missing_quorum
 from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import (
     ASK_ALL_AFTER_TICKS,
-    ASK_NEIGHBORS_AFTER_TICKS,
     CERTIFICATE_FETCH_TICKS,
-    DEALING_DEADLINE_TICKS,
-    POLL_AFTER_IDLE_TICKS,
+    MAX_SLOW_MEMBER_SECONDS,
     REPORT_TIMEOUT_TICKS,
+    SLOW_MEMBER_SECONDS_PER_PERCENT,
 )
 from peermean.protocol.delivery.collector import Collector
 from peermean.protocol.delivery.fetcher import MessageFetcher, create_message_fetcher
@@ -46,10 +44,13 @@ from peermean.protocol.phases.agreement.attestation import UnverifiedEntries
 from peermean.protocol.phases.agreement.evidence import CertificateStore, check_certificate_count
 from peermean.protocol.phases.agreement.messages import (
     CertificateRequest,
-    ProgressQuery,
-    ProgressReply,
     Report,
 )
+
+VICTIM_DELAY_HEDGES = 4
+"""By how much F cheating neighbors can delay the entry of an honest member."""
+SHARE_PER_HEDGE = 0.02
+"""For each such share of awaited members, the deadline is one hedge later."""
 
 EARLY_POLL_SHARE = 0.03
 """In a large roster, resuming members keep reports arriving, so idleness alone would start the polls late."""
@@ -63,10 +64,10 @@ CollectionCallback = Callable[[list[Entry], list[Accusation]], None]
 @dataclass
 class _Attempt:
     on_complete: CollectionCallback
+    deadline_seconds: float = math.inf
+    """Since the start of the instance."""
     had_outage: bool = False
-    are_timers_started: bool = False
-    are_reports_overdue: bool = False
-    is_report_timeout_over: bool = False
+    is_overdue: bool = False
     fetch_ticks: int | None = None
     """None until the wait for reports is over."""
     uncertified_dealings: dict[tuple[int, bytes], list[int]] = field(default_factory=dict)
@@ -85,20 +86,22 @@ class ReportCollector(Step):
         self._attempt: _Attempt | None = None
         self._reports = Collector(context)
         self._has_reported = self._reports.has_answered
-        self._is_suspected = np.zeros(context.roster.member_count, dtype=np.bool_)
-        self._queried_members: set[int] = set()
-        self._dealing_members: set[int] = set()
-        self._is_dealing_overdue = False
-        self._suspicions: defaultdict[int, set[int]] = defaultdict(set)
+        self._timer = HedgeTimer(context)
+        self._is_finished = np.zeros(context.roster.member_count, dtype=np.bool_)
+        self._is_suspected = self._is_finished.copy()
         self._downtimes: defaultdict[int, dict[int, int]] = defaultdict(dict)
+        """By suspect and reporting neighbor."""
+        self._grace_end_seconds = 0.0
+        self._max_awaited_downtime_seconds = 0.0
         self._complaints: defaultdict[int, dict[int, Receipt]] = defaultdict(dict)
 
     def get_handlers(self) -> Handlers:
-        return {Report: self._handle_report, ProgressReply: self._handle_progress_reply}
+        return {Report: self._handle_report}
 
-    def start_deadline(self) -> None:
-        expire = partial(setattr, self, "_is_dealing_overdue", True)
-        self.context.call_after_idle_ticks(DEALING_DEADLINE_TICKS, expire)
+    def start_grace_period(self, grace_seconds: float, closed_seconds: float) -> None:
+        """Until `grace_seconds` after the close, also await the members that went down recently."""
+        if grace_seconds > closed_seconds:
+            self._await_absent_members(grace_seconds - closed_seconds, 2 * grace_seconds)
 
     def collect_reports(self, on_complete: CollectionCallback) -> None:
         """Call `on_complete(entries, accusations)` once, never synchronously, unless cancelled."""
@@ -140,14 +143,10 @@ class ReportCollector(Step):
         return absences
 
     def find_shortest_downtime(self, manifest: Manifest) -> float:
-        """Return the seconds for which all unaccused members without an entry have been down.
-
-        A member's downtime is the longest that F + 1 of its neighbors have reported.
-        """
+        """Return the seconds for which all unaccused members without an entry have been down."""
         accused_members = {accusation.accused for accusation in manifest.columns.accusations}
         members = set(np.flatnonzero(~manifest.input_mask).tolist()) - accused_members
-        claims = (sorted(self._downtimes[member].values(), reverse=True) for member in members)
-        return min((item[FAULT_BOUND] if len(item) > FAULT_BOUND else 0 for item in claims), default=math.inf)
+        return min(map(self._get_downtime_seconds, members), default=math.inf)
 
     def count_isolated_members(self) -> int:
         """Return how many members lack the neighbors for a dealing but could be guests.
@@ -159,6 +158,15 @@ class ReportCollector(Step):
         has_host = (is_live & (live_counts > RECEIPT_THRESHOLD))[roster.neighbor_array].any(axis=1)
         isolated = np.flatnonzero((live_counts < RECEIPT_THRESHOLD) & has_host).tolist()
         return len(set(isolated) - self._store.entries.keys())
+
+    def _await_absent_members(self, duration_seconds: float, max_downtime_seconds: float) -> None:
+        def end_grace_period() -> None:
+            self._max_awaited_downtime_seconds = 0.0
+            self.queue_evaluation()
+
+        self._grace_end_seconds = self._timer.get_elapsed_seconds() + duration_seconds
+        self._max_awaited_downtime_seconds = max_downtime_seconds
+        self.context.call_later(duration_seconds, end_grace_period)
 
     def _handle_report(self, sender: int, report: Report) -> None:
         roster = self.context.roster
@@ -176,36 +184,50 @@ class ReportCollector(Step):
             if complaint.signer != sender or not verify_receipts(roster, accused, statement, (complaint,), 1):
                 raise ProtocolViolationError(f"the complaint about member {accused} has an invalid signature")
             self._complaints[accused][sender] = complaint
-        for suspect in report.suspects:
-            self._suspicions[suspect].add(sender)
-            self._is_suspected[suspect] = len(self._suspicions[suspect]) > FAULT_BOUND
-        for suspect, downtime_seconds in zip(report.suspects, report.downtimes, strict=False):
-            self._downtimes[suspect][sender] = downtime_seconds
+        downtimes = dict(zip_longest(report.suspects, report.downtimes[: len(report.suspects)], fillvalue=0))
+        for neighbor in neighbors:
+            claims = self._downtimes[neighbor]
+            claims.pop(sender, None)
+            if neighbor in downtimes:
+                claims[sender] = downtimes[neighbor]
+            self._is_suspected[neighbor] = len(claims) > FAULT_BOUND
+        self._is_finished[sender] |= not report.is_dealing
         self._reports.record_answer(sender)
         self.queue_evaluation()
 
-    def _handle_progress_reply(self, sender: int, _reply: ProgressReply) -> None:
-        self._dealing_members.add(sender)
+    def _get_downtime_seconds(self, member: int) -> int:
+        """Return the longest downtime that F + 1 neighbors of `member` have reported, or 0."""
+        claims = sorted(self._downtimes[member].values(), reverse=True)
+        return claims[FAULT_BOUND] if len(claims) > FAULT_BOUND else 0
 
-    def _list_awaited_members(self, attempt: _Attempt) -> list[int]:
-        if attempt.had_outage:
-            return [
-                member for member in self._reports.list_missing_members() if member not in self._store.entries
-            ]
-        is_certifiable = compute_coverage(self.context.roster, self._has_reported | ~self._is_suspected)
+    def _list_awaited_members(self) -> list[int]:
+        roster = self.context.roster
+        is_certifiable = compute_coverage(roster, self._has_reported | ~self._is_suspected)
+        is_certifiable |= self.context.is_retry or self._max_awaited_downtime_seconds > 0
+        certified_members = {get_member(roster, dealer) for dealer in self._store.entries}
         return [
             member
-            for member in np.flatnonzero(is_certifiable & ~(self._has_reported | self._is_suspected)).tolist()
-            if member not in self._store.entries
-            and not (member in self._reports.polled_members and self.context.is_down(member))
+            for member in np.flatnonzero(is_certifiable & ~self._is_finished).tolist()
+            if member not in certified_members and not self._is_absent(member)
         ]
+
+    def _is_absent(self, member: int) -> bool:
+        """A member with a saturated uplink appears down, but only to the neighbors that get its vectors."""
+        if not self._is_suspected[member]:
+            return False
+        vouching_count = len(self._list_reported_neighbors(member)) - len(self._downtimes[member])
+        return len(self._complaints[member]) > FAULT_BOUND or (
+            vouching_count <= FAULT_BOUND
+            and self._get_downtime_seconds(member) >= self._max_awaited_downtime_seconds
+        )
 
     def _handle_tick(self, attempt: _Attempt) -> None:
         self._unverified.resolve_certificates(len(self.context.neighbors) - 1)
         if attempt.fetch_ticks is not None:
             attempt.fetch_ticks += 1
         elif self._reports.has_quorum:
-            self._query_awaited_members(attempt)
+            self._reports.idle_ticks += 1
+            self._query_awaited_members(attempt, self._list_awaited_members())
         elif self._is_dealing_over():
             self._reports.idle_ticks += 1
             self._reports.poll_if_stalled()
@@ -220,41 +242,34 @@ class ReportCollector(Step):
             or report_count > self.context.roster.byzantine_bound
         )
 
-    def _query_awaited_members(self, attempt: _Attempt) -> None:
-        self._reports.idle_ticks += 1
-        if not attempt.are_timers_started:
-            attempt.are_timers_started = True
-            self._start_report_timer(attempt)
-            expire = partial(setattr, attempt, "are_reports_overdue", True)
-            self.context.call_after_idle_ticks(ASK_NEIGHBORS_AFTER_TICKS, expire)
-        is_overdue = attempt.are_reports_overdue
-        awaited_members = self._list_awaited_members(attempt)
-        are_few = len(awaited_members) <= EARLY_POLL_SHARE * self.context.roster.member_count
-        if is_overdue or are_few or self._reports.idle_ticks >= POLL_AFTER_IDLE_TICKS:
-            self._reports.poll_members(awaited_members)
-        if is_overdue or (are_few and len(awaited_members) <= MAX_EARLY_REQUEST_COUNT):
-            for member in awaited_members:
-                for holder in self._list_reported_neighbors(member)[: FAULT_BOUND + 1]:
-                    if (holder, member) not in attempt.asked_holders:
-                        attempt.asked_holders.add((holder, member))
-                        self.context.send(holder, CertificateRequest(member, ()))
-                if is_overdue and member not in self._queried_members:
-                    self._queried_members.add(member)
-                    self.context.send(member, ProgressQuery())
-
-    def _start_report_timer(self, attempt: _Attempt) -> None:
-        self.context.call_after_idle_ticks(
-            REPORT_TIMEOUT_TICKS, partial(self._handle_report_timeout, attempt)
-        )
-
-    def _handle_report_timeout(self, attempt: _Attempt) -> None:
-        if attempt is not self._attempt:
+    def _query_awaited_members(self, attempt: _Attempt, members: list[int]) -> None:
+        """A relay may have lost the report of one of `members`, and a cheater may withhold its own."""
+        are_few = len(members) <= EARLY_POLL_SHARE * self.context.roster.member_count
+        if not are_few and self._reports.idle_ticks <= 1:
             return
-        dealing_members = self._dealing_members.intersection(self._list_awaited_members(attempt))
-        if not self._is_dealing_overdue and not all(map(self.context.is_down, dealing_members)):
-            self._start_report_timer(attempt)
-        else:
-            attempt.is_report_timeout_over = True
+        self._reports.poll_members(members)
+        for member in members if len(members) <= MAX_EARLY_REQUEST_COUNT else ():
+            for holder in self._list_reported_neighbors(member)[: FAULT_BOUND + 1]:
+                if (holder, member) not in attempt.asked_holders:
+                    attempt.asked_holders.add((holder, member))
+                    self.context.send(holder, CertificateRequest(member, ()))
+
+    def _shorten_deadline(self, attempt: _Attempt, awaited_count: int) -> None:
+        def handle_deadline() -> None:
+            attempt.is_overdue = True
+            self.queue_evaluation()
+
+        context, elapsed_seconds = self.context, self._timer.get_elapsed_seconds()
+        hedge_count = VICTIM_DELAY_HEDGES + awaited_count / (SHARE_PER_HEDGE * context.roster.member_count)
+        upload_seconds = self._timer.compute_upload_seconds()
+        slow_member_seconds = SLOW_MEMBER_SECONDS_PER_PERCENT * 100 / context.roster.member_count
+        deadline_seconds = max(
+            elapsed_seconds + hedge_count * self._timer.get_hedge_seconds(),
+            max(self._grace_end_seconds, upload_seconds) + min(slow_member_seconds, MAX_SLOW_MEMBER_SECONDS),
+        )
+        if deadline_seconds < attempt.deadline_seconds:
+            attempt.deadline_seconds = deadline_seconds
+            context.call_later(deadline_seconds - elapsed_seconds, handle_deadline)
 
     def _list_reported_neighbors(self, member: int) -> list[int]:
         return [
@@ -275,8 +290,12 @@ class ReportCollector(Step):
             yield from ((peer, CertificateRequest(member, ())) for peer in peers)
 
     def _evaluate_attempt(self, attempt: _Attempt) -> None:
+        if attempt.had_outage:  # The suspicions date from it, and its members return one by one.
+            attempt.had_outage = False
+            self._await_absent_members(self._timer.get_hedge_seconds(), math.inf)
         if attempt.fetch_ticks is None:
-            if not attempt.is_report_timeout_over and self._list_awaited_members(attempt):
+            if not attempt.is_overdue and (awaited_members := self._list_awaited_members()):
+                self._shorten_deadline(attempt, len(awaited_members))
                 return
             attempt.fetch_ticks = 0
         self._unverified.resolve_certificates()

@@ -29,23 +29,13 @@ class Report(Message, tag=49, frozen=True):
     evidence: CertificateSet
     """What the member has of the certificates of `suspects`."""
     suspects: tuple[int, ...]
-    """The neighbors that it has seen as down, late or cheating."""
+    """The neighbors that are down at the time of the report, or have cheated."""
     complaints: tuple[tuple[int, Receipt], ...]
     """Its signed complaints, each with the accused neighbor."""
     downtimes: tuple[int, ...] = ()
     """Per suspect, the seconds for which it has been down."""
-
-
-class ProgressQuery(Message, tag=50, frozen=True):
-    """Asks a member why its report is overdue."""
-
-
-class ProgressReply(Message, tag=51, frozen=True):
-    """Says that the sender is still waiting for its neighbors, and will report."""
-
-
-class GraceNotice(Message, tag=52, frozen=True):
-    """Says that the sender's grace period has ended."""
+    is_dealing: bool = False
+    """Whether it may yet get an entry, although it lacks answers of its neighbors."""
 
 
 MESSAGE_TYPES: tuple[type[Message], ...] = (
@@ -53,7 +43,4 @@ MESSAGE_TYPES: tuple[type[Message], ...] = (
     CertificateSet,
     CertificateRequest,
     Report,
-    ProgressQuery,
-    ProgressReply,
-    GraceNotice,
 )

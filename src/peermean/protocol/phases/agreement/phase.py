@@ -16,7 +16,6 @@ from peermean.protocol.manifest.model import Accusation, Manifest
 from peermean.protocol.manifest.planning import create_retry, plan_manifest, should_retry_attempt
 from peermean.protocol.phases.agreement.collection import ReportCollector
 from peermean.protocol.phases.agreement.evidence import CertificateStore, ContributionView
-from peermean.protocol.phases.agreement.grace_notices import GraceNotices
 from peermean.protocol.phases.agreement.messages import CertificateRequest, Report
 from peermean.protocol.phases.agreement.objections import Objections
 from peermean.protocol.phases.agreement.reporter import Reporter
@@ -39,8 +38,7 @@ class ManifestAgreement:
         self._objections = Objections(context, self.store)
         self.reporter = Reporter(context, contribution, self.store, self._objections)
         self.collector = ReportCollector(context, self.store)
-        self._grace_notices = GraceNotices(context)
-        self.steps: tuple[Step, ...] = (self.store, self.reporter, self.collector, self._grace_notices)
+        self.steps: tuple[Step, ...] = (self.store, self.reporter, self.collector)
         self._on_report: Callback | None = None
         self._plan: Plan | None = None
         self._pending_vote: tuple[Manifest, Callback] | None = None
@@ -48,13 +46,10 @@ class ManifestAgreement:
     def start(self, on_report: Callback) -> None:
         """`on_report` is called whenever this member is ready to report, until `stop`."""
         self._on_report = on_report
-        self._grace_notices.start()
-        self.collector.start_deadline()
 
     def stop(self, manifest: Manifest) -> None:
         """Note that `manifest` is decided for this instance."""
         self._on_report = None
-        self._grace_notices.stop()
         self.handle_view(None)
         self.context.withdraw(Report)
         self._record_omissions(manifest)

@@ -1,16 +1,14 @@
 """A member's report to the coordinator of the current view, sent again whenever there is more to report.
 
-The first report waits up to one refresh interval for the neighbors' certificates, in order to attest them.
-A neighbor stays a suspect if it was down at any time in the view. Otherwise the coordinator would wait for
-each member that resumes and starts dealing, and in a large roster there is always another.
+The first report waits up to one hedge for the neighbors' certificates, in order to attest them.
 """
 
 from peermean.protocol.core.certificates import Entry
+from peermean.protocol.core.hedge_timer import HedgeTimer
 from peermean.protocol.core.step import Callback, Context, Handlers, Step
-from peermean.protocol.core.timeouts import REFRESH_INTERVAL_TICKS
 from peermean.protocol.phases.agreement.attestation import compute_attestation
 from peermean.protocol.phases.agreement.evidence import CertificateStore, ContributionView
-from peermean.protocol.phases.agreement.messages import CertificateSet, ProgressQuery, ProgressReply, Report
+from peermean.protocol.phases.agreement.messages import CertificateSet, Report
 from peermean.protocol.phases.agreement.objections import Objections
 from peermean.protocol.phases.contribution.messages import EntryCertified
 
@@ -26,7 +24,7 @@ class Reporter(Step):
         objections: Objections,
     ) -> None:
         super().__init__(context)
-        self._answered_peers: set[int] = set()
+        self._timer = HedgeTimer(context)
         self._contribution = contribution
         self._store = store
         self._objections = objections
@@ -39,10 +37,10 @@ class Reporter(Step):
         self.attested_entries: list[Entry] = []
         """Those of unsuspected neighbors and guests in the view's first report. The leader can get them."""
         self._reported_state: tuple[int, ...] = ()
-        """The sizes of the parts of the last report that can grow, other than the attestations."""
+        """A summary of the parts of the last report that can change, other than the attestations."""
 
     def get_handlers(self) -> Handlers:
-        return {ProgressQuery: self._handle_progress_query, EntryCertified: lambda *_: self.send_report()}
+        return {EntryCertified: lambda *_: self.send_report()}
 
     def handle_peer_change(self) -> None:
         self.send_report()
@@ -50,7 +48,6 @@ class Reporter(Step):
     def set_leader(self, leader: int | None) -> None:
         """Report to `leader` from now on, or to nobody."""
         self._leader = leader
-        self._suspects.clear()
         self._reported_state = ()
         self._on_reported = None
         if leader is not None:
@@ -70,27 +67,22 @@ class Reporter(Step):
 
     def send_report(self) -> None:
         """Send the report if this member is ready and the leader does not have it in this form."""
-        if self._leader is None:
+        if self._leader is None or not self._is_ready:
             return
         context, contribution = self.context, self._contribution
-        self._suspects.update(filter(context.is_down, context.neighbors))
-        if not self._is_ready:
-            return
         if not self._is_refresh_scheduled:
             self._is_refresh_scheduled = True
-            self.context.call_after_ticks(REFRESH_INTERVAL_TICKS, self._refresh_report)
-        self._suspects.update(
-            context.memory.late_members.intersection(context.neighbors), contribution.complaints
-        )
+            self._timer.call_after_hedges(1, self._refresh_report)
+        self._suspects = {*filter(context.is_down, context.neighbors), *contribution.complaints}
         certified = set(filter(contribution.get_entry_certificate, context.neighbors))
         awaited_count = len(context.neighbors) - len(certified | self._suspects)
         self._is_awaiting_neighbors &= awaited_count > UNAWAITED_NEIGHBOR_COUNT
         state = (
             contribution.own_entry_certificate is not None,
-            len(self._suspects),
             len(self._suspects & certified),
             len(contribution.complaints),
             len(contribution.list_guest_certificates()),
+            *sorted(self._suspects),
         )
         if state == self._reported_state or self._is_awaiting_neighbors:
             return
@@ -120,7 +112,15 @@ class Reporter(Step):
         )
         complaints = tuple(sorted(contribution.complaints.items()))
         downtimes = tuple(map(context.get_downtime_seconds, suspects))
-        return Report(own_certificate, attestations, evidence, suspects, complaints, downtimes)
+        return Report(
+            own_certificate,
+            attestations,
+            evidence,
+            suspects,
+            complaints,
+            downtimes,
+            contribution.is_in_progress,
+        )
 
     def _attest_entries(self, neighbors: set[int]) -> bool:
         """Set `attested_entries`, and return whether they are final. Otherwise their proofs are pending."""
@@ -133,11 +133,6 @@ class Reporter(Step):
         selected_entries = self._objections.select_attested_entries(entries, self.send_report)
         self.attested_entries = entries if selected_entries is None else selected_entries
         return selected_entries is not None
-
-    def _handle_progress_query(self, sender: int, _query: ProgressQuery) -> None:
-        if self._contribution.is_in_progress and sender not in self._answered_peers:
-            self._answered_peers.add(sender)
-            self.context.send(sender, ProgressReply())
 
     def _refresh_report(self) -> None:
         self._is_refresh_scheduled = self._is_awaiting_neighbors = False

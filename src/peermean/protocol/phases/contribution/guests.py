@@ -16,7 +16,6 @@ from peermean.protocol.core.step import (
     Context,
     Handlers,
     Message,
-    PeerMemory,
     ProtocolViolationError,
     Step,
 )
@@ -26,12 +25,7 @@ from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.messages import Abstention, EntryCertified, GuestMessage
 
 _from_guest_decoder = msgspec.msgpack.Decoder(
-    messages.MaskChallenge
-    | messages.Dealing
-    | messages.RoleGrant
-    | EntryRequest
-    | EntryCertified
-    | Abstention
+    messages.MaskChallenge | messages.Dealing | EntryRequest | EntryCertified | Abstention
 )
 _to_guest_decoder = msgspec.msgpack.Decoder(
     messages.MaskOffer
@@ -48,12 +42,14 @@ class _GuestContext:
     def __init__(self, context: Context, guest_id: int, live_holders: set[int]) -> None:
         self._context = context
         self.own_index = guest_id
-        self.memory = PeerMemory()
-        self.memory.late_members = set(get_holders(context.roster, guest_id)).difference(live_holders)
+        self._live_holders = live_holders
         self.call_when_witnessed = context.call_when_durable
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._context, name)
+
+    def is_down(self, peer: int) -> bool:
+        return peer not in self._live_holders or self._context.is_down(peer)
 
     def send(self, peer: int, message: Message) -> None:
         self.multicast((peer,), message)

@@ -1,18 +1,15 @@
 """A member's duties for its neighbors: it holds their dealings and verifies their entries.
 
-It accepts one dealing, one role in it and one entry per neighbor, and signs only once what the receipt
-vouches for is durable: the header, the difference and the block keys, or the disclosed seeds of the entry. It
-signs only an entry whose dealing it holds and whose certificate it has verified, so an entry's certificate
-also certifies that dealing. An invalid request yields a signed complaint, and the neighbor's further requests
-are ignored.
+It accepts one dealing and one entry per neighbor, and signs only once what the receipt vouches for is
+durable: the header, the difference and the block keys, or the disclosed seeds of the entry. It signs only an
+entry whose header it holds and whose certificate it has verified, so an entry's certificate also certifies
+that dealing. An invalid request yields a signed complaint, and the neighbor's further requests are ignored.
 """
 
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 
-from peermean.crypto.field import decode_vector
-from peermean.crypto.hashing import compute_digest
-from peermean.crypto.signature_batches import SignatureBatch
 from peermean.protocol.core.certificates import (
     ROLE_COUNT,
     Receipt,
@@ -20,7 +17,6 @@ from peermean.protocol.core.certificates import (
     compute_dealing_statement,
     compute_entry_statement,
 )
-from peermean.protocol.core.dealers import get_member
 from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.dealing.entries import get_disclosed_seeds, verify_entry
 from peermean.protocol.dealing.items import ROLE_BLOCKS, SEED_SIZE
@@ -36,7 +32,6 @@ from peermean.protocol.phases.contribution.messages import (
     DealingReceipt,
     EntryCertified,
     EntryReceipt,
-    RoleGrant,
 )
 from peermean.protocol.phases.contribution.rounds import require_dealer, require_member
 
@@ -53,7 +48,6 @@ class Holder(Step):
         self._backups = backups
         self._answered_dealers: set[int] = set()
         self._answered_entrants: set[int] = set()
-        self._early_grants: dict[int, RoleGrant] = {}
         self._early_requests: dict[int, EntryRequest] = {}
         """Those that arrived before their dealing."""
         self._lane_mask_candidates = get_lane_mask_candidates(context.roster, context.rotation_seed)
@@ -62,23 +56,25 @@ class Holder(Step):
     def get_handlers(self) -> Handlers:
         return {
             Dealing: self._handle_dealing,
-            RoleGrant: self._handle_grant,
             EntryRequest: self._handle_entry_request,
             EntryCertified: self._handle_entry_certificate,
         }
 
     def stop(self) -> None:
-        """Ignore further entries. Late dealings and roles are still stored, because the openings use them."""
+        """Sign nothing further. Late dealings are still stored, because the openings use them."""
         self._is_stopped = True
         self._early_requests.clear()
 
-    def verify_role(self, dealing: PublicDealing, role: HeldRole) -> None:
+    def verify_dealing(self, dealing: PublicDealing, role: HeldRole, message: Dealing) -> None:
+        if dealing.has_lane_mask != (dealing.dealer in self._lane_mask_candidates):
+            raise ProtocolViolationError("exactly the lane-mask candidates must deal a lane mask")
         if role.is_verified:
-            difference = self.records.load_blob(dealing.dealer, "difference")
-            assert difference is not None
-            dealing.verify_role(role.get_block_keys(), decode_vector(difference, self.scheme.layout.length))
-        else:
-            dealing.verify_block_keys(role.get_block_keys())
+            dealing.verify_role(role.get_block_keys(), dealing.verify_difference(message.difference))
+            dealing.verify_range_proof(message.proof)
+            return
+        dealing.verify_block_keys(role.get_block_keys())
+        if message.difference:
+            dealing.verify_difference(message.difference)
 
     def verify_request(self, dealing: PublicDealing, request: EntryRequest) -> SignedEntry:
         self._directory.add_dealing_certificate(dealing.dealer, request.dealing_certificate)
@@ -86,46 +82,31 @@ class Holder(Step):
         return SignedEntry(statement, get_disclosed_seeds(request.mask_justification))
 
     def _handle_dealing(self, sender: int, message: Dealing) -> None:
-        require_dealer(self.context, sender, self.context.neighbors)
-        if sender in self.complaints or self.records.load_dealing(sender) is not None:
-            return
-        with self._complain_on_violation(sender, "dealing"):
-            dealing = PublicDealing(self.scheme, sender, message.header)
-            if dealing.has_lane_mask != (sender in self._lane_mask_candidates):
-                raise ProtocolViolationError("exactly the lane-mask candidates must deal a lane mask")
-            dealing.verify_difference(message.difference)
-        self.records.store_dealing(dealing, message.difference)
-        if sender in self._early_grants:
-            self._handle_grant(sender, self._early_grants.pop(sender))
-        if sender in self._early_requests:
-            self._handle_entry_request(sender, self._early_requests.pop(sender))
-
-    def _handle_grant(self, sender: int, message: RoleGrant) -> None:
         context = self.context
         require_member(context.own_index, self.scheme.get_holders(sender))
         if sender in self._answered_dealers or sender in self.complaints:
             return
-        dealing = self.records.load_dealing(sender)
-        if dealing is None:
-            self._early_grants[sender] = message
-            return
-        role = self.records.load_record(sender, HeldRole)
-        if role is None:
+        dealing, role = self.records.load_dealing(sender), self.records.load_record(sender, HeldRole)
+        if dealing is None or role is None:
             with self._complain_on_violation(sender, "dealing"):
+                dealing = PublicDealing(self.scheme, sender, message.header)
                 role = self._decrypt_role(sender, message)
-                self.verify_role(dealing, role)
+                self.verify_dealing(dealing, role, message)
+            self.records.store_dealing(dealing, message.difference)
             self.records.store_role(sender, role)
         self._answered_dealers.add(sender)
         if role.is_verified:
             self._backups.send_backup(dealing, role)
             statement = compute_dealing_statement(context.instance_id, sender, dealing.digest, role.role)
-            self._sign_when_durable(sender, DealingReceipt, statement)
+            context.call_when_durable(partial(self._send_receipt, sender, DealingReceipt, statement))
+        if sender in self._early_requests:
+            self._handle_entry_request(sender, self._early_requests.pop(sender))
 
-    def _decrypt_role(self, dealer: int, message: RoleGrant) -> HeldRole:
+    def _decrypt_role(self, dealer: int, message: Dealing) -> HeldRole:
         keys = decrypt_payload(self.context, KEYS_PURPOSE, dealer, message.encrypted_keys)
         if not 0 <= message.role < ROLE_COUNT or len(keys) != len(ROLE_BLOCKS[message.role]) * SEED_SIZE:
             raise ProtocolViolationError(f"{len(keys)} bytes are not the keys of role {message.role}")
-        return HeldRole(message.role, keys, message.needs_receipt)
+        return HeldRole(message.role, keys, is_verified=bool(message.proof) and not self._is_stopped)
 
     def _handle_entry_request(self, sender: int, message: EntryRequest) -> None:
         require_dealer(self.context, sender, self.context.neighbors)
@@ -141,23 +122,18 @@ class Holder(Step):
                 signed_entry = self.verify_request(dealing, message)
             self.records.store_record(sender, signed_entry)
         self._answered_entrants.add(sender)
-        self._sign_when_durable(sender, EntryReceipt, signed_entry.statement)
+        send_receipt = partial(self._send_receipt, sender, EntryReceipt, signed_entry.statement)
+        if signed_entry.disclosed_seeds:
+            self.context.call_when_durable(send_receipt)
+        else:
+            send_receipt()
 
     def _handle_entry_certificate(self, sender: int, message: EntryCertified) -> None:
         require_dealer(self.context, sender, self.context.neighbors)
         self._directory.add_entry_certificate(sender, message.certificate)
 
-    def _sign_when_durable(
-        self, neighbor: int, receipt_type: type[DealingReceipt | EntryReceipt], statement: bytes
-    ) -> None:
-        """Batch the receipts for `neighbor` across sessions, because the same members verify all of them."""
-        context, batches = self.context, self.context.memory.receipt_batches
-        member = get_member(context.roster, neighbor)
-        if member not in batches or not batches[member].is_open:
-            batches[member] = SignatureBatch(context.identity.sign)
-        salt = compute_digest("receipt salt", context.identity.signing_seed, statement)
-        get_signature = batches[member].add_digest(statement, salt)
-        context.call_when_durable(lambda: context.send(neighbor, receipt_type(get_signature())))
+    def _send_receipt(self, dealer: int, kind: type[DealingReceipt | EntryReceipt], statement: bytes) -> None:
+        self.context.send(dealer, kind(self.context.identity.sign(statement)))
 
     @contextmanager
     def _complain_on_violation(self, accused: int, subject: str) -> Iterator[None]:

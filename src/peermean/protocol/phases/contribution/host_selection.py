@@ -4,9 +4,8 @@
 2. One with fewer than 2F + 1 chooses the neighbor with the most, and tells its neighbors its guest ID.
 3. Every member tells its neighbors its guests, to which they then issue masks.
 
-Nothing here affects safety: a false message costs an unused mask, or a guest its entry. Only suspicion
-ends a wait, because a member that lacks neighbors has a slow clock: it is late in marking them as down, and
-its live neighbors remember it as late.
+Nothing here affects safety: a false message costs an unused mask, or a guest its entry. A round does not
+wait for a suspected neighbor.
 """
 
 from collections.abc import Callable
@@ -15,8 +14,8 @@ from functools import partial
 
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.dealers import create_guest_id, get_holders, get_member, get_vertex, is_guest
+from peermean.protocol.core.hedge_timer import HedgeTimer
 from peermean.protocol.core.step import Callback, Context, Handlers, ProtocolViolationError, Step
-from peermean.protocol.core.timeouts import HOST_SELECTION_TICKS
 from peermean.protocol.phases.contribution.messages import Abstention, GuestList, HostChoice, LiveNeighbors
 from peermean.protocol.phases.contribution.rounds import require_member
 
@@ -44,6 +43,7 @@ class HostSelection(Step):
         self._awaited = set(context.neighbors)
         self._round: tuple[dict[int, tuple[int, ...]], Callback] | None = None
         self._round_count = 0
+        self._timer = HedgeTimer(context)
 
     def get_handlers(self) -> Handlers:
         return {
@@ -72,8 +72,8 @@ class HostSelection(Step):
     def _begin_round(self, answers: dict[int, tuple[int, ...]], on_end: Callback) -> None:
         self._round = (answers, on_end)
         self._round_count += 1
-        timeout_ticks = self._round_count * HOST_SELECTION_TICKS
-        self.context.call_after_idle_ticks(timeout_ticks, partial(self._end_round, self._round_count))
+        # The timeouts grow, so that a neighbor that has waited out one round is in time for the next.
+        self._timer.call_after_hedges(2 * self._round_count, partial(self._end_round, self._round_count))
         self.handle_peer_change()
 
     def _end_round(self, round_count: int) -> None:

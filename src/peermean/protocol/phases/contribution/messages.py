@@ -19,18 +19,16 @@ class MaskChallenge(Message, frozen=True, tag=11):
 
 
 class Dealing(Message, frozen=True, tag=12):
-    """Round 3, from a dealer to all its holders."""
+    """Round 3, from a dealer to one holder. Only a holder that is asked for a receipt gets `proof`.
+
+    The others get `difference` only from a guest, whose value needs the attestation of 2F + 1 holders.
+    """
 
     header: DealingHeader
-    difference: bytes
-
-
-class RoleGrant(Message, frozen=True, tag=19):
-    """Round 3, from a dealer to one holder. It needs no receipt once the dealing is certified."""
-
     role: int
     encrypted_keys: bytes
-    needs_receipt: bool
+    difference: bytes
+    proof: bytes
 
 
 class DealingReceipt(Message, frozen=True, tag=13):
@@ -38,10 +36,23 @@ class DealingReceipt(Message, frozen=True, tag=13):
 
 
 class DealingCertified(Message, frozen=True, tag=14):
-    """End of round 3, from a dealer to its neighbors."""
+    """End of round 3, from a dealer to its users. A user gets it again with its late binding."""
 
     certificate: DealingCertificate
     excerpt: Excerpt
+
+
+class BindingRequest(Message, frozen=True, tag=114):
+    """From an issuer to its holders, for a challenge of `user` that arrived after the header."""
+
+    user: int
+    challenge_seed: bytes
+    block_fingerprints: bytes
+
+
+class BindingReceipt(Message, frozen=True, tag=115):
+    user: int
+    signature: bytes
 
 
 class EntryReceipt(Message, frozen=True, tag=16):
@@ -101,9 +112,10 @@ MESSAGE_TYPES: tuple[type[Message], ...] = (
     MaskOffer,
     MaskChallenge,
     Dealing,
-    RoleGrant,
     DealingReceipt,
     DealingCertified,
+    BindingRequest,
+    BindingReceipt,
     EntryRequest,
     EntryReceipt,
     EntryCertified,

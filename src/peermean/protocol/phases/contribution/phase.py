@@ -4,8 +4,9 @@ from collections.abc import Sequence
 from functools import partial
 
 from peermean.protocol.core.certificates import DealingCertificate, EntryCertificate, Receipt
+from peermean.protocol.core.hedge_timer import HedgeTimer
 from peermean.protocol.core.step import Callback, Context, Step
-from peermean.protocol.core.timeouts import CERTIFICATE_TIMEOUT_TICKS
+from peermean.protocol.core.timeouts import STALL_HEDGES
 from peermean.protocol.dealing.records import DealingStore, OwnEntry, OwnStart
 from peermean.protocol.phases.contribution.backups import RoleBackups
 from peermean.protocol.phases.contribution.dealer import Dealer
@@ -13,13 +14,14 @@ from peermean.protocol.phases.contribution.directory import CertificateDirectory
 from peermean.protocol.phases.contribution.guests import GuestRouter, create_guest_context
 from peermean.protocol.phases.contribution.holder import Holder
 from peermean.protocol.phases.contribution.host_selection import HostSelection, Placement
+from peermean.protocol.phases.contribution.late_bindings import BindingHolder
 from peermean.statistics.submission import Submission
 
 
 class Contribution:
     """Calls `on_report` when this member gives up, and when its entry is certified, even after that.
 
-    A host first waits for its guests, whose certificates it reports. The coordinator cannot know of them.
+    A host first waits for its guests, whose certificates it attests in its report.
     """
 
     dealer_class: type[Dealer] = Dealer
@@ -30,6 +32,7 @@ class Contribution:
         self._context = context
         self._own_index = context.own_index
         self._on_report = on_report
+        self._timer = HedgeTimer(context)
         self._directory = CertificateDirectory(context)
         self.dealer = self.dealer_class(context, self.records, self._directory, self._handle_report)
         self.backups = RoleBackups(context, self.records)
@@ -37,7 +40,12 @@ class Contribution:
         self._selection = HostSelection(context, self._create_guest_dealer)
         handlers = {**self.dealer.get_handlers(), **self.holder.get_handlers()}
         self.guests = GuestRouter(context, handlers, self._release_report)
-        self.steps: tuple[Step, ...] = (self.dealer, self.holder, self.backups)
+        self.steps: tuple[Step, ...] = (
+            self.dealer,
+            self.holder,
+            self.backups,
+            BindingHolder(context, self.records),
+        )
         if context.is_retry:
             self.steps = (self._selection, self.guests, *self.steps)
         self._hosted_guests: tuple[int, ...] = ()
@@ -76,8 +84,8 @@ class Contribution:
 
     @property
     def is_in_progress(self) -> bool:
-        """Whether this member has started to deal and has not reported yet."""
-        return self.dealer.is_in_progress or bool(self._list_awaited_guests())
+        """Whether this member may yet get an entry, at its own vertex or as a guest."""
+        return (self.guests.dealer or self.dealer).is_in_progress
 
     @property
     def complaints(self) -> dict[int, Receipt]:
@@ -102,8 +110,8 @@ class Contribution:
         if self.guests.dealer is None:
             self.dealer.start(submissions)
         else:
-            self.dealer.resume()
             self.guests.dealer.start(submissions)
+            self.dealer.resume()
 
     def _create_guest_dealer(self, guest_id: int, live_holders: set[int]) -> None:
         context = create_guest_context(self._context, guest_id, live_holders)
@@ -117,7 +125,7 @@ class Contribution:
     def _handle_report(self) -> None:
         self._is_report_due = True
         if self._list_awaited_guests():
-            self._context.call_after_idle_ticks(CERTIFICATE_TIMEOUT_TICKS, self._handle_guest_timeout)
+            self._timer.call_after_hedges(STALL_HEDGES / 4, self._handle_guest_timeout)
         self._release_report()
 
     def _handle_guest_timeout(self) -> None:

@@ -2,14 +2,14 @@
 
 from collections.abc import Callable
 
-from peermean.crypto.signature_batches import verify_batched_signature
+from peermean.crypto.signatures import verify_signature
 from peermean.membership.roster import Roster
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD, Receipt
 from peermean.protocol.core.step import ProtocolViolationError
 
 
 def verify_receipt(roster: Roster, statement: bytes, signer: int, signature: bytes) -> Receipt:
-    if not verify_batched_signature(roster.members[signer].signing_key, statement, signature):
+    if not verify_signature(roster.members[signer].signing_key, statement, signature):
         raise ProtocolViolationError(f"the receipt of member {signer} is invalid")
     return Receipt(signer, signature)
 

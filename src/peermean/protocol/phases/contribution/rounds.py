@@ -1,18 +1,16 @@
 """Decides when a member stops waiting for its neighbors in one round.
 
-A neighbor that is skipped loses its masks with this member for the session, so a round ends only when at
-least 2F + 1 neighbors have answered, and each other one is down, is known to be late, or has run into the
-timeout. The timeout starts once most neighbors are accounted for. It grows from round to round, so that a
-neighbor that had to wait out one round's timeout is still in time for the next.
+A round ends when 2F + 1 holders have answered, and the other peers have answered, are down, or have had one
+more hedge. F cheaters can neither start that hedge early nor prevent it. A skipped peer stays countable,
+because it can still use this member's mask through a late binding.
 """
 
 from collections.abc import Collection
 
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.dealers import is_guest
+from peermean.protocol.core.hedge_timer import HedgeTimer
 from peermean.protocol.core.step import Callback, Context, ProtocolViolationError
-from peermean.protocol.core.timeouts import OPTIONAL_ANSWER_TICKS
-from peermean.protocol.liveness.failure_rules import is_responsive
 
 
 def require_member(member: int, allowed_members: Collection[int]) -> None:
@@ -35,63 +33,53 @@ def require_neighborhood(context: Context, vertex: int, sender: int) -> None:
 
 
 class Round:
-    """Collects answers from its creation on, and runs `on_end` once after `begin`, as a separate job."""
+    """Collects answers from its creation on, and runs `on_end` once after `begin`, as a separate job.
 
-    def __init__(self, context: Context, peers: Collection[int], timeout_ticks: float) -> None:
+    The hedge can expire before `begin`, so the delays of consecutive rounds do not add up.
+    """
+
+    def __init__(self, context: Context, timer: HedgeTimer, holders: Collection[int]) -> None:
+        self.peers = set(holders)
+        self.required_count = RECEIPT_THRESHOLD
+        """Of answers from `holders`."""
         self._context = context
-        self._timeout_ticks = timeout_ticks
-        self._on_end: Callback | None = None
-        self._neighbors = frozenset(peers)
-        self._peers = set(peers)
+        self._timer = timer
+        self._holders = frozenset(holders)
         self._answered: set[int] = set()
-        self._optional_peers: Collection[int] = ()
-        self._skipped_peers: Collection[int] = ()
+        self._on_end: Callback | None = None
         self._has_timer = False
-        self._is_cancelled = False
+        self._is_expired = False
 
-    def add_peers(self, peers: Collection[int]) -> None:
-        """Also wait for `peers`, whose answers do not count toward the 2F + 1."""
-        self._peers.update(peers)
-
-    def begin(self, on_end: Callback, optional_peers: Collection[int] = ()) -> None:
-        """`optional_peers` hold up the round only briefly, but are late only after the full timeout."""
-        self._optional_peers = optional_peers
+    def begin(self, on_end: Callback) -> None:
         self._on_end = on_end
         self.check_progress()
 
     def cancel(self) -> None:
-        self._is_cancelled = True
         self._on_end = None
 
-    def record_answer(self, neighbor: int) -> None:
-        self._answered.add(neighbor)
+    def expire(self) -> None:
+        """End the round if it has begun, however few have answered."""
+        if self._on_end is not None:
+            self._handle_timeout()
+
+    def record_answer(self, peer: int) -> None:
+        self._answered.add(peer)
         self.check_progress()
 
     def check_progress(self) -> None:
-        required_count = min(RECEIPT_THRESHOLD, len(self._neighbors))
-        if self._on_end is None or len(self._answered & self._neighbors) < required_count:
-            return
-        awaited = self._get_awaited()
-        if all(peer in self._skipped_peers for peer in awaited):
+        is_over = self._is_expired
+        if not is_over and len(self._answered & self._holders) >= self.required_count:
+            awaited_count = sum(not self._context.is_down(peer) for peer in self.peers - self._answered)
+            is_over = not awaited_count
+            if 0 < awaited_count < len(self._answered) and not self._has_timer:
+                self._has_timer = True
+                self._timer.call_after_hedges(1, self._handle_timeout)
+        if is_over and self._on_end is not None:
             self._context.call_soon(self._end_round)
-        elif not self._has_timer and 2 * len(awaited) < len(self._peers):
-            self._has_timer = True
-            self._context.call_after_idle_ticks(self._timeout_ticks, self._handle_timeout)
-            if self._optional_peers:
-                self._context.call_after_ticks(OPTIONAL_ANSWER_TICKS, self._skip_optional_peers)
-
-    def _skip_optional_peers(self) -> None:
-        self._skipped_peers = self._optional_peers
-        self.check_progress()
-
-    def _get_awaited(self) -> list[int]:
-        return [peer for peer in self._peers - self._answered if is_responsive(self._context, peer)]
 
     def _handle_timeout(self) -> None:
-        if not self._is_cancelled and (self._on_end is not None or self._skipped_peers):
-            late_members = (peer for peer in self._get_awaited() if not is_guest(self._context.roster, peer))
-            self._context.memory.late_members.update(late_members)
-            self._end_round()
+        self._is_expired = True
+        self.check_progress()
 
     def _end_round(self) -> None:
         on_end, self._on_end = self._on_end, None

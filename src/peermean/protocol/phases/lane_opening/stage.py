@@ -8,9 +8,8 @@ from numpy.typing import NDArray
 
 from peermean.crypto.expansions import expand_shared_seed
 from peermean.crypto.field import FieldVector
-from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.step import Context
-from peermean.protocol.dealing.items import BLOCK_COUNT, ROLE_BLOCKS
+from peermean.protocol.dealing.items import BLOCK_COUNT, covers_every_block
 from peermean.protocol.dealing.lane_masks import GroupMask, get_group_positions
 from peermean.protocol.dealing.scheme import Scheme
 from peermean.protocol.manifest.model import Manifest
@@ -26,11 +25,7 @@ class LaneClaim(Claim):
 
     def has_enough_signers(self, dealer: int, receipts: Collection[RoleReceipt]) -> bool:
         """F + 1 holders per block are at least 2F + 1 in all, and an honest one signs only for the issuer."""
-        roles = [receipt.role for receipt in receipts if receipt.signer != dealer]
-        signer_counts = np.zeros(BLOCK_COUNT, np.intp)
-        for role, blocks in enumerate(ROLE_BLOCKS):
-            signer_counts[list(blocks)] += roles.count(role)
-        return bool(signer_counts.min() > FAULT_BOUND)
+        return covers_every_block([receipt.role for receipt in receipts if receipt.signer != dealer])
 
 
 class Stage:

@@ -144,11 +144,11 @@ class Opening(SummingStep):
     def _find_difference_loader(self, holding: Holding) -> Callable[[], bytes | None] | None:
         """Return None unless `holding` is the dealing of an entry and its difference is stored."""
         dealer, digest = holding.dealing.dealer, holding.dealing.digest
-        stored = self.records.load_dealing(dealer)
-        if stored is None or stored.digest != digest or not is_entry_dealing(self.manifest, dealer, digest):
+        if not (
+            self.records.has_difference(dealer, digest) and is_entry_dealing(self.manifest, dealer, digest)
+        ):
             return None
-        load_difference = partial(self.records.load_blob, dealer, "difference")
-        return None if load_difference() is None else load_difference
+        return partial(self.records.load_difference, dealer)
 
     def _load_disclosed_seeds(self, dealer: int) -> tuple[bytes, ...]:
         has_entry = self.manifest.has_entry(dealer)
