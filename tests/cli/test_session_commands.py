@@ -6,7 +6,8 @@ import pytest
 from peermean.cli.common import ExitCode
 from peermean.cluster.processes import Cluster
 from peermean.node.engines import STARTED_KEY
-from peermean.storage.database import DATABASE_FILE_NAME, Database
+from peermean.storage.database import DATABASE_FILE_NAME
+from peermean.storage.migrations import open_database
 from tests.cli.support import run_command
 from tests.node.support import TIMEOUT_SECONDS
 
@@ -43,7 +44,7 @@ def test_cluster_file_has_the_documented_fields(cluster):
 
 def test_backup_of_a_running_node_is_a_store(tmp_path):
     run_command("node", "backup", DATABASE_FILE_NAME)
-    with contextlib.closing(Database(tmp_path)) as database:
+    with contextlib.closing(open_database(tmp_path)) as database:
         assert any(key.endswith(STARTED_KEY) for key in database.list_keys())
     assert "exists" in run_command("node", "backup", DATABASE_FILE_NAME, expected_code=ExitCode.CONFLICT)
     run_command("node", "backup", "missing/backup.db", expected_code=ExitCode.INVALID_INPUT)

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from peermean.api.documents import SessionListQuery
 from peermean.errors import NotFoundError, UnavailableError
 from peermean.membership.identity import Identity
 from peermean.node.engines import EngineGroup
@@ -20,11 +21,11 @@ async def check_answers_around_startup(directory):
     engines = EngineGroup(Identity.generate("member"), None, store, Engine)
     sessions = SessionService(engines, store)
     with pytest.raises(UnavailableError, match="starting"):
-        sessions.list_sessions()
+        await sessions.get_session_page(SessionListQuery())
     with pytest.raises(UnavailableError, match="starting"):
         sessions.get_session(SESSION_ID)
     await engines.install_rosters([])
-    assert sessions.list_sessions() == []
+    assert (await sessions.get_session_page(SessionListQuery())).sessions == []
     with pytest.raises(NotFoundError):
         sessions.get_session(SESSION_ID)
     await store.close()

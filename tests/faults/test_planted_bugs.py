@@ -146,7 +146,7 @@ def test_result_that_changes_with_a_restart_is_detected():
     assert "agreement" not in {violation.check for violation in history.find_violations()}
     simulation.run_for(1)
     disk = simulation.nodes[5].disk
-    disk[f"outcome/{sessions[0].id}"] = disk[f"outcome/{sessions[1].id}"]
+    disk[f"outcome/{sessions[0].id}"] = simulation.nodes[5].engine.owner.get_outcome(sessions[1].id)
     simulation.restart(5)
     client.poll()
     assert "agreement" in {violation.check for violation in history.find_violations()}

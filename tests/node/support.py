@@ -1,12 +1,21 @@
 """Helpers for tests that run real node processes."""
 
+import asyncio
 import contextlib
 import json
+import re
 import time
+from pathlib import Path
+
+import pytest
 
 from peermean.cluster.plan import create_plan
 from peermean.cluster.processes import create_cluster
 from peermean.errors import UnavailableError
+from peermean.node.archiver import Archiver
+from peermean.node.roster_watcher import RosterWatcher
+from peermean.storage.migrations import open_database
+from peermean.storage.store import Store
 from peermean.testing.freight import generate_market
 
 MEMBER_COUNT = 10
@@ -35,10 +44,29 @@ def wait_until(predicate):
         time.sleep(0.05)
 
 
-def open_session(clients, seed):
+def archive_sessions(cluster, node):
+    """Archive every finished session of the stopped `node`, and return all values before and after."""
+
+    async def run_archiver():
+        store = Store(open_database(Path(node.state_directory)), on_corruption=pytest.fail)
+        values = {key: store.read(key) for key in store.list_keys("")}
+        watcher = RosterWatcher(cluster.directory / "rosters")
+        watcher.refresh()
+        await Archiver(store).archive_sessions(watcher.rosters, retained_count=0)
+        assert not [
+            key for key in store.list_recent_keys("") if re.search("/(finished|outcome|history)/", key)
+        ]
+        later_values = {key: store.read(key) for key in store.list_keys("") if not key.startswith("store/")}
+        await store.close()
+        return values, later_values
+
+    return asyncio.run(run_archiver())
+
+
+def open_session(clients, seed, lane_count=20):
     """Announce a session with its own topic and data, and submit every member's file."""
     indexes = [int(client.get_node().name[-4:]) for client in clients]
-    market = generate_market(max(indexes) + 1, 20, seed)
+    market = generate_market(max(indexes) + 1, lane_count, seed)
     session_id = clients[0].create_session(market.get_spec_document(f"topic-{seed}", "2027-01"))
     for index, client in zip(indexes, clients, strict=True):
         client.wait_for_announcement(session_id, TIMEOUT_SECONDS)

@@ -151,9 +151,9 @@ def test_truncated_file_is_found_on_opening(tmp_path, size):
 
 def test_newer_format_version_is_refused(tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(store_format, "FORMAT_VERSION", 3)
+        patch.setattr(store_format, "FORMAT_VERSION", 99)
         Database(tmp_path).close()
-    with pytest.raises(ConflictError, match="format version 3"):
+    with pytest.raises(ConflictError, match="format version 99"):
         Database(tmp_path)
 
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from peermean.errors import UnavailableError
 from peermean.membership.roster import create_local_roster
-from peermean.node.archive import Archive
+from peermean.node.earlier_result_store import EarlierResultStore
 from peermean.node.earlier_results import EarlierResultExchange
 from peermean.node.peer_requests import ResultListRequest, RosterRequest
 from peermean.protocol.core.frames import encode
@@ -56,7 +56,7 @@ def fetch_results(past, neighbor_names):
         write=values.__setitem__,
         list_keys=lambda prefix: [key for key in values if key.startswith(prefix)],
     )
-    engines, archive = mock.MagicMock(versions=[]), Archive(store)
+    engines, archive = mock.MagicMock(versions=[]), EarlierResultStore(store)
     engines.peer_requests.send_request = send_request
     engines.current.roster.configure_mock(
         version=2,
@@ -65,7 +65,7 @@ def fetch_results(past, neighbor_names):
         get_index=lambda name: 0,
         draft=SimpleNamespace(previous_id=past.roster.roster_id),
     )
-    exchange = EarlierResultExchange(engines, mock.AsyncMock(archive=archive), "newcomer", list)
+    exchange = EarlierResultExchange(engines, mock.AsyncMock(earlier_results=archive), "newcomer", list)
     return asyncio.run(exchange.fetch_results()), archive
 
 

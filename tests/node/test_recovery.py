@@ -65,7 +65,7 @@ def test_lost_and_corrupt_stores_are_rebuilt_from_peers(cluster, clients):
 
 
 def test_damaged_records_are_repaired_fetched_or_reported(cluster, clients):
-    finished_id, market = open_session(clients, seed=6)
+    finished_id, market = open_session(clients, seed=6, lane_count=200)  # A small outcome is in the log.
     result = finish_session(clients, finished_id, market)
     market = generate_market(len(clients), 200, seed=7, dense=True)
     specs = (market.get_spec_document("damage", period) for period in ("intact copy", "no intact copy"))

@@ -6,9 +6,10 @@ import pytest
 
 
 @pytest.fixture
-def release(tmp_path):
-    """A directory with what release a40baf7 wrote; see `generate_fixtures.py`."""
-    with tarfile.open(Path(__file__).parent / "fixtures" / "version1.tar.xz") as archive:
+def release(request, tmp_path):
+    """A directory with what a release wrote, by default a40baf7; see `generate_*.py`."""
+    name = getattr(request, "param", "version1")
+    with tarfile.open(Path(__file__).parent / "fixtures" / f"{name}.tar.xz") as archive:
         archive.extractall(tmp_path)
     return tmp_path
 

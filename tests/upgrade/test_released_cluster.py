@@ -1,4 +1,4 @@
-"""A cluster that release a40baf7 wrote opens whole, keeps its results and finishes its sessions."""
+"""A cluster that a40baf7 or 74fd1be wrote opens whole, keeps its results and finishes its sessions."""
 
 import csv
 import fcntl
@@ -14,9 +14,11 @@ from pathlib import Path
 import pytest
 
 from peermean.cluster.processes import Cluster
+from peermean.errors import ConflictError
 from peermean.storage.database import DATABASE_FILE_NAME
 from peermean.storage.migrations import open_database
-from tests.node.support import TIMEOUT_SECONDS
+from peermean.testing.freight import generate_market
+from tests.node.support import TIMEOUT_SECONDS, archive_sessions
 from tests.node.test_database_damage import flip_bit, read_index
 
 DONE_TOPICS = ("mean", "rank", "prices", "evidence")
@@ -64,6 +66,40 @@ def test_stores_open_whole_also_after_their_migration(release):
         assert [path.name for path in directory.iterdir()] == [DATABASE_FILE_NAME]
 
 
+@pytest.mark.parametrize("release", ["version1", "version2-cluster"], indirect=True)
+def test_archiving_keeps_every_released_value(release, cluster):
+    records = json.loads((release / "exports/records.json").read_text())
+    for node in cluster.nodes:
+        for values in archive_sessions(cluster, node):
+            assert {key: hashlib.sha256(value).hexdigest() for key, value in values.items()} == records[
+                node.name
+            ]
+
+
+@pytest.mark.parametrize("release", ["version2-cluster"], indirect=True)
+def test_version2_cluster_keeps_its_results_locks_and_history(release, sessions, cluster):
+    Path(cluster.nodes[-1].state_directory, DATABASE_FILE_NAME).unlink()
+    for node in cluster.nodes[::2]:
+        archive_sessions(cluster, node)
+    run_command("cluster", "restart", "--directory", cluster.directory)
+    clients = [node.create_client() for node in cluster.nodes]
+    for client in clients:
+        for name in ("first", "second", "exact"):
+            client.wait_for_result(sessions[name], TIMEOUT_SECONDS)
+            assert client.export_result(sessions[name]) == (release / f"exports/{name}.json").read_bytes()
+        assert client.wait_until_final(sessions["refused"], TIMEOUT_SECONDS).status == "refused"
+        assert [session.id for session in client.list_sessions()] == list(sessions.values())
+    assert clients[0].get_outcome(sessions["second"]) == (release / "exports/second.outcome").read_bytes()
+    clients[0].close_session(sessions["open"])
+    result, *others = (client.wait_for_result(sessions["open"], TIMEOUT_SECONDS) for client in clients)
+    assert others == [result] * len(others)
+    assert (len(result.counted), result.history_session) == (len(clients) - 1, sessions["second"])
+    market = generate_market(len(clients), 3, seed=2, dense=True)
+    repeat_id = clients[0].create_session(market.get_spec_document("van", "2027-01"))
+    with pytest.raises(ConflictError, match=f"already have a submission in session {sessions['first']}"):
+        clients[0].submit_file(repeat_id, market.get_csv(0))
+
+
 def test_migration_reports_a_damaged_value_and_keeps_the_others(release, sessions):
     expected = json.loads((release / "exports/records.json").read_text())["member-0001"]
     directory = release / "cluster/nodes/member-0001/state"
@@ -82,6 +118,8 @@ def test_command_verifies_exported_files(release, topic, file_format):
 def test_restart_keeps_every_result_and_finishes_the_unfinished_sessions(release, sessions, cluster):
     # This member must fetch the released announcements and outcomes from the others.
     Path(cluster.nodes[-1].state_directory, DATABASE_FILE_NAME).unlink()
+    for node in cluster.nodes[::2]:
+        archive_sessions(cluster, node)
     run_command("cluster", "restart", "--directory", cluster.directory)
     clients = [node.create_client() for node in cluster.nodes]
     for client in clients:

@@ -213,7 +213,12 @@ class SessionListQuery(msgspec.Struct, frozen=True, omit_defaults=True):
     cursor: Annotated[str | None, Meta(description="The next_cursor of the previous page.")] = None
     topic: Annotated[str | None, Meta(description="Only this topic.")] = None
     period: Annotated[str | None, Meta(description="Only this period.")] = None
-    search: Annotated[str, Meta(description="Words that all occur in the topic, period or status.")] = ""
+    search: Annotated[
+        str, Meta(max_length=1000, description="Words that all occur in the topic, period or status.")
+    ] = ""
+    id_prefix: Annotated[str, Meta(max_length=64, description="Only sessions whose id starts with this.")] = (
+        ""
+    )
 
 
 class ScheduleQuery(msgspec.Struct, frozen=True):

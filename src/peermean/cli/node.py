@@ -106,12 +106,12 @@ def show_exposure(config_file: ConfigOption = DEFAULT_CONFIG_FILE, as_json: Json
 
 
 @app.command("backup")
-def back_up_store(
+def write_backup(
     output_file: Annotated[Path, typer.Argument(help="The file to create.")],
     config_file: ConfigOption = DEFAULT_CONFIG_FILE,
 ) -> None:
     """Copy the store, also while the node runs. The copy is as confidential as your costs."""
-    from peermean.storage.backup import back_up_database
+    from peermean.storage.backup import back_up_store
     from peermean.storage.store_format import StorageError
 
     state_directory = load_config(config_file).state_directory
@@ -120,7 +120,7 @@ def back_up_store(
     if not output_file.parent.is_dir():
         raise InvalidInputError(f"cannot write {output_file}: {output_file.parent} is not a directory")
     try:
-        back_up_database(state_directory, output_file)
+        back_up_store(state_directory, output_file)
     except StorageError as error:
         raise UnavailableError(f"cannot copy {state_directory} to {output_file}: {error}") from error
 

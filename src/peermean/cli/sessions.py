@@ -45,11 +45,12 @@ TimeoutOption = Annotated[float | None, typer.Option("--timeout", min=0, help="S
 def resolve_session_id(client: Client, prefix: str) -> str:
     if len(prefix) == SESSION_ID_LENGTH and prefix.isalnum():
         return prefix
-    matches = [session.id for session in client.list_sessions() if session.id.startswith(prefix)]
+    query = SessionListQuery(limit=2, id_prefix=prefix)
+    matches = [session.id for session in client.get_session_page(query).sessions]
     if not matches:
         raise NotFoundError(f"the node knows no session whose id starts with {prefix!r}")
     if len(matches) > 1:
-        raise InvalidInputError(f"{len(matches)} sessions have an id that starts with {prefix!r}")
+        raise InvalidInputError(f"several sessions have an id that starts with {prefix!r}")
     return matches[0]
 
 

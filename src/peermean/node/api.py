@@ -104,7 +104,8 @@ class _Handlers:
         return _encode_response(self._sessions.build_exposure_report())
 
     async def list_sessions(self, request: web.Request) -> web.Response:
-        return _encode_response(self._sessions.get_session_page(_parse_query(request, SessionListQuery)))
+        query = _parse_query(request, SessionListQuery)
+        return _encode_response(await self._sessions.get_session_page(query))
 
     async def create_session(self, request: web.Request) -> web.Response:
         query = _parse_query(request, AnnouncementQuery)

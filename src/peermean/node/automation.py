@@ -21,8 +21,9 @@ from peermean.errors import InvalidInputError, PeermeanError, RepeatedDataError
 from peermean.files.options import parse_read_options
 from peermean.node.schedules import ScheduleStore, check_period
 from peermean.node.sessions import SessionService
-from peermean.statistics.names import normalize_name
+from peermean.statistics.names import normalize_session_name
 from peermean.statistics.spec import SessionSpec, decode_spec
+from peermean.storage.session_table import SessionFilter
 
 MIN_FILE_AGE_SECONDS = 2.0
 """A file that changed more recently may be incomplete."""
@@ -80,21 +81,18 @@ class Automation:
         schedules = self._schedules.list_schedules()
         if not (schedules or self._config.recurring_sessions or self._config.standing_submissions):
             return
-        sessions = self._sessions.list_sessions()
         for rule in self._config.recurring_sessions:
-            action = self._announce_period(rule, partial(_read_spec_file, rule.spec_file), sessions)
+            action = self._announce_period(rule, partial(_read_spec_file, rule.spec_file))
             await self._run_action(f"recurring session {rule.spec_file}", action)
         for schedule in schedules:
-            action = self._announce_period(
-                schedule, partial(self._sessions.get_spec, schedule.session), sessions
-            )
+            action = self._announce_period(schedule, partial(self._sessions.get_spec, schedule.session))
             await self._run_action(f"schedule of topic {schedule.topic!r}", action)
         now_seconds = time.monotonic()
         self._rejections = {
             key: item for key, item in self._rejections.items() if item.retry_at_seconds > now_seconds
         }
         sources = {source.topic: source for source in self._config.standing_submissions}
-        for session in sessions:
+        for session in self._sessions.list_unfinished_sessions():
             if session.status == "open" and not session.has_input and session.topic in sources:
                 action = self._submit_file(sources[session.topic], session)
                 await self._run_action(f"standing submission to session {session.id}", action)
@@ -110,10 +108,7 @@ class Automation:
                 logger.warning("automatic action failed; see `peermean node status`", extra={"action": name})
 
     async def _announce_period(
-        self,
-        rule: RecurringSession | Schedule,
-        read_spec: Callable[[], SessionSpec],
-        sessions: list[SessionInfo],
+        self, rule: RecurringSession | Schedule, read_spec: Callable[[], SessionSpec]
     ) -> None:
         """A period gets one session, also if that one is refused or cancelled."""
         check_period(rule.every, self._sessions.get_session_policy().min_period_hours)
@@ -121,12 +116,10 @@ class Automation:
         now = datetime.now(UTC)
         period, start = get_period(rule.every, now)
         closes_at = start + timedelta(hours=rule.open_hours)
-        name = (normalize_name(spec.topic), normalize_name(period))
-        if now < closes_at and not any(
-            (normalize_name(session.topic), normalize_name(session.period)) == name for session in sessions
-        ):
+        query = SessionFilter(normalized_name=normalize_session_name(spec.topic, period))
+        if now < closes_at and not self._sessions.find_rows(query):
             spec = msgspec.structs.replace(spec, period=period, closes_at=closes_at.timestamp())
-            sessions.append(self._sessions.get_session(await self._sessions.announce_session(spec)))
+            await self._sessions.announce_session(spec)
 
     async def _submit_file(self, source: StandingSubmission, session: SessionInfo) -> None:
         if self._sessions.has_owner_request(session.id):

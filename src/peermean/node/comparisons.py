@@ -11,7 +11,7 @@ from dataclasses import dataclass
 import msgspec
 import numpy as np
 
-from peermean.api.documents import ComparisonQuery, SessionInfo
+from peermean.api.documents import ComparisonQuery
 from peermean.errors import InvalidInputError, LimitExceededError, NotFoundError
 from peermean.files.comparisons import ComparedLane, ComparedPeriod, Comparison
 from peermean.files.periods import sort_period_indexes
@@ -19,6 +19,7 @@ from peermean.files.results import describe_protections, label_protections
 from peermean.node.sessions import SessionService
 from peermean.statistics.catalog import DISTANCE_ATTRIBUTES
 from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
+from peermean.storage.session_table import SessionFilter, SessionRow
 
 MAX_ROW_COUNT = 250_000
 MAX_CACHED_RESULTS = 32
@@ -42,7 +43,7 @@ class _Benchmarks:
 
 @dataclass(frozen=True)
 class _Period:
-    session: SessionInfo
+    session: SessionRow
     spec: SessionSpec
     benchmarks: _Benchmarks
     own_costs: FloatArray
@@ -68,7 +69,7 @@ class ComparisonService:
         await self._load_benchmarks(session_id)  # Raises the error of a session without a result.
         session = self._sessions.get_session(session_id)
         history = self._list_history(session.topic)
-        end = [item.id for item in history].index(session.id) + 1
+        end = [item.id for item in history].index(bytes.fromhex(session.id)) + 1
         return await self._compare_periods(history[:end], 1, query)
 
     async def compare_topic(self, topic: str, period_count: int, query: ComparisonQuery) -> Comparison:
@@ -78,28 +79,26 @@ class ComparisonService:
             raise NotFoundError(f"topic {topic!r} has no result on this node")
         return await self._compare_periods(history, period_count, query)
 
-    def _list_history(self, topic: str) -> list[SessionInfo]:
+    def _list_history(self, topic: str) -> list[SessionRow]:
         sessions = [
-            session
-            for session in self._sessions.list_sessions()
-            if session.topic == topic and session.status == "done"
+            row for row in self._sessions.find_rows(SessionFilter(topic=topic)) if row.status == "done"
         ]
         return [sessions[index] for index in sort_period_indexes([session.period for session in sessions])]
 
     async def _compare_periods(
-        self, history: Sequence[SessionInfo], period_count: int, query: ComparisonQuery
+        self, history: Sequence[SessionRow], period_count: int, query: ComparisonQuery
     ) -> Comparison:
         periods = [await self._load_period(item, query.own_costs) for item in history[-period_count - 1 :]]
         return await asyncio.to_thread(_build_comparison, periods, period_count, query)
 
-    async def _load_period(self, session: SessionInfo, has_own_costs: bool) -> _Period:
-        spec = self._sessions.get_spec(session.id)
+    async def _load_period(self, session: SessionRow, has_own_costs: bool) -> _Period:
+        spec = self._sessions.get_spec(session.id.hex())
         own_costs = np.full(spec.lane_count, np.nan)
         if has_own_costs:
             with contextlib.suppress(NotFoundError):
-                submission = self._sessions.get_submission(session.id)
+                submission = self._sessions.get_submission(session.id.hex())
                 own_costs = np.where(submission.present, submission.costs / spec.scale, np.nan)
-        return _Period(session, spec, await self._load_benchmarks(session.id), own_costs)
+        return _Period(session, spec, await self._load_benchmarks(session.id.hex()), own_costs)
 
     async def _load_benchmarks(self, session_id: str) -> _Benchmarks:
         benchmarks = self._cached_benchmarks.pop(session_id, None)
@@ -161,7 +160,7 @@ def _build_comparison(periods: Sequence[_Period], period_count: int, query: Comp
             )
     descriptions = [
         ComparedPeriod(
-            period.session.id,
+            period.session.id.hex(),
             period.session.period,
             previous.session.period if previous else None,
             period.benchmarks.protections,

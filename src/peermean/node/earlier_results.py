@@ -17,16 +17,17 @@ from peermean.api.documents import EarlierResults, SessionInfo
 from peermean.decoding import ProtocolViolationError, decode_peer_data
 from peermean.errors import ForbiddenError, NotFoundError, PeermeanError, UnavailableError
 from peermean.membership.roster import Roster, RosterDocument, verify_document
-from peermean.node.archive import ArchivedSession
+from peermean.node.earlier_result_store import EarlierSession
 from peermean.node.engines import EngineGroup
 from peermean.node.peer_requests import Request, ResultListRequest, ResultRequest, RosterRequest
 from peermean.node.sessions import SessionService
 from peermean.protocol.core.frames import encode
 from peermean.protocol.sessions.outcome import read_announcement, verify_outcome
 from peermean.statistics.spec import decode_encoded_spec
+from peermean.storage.session_table import SessionFilter
 
 REQUEST_TIMEOUT_SECONDS = 10.0
-MAX_LISTED_RESULTS = 100_000
+MAX_LISTED_RESULTS = 500_000
 """Per roster version."""
 
 _list_decoder = msgspec.msgpack.Decoder(
@@ -45,7 +46,7 @@ class EarlierResultExchange:
     ) -> None:
         self._engines = engines
         self._sessions = sessions
-        self._archive = sessions.archive
+        self._results = sessions.earlier_results
         self._own_name = own_name
         self._list_installed_rosters = list_installed_rosters
         self._fetch_lock = asyncio.Lock()
@@ -54,7 +55,7 @@ class EarlierResultExchange:
 
     def get_roster(self, version: int) -> Roster:
         installed = (roster for roster in self._list_installed_rosters() if roster.version == version)
-        roster = next(installed, None) or self._archive.find_roster(version)
+        roster = next(installed, None) or self._results.find_roster(version)
         if roster is None:
             raise NotFoundError(f"this node has neither installed nor fetched roster version {version}")
         return roster
@@ -81,7 +82,7 @@ class EarlierResultExchange:
                     fetched_count += outcomes.count(True)
                     unavailable_count += outcomes.count(False)
             await self._sessions.wait_until_durable()
-        return EarlierResults(self._archive.list_sessions(), fetched_count, unavailable_count)
+        return EarlierResults(self._results.list_sessions(), fetched_count, unavailable_count)
 
     async def _send_request(self, name: str, request: Request) -> bytes | None:
         return await self._engines.peer_requests.send_request(name, request, REQUEST_TIMEOUT_SECONDS)
@@ -96,7 +97,7 @@ class EarlierResultExchange:
                 document = decode_peer_data(reply or b"", _roster_decoder, "roster")
                 roster = await asyncio.to_thread(verify_document, document)
                 if roster.roster_id == successor.draft.previous_id:
-                    self._archive.add_roster(roster)
+                    self._results.add_roster(roster)
                     return roster
         raise UnavailableError(
             f"no neighbor sent roster version {version}; retry when they are online and have fetched it"
@@ -104,7 +105,7 @@ class EarlierResultExchange:
 
     async def _fetch_version(self, roster: Roster, neighbors: list[str]) -> list[bool]:
         """Return, for each listed result that was missing, whether it is stored now."""
-        self._archive.add_roster(roster)
+        self._results.add_roster(roster)
         request = ResultListRequest(roster.version)
         replies = await asyncio.gather(*(self._send_request(name, request) for name in neighbors))
         if not any(replies):
@@ -120,13 +121,8 @@ class EarlierResultExchange:
         return [
             await self._fetch_result(roster, session_id, sources, failed_names)
             for session_id, sources in finish_times.items()
-            if not self._is_stored(session_id)
+            if not self._results.has_session(session_id)
         ]
-
-    def _is_stored(self, session_id: str) -> bool:
-        archive = self._archive
-        readers = (archive.find_session, archive.read_encoded_spec, archive.read_outcome)
-        return all(read(session_id) for read in readers)
 
     async def _fetch_result(
         self, roster: Roster, session_id: str, finish_times: dict[str, float], failed_names: set[str]
@@ -158,9 +154,7 @@ class EarlierResultExchange:
             observations=[],
             roster_version=roster.version,
         )
-        self._archive.add_session(
-            ArchivedSession(info, roster.members[organizer].name), encoded_spec, outcome
-        )
+        self._results.add_session(EarlierSession(info, roster.members[organizer].name), encoded_spec, outcome)
 
     def _answer_request(
         self, name: str, request: RosterRequest | ResultListRequest | ResultRequest
@@ -173,12 +167,8 @@ class EarlierResultExchange:
                 return encode(self.get_roster(request.version).document)
             if isinstance(request, ResultRequest):
                 return self._sessions.get_outcome(request.session_id)
-            return encode(
-                {
-                    session.id: session.finished_at
-                    for session in self._sessions.list_sessions()
-                    if session.roster_version == request.roster_version and session.status == "done"
-                }
-            )
+            self.get_roster(request.roster_version)  # An unknown version needs no scan.
+            rows = self._sessions.find_rows(SessionFilter(roster_versions=(request.roster_version,)))
+            return encode({row.id.hex(): row.finished_at for row in rows if row.status == "done"})
         except PeermeanError:
             return None

@@ -126,7 +126,7 @@ class EngineGroup:
         for version in self.versions:
             if version is self.current or version.is_drained or not version.engine.owner.is_ready:
                 continue
-            if all(status.is_final for status in version.engine.owner.list_sessions()):
+            if not version.engine.owner.list_unfinished_sessions():
                 version.is_drained = True
                 self._create_host(version.roster).write(DRAINED_KEY, b"")
                 self._update_members()

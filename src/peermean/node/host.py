@@ -17,6 +17,10 @@ from peermean.storage.store import Store
 _TIMER_RESOLUTION_SECONDS = 0.0015  # libuv truncates the clock, and rounds the delay, to milliseconds.
 
 
+def get_key_prefix(roster: Roster) -> str:
+    return f"roster/{roster.roster_id[:8].hex()}/"
+
+
 class NodeHost:
     """Implements `protocol.host.Host`."""
 
@@ -24,7 +28,7 @@ class NodeHost:
         self, roster: Roster, store: Store, scheduler: Scheduler, send_frame: Callable[[int, bytes], None]
     ) -> None:
         self.send_frame = send_frame
-        self._key_prefix = f"roster/{roster.roster_id[:8].hex()}/"
+        self._key_prefix = get_key_prefix(roster)
         self._store = store
         self._scheduler = scheduler
         self._loop = asyncio.get_running_loop()

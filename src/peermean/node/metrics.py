@@ -49,7 +49,7 @@ class _NodeCollector(Collector):
         )
         yield _add_samples(
             GaugeMetricFamily("peermean_sessions", "Known sessions.", labels=["status"]),
-            Counter(session.status for session in node.sessions.list_sessions()),
+            node.sessions.count_by_status(),
         )
         yield _add_samples(
             GaugeMetricFamily("peermean_neighbors", "Neighbors in the newest roster.", labels=["health"]),

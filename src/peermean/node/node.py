@@ -11,6 +11,7 @@ from peermean.api.config import NodeConfig
 from peermean.api.documents import Health, NodeInfo, RosterInfo
 from peermean.membership.identity import Identity
 from peermean.network.tls import VERSION_MISMATCH_MESSAGE
+from peermean.node.archiver import Archiver
 from peermean.node.automation import Automation
 from peermean.node.earlier_results import EarlierResultExchange
 from peermean.node.engines import EngineGroup
@@ -62,6 +63,7 @@ class Node:
         self._database = database
         self._roster_watcher = roster_watcher
         self._automation = Automation(config, self.sessions, self.schedules)
+        self._archiver = Archiver(self.store)
         self._reclaimer = InstanceReclaimer()
 
     async def start(self) -> None:
@@ -79,6 +81,13 @@ class Node:
             if self.get_health().status == "ready":
                 await self._automation.run_due_actions()
             await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
+
+    async def run_archiver(self) -> None:
+        versions = self.engines.versions
+        await self._archiver.run(
+            lambda: [version.roster for version in versions],
+            lambda: any(version.engine.running_instance_count for version in versions),
+        )
 
     async def close(self) -> None:
         """Stop the engines, disconnect, and commit what is queued."""
@@ -118,7 +127,8 @@ class Node:
         refusals += [
             f"two nodes have run with the key of {name} in the last minute" for name in duplicate_names
         ]
-        failures = [*self._automation.errors.values(), *filter(None, (item.error for item in self.webhooks))]
+        errors = [self._archiver.error, *(webhook.error for webhook in self.webhooks)]
+        failures = [*self._automation.errors.values(), *filter(None, errors)]
         state_loss = self.sessions.describe_state_loss(
             item.topic for item in self.config.standing_submissions
         )

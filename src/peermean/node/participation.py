@@ -24,10 +24,9 @@ class Participation(msgspec.Struct, frozen=True):
 
 async def build_participation_report(sessions: SessionService, session_count: int) -> ParticipationReport:
     """Cover the `session_count` sessions that finished last."""
-    finished = sorted(
-        (session for session in sessions.list_sessions(includes_archive=False) if session.is_final),
-        key=lambda session: session.finished_at or 0,
-    )[-session_count:]
+    finished = [
+        sessions.get_session(row.id.hex()) for row in sessions.find_finished_rows(limit=session_count)
+    ]
     results = [
         msgspec.json.decode(await sessions.render_result(session.id), type=Participation)
         for session in finished

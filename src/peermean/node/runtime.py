@@ -8,6 +8,7 @@ lost disk: they fetch the results from their peers and abstain where they may ha
 import asyncio
 import logging
 import signal
+from collections.abc import Sequence
 from contextlib import AsyncExitStack, suppress
 
 import uvloop
@@ -68,9 +69,11 @@ class _Supervisor:
             signal.signal(signal_number, lambda *_: self._request_stop(loop))
         while not self._is_stopping:
             self._interruption.clear()
-            self._corruption = None
+            corruption, self._corruption = self._corruption, None
             try:
-                await self._serve_node()
+                await self._serve_node(
+                    corruption.archived_keys if isinstance(corruption, DamagedValueError) else ()
+                )
             except CorruptionError as error:
                 self._corruption = error
             if isinstance(self._corruption, DamagedValueError):
@@ -91,9 +94,9 @@ class _Supervisor:
         self._corruption = error
         self._interruption.set()
 
-    async def _serve_node(self) -> None:
+    async def _serve_node(self, lost_keys: Sequence[str]) -> None:
         config = self._config
-        database = open_database(config.state_directory)
+        database = open_database(config.state_directory, lost_keys)
         if database.repair_count or database.lost_keys:
             fields = {"repaired_count": database.repair_count, "lost_keys": database.lost_keys}
             logger.error("store had damaged records", extra=fields)
@@ -117,6 +120,7 @@ class _Supervisor:
             logger.info("node started", extra={"member": self._identity.name, "api_url": config.api_url})
             tasks = [
                 asyncio.create_task(node.run_maintenance()),
+                asyncio.create_task(node.run_archiver()),
                 *(asyncio.create_task(webhook.run()) for webhook in node.webhooks),
                 asyncio.create_task(self._wait_until_interrupted(node)),
             ]

@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import dataclasses
+import re
 import time
+from collections import Counter
 from collections.abc import Iterable
 from datetime import UTC, datetime
 from typing import TypeVar
@@ -24,10 +26,10 @@ from peermean.files.previews import SubmissionPreview
 from peermean.files.submissions import ParsedFile, build_preview
 from peermean.membership.policy import SessionPolicy
 from peermean.membership.roster import FAULT_BOUND, Roster
-from peermean.node.archive import Archive
 from peermean.node.consent import ConsentStore
+from peermean.node.earlier_result_store import EarlierResultStore
 from peermean.node.engines import EngineGroup, RosterEngine
-from peermean.node.session_pages import select_page
+from peermean.node.session_index import SessionIndex
 from peermean.node.state_loss import StateLossTracker
 from peermean.node.uploads import UploadParser
 from peermean.protocol.engine.owner_api import OwnerApi
@@ -40,6 +42,7 @@ from peermean.statistics.exposure_report import ExposureReport
 from peermean.statistics.projection import find_unchanged_lanes, project_submission
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec
 from peermean.statistics.submission import Submission, remove_limits, validate_submission
+from peermean.storage.session_table import SessionFilter, SessionRow
 from peermean.storage.store import Store
 
 ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 120
@@ -47,6 +50,8 @@ CLOSE_FLUSH_TIMEOUT_SECONDS = 5
 """An organizer that is cut off acknowledges a durable close after this long, and sends it later."""
 WITNESS_TIMEOUT_SECONDS = 20
 _STORAGE_POLL_SECONDS = 1
+_LIST_BATCH_SIZE = 200
+"""A longer session list yields to the event loop after this many sessions."""
 
 T = TypeVar("T")
 
@@ -60,7 +65,8 @@ class SessionService:
         self._consent = ConsentStore(store)
         self._state_loss = StateLossTracker(store)
         engines.loss_listeners.append(self._state_loss.handle_loss)
-        self.archive = Archive(store)
+        self.earlier_results = EarlierResultStore(store)
+        self._index = SessionIndex(engines, store)
         self.uploads = UploadParser(store)
         self._status_events: dict[str, asyncio.Event] = {}
         self._applied_request_numbers: dict[bytes, int] = {}
@@ -166,17 +172,17 @@ class SessionService:
         return self._engines.latest_roster.policy.session_policy
 
     def get_roster(self, session_id: str) -> Roster:
-        archived = self.archive.find_session(session_id)
-        roster = self.archive.find_roster(archived.info.roster_version) if archived else None
+        earlier = self.earlier_results.find_session(session_id)
+        roster = self.earlier_results.find_roster(earlier.info.roster_version) if earlier else None
         return roster or self._find_version(session_id).roster
 
     def get_organizer(self, session_id: str) -> str:
-        if archived := self.archive.find_session(session_id):
-            return archived.organizer
+        if earlier := self.earlier_results.find_session(session_id):
+            return earlier.organizer
         return self._find_version(session_id).engine.owner.get_organizer(session_id)
 
     def get_spec(self, session_id: str) -> SessionSpec:
-        if encoded_spec := self.archive.read_encoded_spec(session_id):
+        if encoded_spec := self.earlier_results.read_encoded_spec(session_id):
             return decode_encoded_spec(encoded_spec)
         return self._find_version(session_id).engine.owner.get_spec(session_id)
 
@@ -187,21 +193,49 @@ class SessionService:
         return submission
 
     def get_session(self, session_id: str) -> SessionInfo:
-        if archived := self.archive.find_session(session_id):
-            return archived.info
+        if earlier := self.earlier_results.find_session(session_id):
+            return earlier.info
         version = self._find_version(session_id)
         return _describe_session(version, version.engine.owner.get_status(session_id))
 
-    def list_sessions(self, includes_archive: bool = True) -> list[SessionInfo]:
+    def list_unfinished_sessions(self) -> list[SessionInfo]:
         self._check_loaded()
-        return (self.archive.list_sessions() if includes_archive else []) + [
+        return [
             _describe_session(version, status)
             for version in self._engines.versions
-            for status in version.engine.owner.list_sessions()
+            for status in version.engine.owner.list_unfinished_sessions()
         ]
 
-    def get_session_page(self, query: SessionListQuery) -> SessionList:
-        return select_page(self.list_sessions(), query)
+    def find_rows(self, query: SessionFilter) -> list[SessionRow]:
+        self._check_loaded()
+        return self._index.find_rows(query)
+
+    def find_finished_rows(self, since_seconds: float = 0.0, limit: int | None = None) -> list[SessionRow]:
+        """Return the last finished sessions of the roster versions that list this member."""
+        versions = tuple(version.roster.version for version in self._engines.versions)
+        return self.find_rows(SessionFilter(limit, finished_since=since_seconds, roster_versions=versions))
+
+    def count_by_status(self) -> Counter[str]:
+        self._check_loaded()
+        return self._index.count_by_status()
+
+    async def get_session_page(self, query: SessionListQuery) -> SessionList:
+        """Return the newest `query.limit` matches before `query.cursor`, oldest first.
+
+        A cursor is the ID of a page's oldest session, so later announcements do not shift the next pages.
+        """
+        selection, sessions = self._create_filter(query), list[SessionInfo]()
+        while rows := self.find_rows(selection):
+            for row in reversed(rows):
+                if len(sessions) == query.limit:
+                    return SessionList(sessions[::-1], next_cursor=sessions[-1].id)
+                with contextlib.suppress(NotFoundError):  # This node no longer has that roster or its key.
+                    sessions.append(self.get_session(row.id.hex()))
+            if len(rows) != selection.limit:
+                break
+            selection = dataclasses.replace(selection, before=rows[0].position)
+            await asyncio.sleep(0)
+        return SessionList(sessions[::-1], next_cursor=msgspec.UNSET if query.limit is None else None)
 
     async def wait_for_session(self, session_id: str, timeout_seconds: float) -> SessionInfo:
         """Return the session's state once it is final, or after `timeout_seconds`."""
@@ -213,7 +247,7 @@ class SessionService:
 
     def get_outcome(self, session_id: str) -> bytes:
         """Return the certified outcome, which anyone with the roster can verify."""
-        outcome = self.archive.read_outcome(session_id)
+        outcome = self.earlier_results.read_outcome(session_id)
         return outcome or self._find_version(session_id).engine.owner.get_outcome(session_id)
 
     async def render_result(self, session_id: str) -> bytes:
@@ -222,7 +256,7 @@ class SessionService:
         return await asyncio.to_thread(render_result, roster, self.get_outcome(session_id))
 
     async def compute_contribution(self, session_id: str) -> ContributionReport:
-        if self.archive.find_session(session_id):
+        if self.earlier_results.find_session(session_id):
             raise ConflictError(f"session {session_id} ran before this member joined")
         owner = self._find_version(session_id).engine.owner
         return await asyncio.to_thread(owner.prepare_contribution_report(session_id))
@@ -247,7 +281,7 @@ class SessionService:
         spec = owner.get_spec(session_id)
         if standing is None:
             self._consent.approve_terms(session_id, spec)
-            self._state_loss.confirm_topic(spec.topic, self.list_sessions)
+            self._state_loss.confirm_topic(spec.topic, self.list_unfinished_sessions)
         if parsed.options_to_save is not None:
             self.uploads.save_options(spec.topic, parsed.options_to_save)
         self._applied_request_numbers[bytes.fromhex(session_id)] = request_number
@@ -287,13 +321,24 @@ class SessionService:
         report = msgspec.structs.replace(parsed.report, limits=limits, lane_count_without_band=lane_count)
         return dataclasses.replace(parsed, report=report)
 
+    def _create_filter(self, query: SessionListQuery) -> SessionFilter:
+        before = None
+        if query.cursor is not None:
+            is_id = re.fullmatch("[0-9a-f]{64}", query.cursor)
+            if not is_id or not (rows := self.find_rows(SessionFilter(id_prefix=query.cursor))):
+                raise InvalidInputError(f"cursor {query.cursor[:80]!r} is not a next_cursor of this node")
+            before = rows[0].position
+        limit = min(query.limit or _LIST_BATCH_SIZE, _LIST_BATCH_SIZE) + 1
+        words = tuple(set(query.search.casefold().split()))
+        return SessionFilter(limit, before, query.id_prefix, query.topic, query.period, words=words)
+
     def _find_version(self, session_id: str) -> RosterEngine:
         for version in reversed(self._engines.versions):
             with contextlib.suppress(NotFoundError):
                 version.engine.owner.get_status(session_id)
                 return version
         self._check_loaded()
-        if self.archive.find_session(session_id):
+        if self.earlier_results.find_session(session_id):
             raise NotFoundError(f"this node took no part in session {session_id}, and has only its result")
         raise NotFoundError(f"this node does not know session {session_id}")
 
@@ -306,12 +351,9 @@ class SessionService:
         """Reject a new session that would close at once. A repeated announcement stays idempotent."""
         if spec.closes_at is None or not 0 <= spec.closes_at <= time.time():
             return
-        if not any(
-            (session.topic, session.period) == (spec.topic, spec.period)
-            and session.status != "refused"
-            and self.get_spec(session.id) == spec
-            for session in version.engine.owner.list_sessions()
-        ):
+        query = SessionFilter(topic=spec.topic, period=spec.period, roster_versions=(version.roster.version,))
+        rows = self.find_rows(query)
+        if not any(row.status != "refused" and self.get_spec(row.id.hex()) == spec for row in rows):
             close_time = datetime.fromtimestamp(spec.closes_at, UTC)
             raise InvalidInputError(f"closes_at {close_time:%Y-%m-%d %H:%M:%S} UTC is in the past")
 

@@ -22,6 +22,9 @@ def list_store_warnings(directory: Path, database: Database, store: Store) -> li
             f"the store had {database.repair_count} damaged records, which were restored from their second "
             "copies; check the disk"
         )
+    if store.archive.damaged_names or store.archive.repair_count:
+        state = "is being" if store.archive.damaged_names else "has been"
+        warnings.append(f"an archive file was damaged or missing, and {state} rebuilt; check the disk")
     if database.lost_keys:
         keys = ", ".join(database.lost_keys[:MAX_LISTED_KEYS])
         warnings.append(

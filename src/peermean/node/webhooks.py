@@ -25,6 +25,8 @@ FIRST_RETRY_SECONDS = 1.0
 MAX_RETRY_SECONDS = 600.0
 MAX_EVENT_AGE_SECONDS = 3 * 86_400
 """After this time, the event of a finished session is dropped."""
+MAX_CLOCK_STEP_SECONDS = 7200
+"""Each check covers the sessions that finished up to this long before the previous one."""
 SIGNATURE_HEADER = "Peermean-Signature"
 
 logger = logging.getLogger(__name__)
@@ -47,6 +49,7 @@ class WebhookSender:
         self._sessions = sessions
         self._store = store
         self._key_prefix = f"webhook/{compute_digest('webhook', webhook.url)[:12].hex()}/"
+        self._delivered_until_seconds = 0.0
         self._status_changed = asyncio.Event()
         status_listeners.append(lambda _: self._status_changed.set())
 
@@ -77,14 +80,21 @@ class WebhookSender:
         if (start := self._store.read(start_key)) is None:
             self._store.write(start_key, start := b"%f" % time.time())
             self._store.call_when_durable(lambda: None)
-        cutoff_seconds = max(float(start), time.time() - MAX_EVENT_AGE_SECONDS)
-        return [
-            self._create_event(session)
-            for session in self._sessions.list_sessions(includes_archive=False)
-            if session.status in self._webhook.events
-            and (session.finished_at is None or session.finished_at >= cutoff_seconds)
-            and self._store.read(f"{self._key_prefix}{session.id}-{session.status}") is None
+        now_seconds = time.time()
+        rows = self._sessions.find_finished_rows(
+            max(float(start), now_seconds - MAX_EVENT_AGE_SECONDS, self._delivered_until_seconds)
+        )
+        statuses = {row.id.hex(): row.status for row in rows}
+        statuses |= {session.id: session.status for session in self._sessions.list_unfinished_sessions()}
+        events = [
+            self._create_event(self._sessions.get_session(session_id))
+            for session_id, status in statuses.items()
+            if status in self._webhook.events
+            and self._store.read(f"{self._key_prefix}{session_id}-{status}") is None
         ]
+        if not events:
+            self._delivered_until_seconds = now_seconds - MAX_CLOCK_STEP_SECONDS
+        return events
 
     def _create_event(self, session: SessionInfo) -> WebhookEvent:
         return WebhookEvent(

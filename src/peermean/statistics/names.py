@@ -12,3 +12,8 @@ def normalize_name(name: str) -> str:
     """Remove differences in case, Unicode form, separators, a leading apostrophe and leading zeros."""
     text = _INVISIBLE.sub("", unicodedata.normalize("NFKC", name).casefold())
     return _LEADING_ZEROS.sub("", _SEPARATORS.sub(" ", text).lstrip("' ").rstrip())
+
+
+def normalize_session_name(topic: str, period: str) -> str:
+    """A normalized name has no slash, so different pairs give different strings."""
+    return f"{normalize_name(topic)}/{normalize_name(period)}"

@@ -1,12 +1,16 @@
-"""A consistent copy of the store's file in the current format, made without its lock."""
+"""A consistent copy of the store in the current format, made without its lock."""
 
+import os
+import tarfile
 import tempfile
 from contextlib import closing
 from pathlib import Path
 
 from peermean.documents import sync_directory
+from peermean.storage.archive_file import ArchiveFile
 from peermean.storage.database import DATABASE_FILE_NAME, Database, translate_os_errors
 from peermean.storage.store_format import (
+    ARCHIVE_FILE_NAMES,
     LOST_VALUE,
     Changes,
     CorruptionError,
@@ -20,6 +24,30 @@ from peermean.storage.store_format import (
 
 MAX_BACKUP_ATTEMPTS = 20
 MAX_TRANSACTION_BYTES = 4_000_000
+
+
+def back_up_store(directory: Path, output_file: Path) -> None:
+    """Write a tar file with the log and the archive. `open_database` unpacks one that is named like the log.
+
+    The log is copied first, so a value that moves meanwhile is in the copy of the archive.
+    """
+    with translate_os_errors(), tempfile.TemporaryDirectory(dir=output_file.parent) as temporary_directory:
+        member_path, tar_path = Path(temporary_directory, "member"), Path(temporary_directory, "backup")
+        tar_path.touch(0o600)
+        with tar_path.open("wb") as output:
+            with tarfile.open(fileobj=output, mode="w") as backup:
+                back_up_database(directory, member_path)
+                backup.add(member_path, DATABASE_FILE_NAME)
+                for name in ARCHIVE_FILE_NAMES:
+                    if (directory / name).exists():
+                        member_path.unlink()
+                        with closing(ArchiveFile(directory / name, is_mirror=False)) as file:
+                            file.copy_to(member_path)
+                        backup.add(member_path, name)
+            output.flush()
+            os.fsync(output.fileno())
+        tar_path.replace(output_file)
+        sync_directory(output_file.parent)
 
 
 def back_up_database(directory: Path, output_file: Path) -> None:

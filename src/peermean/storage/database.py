@@ -19,6 +19,7 @@ import msgspec
 from peermean.documents import create_directory, sync_directory, write_file_atomically
 from peermean.errors import ConflictError
 from peermean.storage.store_format import (
+    ARCHIVE_FILE_NAMES,
     CIPHER_KEY_SIZE,
     COPY_COUNT,
     HEADER_EXTENT,
@@ -49,6 +50,8 @@ from peermean.storage.store_format import (
 DATABASE_FILE_NAME = "store.db"
 QUARANTINE_DIRECTORY_NAME = "corrupt"
 MIN_FREE_LOG_BYTES = 200_000
+MAX_LOG_SLACK = 3
+"""A checkpoint writes the whole log, so it replaces one that is this many times too large."""
 MAX_WRITE_BUFFER_BYTES = 2**20
 """Adjacent values share a write up to this size. Only one write's ciphertext is in memory."""
 
@@ -241,7 +244,7 @@ class Database:
         marker = os.urandom(MARKER_SIZE)
         snapshot = encode_record(marker, self._index)
         required_size = len(snapshot) + max(len(snapshot) // 4, MIN_FREE_LOG_BYTES)
-        if self._header.spare_log.size < COPY_COUNT * required_size:
+        if not required_size <= self._header.spare_log.size // COPY_COUNT <= MAX_LOG_SLACK * required_size:
             self._replace_spare_log(COPY_COUNT * round_to_pages(required_size + len(snapshot) // 2))
         old_log, new_log = self._header.log, self._header.spare_log
         self._header = Header(marker, new_log, old_log, copy_count=COPY_COUNT)
@@ -300,6 +303,7 @@ def quarantine_database(directory: Path) -> Path:
     destination = directory / QUARANTINE_DIRECTORY_NAME
     with translate_os_errors():
         destination.mkdir(mode=0o700, parents=True, exist_ok=True)
-        if (directory / DATABASE_FILE_NAME).exists():
-            (directory / DATABASE_FILE_NAME).replace(destination / DATABASE_FILE_NAME)
+        for name in (DATABASE_FILE_NAME, *ARCHIVE_FILE_NAMES):
+            if (directory / name).exists():
+                (directory / name).replace(destination / name)
     return destination

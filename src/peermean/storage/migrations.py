@@ -1,35 +1,106 @@
-"""Opens a store of any released format version."""
+"""Opens a store of any released format version, or a restored backup."""
 
+import io
+import os
 import shutil
+import tarfile
+from collections.abc import Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
 from peermean.documents import sync_directory
+from peermean.storage.archive_file import remove_file
 from peermean.storage.backup import back_up_database
-from peermean.storage.database import DATABASE_FILE_NAME, Database, lock_directory, translate_os_errors
-from peermean.storage.store_format import COPY_COUNT, read_headers
+from peermean.storage.database import (
+    DATABASE_FILE_NAME,
+    Database,
+    lock_directory,
+    quarantine_database,
+    translate_os_errors,
+)
+from peermean.storage.store_format import (
+    ARCHIVE_FILE_NAMES,
+    COPY_COUNT,
+    LOST_VALUE,
+    StorageError,
+    ValueLocation,
+    read_headers,
+    read_log,
+)
 
+MAX_FREE_BYTES = 2**30
+"""A file with more unused space is compacted, as after the archiving of an earlier release's sessions."""
 _WORK_DIRECTORY_NAME = "migration"
+_TAR_MAGIC, _TAR_MAGIC_OFFSET = b"ustar", 257
 
 
-def open_database(directory: Path) -> Database:
-    """Open the database in `directory`. A file of format version 1 is first replaced, atomically."""
+def open_database(directory: Path, lost_keys: Sequence[str] = ()) -> Database:
+    """Open the database in `directory`, and mark `lost_keys` as lost.
+
+    A backup, a file of format version 1 and a mostly unused file are first replaced, atomically.
+    """
     path = directory / DATABASE_FILE_NAME
     with translate_os_errors(), ExitStack() as resources:
         if path.exists():
             lock_directory(directory, resources)
-            file = resources.enter_context(path.open("rb"))
-            if read_headers(file.fileno())[0].copy_count < COPY_COUNT:
+            descriptor = resources.enter_context(path.open("rb")).fileno()
+            if os.pread(descriptor, len(_TAR_MAGIC), _TAR_MAGIC_OFFSET) == _TAR_MAGIC:
+                _unpack_backup(directory)
+            elif _needs_copy(descriptor):
                 _replace_with_copy(directory)
             # It remains after a crash during the migration, and may hold shares that must be erased.
             shutil.rmtree(directory / _WORK_DIRECTORY_NAME, ignore_errors=True)
-    return Database(directory)
+        elif any((directory / name).exists() for name in ARCHIVE_FILE_NAMES):
+            lock_directory(directory, resources)
+            quarantine_database(directory)  # A new store would overwrite this archive.
+    database = Database(directory)
+    if lost_keys := sorted(set(lost_keys).difference(database.list_keys())):
+        database.stage_transaction(dict.fromkeys(lost_keys, LOST_VALUE))
+        database.commit()
+        database.lost_keys += lost_keys
+    return database
+
+
+def _needs_copy(descriptor: int) -> bool:
+    header, file_size = read_headers(descriptor)[0], os.fstat(descriptor).st_size
+    if header.copy_count < COPY_COUNT or file_size <= MAX_FREE_BYTES:
+        return header.copy_count < COPY_COUNT
+    entries = read_log(descriptor, header).index.values()
+    used_size = sum(entry.extent.size for entry in entries if isinstance(entry, ValueLocation))
+    return file_size > MAX_FREE_BYTES + 2 * (used_size + header.log.size + header.spare_log.size)
+
+
+def _create_work_directory(directory: Path) -> Path:
+    path = directory / _WORK_DIRECTORY_NAME
+    shutil.rmtree(path, ignore_errors=True)
+    path.mkdir(mode=0o700)
+    return path
+
+
+def _unpack_backup(directory: Path) -> None:
+    """The log replaces the backup last, so the next start repeats an interrupted call."""
+    work_directory = _create_work_directory(directory)
+    try:
+        with tarfile.open(directory / DATABASE_FILE_NAME, "r:") as backup:
+            names = [name for name in ARCHIVE_FILE_NAMES if name in backup.getnames()]
+            for name in (*names, DATABASE_FILE_NAME):
+                (work_directory / name).touch(0o600)
+                with (work_directory / name).open("wb") as output:
+                    shutil.copyfileobj(backup.extractfile(name) or io.BytesIO(), output)
+                    output.flush()
+                    os.fsync(output.fileno())
+    except (tarfile.TarError, KeyError) as error:
+        raise StorageError(f"{DATABASE_FILE_NAME} is an incomplete backup: {error}") from error
+    for name in names:
+        remove_file(directory / name)
+        (work_directory / name).replace(directory / name)
+    sync_directory(directory)
+    (work_directory / DATABASE_FILE_NAME).replace(directory / DATABASE_FILE_NAME)
+    sync_directory(directory)
 
 
 def _replace_with_copy(directory: Path) -> None:
-    copy_path = directory / _WORK_DIRECTORY_NAME / DATABASE_FILE_NAME
-    shutil.rmtree(copy_path.parent, ignore_errors=True)
-    copy_path.parent.mkdir(mode=0o700)
+    copy_path = _create_work_directory(directory) / DATABASE_FILE_NAME
     back_up_database(directory, copy_path)
     copy_path.replace(directory / DATABASE_FILE_NAME)
     sync_directory(directory)

@@ -8,28 +8,39 @@ CHECKPOINT_DELAY_SECONDS. It commits the writes that nobody waits for, and erase
 After a failed commit, nothing is acknowledged and `error` is set until a retry of the same writes succeeds.
 Damage that a read cannot repair is final for this object: `on_corruption` is called, and it commits and
 acknowledges nothing more. The next one lists the key in `list_lost_keys`, and reads it as absent.
+
+`archive_values` moves values from the log into the archive, where they need no memory and no checkpoint. All
+methods cover both tiers. The log takes precedence, and has a tombstone for each deleted key of the archive.
 """
 
 import asyncio
 import contextlib
 import logging
-from bisect import bisect_left
-from collections.abc import Callable
+from bisect import bisect_left, insort
+from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 from queue import SimpleQueue
 from threading import Thread
+from typing import TypeVar
 
 from peermean.errors import ConflictError
+from peermean.storage.archive import Archive
+from peermean.storage.archive_file import ArchivedValue
 from peermean.storage.database import DATABASE_FILE_NAME, Database
-from peermean.storage.store_format import CorruptionError, StorageError
+from peermean.storage.store_format import LAST_CHARACTER, CorruptionError, DamagedValueError, StorageError
 
 NEW_MEMBER_KEY = "node/new-member"
 """Present from the creation of a member until its first roster. It tells a new disk from a lost one."""
 
 RETRY_DELAY_SECONDS = 1.0
 CHECKPOINT_DELAY_SECONDS = 30.0
-_LAST_CHARACTER = "\U0010ffff"
+MIN_CACHED_LISTING_SIZE = 1000
+_GENERATION_KEY = "store/archive-generation"
+_TOMBSTONE_PREFIX = "store/deleted/"
+
+T = TypeVar("T")
 
 logger = logging.getLogger(__name__)
 
@@ -69,6 +80,17 @@ class Store:
         self._keys = database.list_keys()
         """Sorted, with the changes of both batches and with `_lost_keys`."""
         self._lost_keys = set(database.lost_keys)
+        try:
+            self.archive = Archive(database.path.parent, int(database.read(_GENERATION_KEY) or 0))
+        except StorageError:
+            database.close()
+            raise
+        self._archive_worker = ThreadPoolExecutor(1, "archive")
+        self._moving_keys: set[str] = set()
+        """The keys that the worker may be adding to the archive."""
+        self._unchanged_keys: set[str] = set()
+        """Those of `_moving_keys` that have been neither written nor deleted since the worker began."""
+        self._cached_listings: dict[str, set[str]] = {}
         self._queued = _Batch()
         self._committing = _Batch()
         self._idle_event = asyncio.Event()
@@ -84,34 +106,55 @@ class Store:
 
     def write(self, key: str, value: bytes) -> None:
         self._lost_keys.discard(key)
+        self._unchanged_keys.discard(key)
         self._queued.values[key] = value
-        index = bisect_left(self._keys, key)
-        if index == len(self._keys) or self._keys[index] != key:
-            self._keys.insert(index, key)
+        if not self.has_recent_key(key):
+            insort(self._keys, key)
+            self._delete_recent_key(_TOMBSTONE_PREFIX + key)
         self._start_checkpoint_timer()
 
     def delete_prefix(self, prefix: str) -> None:
+        archived_keys = self._list_archived_keys(prefix)
         key_range = self._find_key_range(prefix)
-        self._queued.values.update(dict.fromkeys(self._keys[key_range]))
-        self._lost_keys.difference_update(self._keys[key_range])
+        keys = self._keys[key_range]
+        self._queued.values.update(dict.fromkeys(keys))
+        self._lost_keys.difference_update(keys)
+        self._unchanged_keys.difference_update(keys)
         del self._keys[key_range]
+        for key in sorted(archived_keys | self._moving_keys.intersection(keys)):
+            self.write(_TOMBSTONE_PREFIX + key, b"")
         self._start_checkpoint_timer()
 
     def read(self, key: str) -> bytes | None:
-        for batch in (self._queued, self._committing):
-            if key in batch.values:
-                return batch.values[key]
         if key in self._lost_keys:
             return None
-        try:
-            return self._database.read(key)
-        except CorruptionError as error:
-            self._report_corruption(error)
-            raise
+        for batch in (self._queued, self._committing):
+            if key in batch.values:
+                if (value := batch.values[key]) is not None:
+                    return value
+                break
+        with self._report_errors():
+            if self.has_recent_key(key):
+                return self._database.read(key)
+            is_archived = self.archive.generation and self._is_archive_visible(key)
+            return self.archive.read_value(key) if is_archived else None
 
     def list_keys(self, prefix: str) -> list[str]:
+        if not (archived_keys := self._list_archived_keys(prefix)):
+            return self.list_recent_keys(prefix)
+        tombstones = self.list_recent_keys(_TOMBSTONE_PREFIX + prefix)
+        keys = archived_keys.union(self.list_recent_keys(prefix))
+        keys.difference_update(self._lost_keys, (key.removeprefix(_TOMBSTONE_PREFIX) for key in tombstones))
+        return sorted(keys)
+
+    def list_recent_keys(self, prefix: str) -> list[str]:
+        """Like `list_keys`, without the archive."""
         keys = self._keys[self._find_key_range(prefix)]
         return [key for key in keys if key not in self._lost_keys] if self._lost_keys else keys
+
+    def has_recent_key(self, key: str) -> bool:
+        index = bisect_left(self._keys, key)
+        return index < len(self._keys) and self._keys[index] == key
 
     def list_lost_keys(self, prefix: str) -> list[str]:
         return sorted(key for key in self._lost_keys if key.startswith(prefix))
@@ -120,17 +163,91 @@ class Store:
         self._queued.callbacks.append(callback)
         self._request_commit()
 
+    async def archive_values(self, values: Mapping[str, ArchivedValue]) -> None:
+        """Move `values`, which are the current ones of their keys, and apply the tombstones.
+
+        The log drops a value only once both archive files have it, so a crash leaves it in one tier or both.
+        Calls must not overlap.
+        """
+        tombstones = self.list_recent_keys(_TOMBSTONE_PREFIX)
+        changes: dict[str, ArchivedValue | None] = {
+            **dict.fromkeys(key.removeprefix(_TOMBSTONE_PREFIX) for key in tombstones),
+            **values,
+        }
+        if not changes:
+            return
+        self._moving_keys.update(changes)
+        self._unchanged_keys = set(changes)
+        is_durable = asyncio.Event()
+        self.call_when_durable(is_durable.set)
+        await is_durable.wait()
+        await self._run_on_worker(lambda: self.archive.commit_changes(changes))
+        for prefix, keys in self._cached_listings.items():
+            keys.difference_update(changes)
+            keys.update(key for key in values if key.startswith(prefix))
+        for key in self._unchanged_keys:
+            self._delete_recent_key(key if key in values else _TOMBSTONE_PREFIX + key)
+        self._moving_keys.difference_update(changes)
+        self._unchanged_keys.clear()
+        self.write(_GENERATION_KEY, b"%d" % self.archive.generation)
+
+    async def repair_archive(self, verifies_files: bool) -> None:
+        """Rebuild the archive's damaged files. Lost values are reported as by `read`."""
+        with self._report_errors():
+            if verifies_files and self.archive.generation:
+                with contextlib.suppress(CorruptionError):  # The damage of the two files may not overlap.
+                    await self._run_on_worker(self.archive.verify_files)
+            if self.archive.damaged_names:
+                keys = await self._run_on_worker(self.archive.rebuild_files)
+                if keys := list(filter(self._is_archive_visible, keys)):
+                    raise DamagedValueError(f"{len(keys)} archived values are damaged", keys)
+
     async def close(self) -> None:
         """Commit what is queued, if the disk allows it, and close the database."""
         self._is_closing = True
+        worker_exit = asyncio.create_task(asyncio.to_thread(self._archive_worker.shutdown))
+        while not worker_exit.done():
+            self.archive.interrupt_worker()
+            await asyncio.wait([worker_exit], timeout=0.05)
         self._request_checkpoint()
         await self._idle_event.wait()
         self._cancel_checkpoint_timer()
         self._commit_requests.put(False)
+        self.archive.close()
         self._database.close()
 
+    async def _run_on_worker(self, function: Callable[[], T]) -> T:
+        return await self._loop.run_in_executor(self._archive_worker, function)
+
+    @contextlib.contextmanager
+    def _report_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except CorruptionError as error:
+            if not self._is_closing:
+                self._report_corruption(error)
+            raise
+
+    def _is_archive_visible(self, key: str) -> bool:
+        return not self.has_recent_key(key) and not self.has_recent_key(_TOMBSTONE_PREFIX + key)
+
+    def _list_archived_keys(self, prefix: str) -> set[str]:
+        """A long listing is cached, because the repeat check lists all summaries for each submission."""
+        keys = self._cached_listings.get(prefix)
+        if keys is None:
+            with self._report_errors():
+                keys = self.archive.list_keys(prefix) if self.archive.generation else set()
+            if len(keys) >= MIN_CACHED_LISTING_SIZE:
+                self._cached_listings[prefix] = keys
+        return keys
+
+    def _delete_recent_key(self, key: str) -> None:
+        if self.has_recent_key(key):
+            del self._keys[bisect_left(self._keys, key)]
+            self._queued.values[key] = None
+
     def _find_key_range(self, prefix: str) -> slice:
-        return slice(bisect_left(self._keys, prefix), bisect_left(self._keys, prefix + _LAST_CHARACTER))
+        return slice(bisect_left(self._keys, prefix), bisect_left(self._keys, prefix + LAST_CHARACTER))
 
     def _start_checkpoint_timer(self) -> None:
         if self._checkpoint_timer is None:

@@ -10,11 +10,13 @@ deleted from it. The authentication tag also detects damage.
 
 The header, the log and each large value have two copies on consecutive, disjoint ranges of pages. Only
 replaceable large values have one. Format version 1 has one copy of everything, and is otherwise the same.
+Version 3 differs from version 2 only in that further keys can be in the archive.
 """
 
 import os
 import struct
 import zlib
+from collections.abc import Sequence
 from typing import NamedTuple, TypeAlias
 
 import msgspec
@@ -23,15 +25,17 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from peermean.errors import ConflictError
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
+ARCHIVE_FILE_NAMES = ("archive.db", "archive-mirror.db")
+LAST_CHARACTER = "\U0010ffff"
 COPY_COUNT = 2
 PAGE_SIZE = 4096
 MAX_INLINE_SIZE = 512
 CIPHER_KEY_SIZE = 16
 MARKER_SIZE = 16
 TAG_SIZE = 16
-REPLACEABLE_KEY_SEGMENTS = frozenset({"scratch", "outcome"})
-"""Most bytes are under such keys. Peers resupply an outcome, and a session ends without one member."""
+REPLACEABLE_KEY_SEGMENTS = frozenset({"scratch", "outcome", "record"})
+"""Most bytes are under such keys. Peers resupply outcomes and history records, and shares are dispensable."""
 
 _HEADER_MARKER = b"peermean store\n\0"
 _RECORD_PREFIX = struct.Struct(f"<{MARKER_SIZE}sII")  # The marker, and the payload's size and CRC-32.
@@ -48,6 +52,11 @@ class CorruptionError(StorageError):
 
 class DamagedValueError(CorruptionError):
     """Every copy of one value is damaged. The database can be opened again without that value."""
+
+    def __init__(self, message: str, archived_keys: Sequence[str] = ()) -> None:
+        super().__init__(message)
+        self.archived_keys = archived_keys
+        """Opening does not read the archive, so pass these to `open_database`."""
 
 
 class Extent(NamedTuple):

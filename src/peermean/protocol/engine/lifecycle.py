@@ -1,6 +1,7 @@
 """Moves each session from its announcement through its close to its stored outcome."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 
 from peermean.protocol.chain.replica import Chain
@@ -18,12 +19,17 @@ from peermean.protocol.liveness.clock import IDLE_INTERVAL_SECONDS
 from peermean.protocol.phases.certification.messages import ResultCertificate
 from peermean.protocol.sessions.announcement import Announcement, sign_close, verify_close
 from peermean.protocol.sessions.catch_up import CatchUp
-from peermean.protocol.sessions.history import HistoryStore, summarize_session
+from peermean.protocol.sessions.history import HistoryStore
 from peermean.protocol.sessions.migration import migrate_sessions
 from peermean.protocol.sessions.outcome import Outcome, VerifiedOutcome, describe_outcome, verify_outcome
+from peermean.protocol.sessions.outcome_store import OutcomeStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.statistics.spec import SessionSpec
+
+HISTORY_DELAY_SECONDS = 1.0
+HISTORY_PRIORITY = 2**63
+"""After the jobs of every slot."""
 
 
 class SessionLifecycle:
@@ -38,21 +44,19 @@ class SessionLifecycle:
         self._due_ids: set[bytes] = set()
         self.submissions = SubmissionStore(host, roster)
         self.submissions.migrate_locks(registry)
-        self.repair = StoreRepair(
-            roster, neighbors, host, registry, self.submissions, services.rollback_detector
-        )
         self.histories = HistoryStore(host, neighbors, lambda: self.chain.queue_update())
+        self.outcomes = OutcomeStore(roster, host, registry, self.histories)
+        self.repair = StoreRepair(services, registry, self.submissions, self.histories, self.outcomes)
         self.router = FrameRouter(services, self._offer_decision)
         classes = (slot_class, instance_class)
         self.chain: Chain = Chain(
             services, registry, self.submissions, self.histories, self.router, classes, self._finish_part
         )
-        self.catch_up = CatchUp(
-            roster, neighbors, host, services.clock, registry, self.add_announcement, self.chain
-        )
+        self.catch_up = CatchUp(services, registry, self.outcomes, self.add_announcement, self.chain)
 
     def start(self) -> None:
         self.repair.start()
+        self._resume_deferred_histories()
         self.chain.start()
 
     def is_caught_up(self) -> bool:
@@ -105,8 +109,7 @@ class SessionLifecycle:
             if verified.session_id != record.session_id:
                 raise ProtocolViolationError("the outcome belongs to another session")
             self._services.counters["fetched_outcomes"] += 1
-            outcome = verified.outcome
-            self._finish_session(record, verified, outcome.create_part(roster) if outcome else None)
+            self._finish_session(record, verified, None)
         elif self.chain.needs_decision(frame.result_id):
             self.chain.add_fetched_decision(frame.outcome)
             self.catch_up.cancel_obsolete_fetches()
@@ -128,6 +131,7 @@ class SessionLifecycle:
             host.call_later(closes_at - now_seconds, self._handle_deadlines)
         self.catch_up.handle_round()
         self.repair.handle_round()
+        self._resume_deferred_histories()  # An outcome may have been damaged at the start.
         self.router.handle_round()
 
     def _handle_deadlines(self) -> None:
@@ -194,15 +198,33 @@ class SessionLifecycle:
         if verified.refusal is None:
             record.exclusion_reason = verified.find_exclusion_reason(services.roster, services.own_index)
             record.is_counted = record.exclusion_reason is None
-        self.registry.finish_session(record, verified.encoded, verified.refusal)
+        self.registry.finish_session(record, verified.refusal)
+        self.outcomes.add_outcome(record, verified)
         if services.own_index in verified.contributors:
             self.submissions.restore_lock(record)
         else:
             self.submissions.release_lock(record)
-        if part is not None and (history := summarize_session(services.roster, record.sequence, part)):
-            self.histories.add_history(record.topic, history)
+        self._defer_history(record, verified, part)
         self.chain.handle_session_finished(record.session_id)
         services.job_queue.call_when_durable(partial(self._publish_finish, record))
+
+    def _defer_history(
+        self, record: SessionRecord, verified: VerifiedOutcome, part: SessionPart | None
+    ) -> None:
+        """The history counts as the topic's at once, but computing it must not delay a batch's results."""
+        roster, host = self._services.roster, self._services.host
+        if rank := verified.find_history_rank(roster):
+            summarize = partial(replace(verified, encoded=b"").compute_summary, roster, part)
+            self.histories.defer_history(record.topic, rank, summarize)
+            write_history = partial(self.histories.write_deferred_history, record.session_id)
+            add_job = partial(self._services.job_queue.add_job, HISTORY_PRIORITY, write_history)
+            host.call_later(HISTORY_DELAY_SECONDS, add_job)
+
+    def _resume_deferred_histories(self) -> None:
+        for session_id in self.histories.list_interrupted_ids():
+            record = self.registry.read_required_record(session_id)
+            if outcome := self.outcomes.read_outcome(session_id):
+                self._defer_history(record, verify_outcome(self._services.roster, outcome), None)
 
     def _publish_finish(self, record: SessionRecord) -> None:
         services = self._services

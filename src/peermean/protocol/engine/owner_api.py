@@ -200,10 +200,15 @@ class OwnerApi:
         records = filter(self._chain.is_session_closed, self._registry.unfinished.values())
         return list(map(self._describe_record, records))
 
+    def list_unfinished_sessions(self) -> list[SessionStatus]:
+        records = map(self._registry.read_required_record, self._lifecycle.unreported_ids)
+        return list(map(self._describe_record, sorted(records, key=lambda record: record.announced_at)))
+
     def get_outcome(self, session_id: str) -> bytes:
         record = self._find_record(session_id)
-        self._lifecycle.repair.check_outcome_available(record)
-        outcome = self._registry.read_outcome(record.session_id)
+        outcome = self._lifecycle.outcomes.read_outcome(record.session_id)
+        if outcome is None:
+            self._lifecycle.repair.check_outcome_available(record)
         if outcome is None or record.session_id in self._lifecycle.unreported_ids:
             raise ConflictError(
                 f"session {session_id} is {self._describe_record(record).status}, and has no result yet"

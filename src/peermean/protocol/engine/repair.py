@@ -8,31 +8,32 @@ check ends. If the disk fails the check they are discarded, because a later requ
 | `scratch/`    | It may be a vote or a dealing, so the member abstains in the slots it has joined    |
 | `outcome/`    | It is fetched from the neighbors and verified                                       |
 | `submission/` | The session has no input, and says why. Its locks stay                              |
-| `lock/`       | `SubmissionStore` treats every submission as a possible repeat                      |
 | `liars`       | Only release 0.2.0 reads it                                                         |
+| A history     | It is fetched from F + 1 neighbors that agree                                       |
+| Another lock  | `SubmissionStore` treats every submission as a possible repeat                      |
 | any other     | The roster version starts as on an empty disk, but with the locks                   |
 """
 
 import msgspec
 
 from peermean.errors import UnavailableError
-from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import OutcomeReply, OutcomeRequest, encode
 from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.liveness.rollback_detector import RollbackDetector
+from peermean.protocol.instance.context import Services
 from peermean.protocol.sessions.catch_up import MAX_OUTCOME_FETCHES
+from peermean.protocol.sessions.history import HistoryStore
 from peermean.protocol.sessions.outcome import verify_outcome
+from peermean.protocol.sessions.outcome_store import OUTCOME_PREFIX, OutcomeStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.protocol.status import SessionStatus
 
 _SCRATCH_PREFIX = "scratch/"
-_OUTCOME_PREFIX = "outcome/"
 _SUBMISSION_PREFIX = "submission/"
 _UNCHECKED_INPUT_PREFIX = "unchecked-input/"
 _RETAINED_PREFIXES = ("node/", LOCK_PREFIX)
-_REPAIRABLE_PREFIXES = (_SCRATCH_PREFIX, _OUTCOME_PREFIX, _SUBMISSION_PREFIX, LOCK_PREFIX, "liars")
+_REPAIRABLE_PREFIXES = (_SCRATCH_PREFIX, OUTCOME_PREFIX, _SUBMISSION_PREFIX, LOCK_PREFIX, "liars")
 _LOST_SUBMISSION_REASON = "this node's submission was damaged on its disk; submit it again before the close"
 _DISCARDED_SUBMISSION_REASON = (
     "this node discarded its submission, because its disk may lack a correction or withdrawal; "
@@ -53,19 +54,20 @@ def reset_unrepairable_store(host: Host) -> None:
 class StoreRepair:
     def __init__(
         self,
-        roster: Roster,
-        neighbors: tuple[int, ...],
-        host: Host,
+        services: Services,
         registry: Registry,
         submissions: SubmissionStore,
-        rollback_detector: RollbackDetector,
+        histories: HistoryStore,
+        outcomes: OutcomeStore,
     ) -> None:
-        self._roster = roster
-        self._neighbors = neighbors
-        self._host = host
+        self._roster = services.roster
+        self._neighbors = services.neighbors
+        self._host = services.host
         self._registry = registry
         self._submissions = submissions
-        self._rollback_detector = rollback_detector
+        self._histories = histories
+        self._outcomes = outcomes
+        self._rollback_detector = services.rollback_detector
         self._round_count = 0
         self._pending_requests: set[tuple[int, bytes]] = set()
         """Neighbor and session. Each request admits one reply."""
@@ -92,8 +94,9 @@ class StoreRepair:
 
     def handle_round(self) -> None:
         self._round_count += 1
+        self._histories.request_lost_histories(self._round_count)
         neighbor = self._neighbors[self._round_count % len(self._neighbors)]
-        for session_id in self._list_lost_ids(_OUTCOME_PREFIX)[:MAX_OUTCOME_FETCHES]:
+        for session_id in self._outcomes.list_lost_ids()[:MAX_OUTCOME_FETCHES]:
             self._pending_requests.add((neighbor, session_id))
             self._host.send_frame(neighbor, encode(OutcomeRequest(session_id)))
 
@@ -101,15 +104,14 @@ class StoreRepair:
         if (peer, frame.result_id) not in self._pending_requests:
             return
         self._pending_requests.remove((peer, frame.result_id))
-        key = _OUTCOME_PREFIX + frame.result_id.hex()
-        if self._host.list_lost_keys(key):
+        if frame.result_id in self._outcomes.list_lost_ids():
             verified = verify_outcome(self._roster, frame.outcome)
             if verified.session_id != frame.result_id:
                 raise ProtocolViolationError("the outcome belongs to another session")
-            self._host.write(key, verified.encoded)
+            self._outcomes.write_whole_outcome(verified)
 
     def check_outcome_available(self, record: SessionRecord) -> None:
-        if self._host.list_lost_keys(_OUTCOME_PREFIX + record.session_id.hex()):
+        if record.session_id in self._outcomes.list_lost_ids():
             raise UnavailableError(
                 f"the outcome of session {record.session_id.hex()} was damaged on this node's disk and is "
                 "being fetched from its neighbors; retry"

@@ -15,7 +15,7 @@ from functools import partial
 from itertools import filterfalse
 from typing import Protocol
 
-from peermean.membership.roster import FAULT_BOUND, Roster
+from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.frames import (
     AnnouncementReply,
     AnnouncementRequest,
@@ -26,12 +26,12 @@ from peermean.protocol.core.frames import (
     OutcomeRequest,
     encode,
 )
-from peermean.protocol.core.host import Host
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import FETCH_TIMEOUT_TICKS, OWN_FINISH_TICKS
 from peermean.protocol.delivery.fetcher import Fetcher
-from peermean.protocol.liveness.clock import LogicalClock
+from peermean.protocol.instance.context import Services
 from peermean.protocol.sessions.announcement import Announcement, decode_announcement, verify_announcement
+from peermean.protocol.sessions.outcome_store import OutcomeStore
 from peermean.protocol.sessions.registry import MAX_FORKED_SESSIONS, MAX_UNFINISHED_SESSIONS, Registry
 from peermean.statistics.spec import SessionSpec
 
@@ -65,19 +65,18 @@ class ChainView(Protocol):
 class CatchUp:
     def __init__(
         self,
-        roster: Roster,
-        neighbors: tuple[int, ...],
-        host: Host,
-        clock: LogicalClock,
+        services: Services,
         registry: Registry,
+        outcomes: OutcomeStore,
         on_announcement: Callable[[Announcement, SessionSpec], object],
         chain: ChainView,
     ) -> None:
-        self._roster = roster
-        self._neighbors = neighbors
-        self._host = host
-        self._clock = clock
-        self._failure_detector = clock.failure_detector
+        self._roster = services.roster
+        self._neighbors = services.neighbors
+        host = self._host = services.host
+        self._clock = services.clock
+        self._failure_detector = services.failure_detector
+        self._outcomes = outcomes
         self._registry = registry
         self._on_announcement = on_announcement
         self._chain = chain
@@ -199,7 +198,7 @@ class CatchUp:
 
     def handle_outcome_request(self, peer: int, frame: OutcomeRequest) -> None:
         self.count_request(peer)
-        outcome = self._chain.read_decision(frame.result_id) or self._registry.read_outcome(frame.result_id)
+        outcome = self._chain.read_decision(frame.result_id) or self._outcomes.read_outcome(frame.result_id)
         if outcome is not None:
             self._host.send_frame(peer, encode(OutcomeReply(frame.result_id, outcome)))
 

@@ -7,6 +7,7 @@ The records are shared by all roster versions.
 
 from collections import Counter
 from collections.abc import Callable
+from typing import NamedTuple
 
 import msgspec
 
@@ -16,10 +17,12 @@ from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.frames import HistoryReply, HistoryRequest, encode
 from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.instance.session_part import SessionPart
 from peermean.statistics.names import normalize_name
 
 MAX_OPEN_REQUESTS = 1024
+MAX_REPAIR_REQUESTS = 4
+HISTORY_PREFIX = f"{LOCK_PREFIX}history/"
+_DEFERRED_PREFIX = "deferred-history/"
 
 
 class HistoryRank(msgspec.Struct, array_like=True, frozen=True, order=True):
@@ -36,6 +39,12 @@ class HistoryRecord(msgspec.Struct, array_like=True, frozen=True):
     summary: bytes = b""
 
 
+class _DeferredHistory(NamedTuple):
+    topic_digest: bytes
+    rank: HistoryRank
+    summarize: Callable[[], bytes]
+
+
 class HistoryStore:
     """Calls `on_fetched` after it has stored a record from the neighbors."""
 
@@ -45,26 +54,56 @@ class HistoryStore:
         self._on_fetched = on_fetched
         self._replies: dict[HistoryRequest, dict[int, bytes]] = {}
         """Per open request, the digest of each neighbor's record."""
+        self._deferred: dict[bytes, _DeferredHistory] = {}
 
     def get_latest_id(self, topic: str) -> bytes:
         return self._read_latest_rank(_compute_topic_digest(topic)).session_id
 
     def read_history(self, topic: str, session_id: bytes) -> HistoryRecord:
         """Return the record of `session_id`, or an empty one."""
-        stored = self._host.read(_get_key(_compute_topic_digest(topic), session_id))
+        stored = self._read_record(_compute_topic_digest(topic), session_id)
         return msgspec.msgpack.decode(stored, type=HistoryRecord) if stored else HistoryRecord()
 
     def has_history(self, topic: str, session_id: bytes) -> bool:
-        return not session_id or bool(
-            self._host.list_keys(_get_key(_compute_topic_digest(topic), session_id))
+        return (
+            not session_id
+            or session_id in self._deferred
+            or bool(self._host.list_keys(_get_key(_compute_topic_digest(topic), session_id)))
         )
 
     def add_history(self, topic: str, record: HistoryRecord) -> None:
         self._write_record(_compute_topic_digest(topic), record)
 
+    def defer_history(self, topic: str, rank: HistoryRank, summarize: Callable[[], bytes]) -> None:
+        """Add a record that is computed when it is first read, or by `write_deferred_history`.
+
+        After a crash, the caller must add each record of `list_interrupted_ids` again.
+        """
+        self._deferred[rank.session_id] = _DeferredHistory(_compute_topic_digest(topic), rank, summarize)
+        self._host.write(_DEFERRED_PREFIX + rank.session_id.hex(), b"1")
+
+    def list_interrupted_ids(self) -> list[bytes]:
+        keys = self._host.list_keys(_DEFERRED_PREFIX)
+        session_ids = (bytes.fromhex(key.removeprefix(_DEFERRED_PREFIX)) for key in keys)
+        return [session_id for session_id in session_ids if session_id not in self._deferred]
+
+    def write_deferred_history(self, session_id: bytes) -> None:
+        if item := self._deferred.pop(session_id, None):
+            self._write_record(item.topic_digest, HistoryRecord(item.rank, item.summarize()))
+            self._host.delete_prefix(_DEFERRED_PREFIX + session_id.hex())
+
     def request_history(self, topic: str, session_id: bytes) -> None:
         """Ask the neighbors for the record of `session_id`, or for their newest if that is empty."""
-        request = HistoryRequest(_compute_topic_digest(topic), session_id)
+        self._send_request(HistoryRequest(_compute_topic_digest(topic), session_id))
+
+    def request_lost_histories(self, round_count: int) -> None:
+        """Ask for a few damaged records. They rotate, because the neighbors may lack some."""
+        keys = self._host.list_lost_keys(HISTORY_PREFIX)
+        for index in range(min(len(keys), MAX_REPAIR_REQUESTS)):
+            key = keys[(round_count * MAX_REPAIR_REQUESTS + index) % len(keys)]
+            self._send_request(HistoryRequest(*map(bytes.fromhex, key.split("/")[2:4])))
+
+    def _send_request(self, request: HistoryRequest) -> None:
         self._replies[request] = {}
         if len(self._replies) > MAX_OPEN_REQUESTS:
             del self._replies[next(iter(self._replies))]
@@ -78,7 +117,7 @@ class HistoryStore:
         ):
             raise ProtocolViolationError("history request from a non-neighbor or with an oversized field")
         session_id = request.session_id or self._read_latest_rank(request.topic_digest).session_id
-        record = self._host.read(_get_key(request.topic_digest, session_id)) if session_id else None
+        record = self._read_record(request.topic_digest, session_id)
         if record is not None:
             self._host.send_frame(peer, encode(HistoryReply(request, record)))
 
@@ -97,10 +136,18 @@ class HistoryStore:
 
     def _write_record(self, topic_digest: bytes, record: HistoryRecord) -> None:
         self._host.write(_get_key(topic_digest, record.rank.session_id), encode(record))
-        if record.rank > self._read_latest_rank(topic_digest):
+        if record.rank > self._read_stored_rank(topic_digest):
             self._host.write(_get_latest_key(topic_digest), encode(record.rank))
 
+    def _read_record(self, topic_digest: bytes, session_id: bytes) -> bytes | None:
+        self.write_deferred_history(session_id)
+        return self._host.read(_get_key(topic_digest, session_id)) if session_id else None
+
     def _read_latest_rank(self, topic_digest: bytes) -> HistoryRank:
+        ranks = [item.rank for item in self._deferred.values() if item.topic_digest == topic_digest]
+        return max([self._read_stored_rank(topic_digest), *ranks])
+
+    def _read_stored_rank(self, topic_digest: bytes) -> HistoryRank:
         stored = self._host.read(_get_latest_key(topic_digest))
         return msgspec.msgpack.decode(stored, type=HistoryRank) if stored else HistoryRank()
 
@@ -110,21 +157,12 @@ def _compute_topic_digest(topic: str) -> bytes:
 
 
 def _get_key(topic_digest: bytes, session_id: bytes) -> str:
-    return f"{LOCK_PREFIX}history/{topic_digest.hex()}/{session_id.hex()}/record"
+    return f"{HISTORY_PREFIX}{topic_digest.hex()}/{session_id.hex()}/record"
 
 
 def _get_latest_key(topic_digest: bytes) -> str:
-    return f"{LOCK_PREFIX}history/{topic_digest.hex()}/latest"
+    return f"{HISTORY_PREFIX}{topic_digest.hex()}/latest"
 
 
 def is_usable_history(roster: Roster, input_count: int) -> bool:
     return input_count / roster.member_count >= roster.policy.session_policy.min_history_share
-
-
-def summarize_session(roster: Roster, sequence: int, part: SessionPart) -> HistoryRecord | None:
-    """Return the history that the finished session of `part` leaves, if it is usable."""
-    progress, opening = part.progress, part.progress.opening
-    if opening is None or not is_usable_history(roster, opening.input_count):
-        return None
-    rank = HistoryRank(progress.history_generation + 1, sequence, progress.session_id)
-    return HistoryRecord(rank, part.plan.summarize_history(part.totals, opening.input_count, opening.prices))

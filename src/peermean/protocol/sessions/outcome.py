@@ -20,7 +20,6 @@ from peermean.protocol.sessions.history import (
     HistoryRank,
     HistoryRecord,
     is_usable_history,
-    summarize_session,
 )
 from peermean.protocol.sessions.omissions import list_proven_omissions
 from peermean.statistics.results import SessionResult
@@ -72,21 +71,30 @@ class VerifiedOutcome:
             return version1.compute_result(roster, self.encoded).excluded.get(roster.members[member].name)
         return dict(_get_opening(self.decoded).exclusions).get(member)
 
-    def summarize_history(self, roster: Roster) -> HistoryRecord | None:
-        """Return the history that the session leaves, if it is usable."""
+    def find_history_rank(self, roster: Roster) -> HistoryRank | None:
+        """Return the rank of the history that the session leaves, if it is usable."""
         outcome = self.decoded
-        if isinstance(outcome, Outcome):
-            return summarize_session(roster, outcome.announcement.sequence, outcome.create_part(roster))
         if (
             outcome is None
             or self.refusal
             or not is_usable_history(roster, _get_opening(outcome).input_count)
         ):
             return None
-        rank = HistoryRank(
+        return HistoryRank(
             outcome.progress.history_generation + 1, outcome.announcement.sequence, self.session_id
         )
-        return HistoryRecord(rank, outcome.read_session(roster).summarize_history())
+
+    def compute_summary(self, roster: Roster, part: SessionPart | None = None) -> bytes:
+        """Return that history's summary. Passing the session's `part` saves building its layout."""
+        if isinstance(self.decoded, version2.Outcome):
+            return self.decoded.read_session(roster).summarize_history()
+        assert self.decoded is not None
+        part = part or self.decoded.create_part(roster)
+        return part.plan.summarize_history(part.totals, part.opening.input_count, part.opening.prices)
+
+    def summarize_history(self, roster: Roster) -> HistoryRecord | None:
+        rank = self.find_history_rank(roster)
+        return HistoryRecord(rank, self.compute_summary(roster)) if rank else None
 
 
 def decode_outcome(data: bytes) -> Outcome | version2.Outcome | None:

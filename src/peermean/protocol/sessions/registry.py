@@ -1,4 +1,4 @@
-"""The stored sessions of one member: announcements in order, their records, and their outcomes."""
+"""The stored sessions of one member: their announcements and records."""
 
 from collections import Counter
 from collections.abc import Collection
@@ -63,7 +63,7 @@ class SessionRecord(msgspec.Struct):
         self.observations = list(dict.fromkeys([*self.observations, *observations]))[:MAX_OBSERVATIONS]
 
 
-def _get_announcement_key(record: SessionRecord) -> str:
+def get_announcement_key(record: SessionRecord) -> str:
     name = f"fork-{record.session_id.hex()}" if record.is_fork else record.sequence
     return f"announcement/{record.organizer}/{name}"
 
@@ -86,7 +86,7 @@ class Registry:
         self._get_spec_by_key = lru_cache(maxsize=1)(self._read_spec)
 
     def get_spec(self, record: SessionRecord) -> SessionSpec:
-        return self._get_spec_by_key(_get_announcement_key(record))
+        return self._get_spec_by_key(get_announcement_key(record))
 
     def get_record(self, session_id: bytes) -> SessionRecord | None:
         return self.unfinished.get(session_id) or self._read_record(f"finished/{session_id.hex()}")
@@ -171,7 +171,7 @@ class Registry:
             is_fork=announcement.sequence < self.announcement_counts.get(announcement.organizer, 0),
         )
         self.unfinished[record.session_id] = record
-        self._host.write(_get_announcement_key(record), encode(announcement))
+        self._host.write(get_announcement_key(record), encode(announcement))
         if is_own:
             self._host.write(_get_spec_key(announcement.encoded_spec), record.session_id)
         if record.is_fork:
@@ -186,18 +186,14 @@ class Registry:
         return self._read_required(f"announcement/{organizer}/{sequence}")
 
     def read_announcement(self, record: SessionRecord) -> Announcement:
-        return decode_announcement(self._read_required(_get_announcement_key(record)))
+        return decode_announcement(self._read_required(get_announcement_key(record)))
 
-    def finish_session(self, record: SessionRecord, outcome: bytes, refusal: str | None) -> None:
+    def finish_session(self, record: SessionRecord, refusal: str | None) -> None:
         record.finished_at = self._host.get_unix_seconds()
         record.refusal = refusal
         del self.unfinished[record.session_id]
         self._host.delete_prefix(f"unfinished/{record.session_id.hex()}")
-        self._host.write(f"outcome/{record.session_id.hex()}", outcome)
         self.save_record(record)
-
-    def read_outcome(self, session_id: bytes) -> bytes | None:
-        return self._host.read(f"outcome/{session_id.hex()}")
 
     def _record_fork(self, record: SessionRecord) -> None:
         first = decode_announcement(self.read_encoded_announcement(record.organizer, record.sequence))

@@ -19,6 +19,7 @@ from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.sessions.exposure import Charge, ExposureLedger, StandingRequest
+from peermean.protocol.sessions.history import HISTORY_PREFIX
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.statistics.differencing import RepeatFilter, is_repeat, summarize_submission
 from peermean.statistics.exposure_report import Exposure
@@ -205,7 +206,7 @@ class SubmissionStore:
                 )
 
     def _check_data(self, record: SessionRecord, summary: bytes) -> None:
-        if self._host.list_lost_keys(LOCK_PREFIX):
+        if any(not key.startswith(HISTORY_PREFIX) for key in self._host.list_lost_keys(LOCK_PREFIX)):
             raise ConflictError(
                 f"a lock is damaged on this node's disk, so the data may be a repeat. {_OVERRIDE_HINT}"
             )

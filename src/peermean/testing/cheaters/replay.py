@@ -45,15 +45,11 @@ class CheatingEngine(InterceptingEngine):
 
     def _replay_instance(self, instance_id: bytes) -> None:
         """Replay the recorded instance. Once that has finished, record the one of `instance_id`."""
-        registry, send_frame, old_close = (
-            self.lifecycle.registry,
-            self.real_host.send_frame,
-            self._recorded_close,
-        )
+        send_frame, old_close = self.real_host.send_frame, self._recorded_close
         slot = self.router.endpoints[instance_id[:CONSENSUS_ID_SIZE]]
         assert isinstance(slot, Slot)
         session_id = slot.composition.session_ids[0]
-        outcome = old_close and registry.read_outcome(old_close.session_id)
+        outcome = old_close and self.lifecycle.outcomes.read_outcome(old_close.session_id)
         for neighbor in self._neighbors if old_close else ():
             assert old_close is not None
             send_frame(neighbor, encode(replace(old_close, session_id=session_id)))
@@ -64,4 +60,4 @@ class CheatingEngine(InterceptingEngine):
             send_frame(peer, encode(replace(frame, instance_id=instance_id[: len(frame.instance_id)])))
         if outcome is not None or old_close is None:
             self._recorded_id, self._recorded_frames = instance_id, []
-            self._recorded_close = registry.read_required_record(session_id).signed_close
+            self._recorded_close = self.lifecycle.registry.read_required_record(session_id).signed_close

@@ -3,22 +3,25 @@
 import msgspec
 
 from peermean.api.documents import SessionInfo
+from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.membership.roster import Roster, RosterDocument
 from peermean.protocol.core.frames import encode
 from peermean.storage.store import Store
 
 _ROSTER_PREFIX = "archive/roster/"
-_SESSION_PREFIX = "archive/session/"
+SESSION_PREFIX = "archive/session/"
+SPEC_PREFIX = "archive/spec/"
+OUTCOME_PREFIX = "archive/outcome/"
 
 
-class ArchivedSession(msgspec.Struct, frozen=True):
+class EarlierSession(msgspec.Struct, frozen=True):
     """The certificate covers everything but `info.finished_at`, which the neighbors report."""
 
     info: SessionInfo
     organizer: str
 
 
-class Archive:
+class EarlierResultStore:
     """Callers verify what they add. A damaged record reads as missing, and the next fetch replaces it."""
 
     def __init__(self, store: Store) -> None:
@@ -33,22 +36,26 @@ class Archive:
             self._rosters[version] = Roster(msgspec.msgpack.decode(stored, type=RosterDocument))
         return self._rosters.get(version)
 
-    def add_session(self, session: ArchivedSession, encoded_spec: bytes, outcome: bytes) -> None:
-        self._store.write(f"archive/spec/{session.info.id}", encoded_spec)
-        self._store.write(f"archive/outcome/{session.info.id}", outcome)
-        self._store.write(_SESSION_PREFIX + session.info.id, encode(session))
+    def add_session(self, session: EarlierSession, encoded_spec: bytes, outcome: bytes) -> None:
+        self._store.write(SPEC_PREFIX + session.info.id, encoded_spec)
+        self._store.write(OUTCOME_PREFIX + session.info.id, outcome)
+        self._store.write(SESSION_PREFIX + session.info.id, encode(session))
 
-    def find_session(self, session_id: str) -> ArchivedSession | None:
-        stored = self._store.read(_SESSION_PREFIX + session_id)
-        return msgspec.msgpack.decode(stored, type=ArchivedSession) if stored else None
+    def find_session(self, session_id: str) -> EarlierSession | None:
+        stored = self._store.read(SESSION_PREFIX + session_id)
+        return msgspec.msgpack.decode(stored, type=EarlierSession) if stored else None
+
+    def has_session(self, session_id: str) -> bool:
+        keys = (prefix + session_id for prefix in (SESSION_PREFIX, SPEC_PREFIX, OUTCOME_PREFIX))
+        return len(session_id) == 2 * DIGEST_SIZE and all(map(self._store.list_keys, keys))
 
     def list_sessions(self) -> list[SessionInfo]:
-        keys = self._store.list_keys(_SESSION_PREFIX)
-        sessions = filter(None, (self.find_session(key.removeprefix(_SESSION_PREFIX)) for key in keys))
+        keys = self._store.list_keys(SESSION_PREFIX)
+        sessions = filter(None, (self.find_session(key.removeprefix(SESSION_PREFIX)) for key in keys))
         return sorted((session.info for session in sessions), key=lambda info: info.finished_at or 0.0)
 
     def read_encoded_spec(self, session_id: str) -> bytes | None:
-        return self._store.read(f"archive/spec/{session_id}")
+        return self._store.read(SPEC_PREFIX + session_id)
 
     def read_outcome(self, session_id: str) -> bytes | None:
-        return self._store.read(f"archive/outcome/{session_id}")
+        return self._store.read(OUTCOME_PREFIX + session_id)

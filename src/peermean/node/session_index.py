@@ -1,0 +1,79 @@
+"""Finds sessions in both tiers of the store: by SQL in the archive, and by a scan of the few in the log."""
+
+import math
+from collections import Counter
+
+import msgspec
+
+from peermean.membership.roster import Roster
+from peermean.node.earlier_result_store import SESSION_PREFIX, EarlierSession
+from peermean.node.engines import EngineGroup
+from peermean.node.host import get_key_prefix
+from peermean.protocol.sessions.registry import SessionRecord
+from peermean.statistics.names import normalize_session_name
+from peermean.storage.session_table import SessionFilter, SessionRow
+from peermean.storage.store import Store
+
+_record_decoder = msgspec.msgpack.Decoder(SessionRecord)
+
+
+def read_recent_records(store: Store, roster: Roster, state: str) -> list[SessionRecord]:
+    """`state` is `finished` or `unfinished`."""
+    keys = store.list_recent_keys(f"{get_key_prefix(roster)}{state}/")
+    return [_record_decoder.decode(store.read(key) or b"") for key in keys]
+
+
+def create_row(roster: Roster, record: SessionRecord, status: str | None = None) -> SessionRow:
+    """A finished session needs no `status`."""
+    return SessionRow(
+        roster.version,
+        record.announced_at,
+        record.session_id,
+        record.topic,
+        record.period,
+        status or ("refused" if record.refusal else "done"),
+        math.inf if status or record.finished_at is None else record.finished_at,
+        normalize_session_name(record.topic, record.period),
+    )
+
+
+def read_recent_earlier_rows(store: Store) -> list[SessionRow]:
+    """Return the results of roster versions without this member. They are ordered by their finish time."""
+    rows = []
+    for key in store.list_recent_keys(SESSION_PREFIX):
+        info = msgspec.msgpack.decode(store.read(key) or b"", type=EarlierSession).info
+        finished_at, name = info.finished_at or 0.0, normalize_session_name(info.topic, info.period)
+        position = info.roster_version, finished_at, bytes.fromhex(info.id)
+        rows.append(SessionRow(*position, info.topic, info.period, info.status, finished_at, name))
+    return rows
+
+
+class SessionIndex:
+    def __init__(self, engines: EngineGroup, store: Store) -> None:
+        self._engines = engines
+        self._store = store
+
+    def find_rows(self, query: SessionFilter) -> list[SessionRow]:
+        """Return the matches, oldest first."""
+        rows = {row.id: row for row in self._store.archive.select_sessions(query)}
+        rows |= {row.id: row for row in self._list_recent_rows() if query.is_match(row)}
+        return query.sort_and_limit(list(rows.values()))
+
+    def count_by_status(self) -> Counter[str]:
+        archive = self._store.archive
+        return Counter(archive.count_sessions()) + Counter(
+            row.status
+            for row in self._list_recent_rows()
+            if not archive.select_sessions(SessionFilter(id_prefix=row.id.hex()))
+        )
+
+    def _list_recent_rows(self) -> list[SessionRow]:
+        rows = read_recent_earlier_rows(self._store)
+        for version in self._engines.versions:
+            statuses = {item.id: item.status for item in version.engine.owner.list_unfinished_sessions()}
+            rows += [
+                create_row(version.roster, record, statuses.get(record.session_id.hex()))
+                for state in ("finished", "unfinished")
+                for record in read_recent_records(self._store, version.roster, state)
+            ]
+        return rows

@@ -1,0 +1,82 @@
+"""Stores an outcome without its announcement and its history, which the member has under their own keys."""
+
+import msgspec
+from msgspec.structs import replace
+
+from peermean.membership.roster import Roster
+from peermean.protocol.core.frames import encode
+from peermean.protocol.core.host import Host
+from peermean.protocol.instance.results import SessionProgress
+from peermean.protocol.phases.certification.messages import ResultCertificate
+from peermean.protocol.sessions.history import HistoryStore
+from peermean.protocol.sessions.outcome import Outcome, VerifiedOutcome
+from peermean.protocol.sessions.registry import Registry, SessionRecord
+
+OUTCOME_PREFIX = "outcome/"
+COMPACT_MARKER = b"\xc1"
+"""No MessagePack value starts with it. Without it, the stored value is a whole outcome."""
+
+
+class _CompactOutcome(msgspec.Struct, array_like=True):
+    format_version: int
+    progress: SessionProgress
+    omits_history: bool
+    certificate: ResultCertificate
+    omission_proofs: tuple[bytes, ...]
+
+
+_decoder = msgspec.msgpack.Decoder(_CompactOutcome)
+
+
+class OutcomeStore:
+    def __init__(self, roster: Roster, host: Host, registry: Registry, histories: HistoryStore) -> None:
+        self._roster = roster
+        self._host = host
+        self._registry = registry
+        self._histories = histories
+        self._incomplete_ids: set[bytes] = set()
+        """The sessions whose outcome could not be read, because its history is lost."""
+
+    def add_outcome(self, record: SessionRecord, verified: VerifiedOutcome) -> None:
+        if (outcome := verified.outcome) is None:
+            self.write_whole_outcome(verified)
+            return
+        progress = outcome.progress
+        history = self._histories.read_history(record.topic, progress.history_id)
+        omits_history = bool(progress.history) and progress.history == history.summary
+        compact = _CompactOutcome(
+            outcome.format_version,
+            replace(progress, history=b"") if omits_history else progress,
+            omits_history,
+            outcome.certificate,
+            outcome.omission_proofs,
+        )
+        self._host.write(OUTCOME_PREFIX + record.session_id.hex(), COMPACT_MARKER + encode(compact))
+
+    def write_whole_outcome(self, verified: VerifiedOutcome) -> None:
+        self._incomplete_ids.discard(verified.session_id)
+        self._host.write(OUTCOME_PREFIX + verified.session_id.hex(), verified.encoded)
+
+    def read_outcome(self, session_id: bytes) -> bytes | None:
+        """Return the self-contained outcome, or None if there is none or it is lost."""
+        stored = self._host.read(OUTCOME_PREFIX + session_id.hex())
+        if stored is None or not stored.startswith(COMPACT_MARKER):
+            return stored
+        compact, record = (
+            _decoder.decode(memoryview(stored)[1:]),
+            self._registry.read_required_record(session_id),
+        )
+        progress = compact.progress
+        if compact.omits_history:
+            history = self._histories.read_history(record.topic, progress.history_id)
+            progress = replace(progress, history=history.summary)
+            if progress.compute_digest() not in compact.certificate.digests:
+                self._incomplete_ids.add(session_id)
+                return None
+        announcement = self._registry.read_announcement(record)
+        fields = compact.certificate, compact.format_version, compact.omission_proofs
+        return encode(Outcome(self._roster.roster_id, announcement, progress, *fields))
+
+    def list_lost_ids(self) -> list[bytes]:
+        keys = self._host.list_lost_keys(OUTCOME_PREFIX)
+        return sorted(self._incomplete_ids.union(bytes.fromhex(key.split("/")[1]) for key in keys))

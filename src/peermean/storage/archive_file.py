@@ -1,0 +1,252 @@
+"""One SQLite file of the archive: checksummed records, with large values as compressed blobs.
+
+The values of a series, such as the announcements of one topic, resemble each other. Version `n` of a series
+is compressed with version `n & (n - 1)` as its dictionary, so a read decompresses at most 7 blobs, and 4 on
+average. A blob of a series outlives its key, so a series must hold nothing that needs erasing.
+"""
+
+import os
+import sqlite3
+import zlib
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import msgspec
+import zstandard
+
+from peermean.storage import session_table
+from peermean.storage.session_table import SessionFilter, SessionRow
+from peermean.storage.store_format import CorruptionError, StorageError, get_copy_count
+
+SERIES_LENGTH = 64
+"""Each value with a multiple of this version is compressed without a dictionary."""
+MAX_INLINE_SIZE = 128
+_CACHE_KIBIBYTES = 512
+_COMPRESSION_LEVEL = 1
+_ENVIRONMENT_ERROR_CODES = (
+    *(sqlite3.SQLITE_BUSY, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_FULL, sqlite3.SQLITE_INTERRUPT),
+    *(sqlite3.SQLITE_IOERR, sqlite3.SQLITE_NOMEM, sqlite3.SQLITE_PERM, sqlite3.SQLITE_PROTOCOL),
+)
+_SCHEMA = """
+CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, entry BLOB, checksum INTEGER) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS blobs (id INTEGER PRIMARY KEY, series INTEGER, version INTEGER, data BLOB);
+CREATE UNIQUE INDEX IF NOT EXISTS blobs_by_series ON blobs (series, version) WHERE series IS NOT NULL;
+"""
+
+
+class ArchivedValue(msgspec.Struct, frozen=True):
+    value: bytes | None
+    """None if the file has only the key."""
+    series: int | None = None
+    session: SessionRow | None = None
+    """The row that the session table has as long as this record exists."""
+
+
+class _Entry(msgspec.Struct, array_like=True, frozen=True):
+    content: bytes | int | None
+    """The value, or the ID of its blob."""
+    value_checksum: int
+    series: int | None
+    session: SessionRow | None
+
+
+_entry_decoder = msgspec.msgpack.Decoder(_Entry)
+
+
+@contextmanager
+def translate_sqlite_errors() -> Iterator[None]:
+    """Damage can surface as any error of SQLite or zstd, or as a column of the wrong type."""
+    try:
+        yield
+    except (sqlite3.Error, zstandard.ZstdError, OSError, TypeError, ValueError, MemoryError) as error:
+        code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+        is_damage = not isinstance(error, OSError) and code not in _ENVIRONMENT_ERROR_CODES
+        raise (CorruptionError if is_damage else StorageError)(f"archive: {error}") from error
+
+
+class ArchiveFile:
+    """A connection for one thread at a time. Methods raise CorruptionError if they meet damage.
+
+    A mirror has only the key of a replaceable value.
+    """
+
+    def __init__(self, path: Path, is_mirror: bool) -> None:
+        self._is_mirror = is_mirror
+        with translate_sqlite_errors():
+            self._connection = sqlite3.connect(
+                f"{path.absolute().as_uri()}?mode=rw", uri=True, check_same_thread=False
+            )
+            try:
+                self._connection.executescript(
+                    f"PRAGMA synchronous = FULL; PRAGMA cache_size = -{_CACHE_KIBIBYTES};"
+                )
+            except BaseException:
+                self._connection.close()
+                raise
+        self._compressor = zstandard.ZstdCompressor(_COMPRESSION_LEVEL)
+
+    @classmethod
+    def create_file(cls, path: Path, is_mirror: bool) -> "ArchiveFile":
+        with translate_sqlite_errors():
+            remove_file(path)
+            os.close(os.open(path, os.O_CREAT | os.O_EXCL, 0o600))
+            file = cls(path, is_mirror)
+            file._connection.executescript(
+                f"BEGIN; {_SCHEMA} {session_table.SCHEMA} COMMIT; PRAGMA journal_mode = WAL;"
+            )
+        return file
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def interrupt_query(self) -> None:
+        """Any thread may call it."""
+        with suppress(sqlite3.ProgrammingError):  # The connection is closed.
+            self._connection.interrupt()
+
+    def read_generation(self) -> int:
+        with translate_sqlite_errors():
+            return int(self._connection.execute("PRAGMA user_version").fetchone()[0])
+
+    def read_value(self, key: str) -> ArchivedValue | None:
+        with translate_sqlite_errors():
+            if (entry := self._read_entry(key)) is None:
+                return None
+            value = entry.content
+            if isinstance(value, int):
+                value = self._read_blob("id = ?", value)
+                if zlib.crc32(value) != entry.value_checksum:
+                    raise CorruptionError(f"the archived value of key {key!r} fails its integrity check")
+            return ArchivedValue(value, entry.series, entry.session)
+
+    def list_keys(self, first_key: str, stop_key: str, limit: int = -1) -> list[str]:
+        with translate_sqlite_errors():
+            rows = self._connection.execute(
+                "SELECT * FROM records WHERE key >= ? AND key < ? LIMIT ?", (first_key, stop_key, limit)
+            )
+            keys = [_verify_record(*row) for row in rows]
+        if keys and not first_key <= min(keys) <= max(keys) < stop_key:
+            raise CorruptionError("the archived keys are out of order")
+        return keys
+
+    def select_sessions(self, query: SessionFilter) -> list[SessionRow]:
+        with translate_sqlite_errors():
+            return session_table.select_rows(self._connection, query)
+
+    def count_sessions(self) -> dict[str, int]:
+        with translate_sqlite_errors():
+            return session_table.count_rows(self._connection)
+
+    def commit_changes(self, changes: Mapping[str, ArchivedValue | None], generation: int) -> None:
+        """None deletes a key. On return the changes are in the main file.
+
+        That matters because damage to the write-ahead log would silently undo the commits in it.
+        """
+        with translate_sqlite_errors():
+            with self._connection:
+                self._connection.execute("BEGIN IMMEDIATE")
+                for key, item in changes.items():
+                    self._delete_record(key)
+                    if item is not None:
+                        self._insert_record(key, item)
+                self._connection.execute(f"PRAGMA user_version = {generation}")
+            if self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]:
+                raise StorageError("archive: a long read, such as a backup, delays the checkpoint")
+
+    def verify_content(self) -> None:
+        connection = self._connection
+        with translate_sqlite_errors():
+            if connection.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
+                raise CorruptionError("the archive fails SQLite's integrity check")
+            for (data,) in connection.execute("SELECT data FROM blobs"):
+                _verify_blob(data)
+            for key, entry, checksum in connection.execute("SELECT key, entry, checksum FROM records"):
+                _verify_record(key, entry, checksum)
+                row = _entry_decoder.decode(entry).session
+                if row is not None and not session_table.has_row(connection, row):
+                    raise CorruptionError(f"the session table lacks the row of key {key!r}")
+
+    def copy_to(self, path: Path) -> None:
+        """Copy one committed state, while another process may write."""
+        with translate_sqlite_errors():
+            destination = sqlite3.connect(path)
+            try:
+                self._connection.backup(destination)
+            finally:
+                destination.close()
+
+    def _read_entry(self, key: str) -> _Entry | None:
+        row = self._connection.execute("SELECT entry, checksum FROM records WHERE key = ?", (key,)).fetchone()
+        if row is None:
+            return None
+        _verify_record(key, *row)
+        return _entry_decoder.decode(row[0])
+
+    def _delete_record(self, key: str) -> None:
+        if (entry := self._read_entry(key)) is not None:
+            self._connection.execute("DELETE FROM records WHERE key = ?", (key,))
+            if isinstance(entry.content, int):
+                self._connection.execute(
+                    "DELETE FROM blobs WHERE id = ? AND series IS NULL", (entry.content,)
+                )
+            if entry.session is not None:
+                session_table.delete_row(self._connection, entry.session)
+
+    def _insert_record(self, key: str, item: ArchivedValue) -> None:
+        content: bytes | int | None = item.value
+        value_checksum = 0
+        if self._is_mirror and get_copy_count(key) == 1:
+            content = None
+        elif item.value is not None and len(item.value) > MAX_INLINE_SIZE:
+            content, value_checksum = self._insert_blob(item.value, item.series), zlib.crc32(item.value)
+        entry = msgspec.msgpack.encode(_Entry(content, value_checksum, item.series, item.session))
+        self._connection.execute(
+            "INSERT INTO records VALUES (?, ?, ?)", (key, entry, zlib.crc32(key.encode() + entry))
+        )
+        if item.session is not None:
+            session_table.insert_row(self._connection, item.session)
+
+    def _insert_blob(self, value: bytes, series: int | None) -> int | None:
+        version, compressor = 0, self._compressor
+        if series is not None:
+            (version,) = self._connection.execute(
+                "SELECT coalesce(max(version) + 1, 0) FROM blobs WHERE series = ?", (series,)
+            ).fetchone()
+        if dictionary := self._read_dictionary(series, version):
+            compressor = zstandard.ZstdCompressor(_COMPRESSION_LEVEL, dictionary)
+        data = compressor.compress(value)
+        return self._connection.execute(
+            "INSERT INTO blobs VALUES (NULL, ?, ?, ?)", (series, version, zlib.crc32(data).to_bytes(4) + data)
+        ).lastrowid
+
+    def _read_blob(self, condition: str, *parameters: int | None) -> bytes:
+        series, version, data = self._connection.execute(
+            f"SELECT series, version, data FROM blobs WHERE {condition}", parameters
+        ).fetchone()
+        decompressor = zstandard.ZstdDecompressor(self._read_dictionary(series, version))
+        return decompressor.decompress(_verify_blob(data))
+
+    def _read_dictionary(self, series: int | None, version: int) -> zstandard.ZstdCompressionDict | None:
+        if version % SERIES_LENGTH == 0:
+            return None
+        base = self._read_blob("series = ? AND version = ?", series, version & (version - 1))
+        return zstandard.ZstdCompressionDict(base, zstandard.DICT_TYPE_RAWCONTENT)
+
+
+def remove_file(path: Path) -> None:
+    """The journals go first, because SQLite would apply them to a later file of the same name."""
+    for suffix in ("-wal", "-shm", "-journal", ""):
+        Path(f"{path}{suffix}").unlink(missing_ok=True)
+
+
+def _verify_record(key: str, entry: bytes, checksum: int) -> str:
+    if zlib.crc32(str.encode(key) + entry) != checksum:
+        raise CorruptionError(f"the archived record of key {key!r} fails its integrity check")
+    return key
+
+
+def _verify_blob(data: bytes) -> bytes:
+    if zlib.crc32(payload := data[4:]).to_bytes(4) != data[:4]:
+        raise CorruptionError("an archived blob fails its integrity check")
+    return payload
