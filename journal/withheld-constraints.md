@@ -43,6 +43,9 @@ A proposal took 85 to 142 ms, and its check 4 to 6 ms, on a busy machine.
 A model that did not write the code tried 60,000 forged certificates from 1e-320 to 1e30 on a tight feasible problem, and none passed. It showed that the first version's components
 ran through fixed lanes and unapplied rows, so a contradiction dropped unrelated budgets. They no longer do.
 
+A second model-made review compared 1,092 random sessions of both modes and all three objectives with an independent linear program. No applied row was violated. Four sessions dropped a feasible
+coupling that was listed before the coupling of one of its terms, so couplings are now resolved in topological order.
+
 ## Limits
 
 - A substitute does not follow the market. A constraint that ties a lane to a withheld one ties it to the old price.

@@ -69,6 +69,27 @@ def test_restored_backup_revives_neither_a_withdrawn_nor_a_corrected_input(clust
     assert (client.get_node().state_loss, client.get_node().warnings) == (None, [])
 
 
+@pytest.mark.parametrize("is_disk_empty", [False, True])
+def test_restored_node_submits_again_to_a_session_older_than_its_lost_slots(
+    cluster, clients, tmp_path, is_disk_empty
+):
+    node, client = cluster.nodes[8], clients[8]
+    older_id, newer_id = (announce_session(clients, f"{age}-{is_disk_empty}") for age in ("older", "newer"))
+    for session_id in (older_id, newer_id):
+        for member in clients:
+            member.submit_file(session_id, create_file(2000), allow_repeat=True)
+    back_up_database(Path(node.state_directory), tmp_path / "backup.db")
+    clients[0].close_session(newer_id)
+    assert node.name in client.wait_for_result(newer_id, TIMEOUT_SECONDS).counted
+
+    restore_store(cluster, node, None if is_disk_empty else tmp_path / "backup.db")
+    client.wait_for_announcement(older_id, TIMEOUT_SECONDS)
+    client.submit_file(older_id, create_file(2100), allow_repeat=True)
+    clients[0].close_session(older_id)
+    (lane,) = client.wait_for_result(older_id, TIMEOUT_SECONDS).lanes
+    assert (lane.count, lane.mean) == (10, 2010)
+
+
 @pytest.mark.parametrize(("topic", "is_disk_empty"), [("standing", False), ("monthly", True)])
 def test_standing_submission_waits_for_its_owner_after_a_loss(
     cluster, clients, tmp_path, topic, is_disk_empty

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from peermean.crypto.field import sum_vectors
+from peermean.crypto.field import encode_vector, sum_vectors
 from peermean.errors import InvalidInputError
 from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.constraints import PriceConstraints
@@ -14,6 +14,7 @@ from peermean.statistics.joint_problem import decode_solution
 from peermean.statistics.plan import PassTotals, Plan
 from peermean.statistics.spec import Constraint, Coupling, Objective, SessionSpec, encode_spec
 from peermean.statistics.validation import validate_spec, verify_encoded_spec
+from peermean.statistics.version2.session import FinishedSession
 from peermean.testing.reference import compute_linked_prices
 from tests.statistics.support import compute_vector, create_submissions, get_column, open_groups
 
@@ -110,6 +111,33 @@ def test_withheld_coupling_lane_with_known_terms_is_not_substituted():
     session = PriceSession(create_price_spec([None, None, 1200], couplings=couplings))
     assert session.prices[:2] == pytest.approx([2000, 3000])
     assert session.protections.substitute_prices == {}
+
+
+NESTED_COUPLINGS = (Coupling("L3", {"L2": 0.5}), Coupling("L2", {"L0": 1, "L1": 1}))
+
+
+@pytest.mark.parametrize("default_price", [None, 1200])
+@pytest.mark.parametrize("couplings", [NESTED_COUPLINGS, NESTED_COUPLINGS[::-1]])
+def test_nested_couplings_of_withheld_lanes_apply_in_any_order(couplings, default_price):
+    constraints = (Constraint({"L3": 1}, max=2400),)
+    spec = create_price_spec([None, None, None, default_price], couplings=couplings, constraints=constraints)
+    session = PriceSession(spec, withheld_lanes=(2, 3))
+    assert session.prices[:2] == pytest.approx([1900, 2900])
+    assert (session.protections.unapplied_constraints, session.protections.substitute_prices) == ((), {})
+
+
+def test_cyclic_couplings_of_withheld_lanes_do_not_apply():
+    couplings = (Coupling("L1", {"L2": 1, "L0": 1}), Coupling("L2", {"L1": 1, "L0": -1}))
+    session = PriceSession(create_price_spec(couplings=couplings), withheld_lanes=(1, 2))
+    assert session.protections.unapplied_constraints == ("couplings[0]", "couplings[1]")
+
+
+def test_outcome_format_2_resolves_couplings_in_the_listed_order():
+    spec = create_price_spec([None] * 4, couplings=NESTED_COUPLINGS)
+    total, opened_groups = PriceSession(spec, withheld_lanes=(2, 3)).sums
+    passes = [(encode_vector(total), np.packbits(opened_groups).tobytes())]
+    protections = FinishedSession(spec, 1000, 5, b"", passes, 0).describe_protections()
+    assert protections.unapplied_constraints == ("couplings[0]",)
 
 
 def test_only_the_row_that_a_substitute_makes_infeasible_does_not_apply():

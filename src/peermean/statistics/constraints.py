@@ -8,8 +8,8 @@ fixed at a public substitute price. A row does not apply if that price is missin
 """
 
 import copy
-import itertools
 from functools import cached_property
+from graphlib import CycleError, TopologicalSorter
 from typing import Self
 
 import numpy as np
@@ -90,8 +90,9 @@ class PriceConstraints:
         resolved.max_prices = np.where(is_substituted, prices, self.max_prices)
         is_feasible = ~(self._find_rows(is_substituted) & (resolved._find_infeasible_rows() | is_conflicting))
         is_known = is_published | is_substituted
-        for coupling in itertools.compress(self._couplings, is_feasible):
-            is_known[self._spec.lane_indexes[coupling.lane]] |= self._has_known_terms(coupling, is_known)
+        for row, coupling in self._sorted_couplings:
+            if is_feasible[row] and self._has_known_terms(coupling, is_known):
+                is_known[self._spec.lane_indexes[coupling.lane]] = True
         resolved._is_applied = is_feasible & ~self._find_rows(~is_known)
         resolved.lower_limits = np.where(resolved._is_applied, self.lower_limits, -np.inf)
         resolved.upper_limits = np.where(resolved._is_applied, self.upper_limits, np.inf)
@@ -148,6 +149,22 @@ class PriceConstraints:
         labels = self._label_components(np.ones(len(self.rows), np.bool_))
         return labels[: len(self.lanes)], labels[len(self.lanes) :]
 
+    @cached_property
+    def _sorted_couplings(self) -> list[tuple[int, Coupling]]:
+        """Each coupling with its row, after those that define its terms, unless there is a cycle."""
+        couplings = list(enumerate(self._couplings))
+        # Outcome format 2 has no `previous_prices`, and its final results depend on the listed order.
+        if self._previous_prices is None:
+            return couplings
+        sorter: TopologicalSorter[str] = TopologicalSorter()
+        for coupling in self._couplings:
+            sorter.add(coupling.lane, *coupling.terms)
+        try:
+            ranks = {lane: rank for rank, lane in enumerate(sorter.static_order())}
+        except CycleError:
+            return couplings
+        return sorted(couplings, key=lambda item: ranks[item[1].lane])
+
     def _label_components(self, is_edge: BooleanArray) -> IntegerArray:
         """Return the component of each linked lane and then each row. `is_edge` selects the terms."""
         from scipy.sparse import coo_array
@@ -167,7 +184,7 @@ class PriceConstraints:
             prices = np.where(np.isnan(self._previous_prices), prices, self._previous_prices)
         is_substituted = self.is_linked & ~is_published & ~np.isnan(prices)
         is_known = is_published | is_substituted
-        for coupling in self._couplings:
+        for _, coupling in self._sorted_couplings:
             if self._has_known_terms(coupling, is_known):
                 index = spec.lane_indexes[coupling.lane]
                 is_known[index], is_substituted[index] = True, False
