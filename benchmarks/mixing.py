@@ -2,7 +2,8 @@
 
     python -m benchmarks.mixing [--members 200] [--sessions 10] [--uplink-mbit 20]
 
-Four members share a core, and a byte costs 15 ns at each end. All cases continue one dealing, in forks.
+Four members share a core, and a byte costs 15 ns at each end. Arithmetic is free, so runs are reproducible.
+All cases continue one dealing, in forks.
 """
 
 import argparse
@@ -72,7 +73,7 @@ def main():
     parser.add_argument("--sessions", type=int, default=10, help=f"of {LANE_COUNT} lanes")
     parser.add_argument("--uplink-mbit", type=float)
     options = parser.parse_args()
-    costs = CostModel(frame_seconds=50e-6, byte_seconds=15e-9)
+    costs = CostModel(measured_factor=0, step_seconds=1e-4, frame_seconds=50e-6, byte_seconds=15e-9)
     resources = Resources(costs, 32, 8, options.uplink_mbit and 1e6 * options.uplink_mbit)
     simulation = Simulation(options.members, seed=1, max_delay_seconds=0.002, resources=resources)
     sessions = [FreightSession(simulation, number, LANE_COUNT) for number in range(options.sessions)]

@@ -6,7 +6,9 @@ from msgspec.structs import replace
 
 from peermean.crypto.field import add_vectors, encode_vector, sum_vectors
 from peermean.crypto.fingerprint import Challenge
+from peermean.protocol.core.dealers import create_guest_id
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.audit.claims import ClusterClaim
 from peermean.protocol.phases.audit.messages import (
     CLUSTER_STAGE,
@@ -99,6 +101,32 @@ def test_attestations_are_bound_to_their_table_dealer_and_sum(cluster):
     cluster.assert_rejected(true_vector, tables[::-1], "is invalid|cannot attest")
     cluster.assert_rejected(true_vector, tables[1:], "needs . tables")
     cluster.assert_rejected(true_vector + bytes(4), tables, "malformed")
+
+
+def test_statement_covers_the_instance_the_manifest_the_head_and_the_dealer(cluster):
+    network, head, dealer = cluster.network, cluster.head, cluster.dealer
+    network.members[1].instance_id = bytes(32)
+    other_manifest = Manifest(network.roster, replace(network.manifest.columns, coordinator=1))
+    statements = {
+        ClusterClaim(network.members[member], manifest, network.graph, source).compute_statement(
+            b"", subject, b"", None
+        )
+        for member, manifest, source, subject in (
+            (0, network.manifest, head, dealer),
+            (1, network.manifest, head, dealer),
+            (0, other_manifest, head, dealer),
+            (0, network.manifest, dealer, dealer),
+            (0, network.manifest, head, head),
+        )
+    }
+    assert len(statements) == 5
+
+
+def test_guest_cannot_attest_its_own_value(cluster):
+    guest_id = create_guest_id(cluster.network.roster, cluster.dealer, cluster.head, b"")
+    for signer in (guest_id, cluster.dealer):
+        with pytest.raises(ProtocolViolationError, match="cannot attest"):
+            cluster.claim.verify_receipt(b"", guest_id, b"", RoleReceipt(signer, None, b""))
 
 
 def test_holder_attests_once_and_only_for_the_head(cluster):

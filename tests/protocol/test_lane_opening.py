@@ -17,7 +17,7 @@ from peermean.protocol.phases.lane_opening.messages import (
     StageMessage,
     TableRequest,
 )
-from peermean.protocol.phases.opening.summing_step import MAX_EARLY_MESSAGES
+from peermean.protocol.phases.opening.summing_step import MAX_ANSWERS, MAX_EARLY_MESSAGES
 from peermean.statistics.submission import Submission
 from tests.protocol.contribution_harness import Network
 from tests.protocol.mixing_harness import (
@@ -165,16 +165,18 @@ def test_three_roles_suffice_and_fewer_delay_the_opening(role_count):
         )
 
 
-def test_holder_serves_nothing_before_it_knows_the_groups_and_each_block_once():
+def test_holder_serves_nothing_before_it_knows_the_groups_and_each_block_a_bounded_number_of_times():
     network = create_network()
     issuer = network.manifest.lane_mask_issuers[0]
     holder, requester = network.roster.neighbors[issuer][:2]
     network.members[holder].start_mixing()
-    for stage in (-1, 0, 0, 1):
+    for stage in (-1, 0, 1) * (MAX_ANSWERS + 1):
         for block in range(-1, BLOCK_COUNT + 1):
             deliver_message(network, requester, holder, BlockRequest(stage, issuer, block))
     served = [(share.stage, share.block) for _, _, share in network.get_sent_messages(BlockShare)]
-    assert served == [(0, block) for block in ROLE_BLOCKS[get_holding(network, holder, issuer).role]]
+    assert served == MAX_ANSWERS * [
+        (0, block) for block in ROLE_BLOCKS[get_holding(network, holder, issuer).role]
+    ]
     assert list_blamed(network, "was not offered") == [requester]
 
 

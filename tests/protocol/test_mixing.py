@@ -29,6 +29,7 @@ from peermean.protocol.phases.mixing.messages import (
 )
 from peermean.protocol.phases.mixing.state_filter import hash_state
 from peermean.protocol.phases.opening.messages import ShareRequest
+from peermean.protocol.phases.opening.summing_step import MAX_ANSWERS
 from tests.protocol.mixing_harness import (
     create_network,
     deliver_message,
@@ -162,6 +163,39 @@ def test_liars_crashes_and_restarts_never_change_the_totals(network, seed):
     assert set(list_blamed(network)) <= network.liars
 
 
+def test_restarted_replica_finishes_although_no_peer_resends_anything(network):
+    mix_exactly(network)
+    for _ in range(2):
+        network.restart_member(network.graph.replicas[1][0]).start_mixing()
+        network.run_ticks(2000)
+        network.check_totals()
+
+
+def test_filter_keeps_no_payload_of_a_replica_of_an_unrelated_vertex(network):
+    graph = network.graph
+    member = network.members[min(set(range(MEMBER_COUNT)).difference(*graph.replicas))]
+    member.start_mixing()
+    vertex = (graph.home_vertices[member.own_index] - 1) % len(graph.replicas)
+    sender = next(replica for replica in graph.replicas[vertex] if graph.list_vertices(replica) == [vertex])
+    send_false_state(
+        network, [sender], member.own_index, StateKey(TOTALS_STAGE, graph.round_count, 0), b"false"
+    )
+    for other in network.members:
+        if other is not member:
+            other.start_mixing()
+    network.run_ticks()
+    network.check_totals()
+    assert list_blamed(network) == []
+
+
+def test_holder_that_receives_the_groups_and_computes_the_totals_has_each_stage_once(network):
+    network.rewrite = lambda sender, peer, message: (
+        None if isinstance(message, STATE_TYPES) and message.key.stage == TOTALS_STAGE else message
+    )
+    mix_exactly(network)
+    assert {len(member.lane_opening.stages) for member in network.members} == {2}
+
+
 def test_states_and_claims_of_members_without_that_role_are_not_buffered(network):
     graph = network.graph
     sender = min(
@@ -174,15 +208,15 @@ def test_states_and_claims_of_members_without_that_role_are_not_buffered(network
     assert "is no head or issuer" in deliver_message(network, sender, 0, ClaimVector(9, b""))
 
 
-def test_each_request_is_answered_once(network):
+def test_each_request_is_answered_a_bounded_number_of_times(network):
     mix_exactly(network)
     head, replica = network.graph.get_head(0), network.graph.replicas[0][0]
     requester = min(set(range(MEMBER_COUNT)).difference(*network.graph.replicas))
     network.sent_messages.clear()
-    for _ in range(3):
+    for _ in range(MAX_ANSWERS + 2):
         deliver_message(network, requester, replica, StateRequest(StateKey(0, 0, 0), True))
         deliver_message(network, requester, head, ClaimRequest(CLUSTER_STAGE))
-    assert [type(message) for _, _, message in network.sent_messages] == [
+    assert [type(message) for _, _, message in network.sent_messages] == MAX_ANSWERS * [
         MixingState,
         ClaimNotice,
         ClaimVector,

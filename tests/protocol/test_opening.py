@@ -23,6 +23,7 @@ from peermean.protocol.phases.contribution.messages import (
 )
 from peermean.protocol.phases.opening.assembler import ValueAssembler
 from peermean.protocol.phases.opening.messages import DealingShares, Share, ShareRequest, ValueShares
+from peermean.protocol.phases.opening.summing_step import MAX_ANSWERS
 from tests.protocol.contribution_harness import SESSION_ID, Member, Network, mutate_message
 from tests.protocol.mixing_harness import (
     create_network,
@@ -86,16 +87,17 @@ def test_only_the_items_that_the_manifest_opens_are_sent():
     assert get_opened_items(network, issuer) == {0, network.roster.neighbors[issuer].index(0) + 1}
 
 
-def test_requests_are_served_only_after_the_manifest_and_once():
+def test_requests_are_served_only_after_the_manifest_and_a_bounded_number_of_times():
     network = create_network()
     holder, requester = network.roster.neighbors[0][:2]
     assert not deliver_message(network, requester, holder, ShareRequest(0, True))
     network.run_ticks()
     assert network.get_sent_messages(ValueShares) == []
     network.run_mixing()
-    deliver_message(network, requester, holder, ShareRequest(0, True))
+    for _ in range(MAX_ANSWERS + 1):
+        deliver_message(network, requester, holder, ShareRequest(0, True))
     responses = [record for record in network.get_sent_messages(ValueShares) if record[2].dealings[0].header]
-    assert [record[:2] for record in responses] == [(holder, requester)]
+    assert [record[:2] for record in responses] == [(holder, requester)] * MAX_ANSWERS
 
 
 @pytest.mark.parametrize("is_head", [True, False])

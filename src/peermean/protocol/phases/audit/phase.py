@@ -165,7 +165,8 @@ class Audit(SummingStep):
             case Attestation(stage) if stage in self._senders and self._senders[stage].has_vector:
                 self._senders[stage].add_attestation(sender, message)
             case ClaimRequest(stage) if stage in self._senders:
-                self._senders[stage].add_receiver(sender)
+                if self.admit_request(sender, message):
+                    self._senders[stage].add_receiver(sender)
             case ClaimMessage(stage) if (stage, sender) in self._receivers:
                 self._handle_claim_message(self._receivers[stage, sender], message)
             case ClaimMessage() if sender not in self._sources:

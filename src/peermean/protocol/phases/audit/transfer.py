@@ -34,8 +34,8 @@ class ClaimSender:
     def add_receiver(self, member: int) -> None:
         if member not in self._receivers:
             self._receivers.append(member)
-            for message in self._sent_messages:
-                self._context.send(member, message)
+        for message in self._sent_messages:
+            self._context.send(member, message)
 
     def send_vector(self, encoded_vector: bytes, challenge_seed: bytes, tables: dict[int, bytes]) -> None:
         """Send the vector, and from now on accept attestations of each dealer's table."""

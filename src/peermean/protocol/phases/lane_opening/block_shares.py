@@ -104,14 +104,6 @@ class MaskAssembler:
         """Return the mask at the stage's positions, once `missing_segments` is empty."""
         return self._mask.take(self._stage.positions)
 
-    def add_seeds(self, seeds: dict[int, bytes]) -> None:
-        """Add the blocks that this member holds."""
-        for block in seeds.keys() & self.missing_segments.keys():
-            expansion = expand_shared_seed(seeds[block], len(self._mask))
-            for index in self.missing_segments.pop(block):
-                positions = self._selections[index].positions
-                self._add_elements(positions, expansion.take(positions))
-
     def add_share(self, share: BlockShare) -> bool:
         """Return whether `share` was missing."""
         if share.segment not in self.missing_segments.get(share.block, ()):

@@ -46,7 +46,6 @@ class LaneOpening(SummingStep):
         self._recoveries: dict[tuple[int, int], Recovery] = {}
         """By stage and issuer, like `_checked_tables`."""
         self._checked_tables: set[tuple[int, int]] = set()
-        self._served_requests: set[tuple[int, StageMessage]] = set()
         self._shares: dict[BlockRequest, list[BlockShare]] = {}
         records.holding_listeners.append(lambda _: self.replay_messages() if self.stages else None)
 
@@ -120,10 +119,11 @@ class LaneOpening(SummingStep):
             return False
         if isinstance(request, TableRequest):
             self._sign_table(sender, request, stage, holding)
-        elif (sender, request) not in self._served_requests:
-            for reply in self._create_replies(request, stage, holding):
+        elif (replies := self._create_replies(request, stage, holding)) and self.admit_request(
+            sender, request
+        ):
+            for reply in replies:
                 self.context.send(sender, reply)
-            self._served_requests.add((sender, request))
         return True
 
     def _create_replies(self, request: StageMessage, stage: Stage, holding: Holding) -> list[StageMessage]:

@@ -59,7 +59,6 @@ class Mixing(SummingStep):
         self._heads: list[int] = []
         self._filters: dict[StateKey, StateFilter] = {}
         self._replies: dict[StateRequest, Message] = {}
-        self._served_requests: set[tuple[int, StateRequest]] = set()
         self._computed_keys: set[StateKey] = set()
         self._has_totals = False
 
@@ -101,8 +100,7 @@ class Mixing(SummingStep):
     def handle_message(self, sender: int, message: Message) -> bool:
         match message:
             case StateRequest() if message in self._replies:
-                if (sender, message) not in self._served_requests:
-                    self._served_requests.add((sender, message))
+                if self.admit_request(sender, message):
                     self.context.send(sender, self._replies[message])
             case StateDigest(key) | MixingState(key) if key in self._filters:
                 self._filters[key].add_message(sender, message)

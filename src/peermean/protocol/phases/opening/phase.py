@@ -36,7 +36,7 @@ class Opening(SummingStep):
         """By dealer ID, like the other dictionaries."""
         self._fetches: defaultdict[int, list[tuple[Term, MessageFetcher]]] = defaultdict(list)
         self._difference_sources: defaultdict[int, dict[int, None]] = defaultdict(dict)
-        self._served_requests: defaultdict[ShareRequest, set[int]] = defaultdict(set)
+        self._requesters: defaultdict[int, set[int]] = defaultdict(set)
         self._served_differences: dict[int, bytes | None] = {}
 
     def start(self, manifest: Manifest, graph: MixingGraph) -> None:
@@ -92,10 +92,11 @@ class Opening(SummingStep):
                     self._check_value(dealer)
                     for _, fetcher in self._fetches[dealer]:
                         fetcher.send_requests()
-            case ShareRequest(dealer) if sender not in self._served_requests.get(message, ()):
+            case ShareRequest(dealer):
                 self.require_source(dealer, self.context.own_index)
-                self._served_requests[message].add(sender)
-                self.send_shares((sender,), self._create_response(dealer, message.needs_difference))
+                self._requesters[dealer].add(sender)
+                if self.admit_request(sender, message):
+                    self.send_shares((sender,), self._create_response(dealer, message.needs_difference))
         return True
 
     def describe_delay(self) -> str | None:
@@ -184,5 +185,5 @@ class Opening(SummingStep):
         if dealer in self._assemblers:
             self._add_holdings(dealer)
             self._check_value(dealer)
-        if requesters := self._served_requests.get(ShareRequest(dealer, False)):
+        if requesters := self._requesters.get(dealer):
             self.send_shares(sorted(requesters), self._create_response(dealer, False))

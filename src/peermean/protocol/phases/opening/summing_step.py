@@ -1,5 +1,6 @@
 """The base class of the steps that turn a manifest into totals."""
 
+from collections import Counter
 from functools import partial
 
 from peermean.protocol.core.step import Callback, Context, Handlers, Message, ProtocolViolationError, Step
@@ -10,6 +11,8 @@ from peermean.protocol.manifest.model import Manifest
 
 MAX_EARLY_MESSAGES = 128
 """Per sender. An honest one sends a few per dealer or stage."""
+MAX_ANSWERS = 4
+"""Per requester and request. A requester asks again after a restart, which an idle link does not report."""
 
 
 class SummingStep(Step):
@@ -22,6 +25,7 @@ class SummingStep(Step):
     def __init__(self, context: Context) -> None:
         super().__init__(context)
         self._started_at_seconds: float | None = None
+        self._request_counts: Counter[tuple[int, Message]] = Counter()
         self._early_messages: EarlyMessageBuffer[Message] = EarlyMessageBuffer(
             MAX_EARLY_MESSAGES, MAX_BYTES_PER_SENDER
         )
@@ -37,6 +41,11 @@ class SummingStep(Step):
     def handle_message(self, sender: int, message: Message) -> bool:
         """Return False to get `message` again after the next `replay_messages`."""
         raise NotImplementedError
+
+    def admit_request(self, sender: int, request: Message) -> bool:
+        """Return whether to answer the valid `request`."""
+        self._request_counts[sender, request] += 1
+        return self._request_counts[sender, request] <= MAX_ANSWERS
 
     def replay_messages(self) -> None:
         self.context.call_soon(partial(self._early_messages.remove_messages, self._replay_message))
