@@ -57,8 +57,12 @@ Peers hold no costs, but the outcomes show which sessions counted the member. Th
 has no date, so they are capped at the budget and expire evenly over a year. Dating them all at the recovery would block a weekly topic for a year, and charging them to
 every topic would block a member with five monthly ones. A lost disk thus gives a file at most one further budget, under other topics.
 
+A second model-made review found two faults. Lost contributions began to expire only when they were charged, so 60 of them still refused their topic after 800 days. They also did not count as
+standing ones, so a flood before and after the loss left the owner 0 of 60. The price of that fix: 30 lost sessions of a topic hold back its standing submissions until some expire, or `max_repeats` is raised.
+
 ## Left open
 
 - Renamed lanes, catalogs that share less than a quarter of their lanes, and steps above 2% get their own budgets. None of them reaches a standing submission without its owner.
+  Random catalogs of 50%, 30% and 20% of 2,000 lanes got 56, 65 and 104 sessions per lane. At 10%, none of 1,500 sessions was refused.
 - A flood stops the standing submissions of that file, and when they resume shows that its costs have moved. A limit per topic would show nothing, but would also stop topics whose costs do change.
 - `min_period_hours` remains as a spacing per topic, because rosters of 0.2.0 have signed it. It is off by default.

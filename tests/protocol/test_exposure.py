@@ -188,6 +188,28 @@ def test_frequent_costs_survive_the_eviction_of_many_others(monkeypatch):
     assert len(member.node.host.list_keys("lock/exposure/set/")) == 8
 
 
+def record_lost_contributions(member, count):
+    record = member.create_record()
+    for _ in range(count):
+        member.store.exposure.record_lost_contribution(record.topic, None)
+    return record
+
+
+@pytest.mark.parametrize(("day_count", "expected_count"), [(183, 31), (365, 1)])
+def test_lost_contributions_expire_before_they_are_charged(member, day_count, expected_count):
+    record = record_lost_contributions(member, 99)
+    assert member.count_accepted([COSTS], record=record) == 0
+    member.advance_days(day_count)
+    assert member.submit_costs(record=record).used_count == expected_count
+    assert member.submit_costs().used_count == expected_count + 1
+
+
+def test_lost_disk_gives_an_organizer_no_further_standing_submissions(member):
+    member.submit_costs(record=record_lost_contributions(member, 30))
+    assert member.count_accepted([COSTS] * 99, is_standing=True) == 0
+    assert member.count_accepted([COSTS] * 99) == 29
+
+
 @pytest.mark.parametrize("is_disk_empty", [False, True])
 def test_contributions_that_a_disk_lost_are_recovered_from_the_outcomes(is_disk_empty):
     simulation = Simulation(10, seed=1)

@@ -10,6 +10,7 @@ the contributions to protected sessions into cost sets, whatever their topic (jo
 - Standing submissions may use only half of the budget, unless their owner allows more.
 - Beyond MAX_COST_SET_COUNT sets, the least frequently used one is evicted, with dynamic aging.
 - A contribution that was lost with the disk is known only by its topic, and is charged to that topic's next.
+  It counts as a standing submission, which it may have been.
 """
 
 from typing import NamedTuple
@@ -88,7 +89,8 @@ class ExposureLedger:
         """`replaced` is the charge of the submission that this one corrects, which does not count."""
         self._load_index()
         table = CostTable(summary)
-        used_count, standing_count, joined_row = float(self._read_lost_count(topic)), 0.0, None
+        used_count = standing_count = float(len(self._list_lost_days(topic)))
+        joined_row = None
         for row, served_share in self._index.find_matches(table):
             cost_set = self._read_set(row, replaced)
             assert cost_set is not None
@@ -126,9 +128,10 @@ class ExposureLedger:
         cost_set.topics = list(dict.fromkeys([topic, *cost_set.topics]))[:_MAX_TOPIC_COUNT]
         _add_count(cost_set.daily_counts, today, 1)
         _add_count(cost_set.standing_daily_counts, today, int(is_standing))
-        if lost_count := self._read_lost_count(topic):
-            for index in range(lost_count):  # Their dates are unknown, so they expire evenly.
-                _add_count(cost_set.daily_counts, today - index * WINDOW_DAYS // lost_count, 1)
+        if lost_days := self._list_lost_days(topic):
+            for day in lost_days:
+                _add_count(cost_set.daily_counts, day, 1)
+                _add_count(cost_set.standing_daily_counts, day, 1)
             self._host.delete_prefix(_get_lost_key(topic))
         self._write_set(row, cost_set)
         return Charge(row, cost_set.set_id, today, is_standing)
@@ -142,9 +145,8 @@ class ExposureLedger:
 
     def record_lost_contribution(self, topic: str, closes_at: float | None) -> None:
         if closes_at is None or closes_at > (self._get_day() - WINDOW_DAYS) * SECONDS_PER_DAY:
-            self._host.write(
-                _get_lost_key(topic), b"%d" % min(self._read_lost_count(topic) + 1, self._budget)
-            )
+            lost_count = min(len(self._list_lost_days(topic)) + 1, self._budget)
+            self._host.write(_get_lost_key(topic), encode((lost_count, self._get_day())))
 
     def build_report(self) -> ExposureReport:
         exposures = [
@@ -206,8 +208,13 @@ class ExposureLedger:
         self._host.write(f"{_SET_PREFIX}{row}", encode(cost_set))
         self._index_set(row, cost_set)
 
-    def _read_lost_count(self, topic: str) -> int:
-        return int(self._host.read(_get_lost_key(topic)) or 0)
+    def _list_lost_days(self, topic: str) -> list[int]:
+        """Date the unexpired lost contributions evenly over the window before their recovery."""
+        if (stored := self._host.read(_get_lost_key(topic))) is None:
+            return []
+        lost_count, recovery_day = msgspec.msgpack.decode(stored, type=tuple[int, int])
+        days = (recovery_day - index * WINDOW_DAYS // lost_count for index in range(lost_count))
+        return [day for day in days if day > self._get_day() - WINDOW_DAYS]
 
     def _get_day(self) -> int:
         return int(self._host.get_unix_seconds() // SECONDS_PER_DAY)
