@@ -6,7 +6,7 @@ import pytest
 
 from peermean.node import memory
 from peermean.node.memory import InstanceReclaimer
-from peermean.protocol.phases.mixing.messages import MixingState
+from peermean.protocol.phases.mixing.messages import TOTALS_STAGE, MixingState
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
@@ -68,6 +68,6 @@ def test_finished_session_holds_no_mixing_states_or_constraints():
     (instance,) = simulation.nodes[0].engine.chain.list_instances()
     simulation.run_until(lambda: instance.mixing._replies, step_seconds=0.001)
     simulation.run_until(lambda: instance.phase == "finished")
-    assert not instance.mixing._replies
+    assert {request.key.stage for request in instance.mixing._replies} == {TOTALS_STAGE}
     assert not instance.context.outbox._retained[MixingState]
     assert "constraint_system" not in vars(instance.context.layout.circuit)

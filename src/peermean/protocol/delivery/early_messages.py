@@ -58,9 +58,10 @@ class EarlyMessageBuffer(Generic[Item]):
     def remove_messages(self, is_handled: Callable[[int, Item], bool]) -> None:
         """Offer each message to `is_handled`. The others stay, without being compared or encoded again."""
         for sender, messages in self._messages.items():
-            messages[:] = [message for message in messages if not is_handled(sender, message)]
-            if not messages:
-                del self._byte_counts[sender]
+            for message in list(messages):
+                if is_handled(sender, message):
+                    messages.remove(message)
+                    self._byte_counts[sender] -= len(msgspec.msgpack.encode(message))
 
     def replay_messages(self, context: Context, handler: Callable[[int, Item], None], subject: str) -> None:
         """Pass each message to `handler`, which may add it again, and record violations as observations."""

@@ -76,8 +76,10 @@ class Mixing(SummingStep):
                 self._receive_groups(0)
 
     def stop(self) -> None:
-        """Free the states once the result is stored. A member that still lacks one fetches the outcomes."""
-        self._replies.clear()
+        """Free the states once the result is stored. The totals stay, for members whose sender has failed."""
+        self._replies = {
+            item: reply for item, reply in self._replies.items() if item.key.stage == TOTALS_STAGE
+        }
         self.context.withdraw(MixingState)
         for state_filter in self._filters.values():
             state_filter.stop()
