@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from peermean.alliance.risks import compute_shift_risk, estimate_tolerated_absence
-from peermean.protocol.core.quorum import compute_coverage
+from peermean.protocol.liveness.witness import list_witness_groups
 from peermean.testing.cheaters.trials import get_roster
 
 MEMBER_COUNT = 100
@@ -19,8 +19,16 @@ def test_tolerated_absence_is_where_the_quorum_starts_to_fail():
     roster = get_roster(MEMBER_COUNT)
 
     def compute_quorum_share(absent_count):
-        voter_masks = (~mask & compute_coverage(roster, ~mask) for mask in sample_subsets(absent_count))
-        return np.mean([voters.sum() >= roster.quorum for voters in voter_masks])
+        is_present = ~np.array(sample_subsets(absent_count))
+        voter_counts = sum(
+            is_present[:, member]
+            & np.any(
+                [is_present[:, group].sum(axis=1) >= 5 for group in list_witness_groups(roster, member)],
+                axis=0,
+            )
+            for member in range(MEMBER_COUNT)
+        )
+        return np.mean(voter_counts >= roster.quorum)
 
     absent_count = estimate_tolerated_absence(roster)
     assert compute_quorum_share(absent_count) > 0.93

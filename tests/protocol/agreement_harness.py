@@ -186,7 +186,7 @@ class MemoryContext(HarnessContext):
 
         self.call_after_ticks(0.1, sync)
 
-    def call_when_witnessed(self, callback):
+    def call_when_vote_witnessed(self, callback):
         if self.own_index not in self.network.abstainers:
             self.call_when_durable(lambda: self.call_after_ticks(0.2, callback))
 

@@ -6,7 +6,8 @@ from msgspec.structs import replace
 from peermean.protocol.core import frames
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.delivery.early_messages import MAX_BYTES_PER_SENDER, EarlyMessageBuffer
-from peermean.protocol.liveness.rollback_detector import MAX_RECORD_BYTES, Progress
+from peermean.protocol.liveness.rollback_detector import Progress
+from peermean.protocol.liveness.witness import MAX_RECORD_BYTES
 from peermean.protocol.phases.mixing.messages import MixingState, StateKey
 from peermean.protocol.sessions.announcement import sign_announcement, sign_close
 from peermean.protocol.sessions.catch_up import MAX_LISTED_SESSIONS, MAX_REQUESTS_PER_ROUND

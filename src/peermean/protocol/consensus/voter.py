@@ -73,7 +73,7 @@ class Voter:
         if view > self._last_vote.view:
             self._store_vote(_PrepareVote(view))
             self._pending_vote = None
-        self._context.call_when_witnessed(partial(self._handle_witnessed_view, view))
+        self._context.call_when_vote_witnessed(partial(self._handle_witnessed_view, view))
 
     def has_forfeited_vote(self, view: int) -> bool:
         """Return whether this member reserved `view` before a restart, and has no record of a vote in it."""
@@ -100,7 +100,7 @@ class Voter:
             send_commit_vote = partial(
                 self._send_vote, certificate.view, Phase.COMMIT, certificate.value_digest
             )
-            self._context.call_when_witnessed(send_commit_vote)
+            self._context.call_when_vote_witnessed(send_commit_vote)
 
     def _store_vote(self, vote: _PrepareVote) -> None:
         self._last_vote = vote

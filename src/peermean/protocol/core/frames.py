@@ -154,26 +154,30 @@ class AnnouncementReply(_Frame, tag=15, frozen=True):
 
 
 class WitnessStore(_Frame, tag=16, frozen=True):
-    """Asks a neighbor to store the sender's signed progress record."""
+    """Asks a witness to store the sender's signed progress record."""
 
     counter: int
     record: bytes
     needs_acknowledgement: bool = True
-    """If false, the record causes no commit of its own at the neighbor."""
+    """If false, the record causes no commit of its own at the witness."""
+    group_index: int = 0
 
 
 class WitnessAcknowledgement(_Frame, tag=17, frozen=True):
     counter: int
+    group_index: int = 0
 
 
 class WitnessConflict(_Frame, tag=26, frozen=True):
     """Refuses a `WitnessStore`, and carries the stored record with a higher counter."""
 
     record: bytes
+    group_index: int = 0
 
 
 class WitnessQuery(_Frame, tag=18, frozen=True):
     nonce: bytes
+    group_index: int = 0
 
 
 class WitnessAnswer(_Frame, tag=19, frozen=True):
@@ -181,6 +185,7 @@ class WitnessAnswer(_Frame, tag=19, frozen=True):
 
     nonce: bytes
     record: bytes | None
+    group_index: int = 0
 
 
 ProbeFrame = Probe | ProbeReply | LoadReport

@@ -120,8 +120,11 @@ class Context(Protocol):
         """Call `callback` once everything stored so far is durable and a rollback of it is detectable.
 
         It is never called in a slot that this member may have joined before losing its state. Every action
-        that is unsafe to repeat with different content, such as a vote, is released through it.
+        that is unsafe to repeat with different content, such as a dealing, is released through it.
         """
+
+    def call_when_vote_witnessed(self, callback: Callback) -> None:
+        """Like `call_when_witnessed`, but other members can stand in for absent neighbors."""
 
     def generate_random_bytes(self, size: int) -> bytes:
         """Return `size` secure random bytes."""

@@ -19,6 +19,8 @@ from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.liveness.clock import LogicalClock
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
+from peermean.protocol.liveness.vote_witnesses import VoteWitnesses
+from peermean.protocol.liveness.witness import Witness, list_witness_groups
 
 STORAGE_CHECK_ROUNDS = 4
 """How long the disk check waits for neighbors that still have their records."""
@@ -48,9 +50,12 @@ class Engine:
         )
         detector = self._failure_detector = clock.failure_detector
         relay = self._relay = Relay(roster, identity, host, detector, memory)
-        rollback_detector = self._rollback_detector = RollbackDetector(
-            roster, identity, host, job_queue, self._handle_storage_checked
-        )
+        witness = Witness(roster, own_index, host)
+        rollback_detectors = [
+            RollbackDetector(roster, identity, host, job_queue, witness, index, self._handle_storage_checked)
+            for index in range(len(list_witness_groups(roster, own_index)))
+        ]
+        vote_witnesses = self._vote_witnesses = VoteWitnesses(host, detector, rollback_detectors)
         self.services = Services(
             roster,
             identity,
@@ -59,7 +64,8 @@ class Engine:
             detector,
             job_queue,
             relay,
-            rollback_detector,
+            rollback_detectors[0],
+            vote_witnesses,
             memory,
             self.counters,
         )
@@ -81,11 +87,11 @@ class Engine:
             frames.AnnouncementReply: lifecycle.catch_up.handle_announcement_reply,
             frames.ForkRequest: lifecycle.catch_up.handle_fork_request,
             frames.RouteUpdate: relay.handle_route_update,
-            frames.WitnessStore: rollback_detector.handle_store,
-            frames.WitnessAcknowledgement: rollback_detector.handle_acknowledgement,
-            frames.WitnessConflict: rollback_detector.handle_conflict,
-            frames.WitnessQuery: rollback_detector.handle_query,
-            frames.WitnessAnswer: rollback_detector.handle_answer,
+            frames.WitnessStore: witness.handle_store,
+            frames.WitnessAcknowledgement: vote_witnesses.handle_frame,
+            frames.WitnessConflict: vote_witnesses.handle_frame,
+            frames.WitnessQuery: witness.handle_query,
+            frames.WitnessAnswer: vote_witnesses.handle_frame,
         }
 
     @property
@@ -120,6 +126,7 @@ class Engine:
     def handle_link_loss(self, peer: int) -> None:
         self._failure_detector.record_link_loss(peer)
         self.router.handle_link_loss(peer)
+        self._vote_witnesses.handle_link_loss(peer)
         if peer in self._neighbors:
             self._unsynchronized_neighbors.add(peer)
 
@@ -154,19 +161,22 @@ class Engine:
                 self._unsynchronized_neighbors.add(peer)  # It gets no inventories until it returns.
         elif peer in self._unsynchronized_neighbors:
             self._unsynchronized_neighbors.remove(peer)
-            self._rollback_detector.handle_link_restored(peer)
+            self.services.rollback_detector.handle_link_restored(peer)
             self._relay.send_route_update(peer)
             self.lifecycle.catch_up.send_inventory(peer)
         self.router.handle_peer_change(peer)
 
     def _handle_storage_checked(self) -> None:
+        self._vote_witnesses.update_votes()
         self.chain.queue_update()
 
     def _handle_round(self) -> None:
         lifecycle, has_settled = self.lifecycle, self._failure_detector.round_count > STORAGE_CHECK_ROUNDS
-        if not self._rollback_detector.is_ready and has_settled and lifecycle.is_caught_up():
-            # Nobody acts in a slot before a session or a proposal has reached it.
-            self._rollback_detector.abandon_check(self.chain.head.number - (not self.chain.is_head_active))
+        for detector in self._vote_witnesses.detectors:
+            if not detector.is_ready and has_settled and lifecycle.is_caught_up():
+                # Nobody acts in a slot before a session or a proposal has reached it.
+                detector.abandon_check(self.chain.head.number - (not self.chain.is_head_active))
+        self._vote_witnesses.handle_round()
         self._relay.handle_round()
         if not self.chain.is_active and has_settled:
             self._relay.derive_keys()

@@ -20,6 +20,7 @@ from peermean.protocol.delivery.relay import MAX_RELAYED_BYTES, Relay
 from peermean.protocol.liveness.clock import ACTIVE_INTERVAL_SECONDS, LogicalClock
 from peermean.protocol.liveness.failure_detector import FailureDetector, PeerState
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
+from peermean.protocol.liveness.vote_witnesses import VoteWitnesses
 from peermean.protocol.phases.contribution.messages import GuestMessage
 from peermean.protocol.status import Observation
 
@@ -40,6 +41,7 @@ class Services:
     job_queue: JobQueue
     relay: Relay
     rollback_detector: RollbackDetector
+    vote_witnesses: VoteWitnesses
     memory: PeerMemory
     counters: Counter[str]
 
@@ -204,6 +206,9 @@ class InstanceContext:
 
     def call_when_witnessed(self, callback: Callback) -> None:
         self._services.rollback_detector.call_when_witnessed(self.slot_number, self._defer_callback(callback))
+
+    def call_when_vote_witnessed(self, callback: Callback) -> None:
+        self._services.vote_witnesses.call_when_witnessed(self.slot_number, self._defer_callback(callback))
 
     def generate_random_bytes(self, size: int) -> bytes:
         return self._services.host.generate_random_bytes(size)

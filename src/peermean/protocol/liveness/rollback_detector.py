@@ -39,15 +39,19 @@ from peermean.protocol.core.frames import (
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.core.step import Callback, ProtocolViolationError
+from peermean.protocol.liveness.witness import (
+    COMPLETE_KEY,
+    NONCE_SIZE,
+    Witness,
+    get_group_suffix,
+    list_witness_groups,
+)
 from peermean.protocol.status import LossCause
 
-_PEERS_PREFIX = "witness/peers/"
-_COMPLETE_KEY = _PEERS_PREFIX + "complete"
 _OWN_KEY = "witness/own"
 RESTART_COUNTER_STEP = 1_000_000
 """Exceeds any counter that was sent to only a few neighbors before the restart."""
 RECORD_PRIORITY = -1
-MAX_RECORD_BYTES = 65_536
 UNREACHABLE_WITNESS_TIMEOUT_SECONDS = 120.0
 LAST_ANSWER_SECONDS = 3.0
 
@@ -69,17 +73,21 @@ class _SignedProgress(msgspec.Struct, array_like=True):
     signature: bytes
 
 
-GENESIS_RECORDS = {_COMPLETE_KEY: b"1", _OWN_KEY: encode(Progress())}
+GENESIS_RECORDS = {COMPLETE_KEY: b"1", _OWN_KEY: encode(Progress())}
 """What a store holds when it is created for a new member. A store without them is a lost disk."""
 
 
 class RollbackDetector:
+    """Uses one group of witnesses. Group 0 is the neighbors; `vote_witnesses` describes the others."""
+
     def __init__(
         self,
         roster: Roster,
         identity: Identity,
         host: Host,
         job_queue: JobQueue,
+        witness: Witness,
+        group_index: int,
         on_ready: Callback,
     ) -> None:
         self.is_ready = False
@@ -92,28 +100,29 @@ class RollbackDetector:
         self._roster = roster
         self._identity = identity
         self._own_index = roster.get_index(identity.name)
-        self._neighbors = roster.neighbors[self._own_index]
+        self.witnesses = list_witness_groups(roster, self._own_index)[group_index]
+        self._group_index = group_index
+        self._own_key = _OWN_KEY + get_group_suffix(group_index)
+        self._witness = witness
         self._host = host
         self._job_queue = job_queue
         self._on_ready = on_ready
-        stored = host.read(_OWN_KEY)
+        stored = host.read(self._own_key)
         self._has_own_record = stored is not None
         self._progress = msgspec.msgpack.decode(stored, type=Progress) if stored else Progress()
         self._started_at_seconds = host.get_monotonic_seconds()
-        self._nonce = host.generate_random_bytes(16)
+        self._nonce = host.generate_random_bytes(NONCE_SIZE)
         self._answers: dict[int, Progress | None] = {}
-        self._peer_records: dict[int, WitnessStore] = {}
-        """The neighbors' records that were written since the start."""
         self._store_frame: bytes | None = None
         self._durable_counter = self._sent_counter = 0
-        self._acknowledged_counters = dict.fromkeys(self._neighbors, 0)
+        self._acknowledged_counters = dict.fromkeys(self.witnesses, 0)
         self._startup_actions: list[Callback | None] | None = []
         """They wait until a record of this process is witnessed, which exposes every earlier disk as old."""
         self._recorded_actions: deque[tuple[int, Callback]] = deque()
 
     @property
     def is_storage_intact(self) -> bool:
-        return self.is_ready and self._host.read(_COMPLETE_KEY) is not None
+        return self.is_ready and self._witness.is_complete
 
     @property
     def is_probably_current(self) -> bool:
@@ -139,7 +148,7 @@ class RollbackDetector:
         """Abstain as after a rollback, because a record on an otherwise current disk is damaged."""
         if self._has_own_record:
             self._progress.lost_slot_number = self._progress.joined_slot_number
-            self._host.write(_OWN_KEY, encode(self._progress))
+            self._host.write(self._own_key, encode(self._progress))
 
     def call_when_witnessed(self, slot_number: int, callback: Callback) -> None:
         def call_unless_lost() -> None:
@@ -147,6 +156,9 @@ class RollbackDetector:
                 callback()
 
         self._progress.joined_slot_number = max(self._progress.joined_slot_number, slot_number)
+        if self.is_ready and self._startup_actions is not None:
+            # Another group may witness the action first, and `mark_joined_slots_lost` must cover it.
+            self._host.write(self._own_key, encode(self._progress))
         self.record_action(call_unless_lost)
 
     def record_action(self, on_witnessed: Callback | None) -> None:
@@ -159,23 +171,9 @@ class RollbackDetector:
 
     def handle_link_restored(self, peer: int) -> None:
         if not self.is_ready:
-            self._host.send_frame(peer, encode(WitnessQuery(self._nonce)))
+            self._host.send_frame(peer, encode(WitnessQuery(self._nonce, self._group_index)))
         elif self._store_frame is not None:
             self._host.send_frame(peer, self._store_frame)
-
-    def handle_store(self, peer: int, frame: WitnessStore) -> None:
-        if peer not in self._neighbors or len(frame.record) > MAX_RECORD_BYTES:
-            raise ProtocolViolationError("progress record from a non-neighbor or past the size limit")
-        stored = self._read_peer_record(peer)
-        if stored is None or frame.counter >= stored.counter:
-            if frame != stored:
-                self._peer_records[peer] = frame
-                self._host.write(f"{_PEERS_PREFIX}{peer}", encode(frame))
-            if frame.needs_acknowledgement:
-                acknowledgement = encode(WitnessAcknowledgement(frame.counter))
-                self._job_queue.call_when_durable(lambda: self._host.send_frame(peer, acknowledgement))
-        else:
-            self._host.send_frame(peer, encode(WitnessConflict(stored.record)))
 
     def handle_conflict(self, peer: int, frame: WitnessConflict) -> None:
         if self.is_ready and self._decode_own_record(frame.record).counter > self._progress.counter:
@@ -193,13 +191,8 @@ class RollbackDetector:
             while self._recorded_actions and self._recorded_actions[0][0] <= witnessed_counter:
                 self._recorded_actions.popleft()[1]()
 
-    def handle_query(self, peer: int, frame: WitnessQuery) -> None:
-        stored = self._read_peer_record(peer)
-        record = stored.record if stored else (b"" if self._host.read(_COMPLETE_KEY) else None)
-        self._host.send_frame(peer, encode(WitnessAnswer(frame.nonce[: len(self._nonce)], record)))
-
     def handle_answer(self, peer: int, frame: WitnessAnswer) -> None:
-        if self.is_ready or peer not in self._neighbors or frame.nonce != self._nonce:
+        if self.is_ready or peer not in self.witnesses or frame.nonce != self._nonce:
             return
         self._answers[peer] = None if frame.record is None else self._decode_own_record(frame.record)
         if len(self._list_reported_progress()) >= self._get_required_answer_count():
@@ -215,7 +208,7 @@ class RollbackDetector:
             self._finish_check(begun_slot_number)
 
     def _get_required_answer_count(self) -> int:
-        return len(self._neighbors) - FAULT_BOUND
+        return len(self.witnesses) - FAULT_BOUND
 
     def _list_reported_progress(self) -> list[Progress]:
         return [answer for answer in self._answers.values() if answer is not None]
@@ -226,14 +219,9 @@ class RollbackDetector:
             for answer in reported
         )
 
-    def _read_peer_record(self, peer: int) -> WitnessStore | None:
-        if peer in self._peer_records:
-            return self._peer_records[peer]
-        stored = self._host.read(f"{_PEERS_PREFIX}{peer}")
-        return msgspec.msgpack.decode(stored, type=WitnessStore) if stored else None
-
     def _compute_statement(self, progress: msgspec.Raw) -> bytes:
-        return compute_digest("progress", self._roster.roster_id, self._own_index, progress)
+        domain = "progress" + get_group_suffix(self._group_index)
+        return compute_digest(domain, self._roster.roster_id, self._own_index, progress)
 
     def _decode_own_record(self, record: bytes) -> Progress:
         if not record:
@@ -264,8 +252,7 @@ class RollbackDetector:
         progress.counter = max(progress.counter, highest_counter) + RESTART_COUNTER_STEP
         progress.action_counter = max(progress.action_counter, highest_action_counter)
         if is_behind and self._has_own_record:
-            self._host.delete_prefix(_PEERS_PREFIX)  # The records of the neighbors are as old as the disk.
-            self._peer_records.clear()
+            self._witness.discard_records()
         self.is_ready = True
         self._advance_counter(self._record_startup_actions)
         for listener in self.check_listeners:
@@ -282,7 +269,7 @@ class RollbackDetector:
         progress.counter += 1
         if on_witnessed is not None:
             self._recorded_actions.append((progress.counter, on_witnessed))
-        self._host.write(_OWN_KEY, encode(progress))
+        self._host.write(self._own_key, encode(progress))
         self._job_queue.call_when_durable(partial(self._handle_durable_counter, progress.counter))
 
     def _handle_durable_counter(self, counter: int) -> None:
@@ -297,7 +284,7 @@ class RollbackDetector:
         encoded = msgspec.Raw(encode(progress))
         signed = _SignedProgress(encoded, self._identity.sign(self._compute_statement(encoded)))
         frame = self._store_frame = encode(
-            WitnessStore(counter, encode(signed), needs_acknowledgement=bool(self._recorded_actions))
+            WitnessStore(counter, encode(signed), bool(self._recorded_actions), self._group_index)
         )
-        for neighbor in self._neighbors:
+        for neighbor in self.witnesses:
             self._host.send_frame(neighbor, frame)

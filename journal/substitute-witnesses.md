@@ -1,0 +1,30 @@
+# Votes with a third of the members absent
+
+A vote left only after 5 of 8 neighbors had stored the voter's counter. With 30% absent that holds for 81% of the live members, so 56% vote and the quorum is 62.6%.
+A regional outage therefore stopped everything although 70% of the members were up.
+
+| Option | Voters at 30% absent (computed) | Why not |
+|---|---|---|
+| Three witnesses of 8 | 69% | Two cheaters could hide a rollback |
+| No witness for an isolated member, counting its rollback as one of the `B` faults | 70% | It weakens the model |
+| Reserve a range of slots ahead | 70% | After a restart a member cannot tell whether it voted in the range. If all restart, nobody may vote |
+| Learn from a certificate whether one has voted | 70% | A cheating leader can hold a commit vote back and use it later |
+| 17 of 32 witnesses in four neighborhoods | 69% | Four times the frames for every vote, and a restart must read 24 |
+| 5 of the neighbors, or 5 of one of two substitute groups of 7 | 68% | Chosen |
+
+A substitute group is the rest of one neighbor's neighborhood, so at most two of it cheat, and the links already stand. Each group has its own counter and runs the same
+detector. A vote needs *any* group, and a restarted member votes only once *every* group has passed its disk. So the safety argument is the old one, once per group. In a
+normal session the substitutes get no frame. They are asked at once if fewer than 5 neighbors answer probes, and otherwise after 1 s.
+
+The cost is at a restart during an outage. With 15% absent, 77% of the restarted members can vote instead of 89%; with 20%, 58% instead of 80% (computed). So if everybody restarts while a fifth
+stay away, the session now waits, where it was at the limit before. The others still deal and are counted. Groups that overlap add that cost without the gain, so only disjoint ones are used, and
+an alliance of 12 has none.
+
+Absent share with which 95% of the sessions have a quorum of voters, from `estimate_tolerated_absence`:
+
+| Members, at degree 8 | 12 | 40 | 200 | 1,000 |
+|---|---|---|---|---|
+| Neighbors only | 25% | 22% | 25% | 26% |
+| With substitutes | 25% | 27% | 32% | 33% |
+
+The first version checked its timeout in the probe rounds. A member that is cut off from all its neighbors had no rounds for 15 s, so it uses a plain timer.

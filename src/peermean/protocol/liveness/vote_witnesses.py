@@ -1,0 +1,99 @@
+"""Lets a member vote although fewer than 2F + 1 of its neighbors are up.
+
+Each group of witnesses has its own `RollbackDetector` and counter. A vote leaves once *any* group has
+witnessed it, and only if the disk has passed the check of *every* group. A disk that lacks a vote therefore
+fails the check of the group that witnessed it. Dealings and inputs are witnessed by the neighbors alone.
+"""
+
+from dataclasses import dataclass
+from functools import partial
+
+from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
+from peermean.protocol.core.frames import WitnessAcknowledgement, WitnessAnswer, WitnessConflict
+from peermean.protocol.core.host import Host
+from peermean.protocol.core.step import Callback, ProtocolViolationError
+from peermean.protocol.liveness.failure_detector import FailureDetector
+from peermean.protocol.liveness.rollback_detector import RollbackDetector
+
+SUBSTITUTE_AFTER_SECONDS = 1.0
+"""For neighbors that answer probes but acknowledge nothing. Otherwise substitutes are asked at once."""
+
+
+@dataclass(eq=False)
+class _PendingVote:
+    slot_number: int
+    send_vote: Callback
+    has_asked_substitutes: bool = False
+    is_witnessed: bool = False
+
+
+class VoteWitnesses:
+    """`detectors` has one per group of `list_witness_groups`."""
+
+    def __init__(
+        self, host: Host, failure_detector: FailureDetector, detectors: list[RollbackDetector]
+    ) -> None:
+        self.detectors = detectors
+        self._host = host
+        self._failure_detector = failure_detector
+        self._pending_votes: list[_PendingVote] = []
+        self._substitutes = {peer: detector for detector in detectors[1:] for peer in detector.witnesses}
+        self._unsynchronized_peers = set(self._substitutes)
+
+    def call_when_witnessed(self, slot_number: int, send_vote: Callback) -> None:
+        vote = _PendingVote(slot_number, send_vote)
+        self._pending_votes.append(vote)
+        self.detectors[0].call_when_witnessed(slot_number, partial(self._handle_witnessed, vote))
+        self._host.call_later(SUBSTITUTE_AFTER_SECONDS, partial(self._ask_substitutes, vote))
+        self.update_votes()
+
+    def handle_frame(
+        self, peer: int, frame: WitnessAcknowledgement | WitnessAnswer | WitnessConflict
+    ) -> None:
+        if not 0 <= frame.group_index < len(self.detectors):
+            raise ProtocolViolationError(f"this member has no witness group {frame.group_index}")
+        detector = self.detectors[frame.group_index]
+        if isinstance(frame, WitnessAcknowledgement):
+            detector.handle_acknowledgement(peer, frame)
+        elif isinstance(frame, WitnessAnswer):
+            detector.handle_answer(peer, frame)
+        else:
+            detector.handle_conflict(peer, frame)
+
+    def handle_link_loss(self, peer: int) -> None:
+        if peer in self._substitutes:
+            self._unsynchronized_peers.add(peer)
+
+    def handle_round(self) -> None:
+        for peer in sorted(self._unsynchronized_peers):
+            state = self._failure_detector.watch_peer(peer)
+            if state.is_connected and not state.is_suspected:
+                self._unsynchronized_peers.remove(peer)
+                self._substitutes[peer].handle_link_restored(peer)
+        self.update_votes()
+
+    def update_votes(self) -> None:
+        """Send the votes that are witnessed, and ask the substitutes for those that the neighbors delay."""
+        is_checked = all(detector.is_ready and not detector.is_superseded for detector in self.detectors)
+        for vote in list(self._pending_votes):
+            if any(detector.is_state_lost(vote.slot_number) for detector in self.detectors):
+                self._pending_votes.remove(vote)
+            elif vote.is_witnessed and is_checked:
+                self._pending_votes.remove(vote)
+                vote.send_vote()
+            elif self._count_live_neighbors() < RECEIPT_THRESHOLD:
+                self._ask_substitutes(vote)
+
+    def _count_live_neighbors(self) -> int:
+        peers = self._failure_detector.peers
+        return sum(not peers[neighbor].is_suspected for neighbor in self.detectors[0].witnesses)
+
+    def _ask_substitutes(self, vote: _PendingVote) -> None:
+        if not vote.is_witnessed and not vote.has_asked_substitutes:
+            vote.has_asked_substitutes = True
+            for detector in self.detectors[1:]:
+                detector.call_when_witnessed(vote.slot_number, partial(self._handle_witnessed, vote))
+
+    def _handle_witnessed(self, vote: _PendingVote) -> None:
+        vote.is_witnessed = True
+        self.update_votes()
