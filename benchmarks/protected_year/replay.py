@@ -27,7 +27,7 @@ class Replay(Topic):
         identities: Mapping[int, Identity],
     ) -> np.ndarray:
         """Return the prices, or else the means, of those `submissions` that `opened` counts."""
-        self._opening, self._identities = opened.part.opening, identities
+        self._session_id, self._identities = opened.part.progress.session_id, identities
         self.member_count = len(roster.members)
         counted = submissions.keys() & opened.counted
         rows = [submissions[member] if member in counted else None for member in range(self.member_count)]
@@ -35,6 +35,4 @@ class Replay(Topic):
         return session.get_column(get_figure_name(opened))
 
     def derive_secrets(self, member: int) -> tuple[bytes, bytes]:
-        return derive_input_secrets(
-            self._identities[member], self._opening.instance_id, self._opening.session_index
-        )
+        return derive_input_secrets(self._identities[member], self._session_id)

@@ -132,7 +132,7 @@ class Network:
         self.market = generate_market(member_count, lane_count, seed)
         document = self.market.get_spec_document("dry-van", "2027-01", **spec_fields)
         self.session_layout = build_layout(decode_spec(msgspec.json.encode(document)), member_count, 5)
-        self.layout = BatchLayout([self.session_layout])
+        self.layout = BatchLayout([self.session_layout], [bytes(32)])
         self.submissions = [self.market.get_submission(index) for index in range(member_count)]
         self.contribution_classes = contribution_classes or {}
         self.random = random.Random(seed)

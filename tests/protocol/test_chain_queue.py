@@ -1,10 +1,13 @@
 """When closed sessions get a slot, and with which others."""
 
+from unittest.mock import patch
+
 import pytest
 
 from peermean.errors import ConflictError
 from peermean.protocol.chain import parts, replica
 from peermean.protocol.core.timeouts import BATCH_WINDOW_SECONDS
+from peermean.statistics.layout import ExactLayout
 from peermean.testing.cheaters import get_engine_class
 from peermean.testing.instance_recorder import InstanceRecorder
 from peermean.testing.scenario import FreightSession
@@ -208,3 +211,20 @@ def test_lasting_outage_fails_only_its_first_slot():
         session.wait_for_result(LIVE)
     assert_all_counted(sessions[1:], LIVE)
     assert list(map(get_slot_number, sessions)) == [1, 2]
+
+
+@pytest.mark.parametrize("is_correction_prepared", [False, True])
+def test_prepared_witness_is_used_only_for_the_same_submission(
+    simulation, monkeypatch, is_correction_prepared
+):
+    session = FreightSession(simulation, dense=True, submitters=MEMBERS[1:])
+    simulation.submit(0, session.id, session.market.get_submission(1))
+    if not is_correction_prepared:
+        monkeypatch.setattr(ExactLayout, "prepare_witness", lambda *_: None)
+    simulation.submit(0, session.id, session.market.get_submission(0))
+    with patch.object(
+        ExactLayout, "_encode_submission", autospec=True, side_effect=ExactLayout._encode_submission
+    ) as encode_submission:
+        session.close()
+        assert_all_counted([session])
+    assert encode_submission.call_count == (not is_correction_prepared)

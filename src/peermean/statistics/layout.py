@@ -58,6 +58,7 @@ class Layout(ABC):
         self.length = circuit.output_length
         self.position_groups = position_groups
         self.group_count = group_count
+        self._prepared_witness: tuple[tuple[bytes, bytes, bytes], Witness] | None = None
 
     @property
     def needs_price_agreement(self) -> bool:
@@ -74,7 +75,15 @@ class Layout(ABC):
         """
         if submission is None:
             return self.circuit.empty_circuit.create_witness()
+        prepared, self._prepared_witness = self._prepared_witness, None
+        if prepared is not None and prepared[0] == (submission.to_bytes(), random_seed, member_secret):
+            return prepared[1]
         return self._encode_submission(submission, random_seed, member_secret)
+
+    def prepare_witness(self, submission: Submission, random_seed: bytes, member_secret: bytes) -> None:
+        """Do the work of the next `build_witness`, which uses it only if it has the same arguments."""
+        witness = self.build_witness(submission, random_seed, member_secret)
+        self._prepared_witness = ((submission.to_bytes(), random_seed, member_secret), witness)
 
     @abstractmethod
     def compute_contribution(

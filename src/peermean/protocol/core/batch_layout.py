@@ -39,7 +39,8 @@ def decode_sessions(bitmap: bytes, session_count: int = MAX_SESSION_COUNT) -> Bo
 class BatchLayout:
     """Consumes the circuits of `layouts`. `position_groups` has the group of each of `length` elements."""
 
-    def __init__(self, layouts: Sequence[Layout]) -> None:
+    def __init__(self, layouts: Sequence[Layout], session_ids: Sequence[bytes] = ()) -> None:
+        self.session_ids = session_ids
         self.layouts = layouts
         self.session_count = len(layouts)
         self.merged_circuit = MergedCircuit([layout.circuit for layout in layouts])

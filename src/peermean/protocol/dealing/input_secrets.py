@@ -4,8 +4,9 @@ from peermean.crypto.hashing import compute_digest
 from peermean.membership.identity import Identity
 
 
-def derive_input_secrets(identity: Identity, instance_id: bytes, session_index: int) -> tuple[bytes, bytes]:
-    """Return the `random_seed` and `member_secret` of `Layout.build_witness`."""
-    return compute_digest(
-        "input seed", identity.signing_seed, instance_id, session_index
-    ), identity.noise_secret
+def derive_input_secrets(identity: Identity, session_id: bytes) -> tuple[bytes, bytes]:
+    """Return the `random_seed` and `member_secret` of `Layout.build_witness`.
+
+    All attempts of a session share the seed, because at most one of them is opened.
+    """
+    return compute_digest("input seed", identity.signing_seed, session_id), identity.noise_secret

@@ -11,6 +11,7 @@ from peermean.errors import (
     NotFoundError,
     UnavailableError,
 )
+from peermean.protocol.dealing.input_secrets import derive_input_secrets
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.engine.progress import describe_session
 from peermean.protocol.instance.context import Services
@@ -27,6 +28,8 @@ from peermean.statistics.spec import SessionSpec, encode_spec
 from peermean.statistics.submission import Submission, validate_structure
 from peermean.statistics.validation import validate_spec
 
+PREPARATION_PRIORITY = 2**63
+"""After the jobs of every slot."""
 _NOT_READY_MESSAGE = "this node has not caught up with its neighbors since it started; retry"
 
 
@@ -257,6 +260,15 @@ class OwnerApi:
         self._registry.save_record(record)
         self._lifecycle.repair.handle_input_change(record)
         self._services.rollback_detector.record_action(on_witnessed=None)
+        self._services.job_queue.add_job(PREPARATION_PRIORITY, partial(self._prepare_witness, record))
+
+    def _prepare_witness(self, record: SessionRecord) -> None:
+        """Encode the input before the close, when nobody waits for it."""
+        if self._is_input_mutable(record) and (submission := self._submissions.read_submission(record)):
+            layout = self._chain.queue.parts.build_latest_part(record).layout
+            layout.prepare_witness(
+                submission, *derive_input_secrets(self._services.identity, record.session_id)
+            )
 
     def _check_submission_allowed(self, record: SessionRecord) -> None:
         """On an old disk, a session can look open although it has counted an earlier input."""

@@ -20,7 +20,7 @@ class SessionOpening(msgspec.Struct, array_like=True, frozen=True):
     opened_groups: bytes
     prices: bytes
     session_index: int
-    """Its index in the instance. With `instance_id`, it selects the members' input secrets."""
+    """Its index in the instance."""
 
     @property
     def input_count(self) -> int:

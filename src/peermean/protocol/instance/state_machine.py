@@ -57,7 +57,7 @@ class Instance(Endpoint):
         parts: Sequence[SessionPart],
         on_result: Callable[[Sequence[SessionPart], ResultCertificate], None],
     ) -> None:
-        layout = BatchLayout([part.layout for part in parts])
+        layout = BatchLayout([part.layout for part in parts], composition.session_ids)
         _ = layout.circuit.constraint_system  # Compiled at once, because that frees most of the layout.
         instance_id = composition.compute_instance_id(compute_consensus_id(services.roster, slot_number))
         context = self.context_class(services, slot_number, instance_id, self.dispatch, layout)

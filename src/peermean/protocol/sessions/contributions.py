@@ -25,9 +25,7 @@ class OpenedSession:
         self.spec, self.layout = self.part.plan.spec, self.part.layout
 
     def compute_contribution(self, identity: Identity, submission: Submission) -> Contribution:
-        secrets = derive_input_secrets(
-            identity, self.part.opening.instance_id, self.part.opening.session_index
-        )
+        secrets = derive_input_secrets(identity, self.part.progress.session_id)
         return self.layout.compute_contribution(submission, *secrets)
 
     def describe_contribution(self, identity: Identity, submission: Submission) -> ContributionReport:

@@ -185,7 +185,7 @@ class Dealer(Step):
             self.context.withdraw(message_type)
 
     def build_witness(self, session_index: int, submission: Submission) -> Witness:
-        secrets = derive_input_secrets(self.context.identity, self.context.instance_id, session_index)
+        secrets = derive_input_secrets(self.context.identity, self.context.layout.session_ids[session_index])
         return self.context.layout.layouts[session_index].build_witness(submission, *secrets)
 
     def create_prover(self, circuit: Circuit, submissions: Submissions, random_seed: bytes) -> Prover:
