@@ -28,3 +28,7 @@ Absent share with which 95% of the sessions have a quorum of voters, from `estim
 | With substitutes | 25% | 27% | 32% | 33% |
 
 The first version checked its timeout in the probe rounds. A member that is cut off from all its neighbors had no rounds for 15 s, so it uses a plain timer.
+
+A model's review found a double vote without any cheater. A copy of the node had *read* every group, but its first record had reached only the neighbors. It voted through them while the
+suspended original voted through a substitute group. A process now votes only once every group has *stored* its first record. The same review showed that two sets of 5 among 8 neighbors
+may share only the two cheaters, so that first record now needs 6.

@@ -54,7 +54,7 @@ def recording():
         if member not in coalition and len(coalition.intersection(neighbors[member])) == 2
     ][:2]
     simulation = Simulation(MEMBER_COUNT, seed=1, cheaters=dict.fromkeys(coalition, RequestingEngine))
-    session = FreightSession(simulation, lane_count=LANE_COUNT)
+    session = FreightSession(simulation, lane_count=LANE_COUNT, market_seed=0)  # One lane has 4 carriers.
     recording = Recording(session)
     recording.coalition, recording.excluded_member = coalition, excluded_member
 

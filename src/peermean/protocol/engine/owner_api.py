@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from peermean.errors import (
     ConflictError,
     ForbiddenError,
@@ -30,6 +32,7 @@ from peermean.statistics.validation import validate_spec
 
 PREPARATION_PRIORITY = 2**63
 """After the jobs of every slot."""
+_CANNOT_VOTE_REASON = "since its start, this node has reached too few members within two hops to vote"
 _NOT_READY_MESSAGE = "this node has not caught up with its neighbors since it started; retry"
 
 
@@ -249,6 +252,8 @@ class OwnerApi:
         lifecycle = self._lifecycle
         is_outcome_durable = record.session_id not in lifecycle.unreported_ids
         status = describe_session(self._services, record, self._chain, is_outcome_durable)
+        if status.status == "delayed" and not self._services.vote_witnesses.can_vote:
+            status = replace(status, reason=f"{status.reason}; {_CANNOT_VOTE_REASON}")
         return lifecycle.repair.annotate_status(record, status, self._chain.may_count_lost_input(record))
 
     def _is_input_mutable(self, record: SessionRecord) -> bool:

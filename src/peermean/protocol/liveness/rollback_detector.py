@@ -78,7 +78,10 @@ GENESIS_RECORDS = {COMPLETE_KEY: b"1", _OWN_KEY: encode(Progress())}
 
 
 class RollbackDetector:
-    """Uses one group of witnesses. Group 0 is the neighbors; `vote_witnesses` describes the others."""
+    """Uses one group of witnesses. Group 0 is the neighbors; `vote_witnesses` describes the others.
+
+    `on_ready` is called when `is_ready` becomes true, and again when `has_displaced_copies` does.
+    """
 
     def __init__(
         self,
@@ -137,6 +140,11 @@ class RollbackDetector:
         return elapsed_seconds > LAST_ANSWER_SECONDS and is_nearly_complete and not self._is_behind(reported)
 
     @property
+    def has_displaced_copies(self) -> bool:
+        """Whether the witnesses have a record of this process, after which they serve no earlier one."""
+        return self._startup_actions is None and not self.is_superseded
+
+    @property
     def lost_slot_number(self) -> int:
         return self._progress.lost_slot_number
 
@@ -156,9 +164,6 @@ class RollbackDetector:
                 callback()
 
         self._progress.joined_slot_number = max(self._progress.joined_slot_number, slot_number)
-        if self.is_ready and self._startup_actions is not None:
-            # Another group may witness the action first, and `mark_joined_slots_lost` must cover it.
-            self._host.write(self._own_key, encode(self._progress))
         self.record_action(call_unless_lost)
 
     def record_action(self, on_witnessed: Callback | None) -> None:
@@ -187,7 +192,9 @@ class RollbackDetector:
             and counters[peer] < frame.counter <= self._sent_counter
         ):
             counters[peer] = frame.counter
-            witnessed_counter = sorted(counters.values())[-RECEIPT_THRESHOLD]
+            # The first record must displace a running copy of this member at F + 1 of any 2F + 1 witnesses.
+            threshold = RECEIPT_THRESHOLD if self.has_displaced_copies else self._get_required_answer_count()
+            witnessed_counter = sorted(counters.values())[-threshold]
             while self._recorded_actions and self._recorded_actions[0][0] <= witnessed_counter:
                 self._recorded_actions.popleft()[1]()
 
@@ -263,6 +270,7 @@ class RollbackDetector:
         actions, self._startup_actions = self._startup_actions, None
         for action in actions or ():
             self.record_action(action)
+        self._on_ready()
 
     def _advance_counter(self, on_witnessed: Callback | None) -> None:
         progress = self._progress

@@ -2,7 +2,8 @@
 
 Each group of witnesses has its own `RollbackDetector` and counter. A vote leaves once *any* group has
 witnessed it, and only if the disk has passed the check of *every* group. A disk that lacks a vote therefore
-fails the check of the group that witnessed it. Dealings and inputs are witnessed by the neighbors alone.
+fails the check of the group that witnessed it. Every group must also hold a record of this process,
+so that an earlier one that still runs can use none. Only the neighbors witness dealings and inputs.
 """
 
 from dataclasses import dataclass
@@ -17,6 +18,8 @@ from peermean.protocol.liveness.rollback_detector import RollbackDetector
 
 SUBSTITUTE_AFTER_SECONDS = 1.0
 """For neighbors that answer probes but acknowledge nothing. Otherwise substitutes are asked at once."""
+REFRESH_INTERVAL_SECONDS = 600.0
+"""A substitute that was restored from a backup has discarded this member's record."""
 
 
 @dataclass(eq=False)
@@ -38,7 +41,12 @@ class VoteWitnesses:
         self._failure_detector = failure_detector
         self._pending_votes: list[_PendingVote] = []
         self._substitutes = {peer: detector for detector in detectors[1:] for peer in detector.witnesses}
-        self._unsynchronized_peers = set(self._substitutes)
+        self._unsynchronized_peers: set[int] = set()
+        self._refresh_at_seconds = host.get_monotonic_seconds()
+
+    @property
+    def can_vote(self) -> bool:
+        return all(detector.has_displaced_copies for detector in self.detectors)
 
     def call_when_witnessed(self, slot_number: int, send_vote: Callback) -> None:
         vote = _PendingVote(slot_number, send_vote)
@@ -65,6 +73,9 @@ class VoteWitnesses:
             self._unsynchronized_peers.add(peer)
 
     def handle_round(self) -> None:
+        if (now_seconds := self._host.get_monotonic_seconds()) >= self._refresh_at_seconds:
+            self._refresh_at_seconds = now_seconds + REFRESH_INTERVAL_SECONDS
+            self._unsynchronized_peers.update(self._substitutes)
         for peer in sorted(self._unsynchronized_peers):
             state = self._failure_detector.watch_peer(peer)
             if state.is_connected and not state.is_suspected:
@@ -74,7 +85,7 @@ class VoteWitnesses:
 
     def update_votes(self) -> None:
         """Send the votes that are witnessed, and ask the substitutes for those that the neighbors delay."""
-        is_checked = all(detector.is_ready and not detector.is_superseded for detector in self.detectors)
+        is_checked = self.can_vote
         for vote in list(self._pending_votes):
             if any(detector.is_state_lost(vote.slot_number) for detector in self.detectors):
                 self._pending_votes.remove(vote)
