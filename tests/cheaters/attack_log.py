@@ -5,10 +5,9 @@ from collections import defaultdict
 from contextlib import suppress
 
 from peermean.protocol.consensus.messages import Certificate, Phase, Proposal
-from peermean.protocol.core.frames import Direct, Gossip, ProbeFrame, Relayed, decode_frame
+from peermean.protocol.core.frames import Direct, Gossip, Relayed, decode_frame
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.instance.endpoint import decode_message
-from peermean.protocol.liveness.failure_detector import MAX_LOAD_LEVEL
 from peermean.protocol.manifest.encoding import decode_manifest
 from peermean.protocol.phases.audit.messages import ClaimNotice
 from peermean.protocol.phases.contribution.messages import Dealing
@@ -42,6 +41,7 @@ class AttackLog:
     def __init__(self, simulation, cheaters):
         self._simulation = simulation
         self._cheaters = set(cheaters)
+        self._offer_receivers = defaultdict(set)
         self._frames = defaultdict(list)
         self._challenge_times, self._attestation_times = {}, {}
         simulation.frame_listeners.append(self._record_frame)
@@ -58,6 +58,8 @@ class AttackLog:
         elif type_name == "Attestation":
             self._attestation_times[source] = self._simulation.now_seconds
         if source in self._cheaters:
+            if describe_frame(data).type_name == "MaskOffer":
+                self._offer_receivers[source].add(destination)
             self._frames[source].append(data)
 
     def _list_sent(self, member, item_type):
@@ -109,9 +111,9 @@ class AttackLog:
                     self._attestation_times.get(member, 0) - self._challenge_times.get(member, math.inf) > 0.1
                 )
             case "false-load":
-                return any(
-                    frame.load_level == MAX_LOAD_LEVEL for frame in self._list_sent(member, ProbeFrame)
-                )
+                victim, *others = self._simulation.roster.neighbors[member]
+                receivers = self._offer_receivers[member]
+                return victim not in receivers and not receivers.isdisjoint(others)
             case "refusing-coordinator":
                 values = (proposal.value for proposal in self._list_sent(member, Proposal))
                 return any(decode_manifest(self._simulation.roster, value).is_retry for value in values)

@@ -5,7 +5,9 @@ import pytest
 
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.consensus.messages import Certificate, Phase, Proposal
-from peermean.protocol.core.frames import Probe, ProbeReply, decode_frame
+from peermean.protocol.core.timeouts import (
+    MIN_ROUND_TRIP_SECONDS,
+)
 from peermean.protocol.manifest.encoding import decode_manifest
 from peermean.protocol.phases.agreement.messages import Report
 from peermean.protocol.phases.contribution.messages import DealingCertified
@@ -112,18 +114,16 @@ def test_member_with_a_late_certificate_is_counted_through_the_masks_that_it_use
         assert not used_masks[neighbor, ROSTER.neighbors[neighbor].index(cheater)]
 
 
-def test_false_load_delays_a_victim_but_excludes_nobody():
+def test_false_load_stretches_no_timeout_and_excludes_nobody():
     cheater = 5
     victim = ROSTER.neighbors[cheater][0]
     trial = trials.Trial(MEMBER_COUNT, {cheater: "false-load"}, seed=0)
-    loaded_members = set()
-
-    def record_load(source, _, data):
-        frame = decode_frame(data)
-        if isinstance(frame, Probe | ProbeReply) and frame.load_level:
-            loaded_members.add(source)
-
-    trial.simulation.frame_listeners.append(record_load)
-    assert run_exact_session(trial).counted == EVERYONE
-    assert {cheater, victim} <= loaded_members
-    assert trial.get_instance().manifest.used_masks[victim, ROSTER.neighbors[victim].index(cheater)] == 0
+    clock, round_trips = trial.simulation.nodes[victim].engine.services.clock, set()
+    trial.simulation.frame_listeners.append(
+        lambda *_: round_trips.add((clock.round_trip_seconds, clock.get_peer_round_trip_seconds(cheater)))
+    )
+    for _ in range(2):
+        assert run_exact_session(trial).counted == EVERYONE
+        assert trial.get_instance().manifest.used_masks[victim, ROSTER.neighbors[victim].index(cheater)] == 0
+    common_seconds, cheater_seconds = map(max, zip(*round_trips, strict=True))
+    assert common_seconds == MIN_ROUND_TRIP_SECONDS < cheater_seconds

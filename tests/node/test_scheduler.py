@@ -44,7 +44,7 @@ def test_sources_take_turns_and_each_slice_is_flushed(monkeypatch):
         JobList(*[lambda name=name: events.append(name)] * count) for name, count in (("a", 3), ("b", 1))
     ]
     run_sources(sources, lambda: events.append("|"))
-    assert "".join(events) == "ab|a|a||"
+    assert "".join(events) == "|ab||a||a||"
 
 
 def test_failing_job_is_logged_without_its_message_and_later_jobs_run(caplog):

@@ -26,7 +26,7 @@ from peermean.protocol.core.certificates import (
     compute_entry_statement,
 )
 from peermean.protocol.core.quorum import get_leader
-from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
+from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.agreement.messages import MESSAGE_TYPES
 from peermean.protocol.phases.agreement.phase import ManifestAgreement
@@ -101,7 +101,6 @@ class MemoryContext(HarnessContext):
         super().__init__(network, index, network.identities[index])
         self.instance_id = self.consensus_id = SESSION_ID
         self.rotation_seed = network.rotation_seed
-        self.memory = PeerMemory()
         self.layout = SimpleNamespace(length=0, circuit=Circuit((), 0))
         self.is_alive = True
         self.manifest = None
@@ -172,6 +171,8 @@ class MemoryContext(HarnessContext):
 
     def call_after_ticks(self, tick_count, callback):
         self.network.schedule(tick_count, lambda: self.is_alive and callback())
+
+    call_after_round_trips = call_after_ticks
 
     def store(self, key, value):
         self.unsynced[key] = value

@@ -16,7 +16,7 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import create_local_roster
 from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.certificates import verify_entry_certificate
-from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
+from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.instance.endpoint import MESSAGE_TYPES
 from peermean.protocol.manifest.mixing_graph import MixingGraph, list_preferred_holders
 from peermean.protocol.manifest.model import build_manifest, get_lane_mask_centers
@@ -77,7 +77,6 @@ class Member(HarnessContext):
         self.instance_id = self.consensus_id = SESSION_ID
         self.rotation_seed = ROTATION_SEED
         self.layout = network.layout
-        self.memory = PeerMemory()
         self.storage = storage
         self.is_witnessed = True
         self.report_ticks = []

@@ -30,11 +30,11 @@ class HarnessContext:
     def is_suspected(self, peer):
         return self.is_down(peer)
 
+    def list_down_neighbors(self):
+        return list(filter(self.is_down, self.neighbors))
+
     def get_downtime_seconds(self, peer):
         return 0
-
-    def call_after_idle_ticks(self, tick_count, callback):
-        self.call_after_ticks(tick_count, callback)
 
     def get_monotonic_seconds(self):
         return self.network.now * TICK_SECONDS

@@ -1,54 +1,88 @@
-"""The logical clock and the failure detector of one member, in virtual time with scripted neighbors."""
+"""The clock and the failure detector of one member, in virtual time with scripted peers."""
 
 from functools import partial
 
 import pytest
 
 from peermean.protocol.core.frames import Probe, ProbeReply, decode_frame
-from peermean.protocol.liveness.clock import ACTIVE_INTERVAL_SECONDS, LogicalClock
-from peermean.protocol.liveness.failure_detector import (
-    DOWN_AFTER_ROUNDS,
-    MAX_LOAD_LEVEL,
-    STALLED_ROUND_SECONDS,
-)
+from peermean.protocol.core.timeouts import MAX_ROUND_TRIP_SECONDS, MIN_ROUND_TRIP_SECONDS
+from peermean.protocol.liveness.clock import Clock
+from peermean.protocol.liveness.failure_detector import FailureDetector
 from peermean.testing.simulator import Simulation
 
 NEIGHBORS = tuple(range(1, 9))
-NEIGHBORHOODS = {peer: range(10 * peer, 10 * peer + 7) for peer in NEIGHBORS}
+NON_NEIGHBOR = 20
 
 
 class ScriptedHost:
-    """Each neighbor in `load_levels` answers probes with its level. The others are silent."""
+    """Each peer in `answer_delays` answers probes after that many seconds. The others are silent.
+
+    During a stall nothing runs or leaves. After it, timers fire before frames are read, as in an event loop.
+    """
 
     def __init__(self):
         self.simulation = Simulation(9, seed=0)
         for member in range(9):
             self.simulation.crash(member)
-        self.call_later, self.run_for = self.simulation.call_later, self.simulation.run_for
-        self.generate_random_bytes = bytes
-        self.load_levels = dict.fromkeys(NEIGHBORS, 0)
-        self.clock = LogicalClock(self, NEIGHBORHOODS, set(), lambda: 0.0, lambda: None, lambda peer: None)
-        self.detector = self.clock.failure_detector
+        self.run_for, self.generate_random_bytes = self.simulation.run_for, bytes
+        self.answer_delays = dict.fromkeys((*NEIGHBORS, NON_NEIGHBOR), 0.002)
+        self.awaited_peers, self.probed_peers, self.suspected_peers = [], [], set()
+        self.stalled_until_seconds = 0.0
+        self.clock = Clock(self, NEIGHBORS, self._handle_round)
+        self.detector = FailureDetector(self, self.clock, NEIGHBORS, self._handle_peer_change)
         self.clock.set_active(True)
-        self.run_for(1)
+        self.run_for(0.55)
 
     def get_monotonic_seconds(self):
         return self.simulation.now_seconds
 
-    get_unix_seconds = get_monotonic_seconds
+    def call_later(self, delay_seconds, callback):
+        self._schedule_event(max(delay_seconds, 0.001), 0.0, callback)
 
     def send_frame(self, peer, frame):
-        if isinstance(decode_frame(frame), Probe) and peer in self.load_levels:
-            self.call_later(0.002, partial(self.deliver_reply, peer, self.load_levels[peer]))
+        if isinstance(decode_frame(frame), Probe):
+            self.probed_peers.append(peer)
+            if peer in self.answer_delays:
+                delay_seconds = self._get_remaining_stall_seconds() + self.answer_delays[peer]
+                self._schedule_event(delay_seconds, 0.0005, partial(self.deliver_reply, peer))
 
-    def deliver_reply(self, peer, load_level):
+    def deliver_reply(self, peer):
         self.detector.record_frame(peer)
-        self.detector.handle_probe(peer, ProbeReply(b"first", load_level))
+        self.detector.handle_probe(peer, ProbeReply(b"first"))
 
-    def measure_ticks(self, duration_seconds):
-        start_ticks = self.clock.now_ticks
-        self.run_for(duration_seconds)
-        return self.clock.now_ticks - start_ticks
+    def start_stall(self, duration_seconds):
+        self.stalled_until_seconds = self.simulation.now_seconds + duration_seconds
+
+    def measure_seconds_until(self, predicate):
+        started_at_seconds = self.simulation.now_seconds
+        self.simulation.run_until(predicate, step_seconds=0.001)
+        return self.simulation.now_seconds - started_at_seconds
+
+    def measure_timeout_seconds(self, round_trip_count):
+        expired = []
+        self.clock.call_after_round_trips(round_trip_count, partial(expired.append, True))
+        return self.measure_seconds_until(lambda: expired)
+
+    def _get_remaining_stall_seconds(self):
+        return max(self.stalled_until_seconds - self.simulation.now_seconds, 0)
+
+    def _schedule_event(self, delay_seconds, wake_up_seconds, callback):
+        def run_unless_stalled():
+            if remaining_seconds := self._get_remaining_stall_seconds():
+                self.simulation.call_later(remaining_seconds + wake_up_seconds, callback)
+            else:
+                callback()
+
+        self.simulation.call_later(delay_seconds, run_unless_stalled)
+
+    def _handle_round(self):
+        for peer in self.awaited_peers:
+            self.detector.watch_peer(peer)
+        self.detector.handle_round()
+
+    def _handle_peer_change(self, peer):
+        if self.detector.peers[peer].is_suspected:
+            self.suspected_peers.add(peer)
 
 
 @pytest.fixture
@@ -56,175 +90,89 @@ def host():
     return ScriptedHost()
 
 
-def test_two_silent_neighbors_are_marked_down_and_do_not_slow_the_clock(host):
-    expected_ticks = host.measure_ticks(2)
-    del host.load_levels[1], host.load_levels[2]
-    assert host.measure_ticks(2) == pytest.approx(expected_ticks, abs=2)
-    assert [peer for peer in NEIGHBORS if host.detector.is_unreachable(peer)] == [1, 2]
-    host.load_levels[1] = 0
+def test_silent_neighbors_are_marked_down_until_they_answer(host):
+    del host.answer_delays[1], host.answer_delays[2]
     host.run_for(2)
-    assert [peer for peer in NEIGHBORS if host.detector.is_unreachable(peer)] == [2]
+    assert [peer for peer in NEIGHBORS if host.detector.peers[peer].is_down] == [1, 2]
+    assert host.measure_timeout_seconds(10) == pytest.approx(1, abs=0.1)
+    host.deliver_reply(1)
+    assert [peer for peer in NEIGHBORS if host.detector.peers[peer].is_suspected] == [2]
 
 
-def test_four_neighbors_that_fall_silent_together_do_not_stall_the_clock(host):
-    host.load_levels = dict.fromkeys(NEIGHBORS[4:], 0)
-    host.run_for(STALLED_ROUND_SECONDS / 2)
-    assert [peer for peer in NEIGHBORS if host.detector.peers[peer].is_down] == [1, 2, 3, 4]
+@pytest.mark.parametrize("peer", [1, NON_NEIGHBOR])
+def test_awaited_peer_is_suspected_within_three_rounds(host, peer):
+    host.awaited_peers = [peer]
+    host.run_for(0.4)
+    del host.answer_delays[peer]
+    assert host.measure_seconds_until(lambda: host.suspected_peers == {peer}) < 3 * MIN_ROUND_TRIP_SECONDS
+    assert not host.detector.peers[peer].is_down
 
 
-@pytest.mark.parametrize(("substitutes", "is_advancing"), [((10, 11, 12), True), ((10, 11, 20, 21), False)])
-def test_member_with_two_live_neighbors_follows_three_members_of_one_neighborhood(
-    host, substitutes, is_advancing
-):
-    host.load_levels = dict.fromkeys((1, 2, *substitutes), 0)
-    host.run_for(2)
-    assert host.detector.peers[3].is_down == is_advancing
+def test_only_awaited_peers_are_probed_often(host):
+    host.awaited_peers, host.probed_peers = [1], []
+    host.detector.watch_peer(NON_NEIGHBOR)
+    host.run_for(5)
+    assert [host.probed_peers.count(peer) for peer in (1, 2, NON_NEIGHBOR)] == [15, 5, 1]
+    assert NON_NEIGHBOR not in host.detector.peers
 
 
-def test_two_neighbors_cannot_advance_the_clock(host):
-    host.load_levels = {1: 0, 2: 0}
+@pytest.mark.parametrize(("slow_count", "expected_seconds"), [(2, 1), (3, 7.5)])
+def test_timeouts_stretch_only_with_more_than_two_slow_neighbors(host, slow_count, expected_seconds):
+    host.awaited_peers = NEIGHBORS
+    host.answer_delays |= dict.fromkeys(NEIGHBORS[:slow_count], 0.6)
+    host.run_for(3)
+    host.suspected_peers.clear()
+    assert host.measure_timeout_seconds(10) == pytest.approx(expected_seconds, rel=0.2)
+    assert not host.suspected_peers
+    host.answer_delays |= dict.fromkeys(NEIGHBORS, 0.002)
+    host.run_for(5)
+    assert host.clock.round_trip_seconds == MIN_ROUND_TRIP_SECONDS
+
+
+@pytest.mark.parametrize("stall_seconds", [0.12, 0.5, 35])
+def test_own_stall_expires_no_timer_and_causes_no_suspicion(host, stall_seconds):
+    host.awaited_peers, expired = NEIGHBORS, []
+    host.start_stall(stall_seconds)
+    host.detector.watch_peer(NON_NEIGHBOR)
+    host.clock.call_later(0.05, partial(expired.append, "seconds"))
+    host.clock.call_after_round_trips(1, partial(expired.append, "round trips"))
+    host.run_for(stall_seconds + 0.04)
+    assert not expired
     host.run_for(0.5)
-    for index in range(100):
-        host.call_later(index / 100, partial(host.deliver_reply, 1, 0))
-    assert host.measure_ticks(2 * STALLED_ROUND_SECONDS) == 0
-    assert not any(state.is_down for state in host.detector.peers.values())
+    assert (expired, host.suspected_peers) == (["seconds", "round trips"], set())
 
 
-def test_false_load_report_delays_a_timeout_of_ten_ticks_for_a_bounded_time(host):
-    host.load_levels[1] = MAX_LOAD_LEVEL
-    host.run_for(0.5)
-    expired = []
-    host.clock.call_after_ticks(10, partial(expired.append, "ticks"))
-    host.clock.call_after_idle_ticks(10, partial(expired.append, "idle ticks"))
-    host.run_for(6)
-    assert expired[0] == "ticks"
-    host.run_for(10)
-    assert expired == ["ticks", "idle ticks"]
+def test_pause_suspends_a_running_timer_and_waiting_answers_are_read_first(host):
+    host.awaited_peers, host.probed_peers, expired = NEIGHBORS, [], []
+    host.clock.call_later(1, partial(expired.append, True))
+    host.measure_seconds_until(lambda: host.probed_peers)
+    host.start_stall(0.15)
+    host.run_for(0.2)
+    host.start_stall(35)
+    assert host.measure_seconds_until(lambda: expired) == pytest.approx(35.7, abs=0.15)
+    assert not host.suspected_peers
 
 
-@pytest.mark.parametrize(
-    ("levels", "min_seconds", "max_seconds"),
-    [([MAX_LOAD_LEVEL] * 2, 2.5, 6), ([MAX_LOAD_LEVEL - 2] * 8, 6, 8), ([MAX_LOAD_LEVEL] * 3, 10, 16)],
-)
-def test_load_report_delays_an_idle_timeout_only_until_the_credit_is_spent(
-    host, levels, min_seconds, max_seconds
-):
-    host.load_levels.update(zip(NEIGHBORS, levels, strict=False))
-    host.run_for(0.5)
-    expired = []
-    host.clock.call_after_ticks(5, partial(expired.append, "ticks"))
-    host.clock.call_after_idle_ticks(7, partial(expired.append, "idle ticks"))
-    host.run_for(min_seconds)
-    assert expired == ["ticks"]
-    host.run_for(max_seconds - min_seconds)
-    assert expired == ["ticks", "idle ticks"]
-
-
-def test_stalled_clock_stops_passing_on_a_load_level(host):
-    def query_level():
-        host.detector.handle_probe(1, Probe(b"first", 0))
-        return host.detector.peers[1].reported_load_level
-
-    host.load_levels[2] = MAX_LOAD_LEVEL
-    host.run_for(1)
-    assert query_level() == MAX_LOAD_LEVEL - 1
-    host.load_levels = dict.fromkeys(NEIGHBORS[:4], 0)
-    host.run_for(0.7)
-    assert query_level() == 0
-
-
-def test_toggling_a_false_load_report_does_not_restore_the_credit(host):
-    host.load_levels[1] = MAX_LOAD_LEVEL
-    host.run_for(12)
-    host.load_levels[1] = 0
-    host.run_for(1)
-    host.load_levels[1] = MAX_LOAD_LEVEL
-    host.run_for(1)
-    expired = []
-    host.clock.call_after_idle_ticks(10, partial(expired.append, "idle ticks"))
-    host.run_for(6)
-    assert expired == ["idle ticks"]
-
-
-def measure_seconds_until_suspected(host):
-    """Neighbor 1 falls silent while frames are expected, and answers right after it is suspected."""
-    started_at = host.simulation.now_seconds
-    del host.load_levels[1]
-    host.detector.expect_frames(host.detector.peers.keys)
-    host.simulation.run_until(lambda: host.detector.peers[1].is_suspected, step_seconds=0.002)
-    host.load_levels[1] = 0
-    host.deliver_reply(1, 0)
-    return host.simulation.now_seconds - started_at
-
-
-def test_silent_neighbor_is_suspected_within_one_round_while_frames_are_expected(host):
-    assert measure_seconds_until_suspected(host) < ACTIVE_INTERVAL_SECONDS
-    assert not any(state.is_suspected for state in host.detector.peers.values())
-
-
-@pytest.mark.parametrize("peer", [1, 20])
-def test_peer_is_suspected_within_one_round_of_the_last_expected_frame(host, peer):
-    host.load_levels[peer] = 0
-    host.detector.watch_peer(peer)
-    host.detector.expect_frames(host.detector.peers.keys)
-    host.run_for(0.01)
-    host.detector.record_frame(peer)
-    host.detector.expect_frames(lambda: [peer])
-    del host.load_levels[peer]
-    host.run_for(ACTIVE_INTERVAL_SECONDS)
-    assert host.detector.peers[peer].is_suspected
-
-
-def test_silent_neighbor_that_is_not_awaited_gets_no_early_probe(host):
-    del host.load_levels[1], host.load_levels[2]
-    host.detector.expect_frames(lambda: [2])
-    host.simulation.run_until(lambda: host.detector.peers[2].probed_at_seconds, step_seconds=0.002)
-    assert host.detector.peers[1].probed_at_seconds is None
-
-
-def test_peer_is_watched_for_the_longest_requested_number_of_rounds(host):
-    host.detector.watch_peer(20, round_count=1)
-    host.detector.watch_peer(21)
-    host.detector.watch_peer(21, round_count=1)
-    host.run_for(3 * ACTIVE_INTERVAL_SECONDS)
-    assert host.detector.peers.keys() - set(NEIGHBORS) == {21}
-
-
-@pytest.mark.parametrize(("load_level", "expected_peers"), [(1, {*NEIGHBORS}), (3, {*NEIGHBORS, 20})])
-def test_only_neighbors_get_reports_of_relayed_load(host, load_level, expected_peers):
-    host.detector.watch_peer(20)
-    frames = {}
-    host.send_frame = frames.__setitem__
-    host.detector.begin_round(load_level)
-    assert frames.keys() == expected_peers
-
-
-def test_false_suspicions_raise_the_threshold_of_suspicion_for_a_while(host):
-    durations = [measure_seconds_until_suspected(host) for _ in range(12)]
-    assert durations[3] > 3 * durations[0]
-    queue_seconds = 2 * host.detector.get_mean_round_trip_seconds(1)
-    assert max(durations) < (DOWN_AFTER_ROUNDS + 1) * ACTIVE_INTERVAL_SECONDS + queue_seconds
-    host.run_for(30)
-    assert measure_seconds_until_suspected(host) == pytest.approx(durations[0], abs=0.025)
-
-
-def test_repeatedly_silent_neighbor_is_suspected_within_three_rounds(host):
-    state = host.detector.peers[1]
-    for _ in range(12):
-        del host.load_levels[1]
-        host.simulation.run_until(lambda: state.is_suspected, step_seconds=0.01)
-        assert state.silent_rounds <= 3  # Without load, each round has weight 1.
-        host.load_levels[1] = 0
-        host.detector.record_frame(1)
-
-
-def test_member_that_is_cut_off_suspects_nobody(host):
-    host.load_levels = {1: 0, 2: 0}
-    host.detector.expect_frames(host.detector.peers.keys)
-    host.run_for(2)
-    assert not any(state.is_suspected for state in host.detector.peers.values())
+def test_lasting_starvation_stretches_timeouts_up_to_a_limit(host):
+    for _ in range(6):
+        host.start_stall(10)
+        host.run_for(10.01)
+    assert host.clock.round_trip_seconds == MAX_ROUND_TRIP_SECONDS
 
 
 def test_changed_incarnation_reveals_a_restart(host):
-    assert not host.detector.handle_probe(1, Probe(b"first", 0))
-    assert host.detector.handle_probe(1, Probe(b"second", 0))
+    assert not host.detector.handle_probe(1, Probe(b"first"))
+    assert host.detector.handle_probe(1, Probe(b"second"))
+
+
+def test_slow_first_answers_are_forgotten_although_the_neighbors_do_all_the_probing(host):
+    host.answer_delays = dict.fromkeys(NEIGHBORS, 0.6)
+    host.run_for(1.2)
+    assert host.clock.round_trip_seconds > MIN_ROUND_TRIP_SECONDS
+    host.answer_delays = dict.fromkeys(NEIGHBORS, 0.002)
+    for _ in range(20):
+        for peer in NEIGHBORS:
+            host.detector.record_frame(peer)
+            host.detector.handle_probe(peer, Probe(b"first"))
+        host.run_for(0.5)
+    assert host.clock.round_trip_seconds == MIN_ROUND_TRIP_SECONDS

@@ -17,10 +17,10 @@ from peermean.protocol.core.frames import (
     decode_frame,
     encode,
 )
-from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
+from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.delivery import gossip
 from peermean.protocol.delivery.outbox import Outbox
-from peermean.protocol.delivery.relay import MAX_HOPS, MAX_RELAYED_BYTES, RETENTION_ROUNDS, Relay
+from peermean.protocol.delivery.relay import MAX_HOPS, MAX_RELAYED_BYTES, RETENTION_ROUND_TRIPS, Relay
 from peermean.protocol.liveness.failure_detector import PeerState
 from peermean.testing.simulator import create_members
 
@@ -41,20 +41,26 @@ class RecordingMember:
         self.roster, self.instance_id, self.own_index = ROSTER, SESSION_ID, index
         self.neighbors = ROSTER.neighbors[index]
         self.peers = {neighbor: PeerState(is_connected=True) for neighbor in self.neighbors}
-        self.sent, self.timers = [], []
-        self.memory = PeerMemory()
-        detector = self.failure_detector = SimpleNamespace(peers=self.peers, round_count=0)
+        self.sent, self.timers, self.watched_peers = [], [], []
+        self.round_trip_count = 0
+        detector = self.failure_detector = SimpleNamespace(
+            peers=self.peers, watch_peer=self.watched_peers.append
+        )
+        detector.list_down_neighbors = lambda: [peer for peer in self.neighbors if self.peers[peer].is_down]
         self.outbox = Outbox(self, detector)
-        self.relay = Relay(ROSTER, IDENTITIES[index], self, detector, self.memory)
+        self.relay = Relay(ROSTER, IDENTITIES[index], self, self, detector)
         self.broadcaster = gossip.Broadcaster(self, self.outbox)
 
     def send_frame(self, peer, frame):
         self.sent.append((peer, frame))
 
+    def count_round_trips(self):
+        return self.round_trip_count
+
     def is_suspected(self, peer):
         return self.peers[peer].is_suspected
 
-    def call_after_ticks(self, tick_count, callback):
+    def call_after_round_trips(self, round_trip_count, callback):
         self.timers.append(callback)
 
     def pop_frames(self):
@@ -128,26 +134,27 @@ def test_relay_covers_two_edges_per_hop(member):
         assert len(trace_route(*member.pop_frames()[0])) == (ROSTER.get_distances(0)[destination] + 1) // 2
 
 
-@pytest.mark.parametrize("is_late", [False, True])
-def test_relay_routes_around_an_unusable_neighbor_and_advises_the_others(member, is_late):
+def test_relay_routes_around_an_unusable_neighbor_and_advises_the_others(member):
     member.relay.send(SESSION_ID, ROSTER.get_distances(0).tolist().index(3), encode("vote"))
     [(first_hop, _)] = member.pop_frames()
-    if is_late:
-        member.memory.late_members.add(first_hop)
-    else:
-        member.peers[first_hop].is_suspected = True
+    assert member.watched_peers == [first_hop]
+    member.peers[first_hop].is_suspected = member.peers[first_hop].is_down = True
     member.relay.handle_round()
     member.relay.handle_round()
     resent, *update = member.pop_frames()
     assert first_hop not in trace_route(*resent)
-    assert update == [(neighbor, RouteUpdate((first_hop,))) for neighbor in NEIGHBORS]
+    assert update == [
+        (neighbor, RouteUpdate((first_hop,))) for neighbor in NEIGHBORS if neighbor != first_hop
+    ]
 
 
-@pytest.mark.parametrize(("round_count", "resend_count"), [(RETENTION_ROUNDS, 1), (RETENTION_ROUNDS + 1, 0)])
+@pytest.mark.parametrize(
+    ("round_count", "resend_count"), [(RETENTION_ROUND_TRIPS, 1), (RETENTION_ROUND_TRIPS + 1, 0)]
+)
 def test_relay_routes_recent_frames_again_once_on_advice(member, round_count, resend_count):
     member.relay.send(SESSION_ID, DISTANT_MEMBER, encode("vote"))
     [(first_hop, _)] = member.pop_frames()
-    member.failure_detector.round_count = round_count
+    member.round_trip_count = round_count
     member.relay.handle_round()
     for unusable_members in [(first_hop,), (), (first_hop,)]:
         for neighbor in NEIGHBORS:

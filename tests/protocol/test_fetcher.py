@@ -1,16 +1,13 @@
-"""The fetcher, the early-message buffer, the failure rules and the decoder of peer data."""
+"""The fetcher, the early-message buffer and the decoder of peer data."""
 
 import math
-from types import SimpleNamespace
 
 import msgspec
 import pytest
 
 from peermean.decoding import ProtocolViolationError, decode_peer_data
-from peermean.protocol.core.step import PeerMemory
 from peermean.protocol.delivery.early_messages import EarlyMessageBuffer
 from peermean.protocol.delivery.fetcher import Fetcher
-from peermean.protocol.liveness import failure_rules
 
 
 def start_fetcher(choose_sources, **options):
@@ -50,24 +47,6 @@ def test_buffer_ignores_duplicates_and_evicts_only_the_senders_oldest_message():
         buffer.add_message(sender, message)
     assert buffer.pop_messages(1) == [(1, "b"), (1, "c")]
     assert buffer.pop_messages() == [(2, "a")]
-
-
-@pytest.mark.parametrize(
-    ("rule_name", "further_states"),
-    [
-        ("WAITING_RULE", set()),
-        ("RELAY_RULE", {"suspected"}),
-    ],
-)
-def test_failure_rule_counts_exactly_its_states(rule_name, further_states):
-    memory = PeerMemory()
-    memory.late_members = {"late"}
-    context = SimpleNamespace(
-        memory=memory, is_down={"down"}.__contains__, is_suspected={"down", "suspected"}.__contains__
-    )
-    rule = getattr(failure_rules, rule_name)
-    states = ("up", "down", "suspected", "late")
-    assert {state for state in states if rule.is_failed(context, state)} == {"down", "late"} | further_states
 
 
 @pytest.mark.parametrize(

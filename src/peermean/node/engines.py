@@ -256,8 +256,6 @@ class EngineGroup:
         name = version.roster.members[peer].name
         if violation_count or sent_byte_count:
             self.transport.charge_work(name, VIOLATION_FRAME_COUNT * violation_count, sent_byte_count)
-        if self.transport.is_throttled(name):
-            engine.handle_throttled_peer(peer)
 
     def _handle_progress(self, name: str) -> None:
         for version in self.versions:

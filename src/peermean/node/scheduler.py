@@ -70,6 +70,7 @@ class Scheduler:
     def _run_slice(self) -> None:
         for source in self.sources:
             if source.has_jobs():
+                self._on_slice_end()  # Probes and forwarded frames must not wait for a long job.
                 self._run_jobs()
                 break
         else:  # Most wakeups only answer a probe or forward a frame.

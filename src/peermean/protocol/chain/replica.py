@@ -19,7 +19,7 @@ from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.frames import Finished, encode
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, compute_consensus_id, find_slot_number
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.core.timeouts import LINGER_TICKS
+from peermean.protocol.core.timeouts import LINGER_ROUND_TRIPS
 from peermean.protocol.instance.context import SCRATCH_PREFIX, Services, get_scratch_prefix
 from peermean.protocol.instance.router import FrameRouter
 from peermean.protocol.instance.state_machine import Instance
@@ -82,7 +82,8 @@ class Chain:
         )
         self._create_eligibility = partial(Eligibility, host, registry, histories)
         self.eligibility = self._create_eligibility(0, Checkpoint())
-        self._lingering_numbers: set[int] = set()
+        self._finish_round_trips: dict[int, float] = {}
+        """Per lingering slot, the clock's count when its sessions had ended."""
         self._is_update_queued = False
         self._has_work = False
 
@@ -259,14 +260,13 @@ class Chain:
 
     def _end_slot_after_lingering(self, slot: Slot) -> None:
         """A finished slot keeps serving for a while, so that slower neighbors need not fetch its outcomes."""
-        context = slot.instance.context if slot.instance else slot.context
-        if slot.number not in self._lingering_numbers:
-            self._lingering_numbers.add(slot.number)
-            context.extend_lifetime(LINGER_TICKS)
+        round_trip_count = self._services.clock.count_round_trips()
+        if slot.number not in self._finish_round_trips:
+            self._finish_round_trips[slot.number] = round_trip_count
             if slot.instance is not None:
                 slot.instance.mark_finished()
-        elif context.alive_until_ticks < self._services.clock.now_ticks:
-            self._lingering_numbers.remove(slot.number)
+        elif round_trip_count - self._finish_round_trips[slot.number] > LINGER_ROUND_TRIPS:
+            del self._finish_round_trips[slot.number]
             self._save_observations(slot)
             self.slots.pop(slot.number).stop()
             self._erase_obsolete_keys()

@@ -15,7 +15,7 @@ from peermean.protocol.chain.queue import SessionQueue
 from peermean.protocol.chain.rules import MAX_IN_SLOT_GRACE_SECONDS, SlotRules, decode_chain_record
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.slots import compute_consensus_id
-from peermean.protocol.core.timeouts import PROPOSAL_TIMEOUT_TICKS
+from peermean.protocol.core.timeouts import PROPOSAL_ROUND_TRIPS
 from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.endpoint import Endpoint
 from peermean.protocol.instance.results import SessionProgress
@@ -197,7 +197,7 @@ class Slot(Endpoint):
                 self._request_sources(composition)
 
         self._environment.parts.request_histories(composition)
-        self.context.call_after_ticks(PROPOSAL_TIMEOUT_TICKS, handle_timeout)
+        self.context.call_after_round_trips(PROPOSAL_ROUND_TRIPS, handle_timeout)
 
     def _start_grace_period(self, instance: Instance) -> None:
         grace_seconds = min(

@@ -30,7 +30,7 @@ from peermean.protocol.consensus.views import MAX_VIEW, VIEW_WINDOW, ViewClock
 from peermean.protocol.consensus.voter import Voter
 from peermean.protocol.core.quorum import verify_quorum
 from peermean.protocol.core.step import Context, Handlers, ProtocolViolationError, Step
-from peermean.protocol.core.timeouts import VALUE_REQUEST_TICKS
+from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS
 from peermean.protocol.delivery.fetcher import Fetcher
 
 
@@ -208,7 +208,11 @@ class Consensus(Step, Generic[Value]):
 
         send_request = partial(context.multicast, message=request)
         Fetcher(
-            context.call_after_ticks, VALUE_REQUEST_TICKS, choose_sources, send_request, repeats_requests=True
+            context.call_after_round_trips,
+            REQUEST_ROUND_TRIPS,
+            choose_sources,
+            send_request,
+            repeats_requests=True,
         ).start()
 
     def _handle_value_request(self, sender: int, request: ValueRequest) -> None:

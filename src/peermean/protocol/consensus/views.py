@@ -4,23 +4,28 @@ A member moves to a higher view when
 
 - F + 1 neighbors announce it, since one of them is honest, or a certificate proves it (`join_view`);
 - its timeout expires. The timer starts only once this member and most of its neighbors are ready in the
-  view, so a minority cannot run ahead and slow earlier steps cause no timeout. Each expiry doubles it;
+  view, so a minority cannot run ahead and slow earlier steps cause no timeout. It grows with the time that
+  this member took to become ready, which follows the batch and the load. Each expiry doubles it;
 - the leader of its current view skips it, or F + 1 neighbors of that leader report it as faulty.
-  These notices are signed and flooded.
+  These notices are signed and flooded. A leader that falls silent in its view may be in a long job, so each
+  later leader gets twice as long.
 
 Views affect only liveness. No rule here is needed for safety.
 """
 
 from collections.abc import Callable
+from functools import partial
 
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.signatures import verify_signature
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.quorum import format_member_names, get_leader
 from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
-from peermean.protocol.core.timeouts import VIEW_TIMEOUT_TICKS
+from peermean.protocol.core.timeouts import MAX_PREPARATION_SECONDS, VIEW_ROUND_TRIPS
 
 MAX_BACKOFF_FACTOR = 16
+PREPARATION_FACTOR = 3
+"""Per second that this member took to become ready, the leader gets this many to wait for slower ones."""
 VOTING_TIMEOUT_SHARE = 0.35
 """Of the view's timeout. After its proposal, a leader only collects votes."""
 VIEW_WINDOW = 8
@@ -51,19 +56,22 @@ class ViewClock(Step):
         context: Context,
         role: str,
         on_view: Callable[[int], None],
-        timeout_ticks: float = VIEW_TIMEOUT_TICKS,
+        timeout_round_trips: float = VIEW_ROUND_TRIPS,
     ) -> None:
         super().__init__(context)
         self.role = role
         self.view = 0
         self.is_running = False
         self._on_view = on_view
-        self._timeout_ticks = timeout_ticks
+        self._timeout_round_trips = timeout_round_trips
         self._backoff_factor = 1
         self._timeout_share = 1.0
         self._is_ready = False
         self._is_stopped = False
         self._is_overdue = False
+        self._started_at_seconds = self._preparation_seconds = 0.0
+        self._suspicion: object | None = None
+        """Identifies the leader's current silence."""
         self._timer_id = 0
         self._is_timer_running = False
         self._neighbor_views = dict.fromkeys(context.neighbors, 0)
@@ -83,7 +91,7 @@ class ViewClock(Step):
     def start(self, view: int = 0) -> None:
         """Enter `view` or a higher one. A leader that is down is skipped even before `set_ready`."""
         if not self.is_running and not self._is_stopped:
-            self.is_running = True
+            self.is_running, self._started_at_seconds = True, self.context.get_monotonic_seconds()
             self._enter_view(max(view, self.view))
 
     def set_ready(self) -> None:
@@ -92,9 +100,12 @@ class ViewClock(Step):
             return
         self._is_ready = True
         if self.is_running:
+            elapsed_seconds = self.context.get_monotonic_seconds() - self._started_at_seconds
+            self._preparation_seconds = min(elapsed_seconds, MAX_PREPARATION_SECONDS)
             self._announce_view()
             self._start_timer()
-        self.context.call_after_idle_ticks(self._timeout_ticks, self._mark_overdue)
+            self.handle_peer_change()
+        self.context.call_after_round_trips(self._timeout_round_trips, self._mark_overdue)
 
     def stop(self) -> None:
         self.is_running = False
@@ -125,10 +136,21 @@ class ViewClock(Step):
             signature = context.identity.sign(self._compute_skip_statement(view))
             self._add_skip_notice(SkipNotice(self.role, view, context.own_index, signature))
 
+    def list_awaited_peers(self) -> list[int]:
+        is_awaited = self.is_running and self._is_ready and self.leader in self.context.neighbors
+        return [self.leader] if is_awaited else []
+
     def handle_peer_change(self) -> None:
-        leader = self.leader
-        if self.is_running and leader in self.context.neighbors and self.context.is_down(leader):
-            self.request_skip(self.view)
+        if self.is_running and not self._is_ready:
+            self._report_down_leader()
+        if not any(map(self.context.is_suspected, self.list_awaited_peers())):
+            self._suspicion = None
+        elif self._suspicion is None:
+            self._suspicion = object()
+            round_trip_count = 2 ** min(self.view, MAX_BACKOFF_FACTOR.bit_length())
+            self.context.call_after_round_trips(
+                round_trip_count, partial(self._report_silent_leader, self._suspicion)
+            )
 
     def describe_delay(self) -> str | None:
         context, roster = self.context, self.context.roster
@@ -138,19 +160,26 @@ class ViewClock(Step):
             f"no quorum: the {self.role} needs {roster.quorum} of {roster.member_count} members, "
             f"and coordinator {roster.members[self.leader].name} has not reached them"
         )
-        down_neighbors = [neighbor for neighbor in context.neighbors if context.is_down(neighbor)]
-        if down_neighbors:
+        if down_neighbors := context.list_down_neighbors():
             description += f"; unreachable neighbors: {format_member_names(roster, down_neighbors)}"
         return description
 
     def list_missing_members(self) -> list[int]:
         return [self.leader] if self.is_running and self._is_ready else []
 
+    def _report_down_leader(self) -> None:
+        if self.leader in self.context.neighbors and self.context.is_down(self.leader):
+            self.request_skip(self.view)
+
+    def _report_silent_leader(self, suspicion: object) -> None:
+        if suspicion is self._suspicion and self.list_awaited_peers():
+            self.request_skip(self.view)
+
     def _mark_overdue(self) -> None:
         self._is_overdue = True
 
     def _enter_view(self, view: int) -> None:
-        self.view, self._timeout_share = view, 1.0
+        self.view, self._timeout_share, self._suspicion = view, 1.0, None
         self._skip_signers = {key: signers for key, signers in self._skip_signers.items() if key >= view}
         self._cancel_timer()
         if not self.is_running:
@@ -158,6 +187,7 @@ class ViewClock(Step):
         if view > 0 or self._is_ready:
             self._announce_view()
         self._start_timer()
+        self._report_down_leader()
         self.handle_peer_change()
         self.context.call_soon(self._skip_view_if_requested)
         self._on_view(view)
@@ -183,9 +213,12 @@ class ViewClock(Step):
         ready_count = sum(self._neighbor_views[neighbor] >= self.view for neighbor in self._ready_neighbors)
         if 2 * ready_count > len(self.context.neighbors):
             self._is_timer_running = True
-            timer_id = self._timer_id
-            timeout_ticks = self._timeout_ticks * self._timeout_share * self._backoff_factor
-            self.context.call_after_idle_ticks(timeout_ticks, lambda: self._handle_timeout(timer_id))
+            factor = self._timeout_share * self._backoff_factor
+            extra_seconds = factor * PREPARATION_FACTOR * self._preparation_seconds
+            expire = partial(self._handle_timeout, self._timer_id)
+            self.context.call_after_round_trips(
+                factor * self._timeout_round_trips, partial(self.context.call_later, extra_seconds, expire)
+            )
 
     def _cancel_timer(self) -> None:
         self._timer_id += 1

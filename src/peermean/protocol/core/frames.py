@@ -14,17 +14,10 @@ class Probe(_Frame, tag=0, frozen=True):
     """Asks for a `ProbeReply` at once. A changed `incarnation` reveals a restart of the sender."""
 
     incarnation: bytes
-    load_level: int
 
 
 class ProbeReply(_Frame, tag=1, frozen=True):
     incarnation: bytes
-    load_level: int
-
-
-class LoadReport(_Frame, tag=20, frozen=True):
-    incarnation: bytes
-    load_level: int
 
 
 class Direct(_Frame, tag=2, frozen=True):
@@ -188,7 +181,7 @@ class WitnessAnswer(_Frame, tag=19, frozen=True):
     group_index: int = 0
 
 
-ProbeFrame = Probe | ProbeReply | LoadReport
+ProbeFrame = Probe | ProbeReply
 InstanceFrame = Direct | Gossip | GossipOffer | GossipRequest | Poll | Resend
 Frame = (
     InstanceFrame

@@ -23,10 +23,8 @@ class Message(msgspec.Struct, array_like=True, frozen=True, gc=False):
 class Context(Protocol):
     """One member's view of one running session.
 
-    Delivery is at least once and in any order, so handlers are idempotent. Timeouts count ticks of a logical
-    clock: a tick is about one round trip to most neighbors or 80 ms, if that is longer. The clock slows down
-    while this member or the members near it have a backlog. Callbacks never run synchronously, nor after the
-    session ends.
+    Delivery is at least once and in any order, so handlers are idempotent. Callbacks never run
+    synchronously, nor after the session ends. No timer counts this member's own pauses and long jobs.
     """
 
     roster: "Roster"
@@ -38,7 +36,6 @@ class Context(Protocol):
     """Names the slot. `instance_id` adds its composition, or is the same for the steps of the slot itself."""
     rotation_seed: bytes
     """Public randomness that the organizer cannot choose. It selects coordinators and committees."""
-    memory: "PeerMemory"
     is_retry: bool
     """Whether an earlier attempt failed. Only then are there ring masks and guests."""
 
@@ -72,13 +69,16 @@ class Context(Protocol):
         """
 
     def is_down(self, peer: int) -> bool:
-        """Return whether `peer` has stopped answering probes. Asking starts probing a non-neighbor.
+        """Return whether `peer` has stopped answering probes. Asking probes a silent peer once.
 
-        A change for any probed peer calls `Step.handle_peer_change`.
+        A change calls `Step.handle_peer_change`. To keep probing a peer, use `Step.list_awaited_peers`.
         """
 
     def is_suspected(self, peer: int) -> bool:
         """Like `is_down`, but sooner and more often wrong. For reactions that cost only traffic."""
+
+    def list_down_neighbors(self) -> list[int]:
+        """Return the neighbors that are known to be down, without probing any."""
 
     def get_downtime_seconds(self, peer: int) -> int:
         """Return for how long `peer` has been down, up to a day, or 0."""
@@ -94,15 +94,6 @@ class Context(Protocol):
 
     def call_after_round_trips(self, round_trip_count: float, callback: Callback) -> None:
         """Like `call_later`, in units of `get_round_trip_seconds`, whose changes it follows."""
-
-    def call_after_ticks(self, tick_count: float, callback: Callback) -> None:
-        """Call `callback` once the logical clock has advanced by `tick_count`."""
-
-    def call_after_idle_ticks(self, tick_count: float, callback: Callback) -> None:
-        """Like `call_after_ticks`, but time under load hardly counts.
-
-        For timeouts that exclude or replace a member, which must not hit one that is only slow.
-        """
 
     def call_soon(self, callback: Callback) -> None:
         """Call `callback` as a separate job, after the messages already queued for this session."""
@@ -129,19 +120,8 @@ class Context(Protocol):
     def generate_random_bytes(self, size: int) -> bytes:
         """Return `size` secure random bytes."""
 
-    def extend_lifetime(self, tick_count: float) -> None:
-        """Keep the steps running for `tick_count` ticks from now, even if the outcome is stored earlier."""
-
     def record_observation(self, member: int, description: str) -> None:
         """Note misbehavior of `member` for this node's owner. It is neither published nor agreed."""
-
-
-class PeerMemory:
-    """The state that all sessions of this member share. It affects speed, never results."""
-
-    def __init__(self) -> None:
-        self.late_members: set[int] = set()
-        """Members that answer probes but ran into a timeout. No step waits for them until they deliver."""
 
 
 class Step:
@@ -155,7 +135,7 @@ class Step:
         raise NotImplementedError
 
     def handle_peer_change(self) -> None:
-        """React to a change of `Context.is_down`, or a new suspicion, for some peer."""
+        """React to a change of `Context.is_down` or `Context.is_suspected` for some peer."""
 
     def list_awaited_peers(self) -> Iterable[int]:
         """Return the few peers whose failure this step must notice at once. They are probed while silent."""

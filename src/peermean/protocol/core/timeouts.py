@@ -1,4 +1,11 @@
-"""The timeouts of the protocol. Ticks are those of the logical clock; see `Context`."""
+"""The timeouts of the protocol. `liveness.clock` measures the round trips."""
+
+# Clock and failure detector
+MIN_ROUND_TRIP_SECONDS = 0.1
+"""Also the length of a round while sessions run."""
+MAX_ROUND_TRIP_SECONDS = 40 * MIN_ROUND_TRIP_SECONDS
+IDLE_ROUND_SECONDS = 10 * MIN_ROUND_TRIP_SECONDS
+DOWN_ROUND_TRIPS = 4
 
 # Contribution and reports. See `HedgeTimer`.
 HEDGE_SHARE = 0.15
@@ -10,23 +17,20 @@ MAX_SLOW_MEMBER_SECONDS = 4.0
 MIN_UPLINK_BYTES_PER_SECOND = 2.5e6
 """A live member has this long to deal for each percent of the roster that it is, plus time to upload."""
 
-# Collection of votes and reports
-STALL_TICKS = 8
-"""Time without a new vote, below the quorum, after which the missing members are polled."""
-COVERAGE_STALL_TICKS = 2
-"""The same above the quorum, for the neighbors of uncovered vertices."""
-GRACE_TICKS = 8
-"""The longest wait for coverage since the quorum, or since the number of uncovered vertices last halved."""
-REPORT_TIMEOUT_TICKS = 40
-ASK_ALL_AFTER_TICKS = 2
-CERTIFICATE_FETCH_TICKS = 12
-OMISSION_PROOF_TICKS = 3
+# Requests, and the collection of votes and reports
+REQUEST_ROUND_TRIPS = 2
+"""Before further members are asked for something that is missing."""
+STALL_ROUND_TRIPS = 4 * REQUEST_ROUND_TRIPS
+"""Without progress for this long, a collector polls or stops waiting, and voters try another collector."""
+CERTIFICATE_FETCH_ROUND_TRIPS = 6 * REQUEST_ROUND_TRIPS
+OMISSION_PROOF_ROUND_TRIPS = REQUEST_ROUND_TRIPS + 1
 
 # Consensus
-VALUE_REQUEST_TICKS = 3
-"""How long the first sender of a certificate has to supply its value, before all neighbors are asked."""
-VIEW_TIMEOUT_TICKS = 2 * REPORT_TIMEOUT_TICKS
-"""A coordinator that waits out the report timeout has as long again to fetch, plan and propose."""
+REPORT_ROUND_TRIPS = 5 * STALL_ROUND_TRIPS
+VIEW_ROUND_TRIPS = 2 * REPORT_ROUND_TRIPS
+"""A coordinator has one half for the reports, and the other to fetch, plan and propose."""
+MAX_PREPARATION_SECONDS = 5 * MAX_ROUND_TRIP_SECONDS
+"""A member's time to become ready extends its view timeouts. More than this is taken for an outage."""
 
 # From the manifest to the totals
 SOURCE_ROUND_TRIPS = 1
@@ -38,30 +42,18 @@ VERTEX_ROUND_TRIPS = 4 * CLAIM_ROUND_TRIPS
 SOURCE_HEDGE_SHARE = 0.4
 """The share of the time since the manifest that a hedge adds to its round trips."""
 MAX_SOURCE_HEDGE_SECONDS = 5.0
-MIN_UPLINK_BYTES_PER_SECOND = 2.5e6
-
-# Gossip
-GOSSIP_REQUEST_TICKS = 1
 
 # Chain
 BATCH_IDLE_SECONDS = 0.15
 """While other sessions are open, a proposer waits this long after the last close."""
 BATCH_WINDOW_SECONDS = 6 * BATCH_IDLE_SECONDS
 """The longest that a session waits for further closes."""
-PROPOSAL_TIMEOUT_TICKS = REPORT_TIMEOUT_TICKS // 2
+PROPOSAL_ROUND_TRIPS = REPORT_ROUND_TRIPS // 2
 """For a composition, and again for the announcements and histories that it names."""
 RETRY_DELAY_SECONDS = 0.5
 """Before the second consecutive retry. It doubles with each further one."""
 MAX_RETRY_DELAY_SECONDS = 8 * RETRY_DELAY_SECONDS
 MAX_DEFERRAL_SECONDS = 30.0
 """Between two attempts of a session that waits for absent members."""
-
-# Certification
-RESULT_COLLECTOR_TICKS = STALL_TICKS
-
-# Instances and catch-up
-LINGER_TICKS = 3
+LINGER_ROUND_TRIPS = REQUEST_ROUND_TRIPS + 1
 """How long a finished instance keeps serving, so that slower neighbors need not fetch its outcomes."""
-FETCH_TIMEOUT_TICKS = 2
-OWN_FINISH_TICKS = 2
-"""How long a running session may take to finish by itself before its outcome is fetched."""

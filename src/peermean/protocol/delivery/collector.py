@@ -18,24 +18,24 @@ from peermean.protocol.core.quorum import (
     encode_bitmap,
 )
 from peermean.protocol.core.step import Callback, Context, Handlers, ProtocolViolationError, Step
-from peermean.protocol.core.timeouts import COVERAGE_STALL_TICKS, GRACE_TICKS, STALL_TICKS
+from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS, STALL_ROUND_TRIPS
 from peermean.protocol.delivery.early_messages import EarlyMessageBuffer
 
-TOLERATED_SHARE_PER_TICK = 0.002
-"""Every member receives and verifies the evidence, so each tick of grace is worth only a few vertices."""
+TOLERATED_SHARE_PER_ROUND_TRIP = 0.002
+"""Every member receives and verifies the evidence, so a round trip of grace is worth only a few vertices."""
 RETAINED_VOTES_PER_MEMBER = 4
 
 
 class Collector:
     """Tracks who has answered, and polls the others. Answers can be recorded before `start`.
 
-    Until `stop`, it calls `on_tick` periodically, and `on_evaluation` as a job after `queue_evaluation`.
+    Until `stop`, it calls `on_round_trip` periodically, and `on_evaluation` after `queue_evaluation`.
     """
 
     def __init__(self, context: Context) -> None:
         self.has_answered: MemberMask = np.zeros(context.roster.member_count, dtype=np.bool_)
-        self.idle_ticks = 0
-        """Counted by the caller's `on_tick`, and reset by each new answer."""
+        self.idle_round_trips = 0
+        """Counted by the caller's `on_round_trip`, and reset by each new answer."""
         self.polled_members: set[int] = set()
         self._context = context
         self._callbacks: tuple[Callback, Callback | None] | None = None
@@ -46,12 +46,14 @@ class Collector:
         return int(np.count_nonzero(self.has_answered)) >= self._context.roster.quorum
 
     def start(
-        self, on_tick: Callback, on_evaluation: Callback | None = None, interval_ticks: float = 1
+        self, on_round_trip: Callback, on_evaluation: Callback | None = None, interval_round_trips: float = 1
     ) -> None:
         """Replace the callbacks, and keep the answers."""
-        callbacks = self._callbacks = (on_tick, on_evaluation)
-        self.idle_ticks, self.polled_members = 0, set()
-        self._context.call_after_ticks(interval_ticks, partial(self._handle_tick, callbacks, interval_ticks))
+        callbacks = self._callbacks = (on_round_trip, on_evaluation)
+        self.idle_round_trips, self.polled_members = 0, set()
+        self._context.call_after_round_trips(
+            interval_round_trips, partial(self._handle_round_trip, callbacks, interval_round_trips)
+        )
 
     def stop(self) -> None:
         self._callbacks = None
@@ -60,7 +62,7 @@ class Collector:
         """Return whether this is the first answer of `member`."""
         is_new = not self.has_answered[member]
         if is_new:
-            self.has_answered[member], self.idle_ticks = True, 0
+            self.has_answered[member], self.idle_round_trips = True, 0
         return is_new
 
     def queue_evaluation(self) -> None:
@@ -80,13 +82,15 @@ class Collector:
                 self._context.poll_member(member)
 
     def poll_if_stalled(self) -> None:
-        if self.idle_ticks >= STALL_TICKS:
+        if self.idle_round_trips >= STALL_ROUND_TRIPS:
             self.poll_members(self.list_missing_members())
 
-    def _handle_tick(self, callbacks: tuple[Callback, Callback | None], interval_ticks: float) -> None:
+    def _handle_round_trip(
+        self, callbacks: tuple[Callback, Callback | None], interval_round_trips: float
+    ) -> None:
         if callbacks is self._callbacks:
-            self._context.call_after_ticks(
-                interval_ticks, partial(self._handle_tick, callbacks, interval_ticks)
+            self._context.call_after_round_trips(
+                interval_round_trips, partial(self._handle_round_trip, callbacks, interval_round_trips)
             )
             callbacks[0]()
 
@@ -103,10 +107,10 @@ class _Tally:
     find_uncovered: CoverageRule | None
     votes: Collector
     uncovered_count: int
-    """When `grace_ticks` was last reset."""
+    """When `grace_round_trips` was last reset."""
     signatures: dict[int, bytes] = field(default_factory=dict)
     invalid_voters: set[int] = field(default_factory=set)
-    grace_ticks: int = 0
+    grace_round_trips: int = 0
 
 
 class VoteCollector(Step):
@@ -154,7 +158,7 @@ class VoteCollector(Step):
 
     def describe_delay(self) -> str | None:
         tally = self._tally
-        if tally is None or tally.votes.has_quorum or tally.votes.idle_ticks < 2 * STALL_TICKS:
+        if tally is None or tally.votes.has_quorum or tally.votes.idle_round_trips < 2 * STALL_ROUND_TRIPS:
             return None
         return describe_missing_quorum(self.context.roster, tally.votes.has_answered)
 
@@ -171,9 +175,9 @@ class VoteCollector(Step):
             tally.votes.queue_evaluation()
 
     def _check_progress(self, tally: _Tally) -> None:
-        tally.votes.idle_ticks += 1
+        tally.votes.idle_round_trips += 1
         if tally.votes.has_quorum:
-            tally.grace_ticks += 1
+            tally.grace_round_trips += 1
             self._evaluate_tally(tally)
         else:
             tally.votes.poll_if_stalled()
@@ -200,11 +204,13 @@ class VoteCollector(Step):
             return True
         uncovered_vertices = tally.find_uncovered(votes.has_answered)
         if 2 * len(uncovered_vertices) <= tally.uncovered_count:
-            tally.uncovered_count, tally.grace_ticks = len(uncovered_vertices), 0
-        tolerated_count = tally.grace_ticks * math.ceil(TOLERATED_SHARE_PER_TICK * roster.member_count)
+            tally.uncovered_count, tally.grace_round_trips = len(uncovered_vertices), 0
+        tolerated_count = tally.grace_round_trips * math.ceil(
+            TOLERATED_SHARE_PER_ROUND_TRIP * roster.member_count
+        )
         if len(uncovered_vertices) <= tolerated_count:
             return True
-        if votes.idle_ticks > COVERAGE_STALL_TICKS:
+        if votes.idle_round_trips > REQUEST_ROUND_TRIPS:
             neighbors = np.unique(roster.neighbor_array[uncovered_vertices])
             votes.poll_members(neighbors[~votes.has_answered[neighbors]].tolist())
-        return tally.grace_ticks > GRACE_TICKS
+        return tally.grace_round_trips > STALL_ROUND_TRIPS

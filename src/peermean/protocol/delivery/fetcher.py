@@ -19,8 +19,8 @@ class Fetcher(Generic[Source]):
 
     def __init__(
         self,
-        call_after_ticks: Callable[[float, Callback], None],
-        timeout_ticks: float,
+        call_after_round_trips: Callable[[float, Callback], None],
+        timeout_round_trips: float,
         choose_sources: Callable[[int], Iterable[Source]],
         send_request: Callable[[list[Source]], object],
         attempt_count: float = 2,
@@ -28,8 +28,8 @@ class Fetcher(Generic[Source]):
     ) -> None:
         self.attempt = 0
         self.asked_sources: set[Source] = set()
-        self._call_after_ticks = call_after_ticks
-        self._timeout_ticks = timeout_ticks
+        self._call_after_round_trips = call_after_round_trips
+        self._timeout_round_trips = timeout_round_trips
         self._callbacks: tuple[Callable[[int], Iterable[Source]], Callable[[list[Source]], object]] | None = (
             choose_sources,
             send_request,
@@ -45,7 +45,7 @@ class Fetcher(Generic[Source]):
         attempt = self.attempt
         self.send_requests()
         if self._callbacks is not None and attempt + 1 < self._attempt_count:
-            self._call_after_ticks(self._timeout_ticks, lambda: self._handle_timeout(attempt))
+            self._call_after_round_trips(self._timeout_round_trips, lambda: self._handle_timeout(attempt))
 
     def stop(self) -> None:
         self._callbacks = None
@@ -79,13 +79,13 @@ MessageFetcher = Fetcher[tuple[int, Message]]
 
 def create_message_fetcher(
     context: Context,
-    timeout_ticks: float,
+    timeout_round_trips: float,
     choose_requests: Callable[[int], Iterable[tuple[int, Message]]],
     attempt_count: float = 2,
 ) -> MessageFetcher:
     """Return a fetcher of several items, whose sources are pairs of a member and the request to it."""
     send = partial(send_requests, context)
-    return Fetcher(context.call_after_ticks, timeout_ticks, choose_requests, send, attempt_count)
+    return Fetcher(context.call_after_round_trips, timeout_round_trips, choose_requests, send, attempt_count)
 
 
 def send_requests(context: Context, requests: list[tuple[int, Message]]) -> None:

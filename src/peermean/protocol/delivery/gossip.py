@@ -21,9 +21,8 @@ from peermean.protocol.core.frames import (
     encode_gossip_prefix,
 )
 from peermean.protocol.core.step import Context, ProtocolViolationError
-from peermean.protocol.core.timeouts import GOSSIP_REQUEST_TICKS
+from peermean.protocol.core.timeouts import SOURCE_ROUND_TRIPS
 from peermean.protocol.delivery.outbox import Outbox
-from peermean.protocol.liveness.failure_rules import RELAY_RULE
 
 MAX_FLOODED_BYTES = 1024
 MAX_SHORTCUT_BYTES = 2**20
@@ -58,9 +57,7 @@ class Broadcaster:
         subtrees, is_small = self._get_subtrees(origin), len(body) <= MAX_FLOODED_BYTES
         are_children_served = digest in self._digests_served_to_children
         if are_children_served:
-            subtrees = {
-                child: members for child, members in subtrees.items() if RELAY_RULE.is_failed(context, child)
-            }
+            subtrees = {child: members for child, members in subtrees.items() if context.is_suspected(child)}
         grandchildren = [member for members in subtrees.values() for member in members]
         if len(grandchildren) * len(body) <= MAX_SHORTCUT_BYTES and (grandchildren or is_small):
             frame = prefix + body
@@ -105,7 +102,7 @@ class Broadcaster:
             return
         parent = self._find_parent(self._context.own_index, frame.origin)
         self._missing[frame.digest] = (parent, [peer])
-        if RELAY_RULE.is_failed(self._context, parent):
+        if self._context.is_suspected(parent):
             self._request_message(frame.digest)
         self._schedule_request(frame.digest)
 
@@ -117,7 +114,7 @@ class Broadcaster:
 
     def handle_peer_change(self) -> None:
         for digest, (expected_sender, _) in list(self._missing.items()):
-            if RELAY_RULE.is_failed(self._context, expected_sender):
+            if self._context.is_suspected(expected_sender):
                 self._request_message(digest)
 
     def _get_subtrees(self, origin: int) -> dict[int, list[int]]:
@@ -160,7 +157,9 @@ class Broadcaster:
         self._missing.pop(digest, None)
 
     def _schedule_request(self, digest: bytes) -> None:
-        self._context.call_after_ticks(GOSSIP_REQUEST_TICKS, partial(self._handle_request_timeout, digest))
+        self._context.call_after_round_trips(
+            SOURCE_ROUND_TRIPS, partial(self._handle_request_timeout, digest)
+        )
 
     def _handle_request_timeout(self, digest: bytes) -> None:
         if digest in self._missing and self._request_message(digest):

@@ -1,10 +1,11 @@
 """Routing of reports and votes to a collector over standing links, without a connection per voter.
 
 Those links reach two edges of the graph, so most messages pass through one relay. Neighbors tell each other
-which members beyond them are unusable.
+which members beyond them are down.
 
-A relay cannot forge a message: source and destination authenticate it with their pairwise key. If a relay
-stops, the previous hop routes its recent frames again. If it drops them, the collector polls their sources.
+A relay cannot forge a message: source and destination authenticate it with their pairwise key. Each hop
+probes the next, and routes its recent frames again if that is suspected. If a relay drops frames, the
+collector polls their sources.
 """
 
 import hmac
@@ -19,14 +20,15 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import Relayed, RouteUpdate, encode
 from peermean.protocol.core.host import Host
-from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS
+from peermean.protocol.liveness.clock import Clock
 from peermean.protocol.liveness.failure_detector import FailureDetector
-from peermean.protocol.liveness.failure_rules import RELAY_RULE
 
 MAX_HOPS = 8
 MAX_RELAYED_BYTES = 65_536
 AUTHENTICATOR_SIZE = 16
-RETENTION_ROUNDS = 10
+RETENTION_ROUND_TRIPS = 2 * DOWN_ROUND_TRIPS
 MAX_RETAINED_FRAME_COUNT = 2048
 MAX_RETAINED_FRAME_BYTES = 4096
 KEYS_PER_IDLE_ROUND = 256
@@ -35,7 +37,7 @@ _relayed_decoder = msgspec.msgpack.Decoder(Relayed)
 
 
 class _SentFrame(msgspec.Struct, gc=False):
-    round_count: int
+    sent_at_round_trips: float
     hop: int
     data: bytes
 
@@ -46,15 +48,15 @@ class Relay:
         roster: Roster,
         identity: Identity,
         host: Host,
+        clock: Clock,
         failure_detector: FailureDetector,
-        memory: PeerMemory,
     ) -> None:
         self._roster = roster
         self._identity = identity
         self._own_index = roster.get_index(identity.name)
         self._host = host
         self._failure_detector = failure_detector
-        self._memory = memory
+        self._clock = clock
         self._neighbors = roster.neighbors[self._own_index]
         self._route_reporters = dict.fromkeys(self._neighbors, self._own_index)
         """Per linked member, neighbors first: the member that knows whether it is usable."""
@@ -100,14 +102,22 @@ class Relay:
 
     def handle_round(self) -> None:
         frames = self._recent_frames
-        while frames and frames[0].round_count < self._failure_detector.round_count - RETENTION_ROUNDS:
+        cutoff_round_trips = self._clock.count_round_trips() - RETENTION_ROUND_TRIPS
+        while frames and frames[0].sent_at_round_trips < cutoff_round_trips:
             frames.popleft()
-        update = RouteUpdate(tuple(itertools.filterfalse(self._is_usable, self._neighbors)))
+        update = RouteUpdate(tuple(self._failure_detector.list_down_neighbors()))
         if update != self._route_updates[self._own_index]:
             self._apply_route_update(self._own_index, update)
             for neighbor in self._neighbors:
-                if not self._failure_detector.peers[neighbor].is_down:
+                if neighbor not in update.unusable_members:
                     self.send_route_update(neighbor)
+
+    def reroute_frames(self, failed_hops: set[int]) -> None:
+        """Route again, once, what was recently sent to `failed_hops`."""
+        for sent in [sent for sent in self._recent_frames if sent.hop in failed_hops]:
+            frame, failed_hop = _relayed_decoder.decode(sent.data), sent.hop
+            sent.hop = self._own_index
+            self._relay_frame(frame, failed_hop)
 
     def derive_keys(self) -> None:
         """Derive a batch of pairwise keys, which would otherwise delay this member's first collection."""
@@ -126,15 +136,14 @@ class Relay:
         )
         failed_hops = {member for member in named_members if self._route_reporters.get(member) == reporter}
         self._route_updates[reporter] = update
-        for sent in [sent for sent in self._recent_frames if sent.hop in failed_hops]:
-            frame, failed_hop = _relayed_decoder.decode(sent.data), sent.hop
-            sent.hop = self._own_index
-            self._relay_frame(frame, failed_hop)
+        self.reroute_frames(failed_hops)
 
     def _is_usable(self, member: int) -> bool:
         reporter, peers = self._route_reporters[member], self._failure_detector.peers
+        if member in peers and peers[member].is_suspected:
+            return False
         if reporter == self._own_index:
-            return not peers[member].is_suspected and not RELAY_RULE.is_remembered(self._memory, member)
+            return True
         return not peers[reporter].is_down and member not in self._route_updates[reporter].unusable_members
 
     def _relay_frame(self, frame: Relayed, excluded_hop: int) -> None:
@@ -151,6 +160,7 @@ class Relay:
         for hop in self._linked_members[hop_counts.argsort(kind="stable")].tolist():
             if hop != excluded_hop and self._is_usable(hop):
                 if len(data) <= MAX_RETAINED_FRAME_BYTES:
-                    self._recent_frames.append(_SentFrame(self._failure_detector.round_count, hop, data))
+                    self._recent_frames.append(_SentFrame(self._clock.count_round_trips(), hop, data))
                 self._host.send_frame(hop, data)
+                self._failure_detector.watch_peer(hop)
                 return

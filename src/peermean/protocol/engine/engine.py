@@ -10,14 +10,15 @@ from peermean.protocol.chain.slot import Slot
 from peermean.protocol.core import frames
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.job_queue import JobQueue
-from peermean.protocol.core.step import PeerMemory, ProtocolViolationError
+from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.delivery.relay import Relay
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.engine.repair import reset_unrepairable_store
 from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.state_machine import Instance
-from peermean.protocol.liveness.clock import LogicalClock
+from peermean.protocol.liveness.clock import Clock
+from peermean.protocol.liveness.failure_detector import FailureDetector
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.liveness.vote_witnesses import VoteWitnesses
 from peermean.protocol.liveness.witness import Witness, list_witness_groups
@@ -38,18 +39,12 @@ class Engine:
         self._neighbors = roster.neighbors[own_index]
         self._unsynchronized_neighbors = set(self._neighbors)
         reset_unrepairable_store(host)
-        memory = PeerMemory()
-        job_queue = self._job_queue = JobQueue(host)
-        clock = self._clock = LogicalClock(
-            host,
-            {peer: set(roster.neighbors[peer]) - {own_index} for peer in self._neighbors},
-            memory.late_members,
-            job_queue.get_backlog_seconds,
-            self._handle_round,
-            self._handle_peer_change,
+        job_queue = self._job_queue = JobQueue()
+        clock = self._clock = Clock(host, self._neighbors, self._handle_round)
+        detector = self._failure_detector = FailureDetector(
+            host, clock, self._neighbors, self._handle_peer_change
         )
-        detector = self._failure_detector = clock.failure_detector
-        relay = self._relay = Relay(roster, identity, host, detector, memory)
+        relay = self._relay = Relay(roster, identity, host, clock, detector)
         witness = Witness(roster, own_index, host)
         rollback_detectors = [
             RollbackDetector(roster, identity, host, job_queue, witness, index, self._handle_storage_checked)
@@ -66,7 +61,6 @@ class Engine:
             relay,
             rollback_detectors[0],
             vote_witnesses,
-            memory,
             self.counters,
         )
         lifecycle = self.lifecycle = self.lifecycle_class(self.services, self.slot_class, self.instance_class)
@@ -75,7 +69,6 @@ class Engine:
         self._control_handlers: dict[type, Callable[[int, Any], None]] = {
             frames.Probe: self._handle_probe,
             frames.ProbeReply: self._handle_probe,
-            frames.LoadReport: self._handle_probe,
             frames.Close: lifecycle.handle_close,
             frames.Finished: lifecycle.handle_finished,
             frames.OutcomeRequest: lifecycle.catch_up.handle_outcome_request,
@@ -130,10 +123,6 @@ class Engine:
         if peer in self._neighbors:
             self._unsynchronized_neighbors.add(peer)
 
-    def handle_throttled_peer(self, peer: int) -> None:
-        """The messages of a peer above its rate limit wait behind its flood, so it counts as late."""
-        self.services.memory.late_members.add(peer)
-
     def has_jobs(self) -> bool:
         return self._job_queue.has_jobs()
 
@@ -157,6 +146,7 @@ class Engine:
         state = self._failure_detector.peers[peer]
         if state.is_suspected:
             self.counters["peers_marked_down" if state.is_down else "peers_suspected"] += 1
+            self._relay.reroute_frames({peer})
             if state.is_down and peer in self._neighbors:
                 self._unsynchronized_neighbors.add(peer)  # It gets no inventories until it returns.
         elif peer in self._unsynchronized_neighbors:
@@ -171,7 +161,7 @@ class Engine:
         self.chain.queue_update()
 
     def _handle_round(self) -> None:
-        lifecycle, has_settled = self.lifecycle, self._failure_detector.round_count > STORAGE_CHECK_ROUNDS
+        lifecycle, has_settled = self.lifecycle, self._clock.round_count > STORAGE_CHECK_ROUNDS
         for detector in self._vote_witnesses.detectors:
             if not detector.is_ready and has_settled and lifecycle.is_caught_up():
                 # Nobody acts in a slot before a session or a proposal has reached it.
@@ -181,4 +171,5 @@ class Engine:
         if not self.chain.is_active and has_settled:
             self._relay.derive_keys()
         lifecycle.handle_round()
+        self._failure_detector.handle_round()
         self._clock.set_active(self.chain.is_active or lifecycle.catch_up.is_fetching)

@@ -9,13 +9,13 @@ from peermean.protocol.chain.slot import Slot
 from peermean.protocol.core.frames import Close, Finished, HistoryRequest, OutcomeReply, encode
 from peermean.protocol.core.slots import find_slot_number
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
 from peermean.protocol.engine.repair import StoreRepair
 from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.results import SessionProgress
 from peermean.protocol.instance.router import FrameRouter
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.instance.state_machine import Instance
-from peermean.protocol.liveness.clock import IDLE_INTERVAL_SECONDS
 from peermean.protocol.phases.certification.messages import ResultCertificate
 from peermean.protocol.sessions.announcement import Announcement, sign_close, verify_close
 from peermean.protocol.sessions.catch_up import CatchUp
@@ -125,9 +125,7 @@ class SessionLifecycle:
         host = self._services.host
         now_seconds = host.get_unix_seconds()
         deadlines = (record.closes_at for record in self.registry.unfinished.values())
-        for closes_at in {
-            item for item in deadlines if item and 0 < item - now_seconds < IDLE_INTERVAL_SECONDS
-        }:
+        for closes_at in {item for item in deadlines if item and 0 < item - now_seconds < IDLE_ROUND_SECONDS}:
             host.call_later(closes_at - now_seconds, self._handle_deadlines)
         self.catch_up.handle_round()
         self.repair.handle_round()
@@ -206,7 +204,7 @@ class SessionLifecycle:
             self.submissions.release_lock(record)
         self._defer_history(record, verified, part)
         self.chain.handle_session_finished(record.session_id)
-        services.job_queue.call_when_durable(partial(self._publish_finish, record))
+        services.host.call_when_durable(partial(self._publish_finish, record))
 
     def _defer_history(
         self, record: SessionRecord, verified: VerifiedOutcome, part: SessionPart | None

@@ -222,15 +222,12 @@ class OwnerApi:
         return outcome
 
     def get_neighbor_health(self) -> dict[int, str]:
-        """Return `up`, `down` or `late` for each neighbor."""
-        memory, neighbors = self._services.memory, self._services.neighbors
-        health = dict.fromkeys(neighbors, "up")
-        for neighbor in neighbors:
-            if self._services.failure_detector.is_unreachable(neighbor):
-                health[neighbor] = "down"
-            elif neighbor in memory.late_members:
-                health[neighbor] = "late"
-        return health
+        """Return `up`, `late` or `down` for each neighbor."""
+        states = {peer: self._services.failure_detector.peers[peer] for peer in self._services.neighbors}
+        return {
+            peer: "down" if state.is_down else "late" if state.is_suspected else "up"
+            for peer, state in states.items()
+        }
 
     def _find_record(self, session_id: str) -> SessionRecord:
         try:

@@ -69,16 +69,12 @@ def describe_session(
 
 def _list_awaited_names(services: Services, slot: Slot) -> list[str]:
     """Every dealing and vote also awaits the neighbors that are down, if too few others can witness it."""
-    down_neighbors = _list_down_neighbors(services)
+    down_neighbors = services.failure_detector.list_down_neighbors()
     members = down_neighbors if len(services.neighbors) - len(down_neighbors) < RECEIPT_THRESHOLD else []
     for endpoint in filter(None, (slot.instance, slot)):
         members += [get_member(services.roster, member) for member in endpoint.list_missing_members()]
     members = [member for member in dict.fromkeys(members) if member != services.own_index]
     return [services.roster.members[member].name for member in members[:MAX_AWAITED_MEMBER_COUNT]]
-
-
-def _list_down_neighbors(services: Services) -> list[int]:
-    return [peer for peer in services.neighbors if services.failure_detector.is_unreachable(peer)]
 
 
 def _describe_delay(services: Services, slot: Slot, closed_seconds: float) -> str | None:
@@ -88,7 +84,7 @@ def _describe_delay(services: Services, slot: Slot, closed_seconds: float) -> st
     if elapsed_seconds < DELAYED_AFTER_SECONDS:
         return None
     neighbors = services.neighbors
-    absent = _list_down_neighbors(services)
+    absent = services.failure_detector.list_down_neighbors()
     reasons = [(instance.describe_delay() if instance else None) or slot.describe_delay()]
     if len(absent) > FAULT_BOUND:
         names = format_member_names(services.roster, absent)

@@ -13,11 +13,11 @@ from peermean.protocol.core.frames import LazyFrame, Poll, encode, encode_direct
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, compute_rotation_seed
-from peermean.protocol.core.step import Callback, Message, PeerMemory
+from peermean.protocol.core.step import Callback, Message
 from peermean.protocol.delivery.gossip import Broadcaster
 from peermean.protocol.delivery.outbox import Outbox
 from peermean.protocol.delivery.relay import MAX_RELAYED_BYTES, Relay
-from peermean.protocol.liveness.clock import ACTIVE_INTERVAL_SECONDS, LogicalClock
+from peermean.protocol.liveness.clock import Clock
 from peermean.protocol.liveness.failure_detector import FailureDetector, PeerState
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.liveness.vote_witnesses import VoteWitnesses
@@ -36,13 +36,12 @@ class Services:
     roster: Roster
     identity: Identity
     host: Host
-    clock: LogicalClock
+    clock: Clock
     failure_detector: FailureDetector
     job_queue: JobQueue
     relay: Relay
     rollback_detector: RollbackDetector
     vote_witnesses: VoteWitnesses
-    memory: PeerMemory
     counters: Counter[str]
 
     @cached_property
@@ -78,14 +77,10 @@ class InstanceContext:
         self.consensus_id = instance_id[:CONSENSUS_ID_SIZE]
         self._layout = layout
         self.rotation_seed = compute_rotation_seed(self.roster, slot_number)
-        self.memory = services.memory
         self.is_retry = False
         self.slot_number = self.priority = slot_number
         self.outbox = Outbox(services.host, services.failure_detector)
         self.broadcaster = Broadcaster(self, self.outbox)
-        self.alive_until_ticks = 0.0
-        self.watched_peers: set[int] = set()
-        """The non-neighbors whose state a step of the current phase has asked for."""
         self.observations: list[Observation] = []
         self._services = services
         self._dispatch = dispatch
@@ -166,6 +161,9 @@ class InstanceContext:
     def is_suspected(self, peer: int) -> bool:
         return peer != self.own_index and self._watch_peer(peer).is_suspected
 
+    def list_down_neighbors(self) -> list[int]:
+        return self._services.failure_detector.list_down_neighbors()
+
     def get_downtime_seconds(self, peer: int) -> int:
         state = self._watch_peer(peer)
         downtime_seconds = self._services.host.get_monotonic_seconds() - state.down_at_seconds
@@ -175,19 +173,13 @@ class InstanceContext:
         return self._services.host.get_monotonic_seconds()
 
     def get_round_trip_seconds(self) -> float:
-        return ACTIVE_INTERVAL_SECONDS
+        return self._services.clock.round_trip_seconds
 
     def call_later(self, delay_seconds: float, callback: Callback) -> None:
-        self._services.host.call_later(delay_seconds, self._defer_callback(callback))
+        self._services.clock.call_later(delay_seconds, self._defer_callback(callback))
 
     def call_after_round_trips(self, round_trip_count: float, callback: Callback) -> None:
-        self.call_after_ticks(round_trip_count, callback)
-
-    def call_after_ticks(self, tick_count: float, callback: Callback) -> None:
-        self._services.clock.call_after_ticks(tick_count, self._defer_callback(callback))
-
-    def call_after_idle_ticks(self, tick_count: float, callback: Callback) -> None:
-        self._services.clock.call_after_idle_ticks(tick_count, self._defer_callback(callback))
+        self._services.clock.call_after_round_trips(round_trip_count, self._defer_callback(callback))
 
     def call_soon(self, callback: Callback) -> None:
         self._services.job_queue.add_job(self.priority, partial(self._run_job, callback))
@@ -202,7 +194,7 @@ class InstanceContext:
         return self._services.host.read(key) if key in self._stored_keys else None
 
     def call_when_durable(self, callback: Callback) -> None:
-        self._services.job_queue.call_when_durable(self._defer_callback(callback))
+        self._services.clock.call_when_durable(self._defer_callback(callback))
 
     def call_when_witnessed(self, callback: Callback) -> None:
         self._services.rollback_detector.call_when_witnessed(self.slot_number, self._defer_callback(callback))
@@ -213,9 +205,6 @@ class InstanceContext:
     def generate_random_bytes(self, size: int) -> bytes:
         return self._services.host.generate_random_bytes(size)
 
-    def extend_lifetime(self, tick_count: float) -> None:
-        self.alive_until_ticks = max(self.alive_until_ticks, self._services.clock.now_ticks + tick_count)
-
     def record_observation(self, member: int, description: str) -> None:
         observation = Observation(self.roster.members[get_member(self.roster, member)].name, description)
         observations = self.observations
@@ -223,10 +212,7 @@ class InstanceContext:
             observations.append(observation)
 
     def _watch_peer(self, peer: int) -> PeerState:
-        peer = get_member(self.roster, peer)
-        if peer not in self.neighbors:
-            self.watched_peers.add(peer)
-        return self._services.failure_detector.watch_peer(peer)
+        return self._services.failure_detector.watch_peer(get_member(self.roster, peer))
 
     def _defer_callback(self, callback: Callback) -> Callback:
         """Return a trigger that queues `callback` as a job, and does not keep it alive after `end`."""

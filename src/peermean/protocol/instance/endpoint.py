@@ -9,6 +9,7 @@ from typing import Any
 import msgspec
 
 from peermean.decoding import decode_peer_data
+from peermean.protocol.core.dealers import get_member
 from peermean.protocol.core.frames import (
     Direct,
     Gossip,
@@ -98,6 +99,11 @@ class Endpoint:
         if not self._is_peer_change_queued:
             self._is_peer_change_queued = True
             self.context.call_soon(self._notify_peer_change)
+
+    def list_awaited_peers(self) -> list[int]:
+        roster = self.context.roster
+        peers = {get_member(roster, peer) for step in self._steps for peer in step.list_awaited_peers()}
+        return sorted(peers - {self.context.own_index})
 
     def describe_delay(self) -> str | None:
         return next(filter(None, (step.describe_delay() for step in self._steps)), None)

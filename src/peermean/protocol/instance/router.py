@@ -79,21 +79,12 @@ class FrameRouter:
         detector = self._services.failure_detector
         for endpoint in self.endpoints.values():
             context = endpoint.context
-            for peer in context.watched_peers:
+            for peer in endpoint.list_awaited_peers():
                 detector.watch_peer(peer)
             for peer in context.outbox.list_waiting_peers():
                 detector.watch_peer(peer)
                 context.outbox.flush(peer)
-        self._watch_mask_peers()
         self._request_resends()
-
-    def _watch_mask_peers(self) -> None:
-        """Know at the start of an instance which are down. In short rounds, spare the others the probes."""
-        roster, own_index = self._services.roster, self._services.own_index
-        detector = self._services.failure_detector
-        for peer in (*roster.mask_issuers[own_index], *roster.mask_users[own_index]):
-            if not detector.is_active or (peer in detector.peers and detector.peers[peer].is_down):
-                detector.watch_peer(peer, round_count=1)
 
     def _record_dropped_frame(self, peer: int, frame: InstanceFrame | Relayed) -> None:
         """Arrange to ask for a resend once the frame's instance runs."""

@@ -105,7 +105,6 @@ class Instance(Endpoint):
         self.agreement.stop(manifest)
         self.contribution.stop()
         self.context.layout.circuit.release_constraints()
-        self.context.watched_peers.clear()
         self.contribution.backups.restore_roles(manifest)
         graph = MixingGraph(manifest.roster, manifest.entry_mask)
         for step in (self.opening, self.audit, self.lane_opening, self.mixing):

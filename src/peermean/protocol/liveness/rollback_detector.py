@@ -278,7 +278,7 @@ class RollbackDetector:
         if on_witnessed is not None:
             self._recorded_actions.append((progress.counter, on_witnessed))
         self._host.write(self._own_key, encode(progress))
-        self._job_queue.call_when_durable(partial(self._handle_durable_counter, progress.counter))
+        self._host.call_when_durable(partial(self._handle_durable_counter, progress.counter))
 
     def _handle_durable_counter(self, counter: int) -> None:
         if self._durable_counter == self._sent_counter:

@@ -27,7 +27,7 @@ from peermean.protocol.core.frames import (
     encode,
 )
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.core.timeouts import FETCH_TIMEOUT_TICKS, OWN_FINISH_TICKS
+from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS
 from peermean.protocol.delivery.fetcher import Fetcher
 from peermean.protocol.instance.context import Services
 from peermean.protocol.sessions.announcement import Announcement, decode_announcement, verify_announcement
@@ -194,7 +194,7 @@ class CatchUp:
         if not is_running:
             self._fetch_outcomes()
         elif result_id not in self._outcome_fetches:
-            self._track_outcome_fetch(result_id, OWN_FINISH_TICKS)
+            self._track_outcome_fetch(result_id, REQUEST_ROUND_TRIPS)
 
     def handle_outcome_request(self, peer: int, frame: OutcomeRequest) -> None:
         self.count_request(peer)
@@ -296,8 +296,8 @@ class CatchUp:
             self._host.send_frame(peers[0], encode(AnnouncementRequest(organizer, own_count)))
 
         fetcher = self._announcement_fetches[organizer] = Fetcher(
-            self._clock.call_after_ticks,
-            FETCH_TIMEOUT_TICKS,
+            self._clock.call_after_round_trips,
+            REQUEST_ROUND_TRIPS,
             lambda _: self._choose_announcement_source(organizer),
             send_request,
             attempt_count=math.inf,
@@ -347,9 +347,9 @@ class CatchUp:
             if source is not None:
                 sources.append(sources.pop(sources.index(source)))
                 self._host.send_frame(source, encode(OutcomeRequest(session_id)))
-                self._track_outcome_fetch(session_id, FETCH_TIMEOUT_TICKS)
+                self._track_outcome_fetch(session_id, REQUEST_ROUND_TRIPS)
 
-    def _track_outcome_fetch(self, session_id: bytes, timeout_ticks: int) -> None:
+    def _track_outcome_fetch(self, session_id: bytes, timeout_round_trips: int) -> None:
         self._fetch_count += 1
         fetch = self._outcome_fetches[session_id] = self._fetch_count
 
@@ -360,7 +360,7 @@ class CatchUp:
                 self._outcome_sources[session_id] = self._outcome_sources.pop(session_id)
                 self._fetch_outcomes()
 
-        self._clock.call_after_ticks(timeout_ticks, retry)
+        self._clock.call_after_round_trips(timeout_round_trips, retry)
 
 
 def _list_attested(id_lists: Iterable[tuple[bytes, ...]]) -> list[bytes]:

@@ -1,27 +1,23 @@
-"""Tells one neighbor that it is overloaded, which slows that victim's clock, and withholds its masks from it.
+"""Pretends to be overloaded: it answers one neighbor's probes late, and withholds its masks from that victim.
 
-The victim waits far longer than usual, and so do the members that wait for the victim. A distant coordinator
-sees no load, and could omit them all.
+If the victim stretched its timeouts, a distant coordinator that sees no load could omit it.
 
-Defense: a member believes load reports only for a bounded time, and the coordinator keeps waiting for members
-that say that they are still dealing.
+Defense: timeouts follow the answers of F + 1 neighbors, so F slow ones change only when they are suspected.
 """
 
-from msgspec.structs import replace
+from functools import partial
 
-from peermean.protocol.core.frames import Direct, ProbeFrame, decode_frame, encode
+from peermean.protocol.core.frames import Direct, ProbeReply, decode_frame
+from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
 from peermean.protocol.instance.endpoint import decode_message
-from peermean.protocol.liveness.failure_detector import MAX_LOAD_LEVEL
 from peermean.protocol.phases.contribution.messages import MaskOffer
 from peermean.testing.cheaters._frames import InterceptingEngine
 
 
 class CheatingEngine(InterceptingEngine):
     def send_frame(self, peer: int, frame: bytes) -> None:
-        if peer == self._neighbors[0]:
-            decoded = decode_frame(frame)
-            if isinstance(decoded, Direct) and isinstance(decode_message(decoded.body), MaskOffer):
-                return
-            if isinstance(decoded, ProbeFrame):
-                frame = encode(replace(decoded, load_level=MAX_LOAD_LEVEL))
-        super().send_frame(peer, frame)
+        decoded = decode_frame(frame) if peer == self._neighbors[0] else None
+        if isinstance(decoded, ProbeReply):
+            self.real_host.call_later(IDLE_ROUND_SECONDS, partial(super().send_frame, peer, frame))
+        elif not (isinstance(decoded, Direct) and isinstance(decode_message(decoded.body), MaskOffer)):
+            super().send_frame(peer, frame)

@@ -15,9 +15,9 @@ from peermean.protocol.core.hedge_timer import HedgeTimer
 from peermean.protocol.core.quorum import Vote
 from peermean.protocol.core.step import Message
 from peermean.protocol.core.timeouts import (
-    GRACE_TICKS,
-    REPORT_TIMEOUT_TICKS,
-    VIEW_TIMEOUT_TICKS,
+    REPORT_ROUND_TRIPS,
+    STALL_ROUND_TRIPS,
+    VIEW_ROUND_TRIPS,
 )
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.context import InstanceContext
@@ -38,11 +38,11 @@ DELAY_HEDGES: dict[type[Message], float] = {
     messages.EntryReceipt: 0.8,
     messages.EntryCertified: VICTIM_DELAY_HEDGES - 1,
 }
-MARGIN_TICKS = 2
-"""A timer fires at the end of a round of the clock, up to 1.5 ticks late."""
-TIMEOUT_TICKS: dict[type[Message], float] = {
-    Report: REPORT_TIMEOUT_TICKS / 2,
-    Vote: GRACE_TICKS,
+MARGIN_ROUND_TRIPS = 2
+"""A timer fires at the end of a round of the clock, up to one round trip late."""
+TIMEOUT_ROUND_TRIPS: dict[type[Message], float] = {
+    Report: REPORT_ROUND_TRIPS / 2,
+    Vote: STALL_ROUND_TRIPS,
 }
 
 
@@ -51,15 +51,15 @@ class SlowContext(InstanceContext):
     def _timer(self) -> HedgeTimer:
         return HedgeTimer(self)
 
-    def get_delay_ticks(self, message: Message) -> float:
-        return TIMEOUT_TICKS.get(type(message), 0) - MARGIN_TICKS
+    def get_delay_round_trips(self, message: Message) -> float:
+        return TIMEOUT_ROUND_TRIPS.get(type(message), 0) - MARGIN_ROUND_TRIPS
 
     def multicast(self, peers: Iterable[int], message: Message) -> None:
         for peer in peers:
             if hedge_count := DELAY_HEDGES.get(type(message)):
                 self._timer.call_after_hedges(hedge_count, partial(super().multicast, [peer], message))
-            elif peer != self.own_index and (delay_ticks := self.get_delay_ticks(message)) > 0:
-                self.call_after_ticks(delay_ticks, partial(super().multicast, [peer], message))
+            elif peer != self.own_index and (delay_round_trips := self.get_delay_round_trips(message)) > 0:
+                self.call_after_round_trips(delay_round_trips, partial(super().multicast, [peer], message))
             elif isinstance(message, Attestation | ClaimCertificate | MixingState):
                 delay_seconds = (timeouts.CLAIM_ROUND_TRIPS - 1) * self.get_round_trip_seconds()
                 self.call_later(delay_seconds, partial(super().multicast, [peer], message))
@@ -72,12 +72,12 @@ class SlowContext(InstanceContext):
 
 class _Proposer(Proposer[Manifest]):
     def send_proposal(self, proposal: Proposal) -> None:
-        delay_ticks = VIEW_TIMEOUT_TICKS - REPORT_TIMEOUT_TICKS - MARGIN_TICKS
-        self.context.call_after_ticks(delay_ticks, partial(super().send_proposal, proposal))
+        delay_round_trips = VIEW_ROUND_TRIPS - REPORT_ROUND_TRIPS - MARGIN_ROUND_TRIPS
+        self.context.call_after_round_trips(delay_round_trips, partial(super().send_proposal, proposal))
 
     def send_certificate(self, certificate: Certificate) -> None:
-        delay_ticks = VOTING_TIMEOUT_SHARE * VIEW_TIMEOUT_TICKS - GRACE_TICKS - MARGIN_TICKS
-        self.context.call_after_ticks(delay_ticks, partial(super().send_certificate, certificate))
+        delay_round_trips = VOTING_TIMEOUT_SHARE * VIEW_ROUND_TRIPS - STALL_ROUND_TRIPS - MARGIN_ROUND_TRIPS
+        self.context.call_after_round_trips(delay_round_trips, partial(super().send_certificate, certificate))
 
 
 class _Instance(Instance):

@@ -5,7 +5,7 @@ Defense: the next view has another proposer. If both proposals spread, the slot 
 
 from functools import partial
 
-from peermean.protocol.core.timeouts import PROPOSAL_TIMEOUT_TICKS
+from peermean.protocol.core.timeouts import PROPOSAL_ROUND_TRIPS
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.phases.composition.messages import Composition
 from peermean.protocol.phases.composition.phase import CompositionExchange
@@ -18,10 +18,10 @@ class _Exchange(CompositionExchange):
     def propose_composition(self, view: int, composition: Composition) -> None:
         if view > self._stalled_view:
             self._stalled_view = view
-            delay_ticks = PROPOSAL_TIMEOUT_TICKS * create_generator(self.context).uniform(0.9, 1.1)
+            delay_round_trips = PROPOSAL_ROUND_TRIPS * create_generator(self.context).uniform(0.9, 1.1)
             first_session = Composition(composition.participants[:1], composition.is_retry)
-            self.context.call_after_ticks(
-                delay_ticks, partial(super().propose_composition, view, first_session)
+            self.context.call_after_round_trips(
+                delay_round_trips, partial(super().propose_composition, view, first_session)
             )
 
 

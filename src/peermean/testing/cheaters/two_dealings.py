@@ -21,7 +21,7 @@ from peermean.protocol.phases.contribution.directory import CertificateDirectory
 from peermean.statistics.submission import Submission
 from peermean.testing.cheaters._collusion import ColludingContribution, ColludingInstance, get_accomplices
 
-GREETING_TIMEOUT_TICKS = 1
+GREETING_TIMEOUT_SECONDS = 0.05
 
 
 class _PartialContext:
@@ -94,7 +94,7 @@ class _Contribution(ColludingContribution):
         self.steps = (_Multiplexer(context, (self.dealer, self._second_dealer)), self.holder, self.backups)
 
     def start(self, submissions: Sequence[Submission | None]) -> None:
-        self._context.call_after_ticks(GREETING_TIMEOUT_TICKS, partial(self._start_dealers, submissions))
+        self._context.call_later(GREETING_TIMEOUT_SECONDS, partial(self._start_dealers, submissions))
 
     def stop(self) -> None:
         super().stop()

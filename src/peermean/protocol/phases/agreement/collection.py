@@ -31,10 +31,10 @@ from peermean.protocol.core.hedge_timer import HedgeTimer
 from peermean.protocol.core.quorum import compute_coverage, describe_missing_quorum
 from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import (
-    ASK_ALL_AFTER_TICKS,
-    CERTIFICATE_FETCH_TICKS,
+    CERTIFICATE_FETCH_ROUND_TRIPS,
     MAX_SLOW_MEMBER_SECONDS,
-    REPORT_TIMEOUT_TICKS,
+    REPORT_ROUND_TRIPS,
+    REQUEST_ROUND_TRIPS,
     SLOW_MEMBER_SECONDS_PER_PERCENT,
 )
 from peermean.protocol.delivery.collector import Collector
@@ -68,7 +68,7 @@ class _Attempt:
     """Since the start of the instance."""
     had_outage: bool = False
     is_overdue: bool = False
-    fetch_ticks: int | None = None
+    fetch_round_trips: int | None = None
     """None until the wait for reports is over."""
     uncertified_dealings: dict[tuple[int, bytes], list[int]] = field(default_factory=dict)
     missing_entries: dict[int, list[int]] = field(default_factory=dict)
@@ -107,7 +107,9 @@ class ReportCollector(Step):
         """Call `on_complete(entries, accusations)` once, never synchronously, unless cancelled."""
         self.cancel()
         attempt = self._attempt = _Attempt(on_complete)
-        self._reports.start(partial(self._handle_tick, attempt), partial(self._evaluate_attempt, attempt))
+        self._reports.start(
+            partial(self._handle_round_trip, attempt), partial(self._evaluate_attempt, attempt)
+        )
         self.queue_evaluation()
 
     def cancel(self) -> None:
@@ -221,17 +223,17 @@ class ReportCollector(Step):
             and self._get_downtime_seconds(member) >= self._max_awaited_downtime_seconds
         )
 
-    def _handle_tick(self, attempt: _Attempt) -> None:
+    def _handle_round_trip(self, attempt: _Attempt) -> None:
         self._unverified.resolve_certificates(len(self.context.neighbors) - 1)
-        if attempt.fetch_ticks is not None:
-            attempt.fetch_ticks += 1
+        if attempt.fetch_round_trips is not None:
+            attempt.fetch_round_trips += 1
         elif self._reports.has_quorum:
-            self._reports.idle_ticks += 1
+            self._reports.idle_round_trips += 1
             self._query_awaited_members(attempt, self._list_awaited_members())
         elif self._is_dealing_over():
-            self._reports.idle_ticks += 1
+            self._reports.idle_round_trips += 1
             self._reports.poll_if_stalled()
-            attempt.had_outage |= self._reports.idle_ticks >= REPORT_TIMEOUT_TICKS
+            attempt.had_outage |= self._reports.idle_round_trips >= REPORT_ROUND_TRIPS
         self.queue_evaluation()
 
     def _is_dealing_over(self) -> bool:
@@ -245,7 +247,7 @@ class ReportCollector(Step):
     def _query_awaited_members(self, attempt: _Attempt, members: list[int]) -> None:
         """A relay may have lost the report of one of `members`, and a cheater may withhold its own."""
         are_few = len(members) <= EARLY_POLL_SHARE * self.context.roster.member_count
-        if not are_few and self._reports.idle_ticks <= 1:
+        if not are_few and self._reports.idle_round_trips <= 1:
             return
         self._reports.poll_members(members)
         for member in members if len(members) <= MAX_EARLY_REQUEST_COUNT else ():
@@ -293,20 +295,22 @@ class ReportCollector(Step):
         if attempt.had_outage:  # The suspicions date from it, and its members return one by one.
             attempt.had_outage = False
             self._await_absent_members(self._timer.get_hedge_seconds(), math.inf)
-        if attempt.fetch_ticks is None:
+        if attempt.fetch_round_trips is None:
             if not attempt.is_overdue and (awaited_members := self._list_awaited_members()):
                 self._shorten_deadline(attempt, len(awaited_members))
                 return
-            attempt.fetch_ticks = 0
+            attempt.fetch_round_trips = 0
         self._unverified.resolve_certificates()
         entries = {member: certificates[0].entry for member, certificates in self._store.entries.items()}
         uncertified = self._find_uncertified_dealings(entries)
         attempt.missing_entries = self._unverified.find_missing_certificates()
-        if (uncertified or attempt.missing_entries) and attempt.fetch_ticks < CERTIFICATE_FETCH_TICKS:
+        if (
+            uncertified or attempt.missing_entries
+        ) and attempt.fetch_round_trips < CERTIFICATE_FETCH_ROUND_TRIPS:
             attempt.uncertified_dealings = uncertified
             if attempt.fetcher is None:
                 attempt.fetcher = create_message_fetcher(
-                    self.context, ASK_ALL_AFTER_TICKS, partial(self._choose_requests, attempt)
+                    self.context, REQUEST_ROUND_TRIPS, partial(self._choose_requests, attempt)
                 )
                 attempt.fetcher.start()
             else:

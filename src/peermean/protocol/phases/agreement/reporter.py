@@ -73,7 +73,7 @@ class Reporter(Step):
         if not self._is_refresh_scheduled:
             self._is_refresh_scheduled = True
             self._timer.call_after_hedges(1, self._refresh_report)
-        self._suspects = {*filter(context.is_down, context.neighbors), *contribution.complaints}
+        self._suspects = {*context.list_down_neighbors(), *contribution.complaints}
         certified = set(filter(contribution.get_entry_certificate, context.neighbors))
         awaited_count = len(context.neighbors) - len(certified | self._suspects)
         self._is_awaiting_neighbors &= awaited_count > UNAWAITED_NEIGHBOR_COUNT

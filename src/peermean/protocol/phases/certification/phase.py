@@ -10,7 +10,7 @@ from functools import partial
 
 from peermean.protocol.core.quorum import MemberMask, QuorumCertificate, get_leader, send_vote
 from peermean.protocol.core.step import Callback, Context, Handlers, ProtocolViolationError, Step
-from peermean.protocol.core.timeouts import RESULT_COLLECTOR_TICKS
+from peermean.protocol.core.timeouts import STALL_ROUND_TRIPS
 from peermean.protocol.delivery.collector import VoteCollector
 from peermean.protocol.phases.certification.messages import (
     ResultAnnouncement,
@@ -58,7 +58,7 @@ class Certification(Step):
             if collector == context.own_index:
                 self.collector.collect_votes(statement, partial(self._announce_certificate, digests))
             send_vote(context, collector, RESULT_ROLE, statement)
-        context.call_after_ticks(RESULT_COLLECTOR_TICKS, partial(self._send_votes, digests, collectors, 1))
+        context.call_after_round_trips(STALL_ROUND_TRIPS, partial(self._send_votes, digests, collectors, 1))
 
     def _announce_certificate(self, digests: tuple[bytes, ...], quorum: QuorumCertificate) -> None:
         certificate = ResultCertificate(self.context.consensus_id, digests, quorum)

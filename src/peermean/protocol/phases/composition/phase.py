@@ -13,7 +13,7 @@ from peermean.crypto.signatures import verify_signature
 from peermean.protocol.consensus.views import VIEW_WINDOW, ViewClock
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.step import Callback, Context, Handlers, ProtocolViolationError, Step
-from peermean.protocol.core.timeouts import PROPOSAL_TIMEOUT_TICKS
+from peermean.protocol.core.timeouts import PROPOSAL_ROUND_TRIPS
 from peermean.protocol.phases.composition.messages import (
     Composition,
     CompositionProposal,
@@ -39,7 +39,7 @@ class CompositionExchange(Step):
         self, context: Context, choose_composition: Callable[[], Composition | None], on_change: Callback
     ) -> None:
         super().__init__(context)
-        self.clock = ViewClock(context, COMPOSITION_ROLE, self._handle_view, PROPOSAL_TIMEOUT_TICKS)
+        self.clock = ViewClock(context, COMPOSITION_ROLE, self._handle_view, PROPOSAL_ROUND_TRIPS)
         self.steps: tuple[Step, ...] = (self, self.clock)
         self.proposals = decode_stored_proposals(context.load(PROPOSALS_KEY))
         self._choose_composition = choose_composition

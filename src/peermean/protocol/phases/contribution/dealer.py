@@ -310,6 +310,8 @@ class Dealer(Step):
         self._on_report()
 
     def _is_isolated(self) -> bool:
+        if self.holders == self.context.neighbors and not self.context.list_down_neighbors():
+            return False  # Asking would probe every holder.
         return sum(not self.context.is_down(holder) for holder in self.holders) < RECEIPT_THRESHOLD
 
     def _restart_stall_timer(self) -> None:
