@@ -14,7 +14,8 @@ And after a copy of a node had run for 8 s, the original was excluded until it r
 | Ping only after an unanswered write, dial a second connection, and close the first once the second works | Chosen. A pause loses no frame: the old link answers first, and the dial is abandoned before its last flight |
 
 Silence is counted by the maintenance timer, so a node's own pause adds nothing. One replacement pings all other links, since a relay or NAT rarely loses only one.
-A dial now gives up after 3 s without a TCP connection or 4 s without a byte. With the earlier 30 s, a dial into the outage would have outlasted it.
+A dial now gives up after 4 s without a TCP connection or 8 s without a byte. With the earlier 30 s, a dial into the outage would have outlasted it.
+The first version gave `create_connection` 3 s of real time. When 150 nodes started on 4 cores, that fired after finished handshakes, uvloop closed those sockets without a callback, and the cluster did not start.
 
 Ten processes, each behind a relay (`tests/network/tcp_relay.py`) that silences every connection at once. Seconds until a new announcement has reached all nodes, two runs each:
 

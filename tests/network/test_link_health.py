@@ -107,3 +107,16 @@ async def test_restart_behind_a_silent_link_is_no_key_conflict(network):
     introduce_endpoints([alice, bob], is_pinned=True)
     await deliver_frame(alice, bob, b"second")
     assert bob.transport.key_conflicts.list_duplicate_members() == []
+
+
+@run_with_network
+async def test_dial_that_a_relay_swallows_is_repeated(network):
+    alice = await network.start_endpoint("alice", port=None, handshake_timeout_seconds=1e9, **SHORT_SILENCE)
+    bob = await network.start_endpoint("bob")
+    relay = add_relay(network, bob)
+    relay.silences_new_connections = True
+    introduce_endpoints([alice, bob])
+    await wait_until(lambda: bob.transport.connection_count)
+    relay.silence_connections()
+    relay.silences_new_connections = False
+    await deliver_frame(alice, bob, b"frame")

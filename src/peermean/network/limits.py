@@ -27,8 +27,6 @@ class TransportLimits:
     """The rates and the burst of any other peer, relative to those of a pinned one."""
     handshake_timeout_seconds: float = 30.0
     """For the TLS handshake, and for the close handshake."""
-    connect_timeout_seconds: float = 3.0
-    """Short, because TCP doubles its own retry interval. A host name gets four times as long."""
     silence_timeout_seconds: float = 4.0
     """A link that receives nothing for this long after a write is silent. It is pinged at half the time."""
     keepalive_seconds: float = 60.0
@@ -41,7 +39,7 @@ class TransportLimits:
     unresponsive_timeout_seconds: int = 45
     """The kernel closes a connection whose peer acknowledges neither data nor keepalives for this long."""
     min_backoff_seconds: float = 0.1
-    max_backoff_seconds: float = 4.0
+    max_backoff_seconds: float = 2.0
     maintenance_interval_seconds: float = 1.0
 
 

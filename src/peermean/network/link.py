@@ -107,7 +107,7 @@ class Link(asyncio.Protocol):
         self.decoder = FrameDecoder()
         self._counters = counters
         self._limits = limits
-        self._is_answer_expected = False
+        self._is_answer_expected = True
         self._idle_seconds = 0.0
         self._incoming = ssl.MemoryBIO()
         self._outgoing = ssl.MemoryBIO()
@@ -126,6 +126,10 @@ class Link(asyncio.Protocol):
     @property
     def is_writable(self) -> bool:
         return self.is_established and not (self.is_closing or self._is_socket_full)
+
+    @property
+    def has_socket(self) -> bool:
+        return self._socket is not None
 
     @property
     def is_silent(self) -> bool:

@@ -38,7 +38,8 @@ HANDSHAKE_FRAME_COUNT = 100
 """A handshake is charged to the peer's rate like this many frames."""
 MIN_THROTTLE_SECONDS = 0.05
 """A shorter pause would let a flooding peer wake this node for every few frames."""
-HOST_NAME_TIMEOUT_FACTOR = 4
+SLOW_DIAL_SILENCE_FACTOR = 2
+"""For a name lookup, and for a handshake, which a starved peer answers late."""
 UNDIALABLE_SILENCE_FACTOR = 2
 """A silent link to a peer without an address is closed after this many timeouts, so that the peer dials."""
 
@@ -93,8 +94,7 @@ class Peer:
         self._is_overflowing = False
         self._waiting_since_seconds: float | None = None
         self._inbound_link: Link | None = None
-        self._dialing_link: Link | None = None
-        self._has_dialed = False
+        self._dial_attempt: tuple[Link, asyncio.Timeout, str] | None = None
         self._is_contested = False
         """Whether another incarnation has connected, and the linked one has not answered since."""
         self._dial_task: asyncio.Task[None] | None = None
@@ -183,10 +183,7 @@ class Peer:
 
     def check_links(self, elapsed_seconds: float) -> None:
         """Count `elapsed_seconds` of silence, and replace the links that have become silent."""
-        if (link := self._dialing_link) is not None and not link.is_established:
-            link.count_silence(elapsed_seconds)
-            if link.is_silent:
-                link.abort("no answer to the handshake")
+        self._check_dial_attempt(elapsed_seconds)
         for link in self.links:
             if self.is_throttled:
                 link.send_control_frame(PONG_FRAME)  # Its pings are not read.
@@ -337,8 +334,7 @@ class Peer:
 
     def _needs_dial(self) -> bool:
         is_dialable = self.member.address is not None and not self._is_closed
-        # After a restart, the other end may still be waiting out its backoff.
-        is_needed = self.is_redialed or bool(self._queue) or (self.is_persistent and not self._has_dialed)
+        is_needed = self.is_redialed or bool(self._queue)
         return is_dialable and (self.is_silent if self.links else is_needed)
 
     async def _dial_until_linked(self, delay_seconds: float) -> None:
@@ -370,28 +366,38 @@ class Peer:
         if not self.is_pinned and len(environment.links) >= environment.max_connections:
             self._record_error(f"max_connections ({environment.max_connections}) is reached")
             return
-        link = self._dialing_link = Link(
+        link = Link(
             self, environment.counters, environment.client_context, environment.subject_name, self._limits
         )
         environment.links.add(link)
-        self._dial_result, self._has_dialed = loop.create_future(), True
+        self._dial_result = loop.create_future()
         host, port = parse_address(self.member.address)
-        timeout_factor = 1 if is_ip_address(host) else HOST_NAME_TIMEOUT_FACTOR
         try:
-            async with asyncio.timeout(timeout_factor * self._limits.connect_timeout_seconds):
+            async with asyncio.timeout(self._limits.handshake_timeout_seconds) as timeout:
+                self._dial_attempt = (link, timeout, host)
                 await loop.create_connection(lambda: link, host, port)
-            async with asyncio.timeout(self._limits.handshake_timeout_seconds):
                 await self._dial_result
         except (OSError, UnicodeError) as error:
-            link.error = link.error or str(error) or "connection timeout"
+            link.abort(str(error) or "handshake timeout")
+            self.handle_close(link)  # A cancelled `create_connection` closes its socket without a callback.
         finally:
-            self._dialing_link = None
+            self._dial_attempt = None
             if link not in self.links:
                 link.abort("dial cancelled")
                 environment.links.discard(link)
                 if self._needs_dial():
                     environment.counters.failed_handshakes += 1
                     self._record_error(link.error)
+
+    def _check_dial_attempt(self, elapsed_seconds: float) -> None:
+        """End a silent attempt early, because TCP doubles its own retry interval."""
+        if self._dial_attempt is not None:
+            link, timeout, host = self._dial_attempt
+            factor = SLOW_DIAL_SILENCE_FACTOR if link.has_socket or not is_ip_address(host) else 1
+            link.count_silence(elapsed_seconds)
+            if link.silent_seconds >= factor * self._limits.silence_timeout_seconds and not timeout.expired():
+                link.abort("no answer to the connection or handshake")
+                timeout.reschedule(0)
 
     def _finish_dial_attempt(self) -> None:
         if self._dial_result is not None and not self._dial_result.done():
