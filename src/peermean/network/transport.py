@@ -89,6 +89,9 @@ class Transport:
     def is_connected(self, name: str) -> bool:
         return name in self._peers and bool(self._peers[name].links)
 
+    def is_throttled(self, name: str) -> bool:
+        return name in self._peers and self._peers[name].is_throttled
+
     def list_silent_members(self) -> list[str]:
         """Return the members whose links are open but have not answered for `silence_timeout_seconds`."""
         return sorted(name for name, peer in self._peers.items() if peer.is_silent)

@@ -108,9 +108,9 @@ class Node:
         current = self.engines.current
         if current is None:
             return {}
-        members = current.roster.members
+        members, is_throttled = current.roster.members, self.engines.transport.is_throttled
         return {
-            members[index].name: health
+            members[index].name: "late" if is_throttled(members[index].name) else health
             for index, health in current.engine.owner.get_neighbor_health().items()
         }
 
