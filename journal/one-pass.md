@@ -23,7 +23,8 @@ Figures are medians (95th percentiles) in percent on lanes with 10 to 30 carrier
 
 Seven core steps round with a standard deviation of 3.4%, about what the fresh factor had to add anyway, so rounding replaces it. The calm error is 1.26 with 7 steps and 1.25 with 31.
 The proof has 8 bits on such a lane instead of 11. The price is a lane withheld once if its count jumps past 48. The peak count is scaled to full turnout and decays by 5% per session.
-More than 48 members at one outermost knot of such a lane overflow a field unnoticed. That needs a cartel that is the lane's majority, or a count and a price that both more than double in one period.
+More than 48 members at one outermost knot of such a lane overflow a field. Fuzzing published 2,320 for 1,347 that way, on a lane that grew from 24 to 58 members and fell by 60%.
+A lane that fell and lost 40% of its members inside is now withheld if any is at the highest knot. What remains needs a count that triples while most costs leave the knots, or a cartel that is the lane's majority.
 
 Not built: one counter for both outermost knots would raise the capacity to about 100, but makes `liar_bound` ambiguous. A count-only vector for lanes that are known to be thin would save 6 to 27 elements each,
 but withholds a lane in the period in which it fills.
@@ -58,6 +59,11 @@ the 2^20 range of curves (3.5%), so the number now follows the range. One liar s
 | 2.05 deviations, all of that change, and 15% beyond an outermost knot | 3.5, 95.6 | 95.4 | 90 | 93 |
 | **With the variance of omitting distant members** | 3.4, 95.5 | 96.4 | 93 | 95 |
 
+## History lookups
+
+With 1% new lanes, hashing each name with its range and matching through a dictionary took 2.8 of the layout's 4.5 ms on loaded nodes. Names now have cached hashes, which topics share, one AES call hashes all ranges,
+and only moved lanes are searched. The layout takes 1.3 ms in a loop.
+
 ## What got worse
 
 Bands no longer stretch. Costs spread evenly from 400 to 6,000 over 14 carriers are 6% off instead of under 5%, and real panels with a spread of 34% to 42% are 5% to 6% off.
@@ -66,7 +72,7 @@ The margin states the error instead. A calm mean went from 0.8 to 1.3, mostly fr
 
 ## Attacks
 
-A model-made review found the constraints sound. It and the author found these:
+A model-made review found the constraints sound. It, a second one and the author found these:
 
 | Attack | Outcome |
 |---|---|
@@ -75,6 +81,10 @@ A model-made review found the constraints sound. It and the author found these:
 | With `decimals` 0, a cost of 2 is recognizable, and so is its factor | The noisy cost is rounded to whole units |
 | A fresh key gives a fresh factor to average | It derives from the oldest seed |
 | A changed range forces a grid, whose histogram shows an absent outlier's step | Stated as a limit |
+| A curve tabulated on the organizer's grid locates its minimizer without the factor: 0.5% after 100 sessions with two grid prices | Curves are tabulated around their own minimizer. Factors on the slopes would not do, since two ranges give a ratio |
+| Ranks from the plain sums let five liars move a trimmed mean by 168% in a wide range | They use the winsorized sums |
+| A `min` of -1 made every width relative to a quarter of the range: one liar 6.5% | The floor is at most four times the negative part |
+| The factor took costs near the range's end beyond it, and 9% of such lanes were withheld | A cost up to 8% beyond the range is inside |
 | `np.log` and `np.power` differ between machines | Knots use square roots, and distances a rational function |
 
 Omissions withheld the only lane of five carriers in 18% of first sessions, and hid nothing, since the counted members are public. A catalog of one lane has none.

@@ -108,3 +108,10 @@ def test_totals_that_no_inputs_give_are_withheld(lane_count, has_history):
     random_total = np.random.default_rng(0).integers(0, MODULUS, layout.length, np.uint32)
     totals = replace(totals, total=np.where(layout.position_groups >= 0, random_total, total))
     assert np.mean([lane.withheld_reason == "invalid_totals" for lane in plan.decode_lanes(totals, 2)]) > 0.99
+
+
+def test_a_lane_that_falls_and_overflows_its_lowest_counter_is_withheld():
+    spec, topic = create_spec([(0, 9000)] * 600, mode="protected"), Topic(60)
+    topic.run_session(spec, create_submissions(np.full((24, 600), 400_000)))
+    costs = np.repeat([[120_000]] * 52 + [[220_000]] * 8, 600, axis=1)
+    assert {lane.mean for lane in topic.run_session(spec, create_submissions(costs)).lanes} == {None}

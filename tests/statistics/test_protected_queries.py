@@ -84,3 +84,14 @@ def test_a_range_that_excludes_the_minimum_of_a_curve_does_not_reveal_the_factor
     for secret in range(20):
         (cost,) = MemberInputs.from_submission(spec, submission, bytes([secret]), 0.04).costs / 100
         assert not bounds[0] < cost < bounds[1]
+
+
+def test_the_table_of_a_curve_depends_on_neither_the_range_nor_the_grid_size():
+    inputs = []
+    for bounds, grid_size in (((0, 25_000), 2), ((1700, 4000), 12)):
+        spec = create_spec(
+            [bounds], mode="protected", objective=Objective("curve", max_slope=9, grid_size=grid_size)
+        )
+        submission = tabulate_curves(spec, {"L0": [(1000, 900), (1900, 0), (2100, 50), (3000, 1100)]})
+        inputs.append(MemberInputs.from_submission(spec, submission, b"secret", 0.04))
+    np.testing.assert_equal(*map(vars, inputs))

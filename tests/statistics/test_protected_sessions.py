@@ -61,6 +61,14 @@ def test_five_carriers_always_get_a_mean_on_the_only_lane():
         assert (lane.count, lane.mean) == (5, pytest.approx(1900, rel=0.12))
 
 
+@pytest.mark.parametrize("cost", [101_000, 199_000])
+def test_costs_at_an_end_of_the_range_are_published_within_the_margin(cost):
+    spec, topic = create_protected_spec([(1000, 2000)] * 200), Topic()
+    for _ in range(3):
+        session = topic.run_session(spec, create_submissions(np.full((12, 200), cost)))
+        assert np.mean(np.abs(session.get_column("mean") - cost / 100) <= session.get_column("margin")) >= 0.9
+
+
 def test_widely_spread_costs_get_a_margin_that_covers_the_error():
     costs = np.random.default_rng(0).integers(40_000, 600_000, (14, 100))
     spec, topic = create_protected_spec([RANGE] * 100), Topic(20)
@@ -280,8 +288,8 @@ def test_the_owner_sees_which_values_are_limited():
 @pytest.mark.parametrize(
     ("lane_count", "fields", "expected"),
     [
-        (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "2a5845b23db1bb5a"),
-        (600, {"objective": Objective("quadratic")}, "fae67b9022547dff"),
+        (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "87626cecacf290aa"),
+        (600, {"objective": Objective("quadratic")}, "31fe17c1f19df6eb"),
     ],
 )
 def test_results_and_history_are_bit_identical_on_every_machine(lane_count, fields, expected):

@@ -167,3 +167,14 @@ def test_a_mean_with_history_takes_at_most_3500_elements():
     spec = table.create_spec()
     topic.run_session(spec, table.create_submissions(spec))
     assert topic.create_plan(spec).layout.length <= 3500
+
+
+@pytest.mark.parametrize(
+    ("kind", "liar_count", "minimum", "max_shift"), [("trimmed mean", 5, 0, 15), ("mean", 1, -1, 2.4)]
+)
+def test_a_wide_range_does_not_serve_liars(kind, liar_count, minimum, max_shift):
+    table = generate_table(lane_count=400)
+    table = replace(table, ranges=np.full_like(table.ranges, (minimum, 100_000)))
+    runs = (run_periods(table, kind, MAX_INPUT, count, period_count=3) for count in (liar_count, 0))
+    for values, honest_values in zip(*runs, strict=True):
+        assert np.median(compute_errors(values, honest_values)) < max_shift

@@ -1,12 +1,12 @@
 """What every part of a layout receives: the layout draft, a member's inputs, and the opened totals."""
 
 from dataclasses import dataclass
-from typing import Protocol
+from typing import Protocol, Self
 
 import numpy as np
 
 from peermean.crypto.circuit import Witness
-from peermean.crypto.field import FieldVector
+from peermean.crypto.field import ELEMENT_SIZE, FieldVector, decode_vector
 from peermean.statistics.channels import Channel, read_channels
 from peermean.statistics.gadgets import LaneBlock
 from peermean.statistics.randomness import LaneRandomness
@@ -57,6 +57,19 @@ class Totals:
         """Return the value of `channels`, which share a slot, or 0 where that slot is not opened."""
         values = read_channels(channels, self.vector, self.counts)
         return np.where(self.is_opened[channels[0].slot], values, 0.0)
+
+
+@dataclass(frozen=True, eq=False)
+class PassTotals:
+    """The sum of the counted members' vectors, with `opened_groups` unmasked."""
+
+    total: FieldVector
+    opened_groups: BooleanArray
+
+    @classmethod
+    def from_bytes(cls, total: bytes, opened_groups: bytes, group_count: int) -> Self:
+        is_opened = np.unpackbits(np.frombuffer(opened_groups, np.uint8), count=group_count)
+        return cls(decode_vector(total, len(total) // ELEMENT_SIZE), is_opened.view(np.bool_))
 
 
 class Component(Protocol):

@@ -1,18 +1,20 @@
 """Tabulates a member's convex cost curves, given as points or as functions, into a Submission.
 
-Prices are in units of cost (not fixed point). Only the slopes at the session's grid prices are kept, so
+Prices are in units of cost (not fixed point). Only the slopes at grid prices are kept, so
 a constant added to a curve changes nothing. Each lane's `costs` entry is the price that the member
 prefers, the curve's minimizer, to which `mean` and the other statistics apply.
 """
 
 from collections.abc import Callable, Mapping, Sequence
+from dataclasses import replace
 
 import numpy as np
 
 from peermean.errors import InvalidInputError
 from peermean.statistics.catalog import LaneSpec
-from peermean.statistics.grids import compute_grid
+from peermean.statistics.grids import compute_grid, compute_relative_grid
 from peermean.statistics.prices import DIFFERENCE_STEP
+from peermean.statistics.protected.bands import compute_min_magnitudes
 from peermean.statistics.spec import FloatArray, SessionSpec
 from peermean.statistics.submission import Submission, validate_submission
 
@@ -45,7 +47,27 @@ def tabulate_curves(spec: SessionSpec, curves: Mapping[str, Curve]) -> Submissio
         minimizers[index] = minimizer if is_kept else min(max(minimizer, lane.min), lane.max)
     submission = Submission(present, np.rint(minimizers * spec.scale).astype(np.int64), slopes=slopes)
     validate_submission(spec, submission)
-    return submission
+    return _tabulate_around_minimizers(spec, curves, submission) if spec.mode == "protected" else submission
+
+
+def _tabulate_around_minimizers(
+    spec: SessionSpec, curves: Mapping[str, Curve], submission: Submission
+) -> Submission:
+    grid = (
+        compute_relative_grid(submission.costs.astype(np.float64), compute_min_magnitudes(spec)).T
+        / spec.scale
+    )
+    slopes = np.zeros(grid.shape)
+    for name, curve in curves.items():
+        index = spec.lane_indexes[name]
+        lane = spec.lanes[index]
+        if callable(curve):
+            slopes[index], _ = _tabulate_function(lane, curve, grid[index].clip(lane.min, lane.max), np.inf)
+        else:
+            slopes[index], _ = _tabulate_points(lane, curve, grid[index])
+    # `max_slope` has been checked only within the range.
+    max_slope = (spec.objective.max_slope if spec.objective else None) or np.inf
+    return replace(submission, slopes=slopes.clip(-max_slope, max_slope))
 
 
 def _tabulate_function(

@@ -6,6 +6,8 @@ from peermean.statistics.spec import FloatArray, SessionSpec
 
 # Steps are shorter by this fraction in the middle of a range, where most costs are; journal/joint-prices.md.
 _CONCENTRATION = 0.4
+# Above any `grid_size`, so that the shape of a stored table tells its grid.
+RELATIVE_GRID_SIZE = 65
 
 
 def compute_grid(spec: SessionSpec, point_count: int) -> FloatArray:
@@ -23,4 +25,15 @@ def compute_grid(spec: SessionSpec, point_count: int) -> FloatArray:
     graded = np.square(np.square(first_roots + fractions * (last_roots - first_roots))) - starts
     grid: FloatArray = spec.minimums + widths * np.where(spec.minimums < 0, fractions, graded)
     grid[0], grid[-1] = spec.minimums, spec.maximums
+    return grid
+
+
+def compute_relative_grid(minimizers: FloatArray, min_magnitudes: FloatArray) -> FloatArray:
+    """Return the prices (rows) around each of `minimizers` at which a protected session tabulates a curve.
+
+    On a grid that an organizer can choose, the slopes would locate the minimizer without its noise.
+    """
+    fractions = np.linspace(-1, 1, RELATIVE_GRID_SIZE)[:, np.newaxis]
+    offsets = fractions * (0.5 + 2.5 * np.abs(fractions) ** 3)
+    grid: FloatArray = minimizers + offsets * np.maximum(np.abs(minimizers), min_magnitudes)
     return grid

@@ -1,13 +1,12 @@
 """Which vector a session adds up, given its topic's history, and what follows from the sum."""
 
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from functools import cached_property
-from typing import Self
 
 import msgspec
 import numpy as np
 
-from peermean.crypto.field import ELEMENT_SIZE, FieldVector, decode_vector
+from peermean.statistics.component import PassTotals as PassTotals
 from peermean.statistics.contribution import Limit
 from peermean.statistics.layout import ExactLayout
 from peermean.statistics.protected.bands import Bands, list_weight_ranges
@@ -16,19 +15,6 @@ from peermean.statistics.protected.layout import ProtectedLayout
 from peermean.statistics.results import LaneResult, Protections
 from peermean.statistics.spec import BooleanArray, SessionSpec
 from peermean.statistics.submission import Submission
-
-
-@dataclass(frozen=True, eq=False)
-class PassTotals:
-    """The sum of the counted members' vectors, with `opened_groups` unmasked."""
-
-    total: FieldVector
-    opened_groups: BooleanArray
-
-    @classmethod
-    def from_bytes(cls, total: bytes, opened_groups: bytes, group_count: int) -> Self:
-        is_opened = np.unpackbits(np.frombuffer(opened_groups, np.uint8), count=group_count)
-        return cls(decode_vector(total, len(total) // ELEMENT_SIZE), is_opened.view(np.bool_))
 
 
 class Plan:

@@ -9,11 +9,12 @@ import numpy as np
 
 from peermean.errors import InvalidInputError
 from peermean.statistics.contribution import Limit, LimitedField
+from peermean.statistics.grids import RELATIVE_GRID_SIZE
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 
 MAX_SUBMITTED_VOLUME = 10**18
 # More than any valid session has; it bounds what a malformed encoding can allocate.
-_MAX_VALUE_COUNT = 1_000_000
+_MAX_VALUE_COUNT = 3_000_000
 _Count = Annotated[int, msgspec.Meta(ge=0, le=_MAX_VALUE_COUNT)]
 
 
@@ -201,6 +202,8 @@ def _check_slopes(spec: SessionSpec, submission: Submission, grid_size: int) -> 
         raise InvalidInputError(
             "this session minimizes curves, so the input needs lane, price and cost points"
         )
+    if spec.mode == "protected" and slopes.shape[1:] == (RELATIVE_GRID_SIZE,):
+        grid_size = RELATIVE_GRID_SIZE
     _check_array("slopes", slopes, (spec.lane_count, grid_size), np.floating)
     for index in np.flatnonzero(submission.present & ~np.isfinite(slopes).all(axis=1))[:1]:
         raise InvalidInputError(f"lane {spec.lane_names[index]!r}: the curve's slope is not finite")

@@ -58,7 +58,7 @@ def compute_half_widths(counts: FloatArray) -> FloatArray:
 
 def compute_min_magnitudes(spec: SessionSpec) -> FloatArray:
     """Widths are relative to at least these. Zero is no natural origin in a range with negative costs."""
-    return np.maximum((spec.minimums < 0) * (spec.maximums - spec.minimums) / 4, MIN_MAGNITUDE)
+    return np.maximum(np.minimum((spec.maximums - spec.minimums) / 4, -4 * spec.minimums), MIN_MAGNITUDE)
 
 
 def compute_target_fills(counts: FloatArray) -> FloatArray:

@@ -13,7 +13,7 @@ from peermean.statistics.protected.encoding import ClassEncoding
 from peermean.statistics.protected.inputs import MAX_PERSISTENT_DEVIATIONS
 from peermean.statistics.protected.knots import add_rows
 from peermean.statistics.protected.sums import ClassSums
-from peermean.statistics.ranks import describe_ranks
+from peermean.statistics.ranks import describe_ranks, select_windows
 from peermean.statistics.spec import FloatArray
 
 # Per contributor, relative to the square of the mean.
@@ -91,7 +91,12 @@ def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise:
         changes += (
             _OUTERMOST_EXCESS * (sums.segments[-1] * highest - (counts - sums.segments[0]) * lowest) / counts
         )
-    margins: FloatArray = _DEVIATION_COUNT * np.sqrt(variances) / counts + np.abs(changes)
+    # An end of the range cuts off the noise in one direction, by 0.4 deviations on average.
+    deviations = np.sqrt(factor_variances) * np.abs(means)
+    changes = np.abs(changes) + np.maximum(
+        0.4 * deviations - np.abs(lane_class.bounds - means).min(axis=0) / 8, 0
+    )
+    margins: FloatArray = _DEVIATION_COUNT * np.sqrt(variances) / counts + changes
     return margins + encoding.has_band * _MOVE_SHARE * np.abs(means - encoding.centers)
 
 
@@ -125,8 +130,13 @@ def _compute_rank_columns(encoding: ClassEncoding, sums: ClassSums) -> Columns:
     lane_class, counts = sums.lane_class, sums.counts
     knots = lane_class.knots
     edges = np.vstack([knots[0], knots[:-1] + lane_class.widths / 2, knots[-1]])
-    below = np.vstack([0 * counts, counts - sums.segments, counts])
-    columns = describe_ranks(encoding.spec, edges, (below, below), 0, 0)
+    tables = []
+    for segments in (sums.segments, np.minimum.accumulate(sums.winsorized)):
+        below = np.vstack([0 * counts, counts - segments, counts])
+        tables.append(describe_ranks(encoding.spec, edges, (below, below), 0, 0))
+    plain, columns = tables
+    for name in select_windows(encoding.spec):
+        columns[f"{name}_tolerance"] = plain[f"{name}_tolerance"] + np.abs(columns[name] - plain[name])
     for suffix, ends in zip(("_lower", "_upper"), lane_class.bounds, strict=True):
         columns |= {name: ends for name in columns if name.endswith(suffix)}
     return columns

@@ -5,17 +5,18 @@ wider one. The first entries are the lanes of the session's catalog, in order. T
 catalogs.
 """
 
-from functools import cached_property
+from functools import lru_cache
 from typing import Final, Literal
 
 import msgspec
 import numpy as np
 from blake3 import blake3
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
-from peermean.crypto.hashing import compute_digest
 from peermean.statistics.protected.bands import Bands, WeightName
 from peermean.statistics.spec import BooleanArray, SessionSpec
+from peermean.statistics.version2 import history as version2_history
 
 # An entry that this many sessions have not confirmed is forgotten.
 MAX_AGE = 12
@@ -24,19 +25,21 @@ _KEY_SIZE = 8
 _MAX_PEAK_COUNT = 255
 _MAX_COUNT = float(np.finfo(np.float16).max)
 # `center` is in units of cost, so an entry outlives a change of `decimals`.
-_COMMON_FIELDS = [("key", "<u8"), ("center", "<f4"), ("count", "<f2")]
-_ENTRY_TYPES = {
-    1: np.dtype([*_COMMON_FIELDS, ("unused", "V4"), ("age", "u1")]),
-    2: np.dtype([*_COMMON_FIELDS, ("peak_count", "u1"), ("age", "u1")]),
-}
+_ENTRY_TYPE = np.dtype(
+    [("key", "<u8"), ("center", "<f4"), ("count", "<f2"), ("peak_count", "u1"), ("age", "u1")]
+)
 _VERSION: Final = 2
+_CACHED_NAME_COUNT = 4096
+# Half of a fixed permutation's output hashes all ranges in one call.
+_RANGE_CIPHER = Cipher(algorithms.AES(bytes(16)), modes.ECB())
 
 
 class _EncodedHistory(msgspec.Struct, array_like=True):
     """`caps` has a float32 per entry for each kind of weight, and `prices` a float64 unless it is empty."""
 
     version: Literal[1, 2]
-    catalog_digest: bytes
+    unused: bytes
+    """Version 1 has a digest here."""
     entries: bytes
     caps: dict[WeightName, bytes]
     prices: bytes = b""
@@ -51,21 +54,23 @@ class History:
     def __init__(self, spec: SessionSpec, encoded: bytes) -> None:
         self._spec = spec
         stored = _decoder.decode(encoded) if encoded else _EncodedHistory(_VERSION, b"", b"", {})
-        self._entries = _decode_entries(stored)
+        self._keys = _compute_keys(spec)
+        if stored.version != _VERSION:
+            stored = _decoder.decode(_convert_history(spec, encoded))
+        # A blank entry at index -1 stands for the unknown lanes.
+        self._entries = np.frombuffer(stored.entries + bytes(_ENTRY_TYPE.itemsize), _ENTRY_TYPE)
         self._prices = np.full(len(self._entries), np.nan)
         self._prices[: len(stored.prices) // 8] = np.frombuffer(stored.prices, "<f8")
         self._caps = {name: np.frombuffer(data + bytes(4), "<f4") for name, data in stored.caps.items()}
-        self._catalog_digest = compute_digest("catalog", spec.lane_names, self._bounds.tobytes())
-        self._has_same_catalog = stored.catalog_digest == self._catalog_digest
-        self._indexes = np.arange(spec.lane_count)
-        if not self._has_same_catalog:
-            self._indexes[:] = -1
-            if encoded:
-                indexes = {key: index for index, key in enumerate(self._entries["key"][:-1].tolist())}
-                self._indexes[:] = [indexes.get(key, -1) for key in self._keys.tolist()]
+        stored_keys = self._entries["key"]
+        self._indexes = np.minimum(np.arange(spec.lane_count), len(stored_keys) - 1)
+        if len(moved := np.flatnonzero(stored_keys[self._indexes] != self._keys)):
+            order = np.argsort(stored_keys, kind="stable")
+            indexes = order.take(np.searchsorted(stored_keys[order], self._keys[moved]), mode="clip")
+            self._indexes[moved] = np.where(stored_keys[indexes] == self._keys[moved], indexes, -1)
 
     def read_bands(self) -> Bands:
-        spec, entries = self._spec, self._entries[self._indexes]
+        spec, entries = self._spec, self._entries.take(self._indexes)
         return Bands(
             np.clip(np.rint(entries["center"].astype(np.float64) * spec.scale), spec.minimums, spec.maximums),
             entries["count"].astype(np.float64),
@@ -77,7 +82,7 @@ class History:
     def encode_update(self, bands: Bands, is_confirmed: BooleanArray) -> bytes:
         """Return the history after a session that ended with `bands` and opened the lanes `is_confirmed`."""
         ages = np.where(is_confirmed, 0, np.minimum(self._entries["age"][self._indexes] + 1, MAX_AGE))
-        entries = np.zeros(self._spec.lane_count, _ENTRY_TYPES[_VERSION])
+        entries = np.zeros(self._spec.lane_count, _ENTRY_TYPE)
         entries["key"], entries["age"] = self._keys, ages
         entries["center"] = bands.centers / self._spec.scale
         entries["count"] = np.minimum(bands.counts, _MAX_COUNT) * (ages < MAX_AGE)
@@ -98,36 +103,24 @@ class History:
             b"" if is_unknown.all() else np.where(is_unknown, np.nan, prices).astype("<f8").tobytes()
         )
         encoded_entries = entries.tobytes() + retired.tobytes()
-        return msgspec.msgpack.encode(
-            _EncodedHistory(_VERSION, self._catalog_digest, encoded_entries, caps, encoded_prices)
-        )
-
-    @cached_property
-    def _bounds(self) -> NDArray[np.float64]:
-        """A row per lane with its minimum and maximum in units of cost."""
-        return np.ascontiguousarray((self._spec.bounds / self._spec.scale).T, "<f8")
-
-    @cached_property
-    def _keys(self) -> NDArray[np.uint64]:
-        if self._has_same_catalog:
-            return self._entries["key"][self._indexes]
-        ranges = self._bounds.view("V16").ravel().tolist()
-        keys = [
-            blake3(bounds + name.encode()).digest(_KEY_SIZE)
-            for name, bounds in zip(self._spec.lane_names, ranges, strict=True)
-        ]
-        return np.frombuffer(b"".join(keys), "<u8")
+        return msgspec.msgpack.encode(_EncodedHistory(_VERSION, b"", encoded_entries, caps, encoded_prices))
 
 
-def _decode_entries(stored: _EncodedHistory) -> NDArray[np.void]:
-    """Return the entries in the current version, with a blank one at index -1 for the unknown lanes."""
-    entry_type = _ENTRY_TYPES[stored.version]
-    entries = np.frombuffer(stored.entries + bytes(entry_type.itemsize), entry_type)
-    if stored.version == _VERSION:
-        return entries
-    converted = np.zeros(len(entries), _ENTRY_TYPES[_VERSION])
-    for name in ("key", "center", "count", "age"):
-        converted[name] = entries[name]
+def _compute_keys(spec: SessionSpec) -> NDArray[np.uint64]:
+    ranges = np.ascontiguousarray((spec.bounds / spec.scale).T, "<f8").tobytes()
+    range_hashes = np.frombuffer(_RANGE_CIPHER.encryptor().update(ranges), "<u8")[::2]
+    keys: NDArray[np.uint64] = range_hashes ^ np.frombuffer(b"".join(map(_hash_name, spec.lane_names)), "<u8")
+    return keys
+
+
+@lru_cache(maxsize=_CACHED_NAME_COUNT)
+def _hash_name(name: str) -> bytes:
+    return blake3(name.encode()).digest(_KEY_SIZE)
+
+
+def _convert_history(spec: SessionSpec, encoded: bytes) -> bytes:
+    """Return a history of outcome format 2 in the current version, for the lanes of `spec`."""
+    old = version2_history.History(spec, encoded).read_bands()
     # By default, a session serves as history if it counts half of the members.
-    converted["peak_count"] = np.minimum(2 * entries["count"].astype(np.float64), _MAX_PEAK_COUNT)
-    return converted
+    bands = Bands(old.centers, old.counts, 2 * old.counts, old.caps, np.full(spec.lane_count, np.nan))
+    return History(spec, b"").encode_update(bands, old.has_band)

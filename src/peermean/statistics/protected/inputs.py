@@ -10,7 +10,7 @@ from typing import Self
 
 import numpy as np
 
-from peermean.statistics.grids import compute_grid
+from peermean.statistics.grids import RELATIVE_GRID_SIZE, compute_grid, compute_relative_grid
 from peermean.statistics.protected.bands import (
     BASE_HALF_WIDTH,
     WeightName,
@@ -63,14 +63,18 @@ class MemberInputs:
                 slopes[-1] < 0
             )
             costs = np.where(is_cut, true_costs, costs)
-            prices = compute_grid(spec, len(slopes))
-            distances = BASE_HALF_WIDTH * np.maximum(np.abs(true_costs), compute_min_magnitudes(spec))
+            min_magnitudes = compute_min_magnitudes(spec)
+            if len(slopes) == RELATIVE_GRID_SIZE:
+                prices = compute_relative_grid(true_costs, min_magnitudes)
+            else:  # Release 0.2.0 stored this form.
+                prices = compute_grid(spec, len(slopes))
+            distances = BASE_HALF_WIDTH * np.maximum(np.abs(true_costs), min_magnitudes)
             ends = interpolate_slopes(
                 prices, slopes, np.stack([true_costs - distances, true_costs + distances])
             )
             steepness = np.maximum(np.abs(ends).max(axis=0), ranges["steepness"][0])
             weights["steepness"] = steepness * steepness_factors
-            prices, slopes = prices * cost_factors, slopes / steepness
+            prices, slopes = prices * np.where(is_cut, 1, cost_factors), slopes / steepness
         return cls(present, costs, weights, prices, slopes)
 
     def evaluate_curves(self, lanes: IntegerArray, prices: FloatArray) -> FloatArray:

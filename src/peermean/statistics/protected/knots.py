@@ -32,6 +32,7 @@ _LONG_RATIOS = (*_MEDIUM_RATIOS, 2.4, 3.4)
 # The sums of this many contributors fit in one element if the core has 7 steps.
 _COMPACT_CAPACITY, _MAX_COMPACT_PEAK_COUNT = 48, 32
 _PRICE_SEGMENT_COUNT = 6
+_RANGE_TOLERANCE = 0.08
 
 # The ratio of adjacent grid knots, and the largest one at the low end of a range with too few knots.
 _GRID_RATIO, _COARSE_GRID_RATIO = 1.18, 2.7
@@ -93,18 +94,21 @@ class LaneClass:
 
     def compute_band_ends(self, centers: FloatArray, counts: FloatArray) -> FloatArray:
         """Return the two ends of the core of a band around `centers`."""
-        offsets = _compute_band_offsets(counts, (), 1, self.bounds[0] < 0)
+        offsets = _compute_band_offsets(counts, (), 1, _find_signed_ranges(self.bounds))
         return np.clip(centers + offsets * self.compute_magnitudes(centers), *self.bounds)
 
     def compute_magnitudes(self, costs: FloatArray) -> FloatArray:
         return np.maximum(np.abs(costs), self.min_magnitudes)
 
     def locate_costs(self, costs: FloatArray) -> FloatArray:
-        """Return the fractional level of each cost. A cost at an end of the range is inside the knots."""
+        """Return the fractional level of each cost."""
         offsets = costs - self.knots[:-1]
         is_above = offsets >= self.widths
-        is_above[-1] &= offsets[-1] > 0
+        # Where the range cuts an outermost segment, a cost that noise may have taken beyond it is inside.
+        tolerances = _RANGE_TOLERANCE * np.abs(costs)
+        is_above[0] |= (self.widths[0] == 0) & (offsets[0] >= -tolerances)
         shares = np.maximum(np.minimum(offsets / np.maximum(self.widths, 1e-9), 1), is_above)
+        shares[-1] *= (self.widths[-1] > 0) | (offsets[-1] > tolerances)
         return add_rows(shares * self.steps)
 
     def compute_shares(self, levels: IntegerArray) -> FloatArray:
@@ -132,7 +136,7 @@ def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands) -> list[L
     for is_selected, ratios, steps, capacity in _list_band_formats(spec, member_count, bands):
         if len(lanes := np.flatnonzero(is_selected & bands.has_band)):
             core = range(len(ratios), len(steps) - len(ratios))
-            centers, is_signed = bands.centers[lanes], spec.minimums[lanes] < 0
+            centers, is_signed = bands.centers[lanes], _find_signed_ranges(bounds)[lanes]
             offsets = _compute_band_offsets(bands.counts[lanes], ratios, len(core), is_signed)
             prices = centers + offsets * np.maximum(np.abs(centers), min_magnitudes[lanes])
             lane_format = LaneFormat(steps, core, capacity, *band_extras)
@@ -168,6 +172,12 @@ def _list_band_formats(
     yield ~is_compact, _SHORT_RATIOS, (1, 1, 31, 3, 1), member_count
 
 
+def _find_signed_ranges(bounds: FloatArray) -> BooleanArray:
+    """Return the ranges of which over a sixteenth is negative. Their knots are spaced linearly."""
+    is_signed: BooleanArray = -16 * bounds[0] > bounds[1] - bounds[0]
+    return is_signed
+
+
 def _compute_band_offsets(
     counts: FloatArray, ratios: tuple[float, ...], core_count: int, is_signed: BooleanArray
 ) -> FloatArray:
@@ -190,7 +200,7 @@ def _list_grid_sizes(bounds: FloatArray, lanes: IntegerArray) -> Iterator[tuple[
     minimums, maximums = bounds[:, lanes]
     reaches = np.cumprod(np.full(_GRID_SIZES[-1], _GRID_RATIO))[np.array(_GRID_SIZES[:-1]) - 3]
     indexes = np.searchsorted(reaches, (maximums + MIN_MAGNITUDE) / (np.abs(minimums) + MIN_MAGNITUDE))
-    indexes[minimums < 0] = 2
+    indexes[_find_signed_ranges(bounds)[lanes]] = 2
     if (indexes == 0).any():
         yield lanes[indexes == 0], _GRID_SIZES[0]
     if wide_count := int(np.count_nonzero(indexes)):
@@ -201,15 +211,16 @@ def _list_grid_sizes(bounds: FloatArray, lanes: IntegerArray) -> Iterator[tuple[
 def _compute_grid(bounds: FloatArray, size: int, min_ratio: float) -> FloatArray:
     """Return geometric knots, or linear ones for negative costs. The first and last are outside the range."""
     minimums, maximums = bounds[0], np.maximum(bounds[1], bounds[0] + 1)
-    starts = np.maximum(minimums, 0) + MIN_MAGNITUDE
+    is_linear, offsets = _find_signed_ranges(bounds), np.maximum(-4 * minimums, MIN_MAGNITUDE)
+    starts = minimums + offsets
     stops = starts + (maximums - minimums)
     ratios = np.clip(compute_powers(stops / starts, 1 / (size - 2)), min_ratio, _GRID_RATIO)
     coarse_powers = np.cumprod(np.full(size, _COARSE_GRID_RATIO))
     prices = np.zeros((size + 1, len(starts)))
     for row in range(size - 2, 1, -1):
         stops = stops / ratios
-        prices[row] = np.minimum(stops, starts * coarse_powers[row - 2]) - MIN_MAGNITUDE
-    if (is_linear := minimums < 0).any():
+        prices[row] = np.minimum(stops, starts * coarse_powers[row - 2]) - offsets
+    if is_linear.any():
         fractions = np.arange(-1, size)[:, np.newaxis] / (size - 2)
         prices[:, is_linear] = minimums[is_linear] + fractions * (maximums - minimums)[is_linear]
     prices[1], prices[-2] = minimums, maximums

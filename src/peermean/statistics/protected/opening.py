@@ -52,13 +52,18 @@ class OpenedClass:
         is_valid &= is_opened & sums.is_consistent
         self.counts = np.where(is_valid, fields["count", 0], public_counts)
         outermost_counts = np.maximum(sums.counts - sums.segments[0], sums.segments[-1])
-        is_lost = ~is_opened & encoding.has_band & (public_counts <= _LOST_SHARE * bands.counts[self.lanes])
+        is_lost = encoding.has_band & (public_counts <= _LOST_SHARE * bands.counts[self.lanes])
+        is_outside = outermost_counts > _MAX_OUTERMOST_SHARE * sums.counts
+        if vector.can_overflow:
+            # On a lane that fell, a member at the highest knot may be the carry of those at the lowest.
+            has_fallen = 2 * sums.means < lane_class.knots[lane_class.format.core.start] + encoding.centers
+            is_outside |= is_lost & has_fallen & (sums.segments[-1] > 0)
         self.withheld: dict[WithheldReason, BooleanArray] = {
             # Members at an outermost knot have their own fields, but add to those of the weights.
             "too_many_contributors": (self.counts if sums.weights else public_counts) > capacity,
             "invalid_totals": is_opened & ~is_valid,
-            "outside_band": is_valid & (outermost_counts > _MAX_OUTERMOST_SHARE * sums.counts),
-            "contributors_lost": is_lost,
+            "outside_band": is_valid & is_outside,
+            "contributors_lost": is_lost & ~is_opened,
             "too_few_contributors": ~is_opened,
         }
         self.is_published: BooleanArray = ~np.logical_or.reduce(list(self.withheld.values()))

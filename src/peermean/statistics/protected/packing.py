@@ -135,6 +135,7 @@ class ClassVector:
         self._format, self._lanes = lane_class.format, lane_class.lanes
         self._statement = _compile_statement(lane_class.format)
         self._member_count = member_count
+        self.can_overflow = member_count > lane_class.format.capacity
         lane_count = len(self._lanes)
         counter_count = _MAX_COUNTERS_PER_ELEMENT if lane_count >= _MIN_PACKED_LANE_COUNT else 1
         self._multipliers = compute_counter_multipliers(member_count)[:counter_count]

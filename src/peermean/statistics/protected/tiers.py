@@ -72,4 +72,8 @@ class TierEstimate:
         rows = (lane_class.prices[1:-1] <= means).sum(axis=0)
         steps = np.diff(lane_class.prices, axis=0)[rows, np.arange(len(rows))]
         costs_per_radian = steps * (len(_COSINES) / (2 * math.pi))
-        return cls(tiers, selected[0] / counts, angles * costs_per_radian, costs_per_radian / selected[0])
+        lowest, highest = (
+            lane_class.integrate_shares(rule(segments / counts)) for rule in (np.floor, np.ceil)
+        )
+        shifts = np.clip(angles * costs_per_radian, lowest - means, highest - means)
+        return cls(tiers, selected[0] / counts, shifts, costs_per_radian / selected[0])

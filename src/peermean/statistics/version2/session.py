@@ -5,8 +5,8 @@ from dataclasses import replace
 
 import numpy as np
 
+from peermean.statistics.component import PassTotals
 from peermean.statistics.layout import ExactLayout
-from peermean.statistics.plan import PassTotals
 from peermean.statistics.results import LaneResult, Protections
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.version2.band_pass import BandPass
