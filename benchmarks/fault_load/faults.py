@@ -26,7 +26,7 @@ MASS_FAULT_SHARES = {
 DURATION_RANGE_SECONDS = (0.5, 8.0)
 BRIEF_PAUSE_SHARE = 0.01
 BRIEF_PAUSE_SECONDS = 1.0
-"""It starts at the close, and is shorter than the default grace period."""
+"""It starts at the close, and is shorter than the sessions' grace period."""
 
 
 class Fault(NamedTuple):

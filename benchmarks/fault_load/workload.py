@@ -92,7 +92,9 @@ class PlannedSession:
     def document(self) -> bytes:
         fields = _get_session_fields(self.kind, self.market)
         return json.dumps(
-            self.market.get_spec_document(self.topic, self.period, mode=self.mode, **fields)
+            self.market.get_spec_document(
+                self.topic, self.period, mode=self.mode, grace_seconds=1.2, **fields
+            )
         ).encode()
 
     @cached_property

@@ -1,9 +1,10 @@
 """A member that is absent at the close for at most the grace period is counted, and nobody waits in vain."""
 
 import pytest
+from msgspec.structs import replace
 
 from peermean.errors import InvalidInputError
-from peermean.statistics.spec import DEFAULT_GRACE_SECONDS, decode_encoded_spec, encode_spec
+from peermean.statistics.spec import decode_encoded_spec, encode_spec
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
@@ -21,7 +22,7 @@ def run_session(session, members):
     return counted, session.simulation.now_seconds - started_at_seconds
 
 
-@pytest.mark.parametrize(("fields", "is_counted"), [({}, True), ({"grace_seconds": 0}, False)])
+@pytest.mark.parametrize(("fields", "is_counted"), [({"grace_seconds": 1.2}, True), ({}, False)])
 def test_pause_of_one_second_at_the_close(fields, is_counted):
     simulation = Simulation(MEMBER_COUNT, seed=1)
     session = FreightSession(simulation, **fields)
@@ -95,10 +96,12 @@ def test_member_that_fails_in_any_phase_and_returns_in_time_is_counted(fault, ho
     assert run_session(session, EVERYONE)[0] == EVERYONE
 
 
-def test_default_is_not_encoded_and_other_values_are_bounded():
+def test_default_of_stored_sessions_is_not_encoded_and_other_values_are_bounded():
     simulation = Simulation(MEMBER_COUNT, seed=1)
-    encoded = encode_spec(FreightSession(simulation, submitters=()).spec)
+    spec = FreightSession(simulation, submitters=()).spec
+    assert decode_encoded_spec(encode_spec(spec)).grace_seconds == 0
+    encoded = encode_spec(replace(spec, grace_seconds=1.2))
     assert b"grace" not in encoded
-    assert decode_encoded_spec(encoded).grace_seconds == DEFAULT_GRACE_SECONDS
+    assert decode_encoded_spec(encoded).grace_seconds == 1.2
     with pytest.raises(InvalidInputError, match="grace_seconds must be between 0 and 600"):
         FreightSession(simulation, 1, grace_seconds=601)

@@ -7,7 +7,7 @@ import pytest
 
 from peermean.protocol.dealing.items import BLOCK_COUNT, ROLE_BLOCKS
 from peermean.protocol.manifest.model import get_lane_mask_candidates
-from peermean.protocol.phases.contribution.messages import Dealing, DealingReceipt
+from peermean.protocol.phases.contribution.messages import Dealing, DealingCertified, DealingReceipt
 from tests.protocol.contribution_harness import ROTATION_SEED, Network, create_members
 from tests.protocol.harness_context import HEDGE_TICKS
 
@@ -63,16 +63,18 @@ def test_silent_holders_are_replaced_after_their_timeout(silent_count, hedge_cou
     network.run_ticks(hedge_count * HEDGE_TICKS)
     assert len(network.get_roles(DEALER)) == 5
     network.run_ticks(2 * network.max_delay + 1)
-    assert count_proofs(network) == 5 + silent_count
+    assert count_proofs(network) == 5 + max(silent_count, 2)
     network.run_ticks()
-    assert count_proofs(network) == 5 + silent_count
+    assert count_proofs(network) == 5 + max(silent_count, 2)
     assert all(network.get_entries()[DEALER].used_dealings)
     network.finish_session()
 
 
-def test_silent_spare_holder_is_replaced_too():
+def test_silent_spare_holder_costs_no_second_timeout():
     network, silent, _ = create_network(1)
     silent.append(network.members[DEALER].contribution.dealer._assigner.rank_holders()[0])
+    network.run_ticks(HEDGE_TICKS + 4 * network.max_delay)
+    assert any(sender == DEALER for sender, _, _ in network.get_sent_messages(DealingCertified))
     network.run_ticks()
     assert count_proofs(network) == 7
     assert all(network.get_entries()[DEALER].used_dealings)

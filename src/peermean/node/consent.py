@@ -16,7 +16,7 @@ from peermean.crypto.hashing import compute_digest
 from peermean.errors import ConflictError, NotFoundError
 from peermean.statistics.names import normalize_name
 from peermean.statistics.projection import are_parameters_approved, find_unchanged_lanes
-from peermean.statistics.spec import SessionSpec, encode_spec
+from peermean.statistics.spec import UNENCODED_GRACE_SECONDS, SessionSpec, encode_spec
 from peermean.statistics.submission import remove_limits
 from peermean.storage.store import Store
 
@@ -80,5 +80,9 @@ def _get_topic_prefix(spec: SessionSpec) -> str:
 
 
 def _get_terms_key(spec: SessionSpec) -> str:
-    terms = encode_spec(msgspec.structs.replace(spec, topic="", period="", closes_at=None))
+    # The approval of a session with the default grace period of 0.2.0 covers today's default.
+    grace_seconds = spec.grace_seconds or UNENCODED_GRACE_SECONDS
+    terms = encode_spec(
+        msgspec.structs.replace(spec, topic="", period="", closes_at=None, grace_seconds=grace_seconds)
+    )
     return _get_topic_prefix(spec) + compute_digest("terms", terms)[:16].hex()

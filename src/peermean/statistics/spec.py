@@ -23,7 +23,9 @@ ENCODING_VERSION = 2
 # Has no `mode`, so its sessions are exact. Stored announcements keep it, because session IDs cover it.
 LEGACY_ENCODING_VERSION = 1
 DEFAULT_MODE: "Mode" = "protected"
-DEFAULT_GRACE_SECONDS = 1.2
+DEFAULT_GRACE_SECONDS = 0.0
+UNENCODED_GRACE_SECONDS = 1.2
+"""The value that the canonical encoding omits. Stored announcements and approvals rely on it."""
 STATISTIC_NAMES = ("mean", "weighted_mean", "trimmed_mean", "median", "quartiles")
 RANK_STATISTIC_NAMES = frozenset({"trimmed_mean", "median", "quartiles"})
 
@@ -152,11 +154,15 @@ class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
         return np.ceil((self.maximums - self.minimums) * self.noise).astype(np.int64)
 
 
+class _EncodedParameters(SessionSpec, frozen=True):
+    grace_seconds: float = UNENCODED_GRACE_SECONDS
+
+
 class _EncodedSpec(Struct, array_like=True, forbid_unknown_fields=True):
     """The columns are decoded as views, so a running session shares them with its announcement."""
 
     version: int
-    parameters: SessionSpec
+    parameters: _EncodedParameters
     encoded_names: memoryview
     bound_type: Literal["<i4", "<i8"]
     bounds: memoryview
@@ -193,7 +199,7 @@ def encode_spec(spec: SessionSpec) -> bytes:
     mode = DEFAULT_MODE if version == LEGACY_ENCODING_VERSION else spec.mode
     # The round trip turns an integer in a float field into a float.
     parameters = msgspec.msgpack.decode(
-        _encoder.encode(msgspec.structs.replace(spec, lanes=(), mode=mode)), type=SessionSpec
+        _encoder.encode(msgspec.structs.asdict(spec) | {"lanes": (), "mode": mode}), type=_EncodedParameters
     )
     bound_type: Literal["<i4", "<i8"] = "<i4" if (np.abs(spec.bounds) < 2**31).all() else "<i8"
     encoded_names = memoryview(_encoder.encode(spec.lane_names))
@@ -217,7 +223,8 @@ def decode_encoded_spec(data: bytes) -> SessionSpec:
         encoded.encoded_names, bounds, encoded.parameters.scale, is_legacy, encoded.attributes or b"", prices
     )
     mode = "exact" if is_legacy else encoded.parameters.mode
-    return msgspec.structs.replace(encoded.parameters, lanes=catalog, mode=mode)
+    parameters = msgspec.structs.replace(encoded.parameters, lanes=catalog, mode=mode)
+    return SessionSpec(**msgspec.structs.asdict(parameters))
 
 
 def _parse_time(text: str) -> float:

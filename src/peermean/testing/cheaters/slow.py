@@ -36,7 +36,7 @@ DELAY_HEDGES: dict[type[Message], float] = {
     messages.DealingReceipt: 0.8,
     messages.DealingCertified: 0.8,
     messages.EntryReceipt: 0.8,
-    messages.EntryCertified: VICTIM_DELAY_HEDGES - 1,
+    messages.EntryCertified: VICTIM_DELAY_HEDGES,
 }
 MARGIN_ROUND_TRIPS = 2
 """A timer fires at the end of a round of the clock, up to one round trip late."""

@@ -12,6 +12,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import zip_longest
@@ -21,6 +22,7 @@ import numpy as np
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.certificates import (
     RECEIPT_THRESHOLD,
+    DealingCertificate,
     Entry,
     Receipt,
     compute_complaint_statement,
@@ -44,12 +46,13 @@ from peermean.protocol.phases.agreement.attestation import UnverifiedEntries
 from peermean.protocol.phases.agreement.evidence import CertificateStore, check_certificate_count
 from peermean.protocol.phases.agreement.messages import (
     CertificateRequest,
+    CertificateSet,
     Report,
 )
 
-VICTIM_DELAY_HEDGES = 4
+VICTIM_DELAY_HEDGES = 2.5
 """By how much F cheating neighbors can delay the entry of an honest member."""
-SHARE_PER_HEDGE = 0.02
+SHARE_PER_HEDGE = 0.01
 """For each such share of awaited members, the deadline is one hedge later."""
 
 EARLY_POLL_SHARE = 0.03
@@ -64,8 +67,9 @@ CollectionCallback = Callable[[list[Entry], list[Accusation]], None]
 @dataclass
 class _Attempt:
     on_complete: CollectionCallback
+    quorum_seconds: float = math.inf
     deadline_seconds: float = math.inf
-    """Since the start of the instance."""
+    """Both count from the start of the instance."""
     had_outage: bool = False
     is_overdue: bool = False
     fetch_round_trips: int | None = None
@@ -91,6 +95,8 @@ class ReportCollector(Step):
         self._is_suspected = self._is_finished.copy()
         self._downtimes: defaultdict[int, dict[int, int]] = defaultdict(dict)
         """By suspect and reporting neighbor."""
+        self._reported_dealings: dict[int, tuple[DealingCertificate, ...]] = {}
+        """By sender. They are verified only if their dealer gets no entry."""
         self._grace_end_seconds = 0.0
         self._max_awaited_downtime_seconds = 0.0
         self._complaints: defaultdict[int, dict[int, Receipt]] = defaultdict(dict)
@@ -180,7 +186,8 @@ class ReportCollector(Step):
             )
         check_certificate_count(self.context, report.evidence)
         self._unverified.add_report(sender, report)
-        self._store.add_certificates(report.evidence)
+        self._store.add_certificates(CertificateSet(report.evidence.entries))
+        self._reported_dealings[sender] = report.evidence.dealings
         for accused, complaint in report.complaints:
             statement = compute_complaint_statement(self.context.instance_id, accused)
             if complaint.signer != sender or not verify_receipts(roster, accused, statement, (complaint,), 1):
@@ -262,12 +269,15 @@ class ReportCollector(Step):
             self.queue_evaluation()
 
         context, elapsed_seconds = self.context, self._timer.get_elapsed_seconds()
-        hedge_count = VICTIM_DELAY_HEDGES + awaited_count / (SHARE_PER_HEDGE * context.roster.member_count)
-        upload_seconds = self._timer.compute_upload_seconds()
-        slow_member_seconds = SLOW_MEMBER_SECONDS_PER_PERCENT * 100 / context.roster.member_count
+        hedge_seconds, member_count = self._timer.get_hedge_seconds(), context.roster.member_count
+        attempt.quorum_seconds = min(attempt.quorum_seconds, elapsed_seconds)
+        slow_member_seconds = min(
+            SLOW_MEMBER_SECONDS_PER_PERCENT * 100 / member_count, MAX_SLOW_MEMBER_SECONDS
+        )
         deadline_seconds = max(
-            elapsed_seconds + hedge_count * self._timer.get_hedge_seconds(),
-            max(self._grace_end_seconds, upload_seconds) + min(slow_member_seconds, MAX_SLOW_MEMBER_SECONDS),
+            elapsed_seconds + hedge_seconds * awaited_count / (SHARE_PER_HEDGE * member_count),
+            attempt.quorum_seconds + hedge_seconds * VICTIM_DELAY_HEDGES,
+            max(self._grace_end_seconds, self._timer.compute_upload_seconds()) + slow_member_seconds,
         )
         if deadline_seconds < attempt.deadline_seconds:
             attempt.deadline_seconds = deadline_seconds
@@ -324,6 +334,9 @@ class ReportCollector(Step):
     def _find_uncertified_dealings(self, entries: dict[int, Entry]) -> dict[tuple[int, bytes], list[int]]:
         """Return the users of each used dealing, as (issuer, digest), that has no known certificate."""
         users = find_dealings_without_entry(self.context.roster, entries.values())
+        for user in sorted({user for dealing_users in users.values() for user in dealing_users}):
+            with suppress(ProtocolViolationError):
+                self._store.add_certificates(CertificateSet((), self._reported_dealings.pop(user, ())))
         return {key: users[key] for key in users if not self._store.is_dealing_certified(*key)}
 
     def _list_accusations(self, entries: dict[int, Entry]) -> list[Accusation]:

@@ -27,7 +27,7 @@ class Report(Message, tag=49, frozen=True):
     attestations: tuple[bytes, ...]
     """Per neighbor, in roster order: the digest of its entry certificate if verified, or `b""`."""
     evidence: CertificateSet
-    """What the member has of the certificates of `suspects`."""
+    """What the member has of the certificates of `suspects`, and of neighbors without an entry."""
     suspects: tuple[int, ...]
     """The neighbors that are down at the time of the report, or have cheated."""
     complaints: tuple[tuple[int, Receipt], ...]

@@ -106,7 +106,12 @@ class Reporter(Step):
         }
         certificates = map(contribution.get_entry_certificate, context.neighbors)
         attestations = tuple(map(compute_attestation, certificates))
-        evidence = self._store.gather_certificates((vertex, digests.get(vertex, ())) for vertex in suspects)
+        vertices = [
+            peer
+            for peer in context.neighbors
+            if peer in suspects or not contribution.get_entry_certificate(peer)
+        ]
+        evidence = self._store.gather_certificates((vertex, digests.get(vertex, ())) for vertex in vertices)
         evidence = CertificateSet(
             (*evidence.entries, *contribution.list_guest_certificates()), evidence.dealings
         )

@@ -124,7 +124,9 @@ class RoleAssigner:
     def _send_wave(self, holders: Iterable[int]) -> None:
         self._wave_count += 1
         self._is_wave_overdue = False
-        self._assign_roles(holders, (role for role in range(ROLE_COUNT) if role not in self._receipts))
+        roles = [role for role in range(ROLE_COUNT) if role not in self._receipts]
+        # One spare holder could be the second cheater, which would double the delay.
+        self._assign_roles(holders, roles * FAULT_BOUND if len(roles) == 1 else roles)
         self._start_timer()
 
     def _assign_roles(self, holders: Iterable[int], roles: Iterable[int]) -> None:
