@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.errors import InvalidInputError
-from peermean.statistics.spec import decode_encoded_spec, encode_spec
+from peermean.statistics.spec import UNENCODED_GRACE_SECONDS, decode_encoded_spec, encode_spec
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 
@@ -100,7 +100,7 @@ def test_default_of_stored_sessions_is_not_encoded_and_other_values_are_bounded(
     simulation = Simulation(MEMBER_COUNT, seed=1)
     spec = FreightSession(simulation, submitters=()).spec
     assert decode_encoded_spec(encode_spec(spec)).grace_seconds == 0
-    encoded = encode_spec(replace(spec, grace_seconds=1.2))
+    encoded = encode_spec(replace(spec, grace_seconds=UNENCODED_GRACE_SECONDS))
     assert b"grace" not in encoded
     assert decode_encoded_spec(encoded).grace_seconds == 1.2
     with pytest.raises(InvalidInputError, match="grace_seconds must be between 0 and 600"):

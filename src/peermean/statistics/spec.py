@@ -198,9 +198,10 @@ def encode_spec(spec: SessionSpec) -> bytes:
     # The encoder omits a default, and the legacy version must have no `mode`.
     mode = DEFAULT_MODE if version == LEGACY_ENCODING_VERSION else spec.mode
     # The round trip turns an integer in a float field into a float.
-    parameters = msgspec.msgpack.decode(
-        _encoder.encode(msgspec.structs.asdict(spec) | {"lanes": (), "mode": mode}), type=_EncodedParameters
+    parameters = _EncodedParameters(
+        **msgspec.structs.asdict(msgspec.structs.replace(spec, lanes=(), mode=mode))
     )
+    parameters = msgspec.msgpack.decode(_encoder.encode(parameters), type=_EncodedParameters)
     bound_type: Literal["<i4", "<i8"] = "<i4" if (np.abs(spec.bounds) < 2**31).all() else "<i8"
     encoded_names = memoryview(_encoder.encode(spec.lane_names))
     bounds = memoryview(spec.bounds.astype(bound_type).tobytes())

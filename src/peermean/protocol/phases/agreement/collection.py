@@ -34,6 +34,7 @@ from peermean.protocol.core.quorum import compute_coverage, describe_missing_quo
 from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import (
     CERTIFICATE_FETCH_ROUND_TRIPS,
+    HOST_SELECTION_HEDGES,
     MAX_SLOW_MEMBER_SECONDS,
     REPORT_ROUND_TRIPS,
     REQUEST_ROUND_TRIPS,
@@ -276,7 +277,8 @@ class ReportCollector(Step):
         )
         deadline_seconds = max(
             elapsed_seconds + hedge_seconds * awaited_count / (SHARE_PER_HEDGE * member_count),
-            attempt.quorum_seconds + hedge_seconds * VICTIM_DELAY_HEDGES,
+            attempt.quorum_seconds
+            + hedge_seconds * (VICTIM_DELAY_HEDGES + HOST_SELECTION_HEDGES * context.is_retry),
             max(self._grace_end_seconds, self._timer.compute_upload_seconds()) + slow_member_seconds,
         )
         if deadline_seconds < attempt.deadline_seconds:

@@ -104,8 +104,6 @@ class Dealer(Step):
         self._rounds = tuple(Round(context, self._timer, self.holders) for _ in range(3))
         self._offer_round, self._challenge_round, self._certificate_round = self._rounds
         self._offer_round.peers = set(self._active_issuers)
-        if not self.users:
-            self._challenge_round.required_count = 0
         self._progress_count = 0
         self._abstainers: set[int] = set()
         self._assigner: RoleAssigner | None = None

@@ -4,8 +4,7 @@
 2. One with fewer than 2F + 1 chooses the neighbor with the most, and tells its neighbors its guest ID.
 3. Every member tells its neighbors its guests, to which they then issue masks.
 
-Nothing here affects safety: a false message costs an unused mask, or a guest its entry. A round does not
-wait for a suspected neighbor.
+Nothing here affects safety: a false message costs an unused mask, or a guest its entry.
 """
 
 from collections.abc import Callable
@@ -16,10 +15,12 @@ from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.dealers import create_guest_id, get_holders, get_member, get_vertex, is_guest
 from peermean.protocol.core.hedge_timer import HedgeTimer
 from peermean.protocol.core.step import Callback, Context, Handlers, ProtocolViolationError, Step
+from peermean.protocol.core.timeouts import HOST_SELECTION_HEDGES
 from peermean.protocol.phases.contribution.messages import Abstention, GuestList, HostChoice, LiveNeighbors
 from peermean.protocol.phases.contribution.rounds import require_member
 
 NONCE_SIZE = 16
+ROUND_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -57,23 +58,25 @@ class HostSelection(Step):
         context, self._on_placement = self.context, on_placement
         live_neighbors = tuple(peer for peer in context.neighbors if not context.is_suspected(peer))
         context.multicast(context.neighbors, LiveNeighbors(live_neighbors))
-        needs_host = may_be_guest and len(live_neighbors) < RECEIPT_THRESHOLD
-        self._begin_round(self._live_neighbors, partial(self._choose_host, needs_host))
+        self._begin_round(self._live_neighbors, partial(self._choose_host, may_be_guest))
+        # A neighbor that has waited out one round is in time for the next.
+        for round_count in range(1, ROUND_COUNT + 1):
+            hedge_count = HOST_SELECTION_HEDGES - ROUND_COUNT + round_count
+            self._timer.call_after_hedges(hedge_count, partial(self._end_round, round_count))
 
     def stop(self) -> None:
         self._round = None
 
     def handle_peer_change(self) -> None:
-        if self._round is not None and all(
-            self.context.is_suspected(peer) for peer in self._awaited - self._round[0].keys()
-        ):
+        # The manifest must omit a guest that has enough neighbors, so a suspicion does not make one.
+        has_neighbors = len(self._live_neighbors) >= RECEIPT_THRESHOLD
+        is_absent = self.context.is_suspected if has_neighbors else self.context.is_down
+        if self._round is not None and all(map(is_absent, self._awaited - self._round[0].keys())):
             self._end_round(self._round_count)
 
     def _begin_round(self, answers: dict[int, tuple[int, ...]], on_end: Callback) -> None:
         self._round = (answers, on_end)
         self._round_count += 1
-        # The timeouts grow, so that a neighbor that has waited out one round is in time for the next.
-        self._timer.call_after_hedges(2 * self._round_count, partial(self._end_round, self._round_count))
         self.handle_peer_change()
 
     def _end_round(self, round_count: int) -> None:
@@ -82,9 +85,9 @@ class HostSelection(Step):
             self._awaited &= answers.keys()
             on_end()
 
-    def _choose_host(self, needs_host: bool) -> None:
+    def _choose_host(self, may_be_guest: bool) -> None:
         context, guest_id = self.context, None
-        if needs_host and self._live_neighbors:
+        if may_be_guest and 0 < len(self._live_neighbors) < RECEIPT_THRESHOLD:
             holders = {host: set(live) - {context.own_index} for host, live in self._live_neighbors.items()}
             host = max(holders, key=lambda host: len(holders[host]))
             if len(holders[host]) >= RECEIPT_THRESHOLD:

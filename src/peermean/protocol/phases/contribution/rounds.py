@@ -67,7 +67,7 @@ class Round:
         self.check_progress()
 
     def check_progress(self) -> None:
-        is_over = self._is_expired
+        is_over = self._is_expired or self.peers <= self._answered
         if not is_over and len(self._answered & self._holders) >= self.required_count:
             awaited_count = sum(not self._context.is_down(peer) for peer in self.peers - self._answered)
             is_over = not awaited_count
