@@ -15,7 +15,7 @@ _SETTING_RANGES = {
     "persistent_noise": (0, 0.1),
     "exposure_budget": (1, 10**6),
 }
-"""The lowest `max_grace_seconds` admits a session with the default grace period."""
+"""The lowest `max_grace_seconds` admits a session with the default grace period of 0.2.0."""
 
 
 class StoredSessionPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
