@@ -95,3 +95,18 @@ def test_the_table_of_a_curve_depends_on_neither_the_range_nor_the_grid_size():
         submission = tabulate_curves(spec, {"L0": [(1000, 900), (1900, 0), (2100, 50), (3000, 1100)]})
         inputs.append(MemberInputs.from_submission(spec, submission, b"secret", 0.04))
     np.testing.assert_equal(*map(vars, inputs))
+
+
+@pytest.mark.parametrize("bounds", [(-1000, 12_000), (1000, 2300)])
+def test_parabolas_with_the_same_noisy_minimum_give_the_same_slopes(bounds):
+    spec = create_spec([bounds], mode="protected", objective=Objective("curve", max_slope=10**6))
+
+    def compute_curve_inputs(cost, persistent_noise):
+        submission = tabulate_curves(spec, {"L0": lambda price: (price - cost) ** 2})
+        return MemberInputs.from_submission(spec, submission, b"other", persistent_noise)
+
+    noisy = compute_curve_inputs(2000, 0.04)
+    plain = compute_curve_inputs(noisy.costs.item() / 100, 0)
+    arguments = np.arange(1), np.linspace(120_000, 280_000, 9)[:, np.newaxis]
+    assert abs(noisy.costs.item() - 200_000) > 2000
+    assert noisy.evaluate_curves(*arguments) == pytest.approx(plain.evaluate_curves(*arguments), abs=1e-3)

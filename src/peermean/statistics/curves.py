@@ -62,12 +62,22 @@ def _tabulate_around_minimizers(
         index = spec.lane_indexes[name]
         lane = spec.lanes[index]
         if callable(curve):
-            slopes[index], _ = _tabulate_function(lane, curve, grid[index].clip(lane.min, lane.max), np.inf)
+            slopes[index] = _extrapolate_function(lane, curve, grid[index])
         else:
             slopes[index], _ = _tabulate_points(lane, curve, grid[index])
     # `max_slope` has been checked only within the range.
     max_slope = (spec.objective.max_slope if spec.objective else None) or np.inf
     return replace(submission, slopes=slopes.clip(-max_slope, max_slope))
+
+
+def _extrapolate_function(lane: LaneSpec, function: Callable[[float], float], grid: FloatArray) -> FloatArray:
+    """Continue the slopes linearly beyond the range. A bend at its public end would reveal the noise."""
+    clipped = grid.clip(lane.min, lane.max)
+    prices, indexes = np.unique(clipped, return_inverse=True)
+    slopes, _ = _tabulate_function(lane, function, prices, np.inf)
+    curvatures = np.gradient(slopes, prices) if len(prices) > 1 else np.zeros(1)
+    extended: FloatArray = slopes[indexes] + curvatures[indexes] * (grid - clipped)
+    return extended
 
 
 def _tabulate_function(

@@ -35,5 +35,8 @@ def compute_relative_grid(minimizers: FloatArray, min_magnitudes: FloatArray) ->
     """
     fractions = np.linspace(-1, 1, RELATIVE_GRID_SIZE)[:, np.newaxis]
     offsets = fractions * (0.5 + 2.5 * np.abs(fractions) ** 3)
-    grid: FloatArray = minimizers + offsets * np.maximum(np.abs(minimizers), min_magnitudes)
+    # The spacing stays a multiple of the minimizer, because `min_magnitudes` are public.
+    magnitudes = np.maximum(np.abs(minimizers), 1)
+    magnitudes *= 4 ** np.ceil(np.log2(np.maximum(min_magnitudes / (2 * magnitudes), 1)) / 2)
+    grid: FloatArray = minimizers + offsets * magnitudes
     return grid

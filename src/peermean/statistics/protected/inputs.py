@@ -68,7 +68,8 @@ class MemberInputs:
                 prices = compute_relative_grid(true_costs, min_magnitudes)
             else:  # Release 0.2.0 stored this form.
                 prices = compute_grid(spec, len(slopes))
-            distances = BASE_HALF_WIDTH * np.maximum(np.abs(true_costs), min_magnitudes)
+            # A public distance would reveal the factor that it is multiplied by.
+            distances = BASE_HALF_WIDTH * np.maximum(np.abs(true_costs), min_magnitudes / cost_factors)
             ends = interpolate_slopes(
                 prices, slopes, np.stack([true_costs - distances, true_costs + distances])
             )
