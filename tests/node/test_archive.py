@@ -5,6 +5,8 @@ import contextlib
 import os
 import random
 import shutil
+from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -182,6 +184,20 @@ def test_old_or_missing_file_is_rebuilt_and_two_are_corruption(tmp_path, is_miss
         roll_back_file(name)
     with pytest.raises(CorruptionError, match="missing, damaged or old copies"):
         read_values(directory)
+
+
+def test_interrupted_rebuild_keeps_the_damaged_file(tmp_path, monkeypatch):
+    async def rebuild_primary():
+        async with open_store(tmp_path) as store:
+            store.archive.damaged_names.add(PRIMARY_NAME)
+            await store.repair_archive(verifies_files=False)
+
+    write_archived_values(tmp_path, values := generate_values())
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "replace", mock.Mock(side_effect=OSError("injected")))
+        with pytest.raises(StorageError, match="injected"):
+            asyncio.run(rebuild_primary())
+    assert read_values(tmp_path) == (values, [])
 
 
 def test_archive_without_its_log_is_moved_aside(tmp_path):

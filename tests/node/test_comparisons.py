@@ -3,7 +3,6 @@
 import asyncio
 from unittest import mock
 
-import msgspec
 import pytest
 
 from peermean.api.documents import ComparisonQuery
@@ -25,7 +24,7 @@ def test_table_has_the_margin_of_the_mean_and_the_withheld_reason(statistic, exp
     session = SessionRow(1, 0.0, b"\0", "van", "1", "done", 1.0, "van/1")
     sessions = mock.create_autospec(SessionService, instance=True)
     sessions.find_rows.return_value = [session]
-    sessions.render_result.return_value = msgspec.json.encode(SessionResult("00", "van", "1", [], {}, lanes))
+    sessions.compute_result.return_value = SessionResult("00", "van", "1", [], {}, lanes)
     sessions.get_spec.return_value = SessionSpec(
         "van", "1", [LaneSpec(lane.lane, 100, 5000) for lane in lanes], statistics=("mean", "median")
     )

@@ -2,7 +2,9 @@
 
 import re
 from collections.abc import Sequence
+from functools import lru_cache
 
+_MAX_CACHED_PERIODS = 2**14
 _MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
 _COMPONENT_PATTERN = re.compile(
     r"[0-9]+|(?<![a-z])(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?"
@@ -16,13 +18,18 @@ def sort_period_indexes(periods: Sequence[str]) -> list[int]:
     They are sorted by date only if all have one unambiguous format with a year. `Dec` can precede or follow
     `Jan`, so any other periods stay in announcement order.
     """
-    formats = {_COMPONENT_PATTERN.sub("#", period.casefold().strip()) for period in periods}
-    dates = [_parse_date(period) for period in periods]
+    formats, dates = set(map(_extract_format, periods)), list(map(_parse_date, periods))
     if len(formats) > 1 or not all(dates):
         return list(range(len(periods)))
     return sorted(range(len(periods)), key=dates.__getitem__)
 
 
+@lru_cache(maxsize=_MAX_CACHED_PERIODS)
+def _extract_format(period: str) -> str:
+    return _COMPONENT_PATTERN.sub("#", period.casefold().strip())
+
+
+@lru_cache(maxsize=_MAX_CACHED_PERIODS)
 def _parse_date(period: str) -> tuple[int, ...]:
     """Return the year and the smaller units of `period`, or an empty tuple if their order is unknown."""
     components = _COMPONENT_PATTERN.findall(period.casefold())

@@ -34,8 +34,7 @@ MAX_COMMIT_KEY_COUNT = 500
 INTERVAL_SECONDS = 5.0
 
 _SHARED_PREFIXES = (LOCK_PREFIX, "node/checked-files/", "node/approved-terms/", "webhook/")
-_ROSTER_PREFIXES = ("submission/", "announced-spec/", "period/")
-_EXPIRING_PREFIXES = (f"{LOCK_PREFIX}recent/", f"{LOCK_PREFIX}exposure/")
+_ROSTER_PREFIXES = ("submission/", "announced-spec/", "period/", "result-count/")
 _SUMMARY_PREFIX = f"{LOCK_PREFIX}summary/"
 _DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 
@@ -105,14 +104,13 @@ class Archiver:
             unfinished = read_recent_records(store, roster, "unfinished")
             moves_by_id |= {record.session_id.hex(): [] for record in unfinished}
         for key in (key for prefix in prefixes for key in store.list_recent_keys(prefix)):
-            if not key.startswith(_EXPIRING_PREFIXES):
-                *_, session_id = "", *_DIGEST_PATTERN.findall(key)
-                series = None
-                if key.startswith(HISTORY_PREFIX):
-                    series = _compute_series("history", key.split("/")[2])
-                elif key.startswith(_SUMMARY_PREFIX):  # Most of a summary is the hashes of its lanes.
-                    series = _compute_series("summary", topics.get(session_id, ""))
-                moves_by_id.get(session_id, other_moves).append(_Move(key, series))
+            *_, session_id = "", *_DIGEST_PATTERN.findall(key)
+            series = None
+            if key.startswith(HISTORY_PREFIX):
+                series = _compute_series("history", key.split("/")[2])
+            elif key.startswith(_SUMMARY_PREFIX):  # Most of a summary is the hashes of its lanes.
+                series = _compute_series("summary", topics.get(session_id, ""))
+            moves_by_id.get(session_id, other_moves).append(_Move(key, series))
         return [move for row in rows for move in sessions[row]] + other_moves
 
     def _plan_sessions(self, rosters: Sequence[Roster]) -> dict[SessionRow, list[_Move]]:

@@ -117,7 +117,7 @@ class Automation:
         period, start = get_period(rule.every, now)
         closes_at = start + timedelta(hours=rule.open_hours)
         query = SessionFilter(normalized_name=normalize_session_name(spec.topic, period))
-        if now < closes_at and not self._sessions.find_rows(query):
+        if now < closes_at and not (self._sessions.find_rows(query) or self._sessions.lacks_own_sessions()):
             spec = msgspec.structs.replace(spec, period=period, closes_at=closes_at.timestamp())
             await self._sessions.announce_session(spec)
 

@@ -7,6 +7,7 @@ import operator
 import re
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -18,6 +19,7 @@ from peermean.files.periods import sort_period_indexes
 from peermean.files.results import describe_protections, label_protections
 from peermean.node.sessions import SessionService
 from peermean.statistics.catalog import DISTANCE_ATTRIBUTES
+from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
 from peermean.storage.session_table import SessionFilter, SessionRow
 
@@ -103,7 +105,7 @@ class ComparisonService:
     async def _load_benchmarks(self, session_id: str) -> _Benchmarks:
         benchmarks = self._cached_benchmarks.pop(session_id, None)
         if benchmarks is None:
-            result = await self._sessions.render_result(session_id)
+            result = await self._sessions.compute_result(session_id)
             statistics = _list_statistics(self._sessions.get_spec(session_id))
             benchmarks = await asyncio.to_thread(_extract_benchmarks, result, statistics)
         self._cached_benchmarks[session_id] = benchmarks
@@ -120,14 +122,17 @@ def _list_statistics(spec: SessionSpec) -> list[str]:
     return fields
 
 
-def _extract_benchmarks(result: bytes, statistics: Sequence[str]) -> _Benchmarks:
-    document = msgspec.json.decode(result)
-    lanes = document["lanes"]
+def _extract_benchmarks(result: SessionResult, statistics: Sequence[str]) -> _Benchmarks:
+    def list_values(name: str) -> list[Any]:
+        values = map(operator.attrgetter(name), result.lanes)
+        return [None if value is msgspec.UNSET else value for value in values]
+
+    document = msgspec.to_builtins(msgspec.structs.replace(result, lanes=result.lanes[:1]))
     return _Benchmarks(
-        np.array([lane["count"] for lane in lanes]),
-        {name: np.array([lane.get(name) for lane in lanes], np.float64) for name in statistics},
-        np.array([lane.get("margin") for lane in lanes], np.float64),
-        [lane.get("withheld_reason") for lane in lanes],
+        np.array(list_values("count")),
+        {name: np.array(list_values(name), np.float64) for name in statistics},
+        np.array(list_values("margin"), np.float64),
+        list_values("withheld_reason"),
         label_protections(document),
         describe_protections(document),
     )

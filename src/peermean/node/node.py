@@ -121,6 +121,8 @@ class Node:
         current = self.engines.current
         rejections = [f"roster file {name}: {error}" for name, error in self._roster_watcher.errors.items()]
         damage = list_store_warnings(self.config.state_directory, self._database, self.store)
+        if skipped_count := self.sessions.count_skipped_sessions():
+            damage.append(f"{skipped_count:,} earlier sessions are still being fetched from the neighbors")
         incompatible_names = self.engines.transport.list_incompatible_members()
         refusals = [f"refused {name}: {VERSION_MISMATCH_MESSAGE}" for name in incompatible_names]
         duplicate_names = self.engines.transport.key_conflicts.list_duplicate_members()

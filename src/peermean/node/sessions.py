@@ -34,12 +34,13 @@ from peermean.node.state_loss import StateLossTracker
 from peermean.node.uploads import UploadParser
 from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.sessions.exposure import StandingRequest
-from peermean.protocol.sessions.outcome import render_result
+from peermean.protocol.sessions.outcome import compute_result, render_result
 from peermean.protocol.status import SessionStatus
 from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.differencing import summarize_submission
 from peermean.statistics.exposure_report import ExposureReport
 from peermean.statistics.projection import find_unchanged_lanes, project_submission
+from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec
 from peermean.statistics.submission import Submission, remove_limits, validate_submission
 from peermean.storage.session_table import SessionFilter, SessionRow
@@ -49,9 +50,11 @@ ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 120
 CLOSE_FLUSH_TIMEOUT_SECONDS = 5
 """An organizer that is cut off acknowledges a durable close after this long, and sends it later."""
 WITNESS_TIMEOUT_SECONDS = 20
+PERIOD_CHECK_TIMEOUT_SECONDS = 10
+_PERIOD_POLL_SECONDS = 0.05
 _STORAGE_POLL_SECONDS = 1
 _LIST_BATCH_SIZE = 200
-"""A longer session list yields to the event loop after this many sessions."""
+"""A loop over the stored sessions yields to the event loop after this many."""
 
 T = TypeVar("T")
 
@@ -128,6 +131,7 @@ class SessionService:
         """Raise what `submit_file` would, and submit nothing."""
         spec = self.get_spec(session_id)
         parsed = await self.uploads.parse_upload(data, self._consent.select_limits(data, spec), options)
+        await self._prepare_locks(session_id, allow_repeat)
         self._check_storage()
         owner = self._find_version(session_id).engine.owner
         exposure = owner.submit_input(session_id, parsed.submission, allow_repeat, is_dry_run=True)
@@ -215,6 +219,13 @@ class SessionService:
         versions = tuple(version.roster.version for version in self._engines.versions)
         return self.find_rows(SessionFilter(limit, finished_since=since_seconds, roster_versions=versions))
 
+    def count_skipped_sessions(self) -> int:
+        """Return how many sessions of the newest roster version this node has yet to fetch."""
+        return self._engines.current.engine.owner.skipped_session_count if self._engines.current else 0
+
+    def lacks_own_sessions(self) -> bool:
+        return self._engines.current is not None and self._engines.current.engine.owner.lacks_own_sessions
+
     def count_by_status(self) -> Counter[str]:
         self._check_loaded()
         return self._index.count_by_status()
@@ -255,6 +266,11 @@ class SessionService:
         roster = self.get_roster(session_id)
         return await asyncio.to_thread(render_result, roster, self.get_outcome(session_id))
 
+    async def compute_result(self, session_id: str) -> SessionResult:
+        return await asyncio.to_thread(
+            compute_result, self.get_roster(session_id), self.get_outcome(session_id)
+        )
+
     async def compute_contribution(self, session_id: str) -> ContributionReport:
         if self.earlier_results.find_session(session_id):
             raise ConflictError(f"session {session_id} ran before this member joined")
@@ -275,6 +291,7 @@ class SessionService:
         request_number: int,
         standing: StandingRequest | None = None,
     ) -> SubmissionReceipt:
+        await self._prepare_locks(session_id, allow_repeat)
         owner = self._check_request_order(session_id, request_number)
         is_replacement = owner.may_have_earlier_input(session_id)
         exposure = owner.submit_input(session_id, parsed.submission, allow_repeat, standing=standing)
@@ -290,6 +307,16 @@ class SessionService:
         return SubmissionReceipt(
             session_id, int(parsed.submission.present.sum()), exposure, **msgspec.structs.asdict(report)
         )
+
+    async def _prepare_locks(self, session_id: str, allow_repeat: bool) -> None:
+        """While old sessions are being fetched, a new one takes inputs one round trip after it arrives."""
+        deadline = time.monotonic() + PERIOD_CHECK_TIMEOUT_SECONDS
+        owner = self._find_version(session_id).engine.owner
+        while owner.is_period_unchecked(session_id) and time.monotonic() < deadline:
+            await asyncio.sleep(_PERIOD_POLL_SECONDS)
+        for step_count, _ in enumerate(() if allow_repeat else owner.prepare_repeat_check(session_id), 1):
+            if step_count % _LIST_BATCH_SIZE == 0:
+                await asyncio.sleep(0)
 
     async def _wait_until_witnessed(self, session_id: str) -> None:
         """Wait until the input is durable, and no restored copy of the disk can revive an earlier one."""

@@ -15,7 +15,13 @@ from threading import Lock
 from typing import TypeVar
 
 from peermean.documents import sync_directory
-from peermean.storage.archive_file import ArchivedValue, ArchiveFile, remove_file, translate_sqlite_errors
+from peermean.storage.archive_file import (
+    ArchivedValue,
+    ArchiveFile,
+    remove_file,
+    remove_journals,
+    translate_sqlite_errors,
+)
 from peermean.storage.session_table import SessionFilter, SessionRow
 from peermean.storage.store_format import (
     ARCHIVE_FILE_NAMES,
@@ -172,7 +178,7 @@ class Archive:
                         file.commit_changes(items, self.generation)
                 with self._reader_lock:
                     self._close_file(name)
-                    remove_file(path)
+                    remove_journals(path)
                     temporary_path.replace(path)
                     self._open_file(name)
                     self.damaged_names.discard(name)

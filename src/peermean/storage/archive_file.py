@@ -235,8 +235,13 @@ class ArchiveFile:
 
 
 def remove_file(path: Path) -> None:
-    """The journals go first, because SQLite would apply them to a later file of the same name."""
-    for suffix in ("-wal", "-shm", "-journal", ""):
+    remove_journals(path)
+    path.unlink(missing_ok=True)
+
+
+def remove_journals(path: Path) -> None:
+    """SQLite would apply them to a later file of the same name."""
+    for suffix in ("-wal", "-shm", "-journal"):
         Path(f"{path}{suffix}").unlink(missing_ok=True)
 
 

@@ -49,9 +49,16 @@ class Eligibility:
     def is_closed(self, record: SessionRecord) -> bool:
         return record.is_closed or record.is_due(self._host.get_unix_seconds())
 
+    def may_deal(self, record: SessionRecord) -> bool:
+        return self.is_closed(record) and self._registry.is_period_checked(record)
+
     def may_propose(self, record: SessionRecord) -> bool:
         """Beyond the limit of forks, members hold different ones, and could not all run a shared slot."""
-        return self._registry.is_below_fork_limit(record.organizer) and not self.may_be_consumed(record)
+        return (
+            self._registry.is_below_fork_limit(record.organizer)
+            and not self.may_be_consumed(record)
+            and self._registry.is_period_checked(record)
+        )
 
     def list_cancellations(self, composition_ids: Collection[bytes] = ()) -> list[Close]:
         """Return those to propose, beginning with those of `composition_ids`, which every voter knows."""

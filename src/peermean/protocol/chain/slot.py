@@ -187,7 +187,7 @@ class Slot(Endpoint):
         """An owner can change an input until the close, so a member deals only on closed sessions."""
         records = map(self._environment.registry.read_required_record, composition.session_ids)
         return self._environment.parts.has_sources(composition) and (
-            self.decided is not None or all(map(self._eligibility.is_closed, records))
+            self.decided is not None or all(map(self._eligibility.may_deal, records))
         )
 
     def _request_sources(self, composition: Composition) -> None:

@@ -134,6 +134,22 @@ class Inventory(_Frame, tag=13, frozen=True):
 class AnnouncementRequest(_Frame, tag=14, frozen=True):
     organizer: int
     first_sequence: int
+    max_count: int | None = None
+
+
+class PeriodRequest(_Frame, tag=30, frozen=True):
+    """Asks a neighbor with all of `announcement_counts` for the sessions of one topic and period."""
+
+    topic_digest: bytes
+    period_digest: bytes
+    announcement_counts: dict[int, int]
+
+
+class PeriodReply(_Frame, tag=31, frozen=True):
+    request: PeriodRequest
+    session_ids: tuple[bytes, ...]
+    result_count: int
+    """Of the whole topic."""
 
 
 class ForkRequest(_Frame, tag=21, frozen=True):
@@ -197,6 +213,8 @@ Frame = (
     | Inventory
     | AnnouncementRequest
     | ForkRequest
+    | PeriodRequest
+    | PeriodReply
     | AnnouncementReply
     | WitnessStore
     | WitnessAcknowledgement

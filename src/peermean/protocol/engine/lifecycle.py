@@ -1,12 +1,22 @@
 """Moves each session from its announcement through its close to its stored outcome."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 from functools import partial
+from itertools import filterfalse
 
 from peermean.protocol.chain.replica import Chain
 from peermean.protocol.chain.slot import Slot
-from peermean.protocol.core.frames import Close, Finished, HistoryRequest, OutcomeReply, encode
+from peermean.protocol.core.frames import (
+    AnnouncementReply,
+    Close,
+    Finished,
+    HistoryRequest,
+    OutcomeReply,
+    PeriodReply,
+    PeriodRequest,
+    encode,
+)
 from peermean.protocol.core.slots import find_slot_number
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
@@ -18,6 +28,7 @@ from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.phases.certification.messages import ResultCertificate
 from peermean.protocol.sessions.announcement import Announcement, sign_close, verify_close
+from peermean.protocol.sessions.backfill import MIN_SKIPPED_COUNT, Backfill
 from peermean.protocol.sessions.catch_up import CatchUp
 from peermean.protocol.sessions.history import HistoryStore
 from peermean.protocol.sessions.migration import migrate_sessions
@@ -53,6 +64,7 @@ class SessionLifecycle:
             services, registry, self.submissions, self.histories, self.router, classes, self._finish_part
         )
         self.catch_up = CatchUp(services, registry, self.outcomes, self.add_announcement, self.chain)
+        self.backfill = Backfill(services, registry, self.histories, self.chain.queue_update)
 
     def start(self) -> None:
         self.repair.start()
@@ -61,7 +73,8 @@ class SessionLifecycle:
 
     def is_caught_up(self) -> bool:
         has_announcements = all(map(self.catch_up.has_all_announcements, self._services.roster.organizers))
-        return has_announcements and self.catch_up.has_all_decisions(self.chain.head.number)
+        is_checked = all(map(self.registry.is_period_checked, self._list_pending_records()))
+        return has_announcements and is_checked and self.catch_up.has_all_decisions(self.chain.head.number)
 
     def add_announcement(self, announcement: Announcement, spec: SessionSpec) -> SessionRecord:
         services, history_id = self._services, self.histories.get_latest_id(spec.topic)
@@ -69,6 +82,8 @@ class SessionLifecycle:
         record = self.registry.add_announcement(announcement, spec, history_id, is_own)
         if not history_id and services.roster.version > 1:
             self.histories.request_history(spec.topic, b"")
+        if is_own and not record.is_backfilled:
+            self._update_backfill()
         self.unreported_ids.add(record.session_id)
         self.catch_up.publish_inventory()
         self.chain.queue_update()
@@ -112,6 +127,7 @@ class SessionLifecycle:
             self._finish_session(record, verified, None)
         elif self.chain.needs_decision(frame.result_id):
             self.chain.add_fetched_decision(frame.outcome)
+            self._update_backfill()
             self.catch_up.cancel_obsolete_fetches()
             self.catch_up.publish_inventory()  # The neighbors may have further decisions.
 
@@ -119,6 +135,19 @@ class SessionLifecycle:
         """A short request gets a long reply, so it counts toward the peer's quota of catch-up frames."""
         self.catch_up.count_request(peer)
         self.histories.handle_request(peer, request)
+
+    def handle_announcement_reply(self, peer: int, reply: AnnouncementReply) -> None:
+        self.catch_up.handle_announcement_reply(peer, reply)
+        self._update_backfill()
+
+    def handle_period_request(self, peer: int, request: PeriodRequest) -> None:
+        self.catch_up.count_request(peer)
+        self.backfill.handle_request(peer, request)
+
+    def handle_period_reply(self, peer: int, reply: PeriodReply) -> None:
+        self.catch_up.count_request(peer)
+        self.backfill.handle_reply(peer, reply)
+        self._update_backfill()
 
     def handle_round(self) -> None:
         self._handle_deadlines()
@@ -128,9 +157,25 @@ class SessionLifecycle:
         for closes_at in {item for item in deadlines if item and 0 < item - now_seconds < IDLE_ROUND_SECONDS}:
             host.call_later(closes_at - now_seconds, self._handle_deadlines)
         self.catch_up.handle_round()
+        self.backfill.handle_round(self.chain.list_missing_sessions(), self.chain.is_active)
+        self._update_backfill()
         self.repair.handle_round()
         self._resume_deferred_histories()  # An outcome may have been damaged at the start.
         self.router.handle_round()
+
+    def _list_pending_records(self) -> Iterator[SessionRecord]:
+        return filterfalse(self.chain.eligibility.may_be_consumed, self.registry.unfinished.values())
+
+    def _update_backfill(self) -> None:
+        for item in self.chain.eligibility.checkpoint.consumed_ranges:
+            if (
+                item.start
+                <= self.registry.announcement_counts.get(item.organizer, 0)
+                <= item.stop - MIN_SKIPPED_COUNT
+            ):
+                self.registry.skip_announcements(item.organizer, item.stop)
+        if self.registry.skipped:
+            self.backfill.check_periods(self._list_pending_records())
 
     def _handle_deadlines(self) -> None:
         """A due session needs no close, but members with slow clocks follow a close or their neighbors."""
@@ -232,4 +277,6 @@ class SessionLifecycle:
         self.unreported_ids.discard(record.session_id)
         services.counters["refused_sessions" if record.refusal else "completed_sessions"] += 1
         self.catch_up.handle_session_finished(record.session_id, record.organizer)
+        if record.is_backfilled and not self.chain.is_active:
+            self.backfill.continue_batches()
         self._notify_listeners(record)

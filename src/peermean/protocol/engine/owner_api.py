@@ -1,6 +1,6 @@
 """The requests of a member's owner. Methods raise the classes of `peermean.errors`."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 
 from msgspec.structs import replace
@@ -67,6 +67,14 @@ class OwnerApi:
     def is_storage_intact(self) -> bool:
         return self._services.rollback_detector.is_storage_intact
 
+    @property
+    def skipped_session_count(self) -> int:
+        return len(self._registry.skipped)
+
+    @property
+    def lacks_own_sessions(self) -> bool:
+        return any(item.organizer == self._own_index for item in self._registry.skipped.ranges)
+
     def add_status_listener(self, listener: Callable[[str], None]) -> None:
         """Call `listener` with a session's ID when it is announced, closed or finished."""
         self._lifecycle.status_listeners.append(listener)
@@ -115,7 +123,13 @@ class OwnerApi:
         if standing is None and not submission.present.any():
             raise InvalidInputError("the input serves no lane; to take back an earlier one, withdraw it")
         exposure = self._submissions.save_submission(
-            record, spec, submission, allow_repeat, is_dry_run, standing
+            record,
+            spec,
+            submission,
+            allow_repeat,
+            is_dry_run,
+            standing,
+            self._registry.count_unfetched_results(record),
         )
         if not is_dry_run:
             self._record_input_change(record, has_input=True)
@@ -123,6 +137,15 @@ class OwnerApi:
 
     def build_exposure_report(self) -> ExposureReport:
         return self._submissions.exposure.build_report()
+
+    def is_period_unchecked(self, session_id: str) -> bool:
+        """Return whether the open session may have the topic and period of one that is not fetched yet."""
+        record = self._find_record(session_id)
+        return not self._registry.is_period_checked(record) and self._is_input_mutable(record)
+
+    def prepare_repeat_check(self, session_id: str) -> Iterator[None]:
+        """Do in steps what the first exact submission after a start would otherwise do at once."""
+        return self._submissions.load_summaries() if self.get_spec(session_id).mode == "exact" else iter(())
 
     def has_owner_request(self, session_id: str) -> bool:
         return self._submissions.has_owner_request(self._find_record(session_id))
@@ -274,7 +297,7 @@ class OwnerApi:
 
     def _check_submission_allowed(self, record: SessionRecord) -> None:
         """On an old disk, a session can look open although it has counted an earlier input."""
-        if not self.accepts_submissions:
+        if not self.accepts_submissions or self.is_period_unchecked(record.session_id.hex()):
             raise UnavailableError(_NOT_READY_MESSAGE)
         if record.is_outdated:
             raise ConflictError(

@@ -2,7 +2,8 @@
 
 Neighbors exchange inventories when one changes, when a link returns, and periodically. A member requests the
 announcements that it lacks, in order, and then the outcome of each session that a peer reports as finished.
-Everything fetched is verified, and a request that goes unanswered moves to another peer.
+Everything fetched is verified, and a request that goes unanswered moves to another peer. A member that is
+far behind skips the old announcements at first; see `backfill`.
 
 Two announcements with one sequence number, a fork, are two sessions. A member notices a fork when a neighbor
 that is not ahead lists an unknown session. From then on its inventory lists both, so that everyone gets both.
@@ -95,7 +96,7 @@ class CatchUp:
 
     @property
     def is_fetching(self) -> bool:
-        return bool(self._announcement_fetches or self._outcome_fetches)
+        return bool(self._announcement_fetches or self._outcome_fetches or self._registry.skipped)
 
     def has_all_announcements(self, organizer: int) -> bool:
         """Return whether most neighbors have reported, and at most F of them have more announcements."""
@@ -160,7 +161,9 @@ class CatchUp:
         self.count_request(peer)
         announcements: list[bytes] = []
         count = self._registry.announcement_counts.get(frame.organizer, 0)
-        for sequence in range(max(frame.first_sequence, 0), count):
+        for sequence in range(max(frame.first_sequence, 0), count)[: frame.max_count]:
+            if self._registry.skipped.find_range(frame.organizer, sequence):
+                break
             announcements.append(self._registry.read_encoded_announcement(frame.organizer, sequence))
             if sum(map(len, announcements)) >= ANNOUNCEMENT_BATCH_BYTES:
                 break

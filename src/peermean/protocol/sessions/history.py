@@ -57,29 +57,29 @@ class HistoryStore:
         self._deferred: dict[bytes, _DeferredHistory] = {}
 
     def get_latest_id(self, topic: str) -> bytes:
-        return self._read_latest_rank(_compute_topic_digest(topic)).session_id
+        return self._read_latest_rank(compute_topic_digest(topic)).session_id
 
     def read_history(self, topic: str, session_id: bytes) -> HistoryRecord:
         """Return the record of `session_id`, or an empty one."""
-        stored = self._read_record(_compute_topic_digest(topic), session_id)
+        stored = self._read_record(compute_topic_digest(topic), session_id)
         return msgspec.msgpack.decode(stored, type=HistoryRecord) if stored else HistoryRecord()
 
     def has_history(self, topic: str, session_id: bytes) -> bool:
         return (
             not session_id
             or session_id in self._deferred
-            or bool(self._host.list_keys(_get_key(_compute_topic_digest(topic), session_id)))
+            or bool(self._host.list_keys(_get_key(compute_topic_digest(topic), session_id)))
         )
 
     def add_history(self, topic: str, record: HistoryRecord) -> None:
-        self._write_record(_compute_topic_digest(topic), record)
+        self._write_record(compute_topic_digest(topic), record)
 
     def defer_history(self, topic: str, rank: HistoryRank, summarize: Callable[[], bytes]) -> None:
         """Add a record that is computed when it is first read, or by `write_deferred_history`.
 
         After a crash, the caller must add each record of `list_interrupted_ids` again.
         """
-        self._deferred[rank.session_id] = _DeferredHistory(_compute_topic_digest(topic), rank, summarize)
+        self._deferred[rank.session_id] = _DeferredHistory(compute_topic_digest(topic), rank, summarize)
         self._host.write(_DEFERRED_PREFIX + rank.session_id.hex(), b"1")
 
     def list_interrupted_ids(self) -> list[bytes]:
@@ -94,7 +94,7 @@ class HistoryStore:
 
     def request_history(self, topic: str, session_id: bytes) -> None:
         """Ask the neighbors for the record of `session_id`, or for their newest if that is empty."""
-        self._send_request(HistoryRequest(_compute_topic_digest(topic), session_id))
+        self._send_request(HistoryRequest(compute_topic_digest(topic), session_id))
 
     def request_lost_histories(self, round_count: int) -> None:
         """Ask for a few damaged records. They rotate, because the neighbors may lack some."""
@@ -152,7 +152,7 @@ class HistoryStore:
         return msgspec.msgpack.decode(stored, type=HistoryRank) if stored else HistoryRank()
 
 
-def _compute_topic_digest(topic: str) -> bytes:
+def compute_topic_digest(topic: str) -> bytes:
     return compute_digest("topic", normalize_name(topic))
 
 

@@ -1,5 +1,6 @@
 """The stored sessions of one member: their announcements and records."""
 
+import math
 from collections import Counter
 from collections.abc import Collection
 from functools import lru_cache
@@ -12,9 +13,13 @@ from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.core.host import Host
 from peermean.protocol.instance.context import MAX_OBSERVATIONS
 from peermean.protocol.sessions.announcement import Announcement, decode_announcement
+from peermean.protocol.sessions.history import compute_topic_digest
+from peermean.protocol.sessions.skipped import SkippedSequences
 from peermean.protocol.status import Observation
+from peermean.statistics.names import normalize_name
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec
 
+PERIOD_DIGEST_SIZE = 12
 MAX_UNFINISHED_SESSIONS = 256
 """Per organizer. A member admits twice as many while it lacks a session of a slot."""
 MAX_FORKED_SESSIONS = 128
@@ -31,6 +36,8 @@ class SessionRecord(msgspec.Struct):
     closes_at: float | None
     is_fork: bool = False
     """Whether this member already had another announcement with this sequence number."""
+    is_backfilled: bool = False
+    """Whether this member had skipped the sequence number."""
     has_input: bool = False
     is_outdated: bool = False
     """Whether a version 1 specification arrived after this node's upgrade. It then takes no input."""
@@ -59,6 +66,10 @@ class SessionRecord(msgspec.Struct):
             self.closes_at is not None and self.closes_at <= unix_seconds and self.signed_cancellation is None
         )
 
+    def compute_period_digest(self) -> bytes:
+        names = normalize_name(self.topic), normalize_name(self.period)
+        return compute_digest("normalized period", *names)[:PERIOD_DIGEST_SIZE]
+
     def add_observations(self, observations: list[Observation]) -> None:
         self.observations = list(dict.fromkeys([*self.observations, *observations]))[:MAX_OBSERVATIONS]
 
@@ -80,6 +91,13 @@ class Registry:
         )
         records = sorted(self._read_records("unfinished/"), key=lambda record: record.announced_at)
         self.unfinished = {record.session_id: record for record in records}
+        self.skipped = SkippedSequences(host)
+        self.checked_periods: set[bytes] = set()
+        """The digests of the periods of which no session is skipped; see `backfill`."""
+        self.attested_ids: set[bytes] = set()
+        """The sessions that F + 1 neighbors have named in a period check. No limit applies to them."""
+        self.unfetched_result_counts: Counter[bytes] = Counter()
+        self._last_announced_at = 0.0
         self._fork_counts = Counter(int(key.split("/")[1]) for key in host.list_keys("forked/"))
         self.forked_ids = [bytes.fromhex(key.rpartition("/")[2]) for key in host.list_keys("forked/")]
         # One request both parses and submits a file, and each step needs the decoded lane names.
@@ -123,6 +141,33 @@ class Registry:
     def is_finished(self, session_id: bytes) -> bool:
         return session_id not in self.unfinished and self.get_record(session_id) is not None
 
+    def is_period_checked(self, record: SessionRecord) -> bool:
+        return not self.skipped or record.compute_period_digest() in self.checked_periods
+
+    def list_period_sessions(self, period_digest: bytes) -> list[bytes]:
+        """It omits what an earlier release finished. That is in no checkpoint, so nobody skips it."""
+        keys = self._host.list_keys(f"period/{period_digest.hex()}/")
+        return [bytes.fromhex(key.rpartition("/")[2]) for key in keys] + [
+            key for key, item in self.unfinished.items() if item.compute_period_digest() == period_digest
+        ]
+
+    def read_result_count(self, topic_digest: bytes) -> int:
+        return int(self._host.read(f"result-count/{topic_digest.hex()}") or 0)
+
+    def count_unfetched_results(self, record: SessionRecord) -> int:
+        """Return how many results of the session's topic may have a lost contribution that is not charged."""
+        return max(0, self.unfetched_result_counts[compute_topic_digest(record.topic)]) if self.skipped else 0
+
+    def skip_announcements(self, organizer: int, stop: int) -> None:
+        start = self.announcement_counts.get(organizer, 0)
+        previous_seconds = self._last_announced_at or self._host.get_unix_seconds()
+        self._last_announced_at = self.skipped.add_range(organizer, start, stop, previous_seconds)
+        self.checked_periods.clear()
+        self._set_announcement_count(organizer, stop)
+
+    def count_unfinished_backfill(self, organizer: int) -> int:
+        return sum(item.is_backfilled and item.organizer == organizer for item in self.unfinished.values())
+
     def list_other_forks(self, record: SessionRecord) -> list[SessionRecord]:
         """Return the other sessions with the organizer and sequence number of `record`."""
         others = filter(None, map(self.get_record, set(self.forked_ids) - {record.session_id}))
@@ -132,7 +177,8 @@ class Registry:
 
     def is_below_session_limit(self, organizer: int, is_session_missing: bool = False) -> bool:
         count = sum(
-            record.organizer == organizer and not record.is_fork for record in self.unfinished.values()
+            record.organizer == organizer and not (record.is_fork or record.is_backfilled)
+            for record in self.unfinished.values()
         )
         return count < MAX_UNFINISHED_SESSIONS * (1 + is_session_missing)
 
@@ -140,7 +186,7 @@ class Registry:
         return self._fork_counts[organizer] + 2 <= MAX_FORKED_SESSIONS
 
     def can_add(self, announcement: Announcement, missing_ids: Collection[bytes] = ()) -> bool:
-        """Return whether `announcement` is the next of its organizer or a new fork, within the limits.
+        """Return whether `announcement` is its organizer's next, a skipped one or a new fork, within limits.
 
         `missing_ids` are sessions without which this member cannot run a decided slot.
         """
@@ -151,6 +197,13 @@ class Registry:
                 organizer, bool(missing_ids)
             )
         session_id = announcement.compute_session_id(self._roster)
+        if session_id in self.attested_ids:
+            return self.get_record(session_id) is None
+        if self.skipped.find_range(organizer, announcement.sequence):
+            return (
+                session_id in missing_ids
+                or self.count_unfinished_backfill(organizer) < MAX_UNFINISHED_SESSIONS
+            )
         return self.get_record(session_id) is None and (
             session_id in missing_ids or self.is_below_fork_limit(organizer)
         )
@@ -170,15 +223,22 @@ class Registry:
             announced_history_id=history_id,
             is_fork=announcement.sequence < self.announcement_counts.get(announcement.organizer, 0),
         )
+        if skipped_range := self.skipped.find_range(record.organizer, record.sequence):
+            self.skipped.remove_sequence(skipped_range, record.sequence)
+            record.announced_at = skipped_range.get_announcement_time(record.sequence)
+            record.is_fork, record.is_backfilled = False, True
+        else:
+            if 0 < self._last_announced_at - record.announced_at < 1:  # The end of a skipped range.
+                record.announced_at = self._last_announced_at
+            self._last_announced_at = math.nextafter(record.announced_at, math.inf)
         self.unfinished[record.session_id] = record
         self._host.write(get_announcement_key(record), encode(announcement))
         if is_own:
             self._host.write(_get_spec_key(announcement.encoded_spec), record.session_id)
         if record.is_fork:
             self._record_fork(record)
-        else:
-            self.announcement_counts[record.organizer] = record.sequence + 1
-            self._host.write("announcement-counts", encode(self.announcement_counts))
+        elif not record.is_backfilled:
+            self._set_announcement_count(record.organizer, record.sequence + 1)
         self.save_record(record)
         return record
 
@@ -193,7 +253,19 @@ class Registry:
         record.refusal = refusal
         del self.unfinished[record.session_id]
         self._host.delete_prefix(f"unfinished/{record.session_id.hex()}")
+        self._host.write(f"period/{record.compute_period_digest().hex()}/{record.session_id.hex()}", b"")
+        if refusal is None and record.slot_number is not None:
+            topic_digest = compute_topic_digest(record.topic)
+            self._host.write(
+                f"result-count/{topic_digest.hex()}", b"%d" % (self.read_result_count(topic_digest) + 1)
+            )
+            if record.is_backfilled and topic_digest in self.unfetched_result_counts:
+                self.unfetched_result_counts[topic_digest] -= 1
         self.save_record(record)
+
+    def _set_announcement_count(self, organizer: int, count: int) -> None:
+        self.announcement_counts[organizer] = count
+        self._host.write("announcement-counts", encode(self.announcement_counts))
 
     def _record_fork(self, record: SessionRecord) -> None:
         first = decode_announcement(self.read_encoded_announcement(record.organizer, record.sequence))

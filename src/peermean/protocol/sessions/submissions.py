@@ -11,6 +11,9 @@ excludes this member.
 | The same topic, in `min_period_hours`    | Refused                | Refused                    |
 """
 
+from collections import deque
+from collections.abc import Iterator
+
 import msgspec
 
 from peermean.crypto.hashing import compute_digest
@@ -62,6 +65,7 @@ class SubmissionStore:
         self._policy = roster.policy.session_policy
         self._member_count = roster.member_count
         self._repeat_filter = RepeatFilter()
+        self._loaded_keys: set[str] = set()
         self.exposure = ExposureLedger(host, self._policy.exposure_budget)
 
     def migrate_locks(self, registry: Registry) -> None:
@@ -87,6 +91,7 @@ class SubmissionStore:
         allow_repeat: bool,
         is_dry_run: bool = False,
         standing: StandingRequest | None = None,
+        unfetched_count: int = 0,
     ) -> Exposure | None:
         """Raise ConflictError if a lock forbids `submission`. Return its exposure in protected mode."""
         check_policy(spec, self._policy, self._member_count)
@@ -100,7 +105,11 @@ class SubmissionStore:
             replaced = (self._read_lock(_get_lock_key(record)) or _Lock()).charge
             assessment = self.exposure.assess_submission(record.topic, summary, replaced)
             if not allow_repeat:
-                self.exposure.check_budget(assessment, standing)
+                upper_bound = assessment._replace(
+                    used_count=assessment.used_count + unfetched_count,
+                    standing_count=assessment.standing_count + unfetched_count,
+                )
+                self.exposure.check_budget(upper_bound, standing)
             exposure = self.exposure.describe_exposure(assessment.used_count + 1)
             if not is_dry_run:
                 self.exposure.refund_charge(replaced)
@@ -115,6 +124,14 @@ class SubmissionStore:
             prefix = b"" if submission.present.any() else _EMPTY
             self._host.write(_get_submission_key(record), prefix + submission.to_bytes())
         return exposure
+
+    def load_summaries(self) -> Iterator[None]:
+        """Add the stored summaries to the filter of the repeat check, one per step."""
+        for key in self._host.list_keys(_SUMMARY_PREFIX):
+            if key not in self._loaded_keys:
+                self._repeat_filter.add_summary(key, self._host.read(key) or b"")
+                self._loaded_keys.add(key)
+                yield
 
     def withdraw_submission(self, record: SessionRecord) -> None:
         self.release_lock(record)
@@ -210,10 +227,8 @@ class SubmissionStore:
             raise ConflictError(
                 f"a lock is damaged on this node's disk, so the data may be a repeat. {_OVERRIDE_HINT}"
             )
-        repeat_filter = self._repeat_filter
-        for key in sorted(set(self._host.list_keys(_SUMMARY_PREFIX)).difference(repeat_filter.summary_keys)):
-            repeat_filter.add_summary(key, self._host.read(key) or b"")
-        for key in repeat_filter.find_candidates(summary):
+        deque(self.load_summaries(), maxlen=0)
+        for key in self._repeat_filter.find_candidates(summary):
             session_id, earlier_summary = _get_session_id(key), self._host.read(key)
             if (
                 session_id != record.session_id.hex()
@@ -230,8 +245,7 @@ class SubmissionStore:
 
 
 def _get_period_prefix(record: SessionRecord) -> str:
-    digest = compute_digest("normalized period", normalize_name(record.topic), normalize_name(record.period))
-    return f"{LOCK_PREFIX}{digest[:12].hex()}/"
+    return f"{LOCK_PREFIX}{record.compute_period_digest().hex()}/"
 
 
 def _get_recent_prefix(record: SessionRecord) -> str:

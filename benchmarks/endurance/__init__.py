@@ -1,0 +1,1 @@
+"""A node after a year of sessions."""

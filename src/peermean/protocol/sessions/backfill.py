@@ -1,0 +1,181 @@
+"""Lets a member that is far behind contribute before it has fetched the old sessions (journal/archive.md).
+
+It skips only sequence numbers that a certified checkpoint has consumed, so it knows every session that can
+still run. The skipped ones follow in small batches, and then end like any session that the member missed.
+
+Three rules depend on old sessions: a lock forbids a second input to a topic and period, lost contributions
+count toward the exposure budget, and a session must use its topic's newest history. So while it lacks any,
+the member checks the period of each pending session before it takes an input, proposes it or deals.
+
+1. It asks its neighbors for the topic's newest history, its number of results, and the period's sessions. A
+   neighbor answers the last two only if it has every skipped announcement.
+2. The check passes when the member has fetched all sessions named in 2F + 1 answers. F + 1 of those are
+   honest, so a false answer cannot hide a session, and it delays only its own part in that count.
+3. The median number of results lies between two honest ones. Each result that the member has yet to fetch
+   counts as a contribution.
+"""
+
+import math
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from itertools import filterfalse, islice
+
+from peermean.crypto.hashing import DIGEST_SIZE
+from peermean.membership.roster import FAULT_BOUND
+from peermean.protocol.core.frames import AnnouncementRequest, ForkRequest, PeriodReply, PeriodRequest, encode
+from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.instance.context import Services
+from peermean.protocol.sessions.history import HistoryStore, compute_topic_digest
+from peermean.protocol.sessions.registry import (
+    MAX_UNFINISHED_SESSIONS,
+    PERIOD_DIGEST_SIZE,
+    Registry,
+    SessionRecord,
+)
+
+MIN_SKIPPED_COUNT = 256
+"""A member fetches fewer consumed sessions in order."""
+BATCH_SIZE = 64
+RETRY_SECONDS = 2.0
+"""While sessions run, it is also the interval between two batches."""
+MAX_CHECKS_PER_ROUND = 64
+MAX_SESSIONS_PER_PERIOD = 1024
+"""A neighbor with more does not answer, so the check passes only with the last batch."""
+MAX_FETCHES_PER_ANSWER = 4
+
+
+@dataclass
+class _PeriodCheck:
+    request: PeriodRequest
+    retry_seconds: float
+    retry_time: float
+    answers: dict[int, PeriodReply] = field(default_factory=dict)
+
+
+class Backfill:
+    """Calls `on_checked` when a period has passed its check."""
+
+    def __init__(
+        self, services: Services, registry: Registry, histories: HistoryStore, on_checked: Callable[[], None]
+    ) -> None:
+        self._services = services
+        self._host = services.host
+        self._registry = registry
+        self._skipped = registry.skipped
+        self._histories = histories
+        self._on_checked = on_checked
+        self._checks: dict[bytes, _PeriodCheck] = {}
+        self._check_count = 0
+        self._batch_count = 0
+        self._batch_time = -math.inf
+        self._requested_sequence = 0, 0
+
+    def handle_round(self, missing_ids: Iterable[bytes], is_chain_active: bool) -> None:
+        """`missing_ids` are the unknown sessions of decided slots."""
+        self._check_count = 0
+        if self._skipped and self._host.get_monotonic_seconds() - self._batch_time > RETRY_SECONDS:
+            self._request_batch(missing_ids, BATCH_SIZE // 8 if is_chain_active else BATCH_SIZE)
+
+    def continue_batches(self) -> None:
+        """Request the next batch at once if the previous one has ended."""
+        is_awaited = self._skipped.find_range(*self._requested_sequence)
+        if (
+            self._skipped
+            and not is_awaited
+            and not self._registry.count_unfinished_backfill(self._requested_sequence[0])
+        ):
+            self._request_batch((), BATCH_SIZE)
+
+    def check_periods(self, pending_records: Iterable[SessionRecord]) -> None:
+        """Start, repeat and conclude the checks for the sessions that no slot has consumed."""
+        registry, now_seconds = self._registry, self._host.get_monotonic_seconds()
+        topics = {item.compute_period_digest(): item.topic for item in pending_records}
+        self._checks = {digest: check for digest, check in self._checks.items() if digest in topics}
+        for digest in sorted(topics.keys() - registry.checked_periods):
+            check = self._checks.get(digest)
+            if check is None or not self._covers_skipped_ranges(check.request):
+                self._start_check(digest, topics[digest], RETRY_SECONDS)
+            elif (
+                len(answers := list(filterfalse(self._list_missing, check.answers.values())))
+                > 2 * FAULT_BOUND
+            ):
+                topic_digest = check.request.topic_digest
+                result_count = sorted(answer.result_count for answer in answers)[len(answers) // 2]
+                registry.unfetched_result_counts[topic_digest] = result_count - registry.read_result_count(
+                    topic_digest
+                )
+                registry.checked_periods.add(digest)
+                self._on_checked()
+            elif now_seconds > check.retry_time:
+                self._start_check(digest, topics[digest], 1.5 * check.retry_seconds)
+
+    def handle_request(self, peer: int, request: PeriodRequest) -> None:
+        if (
+            peer not in self._services.neighbors
+            or (len(request.topic_digest), len(request.period_digest)) != (DIGEST_SIZE, PERIOD_DIGEST_SIZE)
+            or not self._services.roster.organizers.issuperset(request.announcement_counts)
+        ):
+            raise ProtocolViolationError("period request from a non-neighbor or with an invalid field")
+        own_counts = self._registry.announcement_counts
+        if self._skipped or any(
+            own_counts.get(key, 0) < count for key, count in request.announcement_counts.items()
+        ):
+            return
+        session_ids = tuple(self._registry.list_period_sessions(request.period_digest))
+        if len(session_ids) <= MAX_SESSIONS_PER_PERIOD:
+            result_count = self._registry.read_result_count(request.topic_digest)
+            self._host.send_frame(peer, encode(PeriodReply(request, session_ids, result_count)))
+
+    def handle_reply(self, peer: int, reply: PeriodReply) -> None:
+        if peer not in self._services.neighbors or len(reply.session_ids) > MAX_SESSIONS_PER_PERIOD:
+            raise ProtocolViolationError("period reply from a non-neighbor or past the limit")
+        check = self._checks.get(reply.request.period_digest)
+        if check is not None and check.request == reply.request and peer not in check.answers:
+            check.answers[peer] = reply
+            for session_id in self._list_missing(reply):
+                if sum(session_id in item.session_ids for item in check.answers.values()) > FAULT_BOUND:
+                    self._registry.attested_ids.add(session_id)
+                self._host.send_frame(peer, encode(ForkRequest(session_id)))
+
+    def _list_missing(self, answer: PeriodReply) -> list[bytes]:
+        return list(
+            islice(filterfalse(self._registry.get_record, answer.session_ids), MAX_FETCHES_PER_ANSWER)
+        )
+
+    def _covers_skipped_ranges(self, request: PeriodRequest) -> bool:
+        return all(
+            item.stop <= request.announcement_counts.get(item.organizer, 0) for item in self._skipped.ranges
+        )
+
+    def _start_check(self, digest: bytes, topic: str, retry_seconds: float) -> None:
+        if self._check_count >= MAX_CHECKS_PER_ROUND:
+            return
+        self._check_count += 1
+        # The ranges of an organizer ascend, so its last one gives the count.
+        request = PeriodRequest(
+            compute_topic_digest(topic), digest, {item.organizer: item.stop for item in self._skipped.ranges}
+        )
+        retry_time = self._host.get_monotonic_seconds() + retry_seconds
+        self._checks[digest] = _PeriodCheck(request, retry_seconds, retry_time)
+        self._histories.request_history(topic, b"")
+        for neighbor in self._services.neighbors:
+            self._host.send_frame(neighbor, encode(request))
+
+    def _request_batch(self, missing_ids: Iterable[bytes], size: int) -> None:
+        states = self._services.failure_detector.peers
+        sources = [peer for peer in self._services.neighbors if not states[peer].is_down]
+        # A cheating organizer can fill its own limit with announcements that have no outcome.
+        count_unfinished = self._registry.count_unfinished_backfill
+        ranges = [
+            item
+            for item in self._skipped.ranges
+            if count_unfinished(item.organizer) < MAX_UNFINISHED_SESSIONS
+        ]
+        if sources and ranges:
+            self._batch_count += 1
+            self._batch_time = self._host.get_monotonic_seconds()
+            source, item = sources[self._batch_count % len(sources)], ranges[0]
+            self._requested_sequence = item.organizer, item.start
+            request = AnnouncementRequest(item.organizer, item.start, min(size, item.stop - item.start))
+            for frame in (*map(ForkRequest, missing_ids), request):
+                self._host.send_frame(source, encode(frame))
