@@ -1,0 +1,80 @@
+# A year of sessions
+
+A session every few minutes is 150,000 a year. At 16,000 sessions, release 0.2.0 stored 280 KB for each, wrote 201 MB at each checkpoint,
+took 191 ms for the session list and 110 MB more memory, and needed 66 s before an empty disk could contribute. All but the first were linear.
+The current figures are in [Performance](../docs/performance.md#a-year-of-sessions). The host's 32 cores had a load of 50 to 170 throughout.
+
+## A second tier behind the same keys
+
+| Option | Verdict |
+|---|---|
+| Typed tables that the protocol queries | Not built. The simulator would need them too, and every lock rule would have two sources |
+| One SQLite file | Not built. [One flipped bit](store-damage.md) hides records without their names, and a hidden lock is a leak |
+| The same keys in two SQLite files, behind `Store` | Chosen. The protocol sees no tier, and the migration is an ordinary pass of the archiver |
+
+The mirror has all keys but no outcome or history, so it takes 14% of the bytes. Each commit ends with a checkpoint, because damage to a
+write-ahead log undoes commits silently. A generation number in the log store exposes an old copy of either file.
+
+## Bytes
+
+Per session of 2,000 lanes with 1,000 members, 5% of them absent, over 64 periods that each replace 1% of the lanes:
+
+| | Before, KB | Archived, KB |
+|---|---|---|
+| Catalog | 3 x 32 | 2 x 1.2 |
+| History | 3 x 32 | 14.5 |
+| Totals, exclusions and certificate | about 20 | 10.6 |
+| The median member's submission and its summary | | 2 x 1.0 |
+| Keys, records, indexes and unused space | | 6.4 |
+
+- **zstd alone** leaves 12.4 KB of a catalog and 29 KB of a history. The gain is in using an earlier period as the dictionary, which needs no knowledge of either format.
+- **The previous period as the dictionary** would be smallest, 10 KB for a history with unchanged costs, but a read would decompress 32 values on average. Version `n & (n - 1)` needs 4.
+- **Deriving the history** would save 14.5 KB. Not built: each depends on all earlier ones, and a change to the floating-point code would make old outcomes unreadable.
+- **A large carrier pays for its own data.** With about 900 lanes, submissions and summaries took 2 x 14.6 KB, and the session 66 KB. Summaries then became a series too: 54 KB.
+
+Damage to one value of a series now loses up to 63 later ones, and the outcomes that refer to a lost history. All are fetched again.
+
+## CPU
+
+An outcome is stored without its catalog and history, and a history has one copy, so finishing a session writes about 20 KB instead of 146.
+Its own history, which takes 2.8 ms, counts as the topic's newest at once, but is computed a second later or at its first read. The two changes were not measured apart.
+`benchmarks.burst --nodes 100 --runs 40,40`, second run, alternating:
+
+| | Before | After |
+|---|---|---|
+| From the median node's certification phase to its durable results, s | 1.30, 4.78, 2.15 | 0.29, 0.39, 0.25 |
+| CPU per node and session after the close, ms | 25.2, 38.9, 28.6 | 25.0, 28.3, 26.2 |
+| CPU per node and session in all, ms | 44.0, 58.6, 52.4 | 50.4, 57.0, 47.5 |
+| Peak memory, MB | 127, 136, 131 | 132, 137, 132 |
+| Peak memory in the first run, MB | 152, 145, 158 | 164, 181, 169 |
+
+The first run has several slots, and a waiting history probably keeps its layout alive during the next one. That was not examined.
+
+Archiving took 3.2 to 4.8 ms per session against a goal of 1 ms. It waits until no instance runs, so the bursts do not include it. In its profile, SQL statements take 27%,
+compression 21% and decompressing dictionaries 9%. Archiving a log of 16,000 small sessions took 48 CPU-seconds, with one stall of 1.3 s for the plan.
+
+## An empty disk
+
+`sessions/backfill.py` has the rule. Fetching every period's digest first was not built: it needs a scan of the whole archive on F + 1 neighbors.
+A model's review of the first version found these defects:
+
+| Defect | Fix |
+|---|---|
+| The exposure budget was empty until the old outcomes had arrived | The neighbors' median number of results counts as contributions until they are fetched |
+| Answers named sequence numbers, which a cheating organizer could satisfy with a second announcement | They name session IDs, and no limit applies to one that F + 1 name |
+| 256 such announcements stopped the backfill for all organizers | The limit is per organizer |
+| A crash while an archive file was replaced lost its outcomes | The rename replaces it |
+
+100 runs of `benchmarks.fault_sweep` passed before those fixes, with the threshold for skipping lowered to one session.
+
+## What remains
+
+- The check does not wait for the history. If no F + 1 neighbors agree on the newest one, the member votes with an older one or none, as a new member does.
+- The checks end with the last skipped announcement. Up to 256 outcomes per organizer can then be uncharged. A cheating organizer's second announcement
+  hides the real one until forks have spread. Both windows also exist without skipping.
+- Sessions that finished before the upgrade are in no checkpoint, so an empty disk still fetches them in order.
+- The first exact submission after a start loads every summary into the repeat filter, at 0.24 ms each. It yields to the event loop, and the filter's memory is linear.
+- A topic's history derives each result that is not cached, at 15 to 30 ms each. A search that matches nothing scans an index of all sessions.
+- The first run at 150,000 sessions showed 70 MB of memory and 100 MB per checkpoint. Its generator had put two keys per session under a prefix that is never archived.
+  A new kind of per-session key needs its prefix in `node/archiver.py`. The published run reused that store, with those keys moved.
+- Linux's `write_bytes` counted 5 MB for a small session whose write calls had 0.85 MB, probably because it counts each dirtied large folio whole. The benchmark counts the calls' bytes.
