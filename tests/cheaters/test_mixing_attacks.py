@@ -13,6 +13,7 @@ from peermean.protocol.phases.audit.messages import (
 )
 from peermean.protocol.phases.mixing.messages import TOTALS_STAGE, StateDigest
 from peermean.testing.cheaters import trials
+from peermean.testing.engine_adapter import describe_frame
 from tests.cheaters.support import list_observed, record_messages, run_exact_session
 
 MEMBER_COUNT = 48
@@ -53,7 +54,11 @@ def test_four_replicas_with_the_same_lie_change_no_result():
     ("strategy", "expected_types", "violation"),
     [
         ("drift", [ClaimNotice, ClaimVector, ClaimCertificate], "the cluster sum does not match"),
-        ("lying-recomputation", [ClaimNotice, ClaimVector, ClaimCertificate], "does not match its hash"),
+        (
+            "lying-recomputation",
+            [ClaimNotice, ClaimVector, ClaimCertificate],
+            "the cluster sum does not match",
+        ),
         (
             "equivocating-auditor",
             [ClaimNotice, ClaimVector, ClaimVector, ClaimCertificate],
@@ -73,6 +78,17 @@ def test_cheating_head_is_bypassed(strategy, expected_types, violation):
     assert [type(message) for message in messages if message.stage == CLUSTER_STAGE] == expected_types
     assert report.has_bypass
     assert list_observed(trial, violation or "") == ([HEAD] if violation else [])
+
+
+def test_false_shares_that_arrive_before_the_honest_ones_are_rejected():
+    trial = trials.Trial(MEMBER_COUNT, {HEAD: "lying-recomputation"}, seed=0)
+
+    def is_honest_answer(source, destination, data):
+        return HEAD not in (source, destination) and describe_frame(data).type_name == "ValueShares"
+
+    trial.simulation.delay_frames(is_honest_answer, duration_seconds=3)
+    assert run_exact_session(trial).counted == list(range(MEMBER_COUNT))
+    assert list_observed(trial, "does not match its hash") == list_observed(trial, "") == [HEAD]
 
 
 def test_replica_that_lies_in_another_role_in_each_slot_is_detected_every_time():
