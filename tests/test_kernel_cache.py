@@ -1,8 +1,11 @@
 """The workers of a first start leave kernels in the cache that equal those of a serial compilation."""
 
 import os
+import shutil
 import subprocess
 import sys
+
+from peermean import kernel_cache
 
 KERNELS = """
 import numba
@@ -35,3 +38,18 @@ def test_workers_compile_the_later_kernels_with_their_declared_signatures(tmp_pa
     environment["NUMBA_CACHE_DIR"] = str(tmp_path / "cache")
     output = subprocess.check_output([sys.executable, "-c", SCRIPT], env=environment, text=True)
     assert output.split() == ["0", "1", "1", "1"]
+
+
+def test_kernels_compile_without_a_writable_installation_or_home(tmp_path):
+    """Files block the cache directories, because permissions do not stop root."""
+    (tmp_path / "kernels.py").write_text(KERNELS)
+    shutil.copy(kernel_cache.__file__, tmp_path)
+    (tmp_path / "__pycache__").touch()
+    (tmp_path / "home").touch()
+    (tmp_path / "tmp").mkdir()
+    script = "import kernel_cache; kernel_cache.ensure_cache_directory()"
+    script += "; import kernels; print(kernels.first(7))"
+    environment = {"HOME": str(tmp_path / "home"), "TMPDIR": str(tmp_path / "tmp")}
+    output = subprocess.check_output([sys.executable, "-c", script], env=environment, cwd=tmp_path, text=True)
+    assert output == "7\n"
+    assert not any((tmp_path / "tmp").iterdir())

@@ -1,16 +1,18 @@
-"""Fills numba's cache on several processors at a first start (journal/speed-startup.md).
+"""Locates numba's cache, and fills it on several processors at a first start (journal/speed-startup.md).
 
 Kernels compile when their module is imported, one at a time per process. At the first cache
 miss, worker processes import the same modules, and each compiles its share of the kernels into the cache.
 The importing process then loads those, and compiles any that a failed worker has left.
 """
 
+import atexit
 import contextlib
 import importlib
 import itertools
 import os
 import subprocess
 import sys
+import tempfile
 from collections.abc import Callable
 from typing import Any
 
@@ -19,6 +21,17 @@ from numba.core import event
 
 MAX_WORKER_COUNT = 6
 """Each worker repeats the imports and the compilation of inlined functions, so more gain little."""
+
+
+def ensure_cache_directory() -> None:
+    """Use a private temporary directory if numba finds no writable one. Each start then compiles."""
+    try:
+        numba.njit(cache=True)(_count_processors)
+    except RuntimeError:
+        directory = tempfile.TemporaryDirectory(prefix="peermean-kernels-")
+        atexit.register(directory.cleanup)
+        os.environ["NUMBA_CACHE_DIR"] = directory.name
+        numba.config.reload_config()
 
 
 def import_kernels(module_name: str) -> None:

@@ -26,6 +26,9 @@ from peermean.crypto.simd import (
     store_pack,
     subtract_words,
 )
+from peermean.kernel_cache import ensure_cache_directory
+
+ensure_cache_directory()
 
 MODULUS = 15 * 2**27 + 1
 MONTGOMERY_RADIX = 2**32 % MODULUS
@@ -42,9 +45,9 @@ INTEGER = numba.int64
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 
 
-def compile_kernel(*argument_types: object) -> Callable[[_Function], _Function]:
+def compile_kernel(*argument_types: object, **options: object) -> Callable[[_Function], _Function]:
     """Compile a function for `argument_types` at import time, through the on-disk cache."""
-    decorator = numba.njit([argument_types], cache=True, error_model="numpy")
+    decorator = numba.njit([argument_types], cache=True, error_model="numpy", **options)
     return cast(Callable[[_Function], _Function], decorator)
 
 

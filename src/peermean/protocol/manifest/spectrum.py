@@ -1,4 +1,4 @@
-"""The extreme nonzero-mode eigenvalues of a subgraph's Laplacian, for the mixing schedule and privacy rule.
+"""The extreme nonzero-mode eigenvalues of a subgraph's Laplacian, for the privacy rule.
 
 The Lanczos iteration runs on the complement of the constant vector, from a Gaussian start vector that is
 derived from the subgraph's hash. Its estimates lie inside the true spectrum. By the bound of Kuczynski and
@@ -10,11 +10,12 @@ subgraphs for a bad start vector, so a check on which safety depends adds a secr
 
 from typing import NamedTuple
 
+import numba
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from peermean.crypto.hashing import compute_digest
+from peermean.crypto.modular import compile_kernel
 
 SPECTRUM_TOLERANCE = 0.02
 _ITERATION_COUNT = 512
@@ -72,7 +73,7 @@ def list_edges(
     return np.stack(np.divmod(keys, len(vertex_mask)), axis=1).astype(np.uint32)
 
 
-@njit("uint32[:, ::1](uint32[:, ::1], int64, int64)", cache=True)  # type: ignore[untyped-decorator]
+@compile_kernel(numba.uint32[:, ::1], numba.int64, numba.int64)
 def _build_adjacency(edges: NDArray[np.uint32], vertex_count: int, degree: int) -> NDArray[np.uint32]:
     """Return the neighbors of each vertex as a column. The padding is loops, which a Laplacian ignores."""
     adjacency = np.empty((degree + -degree % _SLOTS_PER_PASS, vertex_count), dtype=np.uint32)
@@ -87,7 +88,7 @@ def _build_adjacency(edges: NDArray[np.uint32], vertex_count: int, degree: int) 
     return adjacency
 
 
-@njit("float64(float64[::1])", cache=True, fastmath={"reassoc"})  # type: ignore[untyped-decorator]
+@compile_kernel(numba.float64[::1], fastmath={"reassoc"})
 def _normalize_vector(vector: NDArray[np.float64]) -> float:
     """Center `vector` in place, scale it to unit length, and return the norm before scaling."""
     total = squared_norm = 0.0
@@ -103,7 +104,7 @@ def _normalize_vector(vector: NDArray[np.float64]) -> float:
     return norm
 
 
-@njit("UniTuple(float64[::1], 2)(uint32[:, ::1], float64[::1])", cache=True, fastmath={"reassoc"})  # type: ignore[untyped-decorator]
+@compile_kernel(numba.uint32[:, ::1], numba.float64[::1], fastmath={"reassoc"})
 def _tridiagonalize(
     adjacency: NDArray[np.uint32], start: NDArray[np.float64]
 ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
@@ -138,7 +139,7 @@ def _tridiagonalize(
     return diagonal, off_diagonal
 
 
-@njit("float64(float64[::1], float64[::1], int64, float64)", cache=True)  # type: ignore[untyped-decorator]
+@compile_kernel(numba.float64[::1], numba.float64[::1], numba.int64, numba.float64)
 def _find_eigenvalue(
     diagonal: NDArray[np.float64], off_diagonal: NDArray[np.float64], rank: int, limit: float
 ) -> float:
