@@ -3,8 +3,11 @@
 import ast
 import importlib
 import re
+import sys
+import tomllib
 from collections import defaultdict
 from graphlib import CycleError, TopologicalSorter
+from importlib.metadata import packages_distributions
 from importlib.util import resolve_name
 from pathlib import Path
 
@@ -173,3 +176,12 @@ def test_phase_has_an_entry_point_and_messages(phase):
 
 def test_package_without_phase_parts_is_found():
     assert find_missing_phase_parts("peermean.protocol.core") == ["phase", "MESSAGE_TYPES"]
+
+
+def test_every_imported_library_is_a_declared_dependency(imports):
+    project = tomllib.loads((REPOSITORY / "pyproject.toml").read_text())["project"]
+    requirements = project["dependencies"] + project["optional-dependencies"]["pandas"]
+    declared = {re.match(r"[\w-]+", requirement)[0] for requirement in requirements}
+    modules = {name.partition(".")[0] for _, name in imports} - sys.stdlib_module_names - {"peermean"}
+    distributions = packages_distributions()
+    assert {distributions[module][0].lower().replace("_", "-") for module in modules} - declared == set()
