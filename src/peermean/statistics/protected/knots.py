@@ -225,8 +225,9 @@ def _compute_grid(bounds: FloatArray, size: int, min_ratio: float) -> FloatArray
         prices[:, is_linear] = minimums[is_linear] + fractions * (maximums - minimums)[is_linear]
     prices[1], prices[-2] = minimums, maximums
     # Knots that `min_ratio` has pushed below the range.
-    prices = np.where(
-        prices > minimums, prices, minimums - np.cumsum(prices[::-1] <= minimums, axis=0)[::-1] + 1
-    )
+    is_below, substitutes = prices <= minimums, minimums.copy()
+    for row in np.flatnonzero(is_below.any(axis=1))[::-1].tolist():
+        np.copyto(prices[row], substitutes, where=is_below[row])
+        substitutes -= is_below[row]
     prices[0], prices[-1] = 2 * prices[1] - prices[2], 2 * prices[-2] - prices[-3]
     return prices
