@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.manifest.mixing_graph import MixingGraph
 from peermean.protocol.phases.audit.messages import (
     CLUSTER_STAGE,
@@ -12,6 +13,8 @@ from peermean.protocol.phases.audit.messages import (
     ClaimVector,
 )
 from peermean.protocol.phases.mixing.messages import TOTALS_STAGE, StateDigest
+from peermean.protocol.phases.opening.assembler import ValueAssembler
+from peermean.protocol.phases.opening.messages import ValueShares
 from peermean.testing.cheaters import trials
 from peermean.testing.engine_adapter import describe_frame
 from tests.cheaters.support import list_observed, record_messages, run_exact_session
@@ -89,6 +92,16 @@ def test_false_shares_that_arrive_before_the_honest_ones_are_rejected():
     trial.simulation.delay_frames(is_honest_answer, duration_seconds=3)
     assert run_exact_session(trial).counted == list(range(MEMBER_COUNT))
     assert list_observed(trial, "does not match its hash") == list_observed(trial, "") == [HEAD]
+def test_head_that_forces_a_recomputation_and_then_serves_false_seeds_changes_no_result():
+    trial, report, responses = run_attack([HEAD], "lying-recomputation", ValueShares)
+    assert report.has_bypass
+    instance = trial.get_instance()
+    requested = [response for response in responses if response.dealings[0].header]
+    assert requested
+    for response in requested:
+        assembler = ValueAssembler(instance.opening.records.scheme, instance.manifest, response.dealer)
+        with pytest.raises(ProtocolViolationError, match="does not match its hash"):
+            assembler.add_shares(response)
 
 
 def test_replica_that_lies_in_another_role_in_each_slot_is_detected_every_time():

@@ -150,7 +150,7 @@ def test_holder_attests_once_and_only_for_the_head(cluster):
     "dropped_types", [object, ClaimNotice | ClaimVector, ValueChallenge, ClaimCertificate]
 )
 def test_only_the_cluster_of_a_withholding_head_is_fetched(cluster, dropped_types, monkeypatch):
-    monkeypatch.setattr("peermean.protocol.phases.audit.phase.MIN_UPLINK_BYTES_PER_SECOND", 1)
+    monkeypatch.setattr("peermean.protocol.phases.opening.summing_step.MIN_UPLINK_BYTES_PER_SECOND", 1)
     network = cluster.network
     network.liars = {cluster.head}
     drop_messages(network, dropped_types, cluster.head)

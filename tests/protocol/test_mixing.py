@@ -124,7 +124,8 @@ def test_two_silent_replicas_per_vertex_cause_no_recomputation(network, dropped_
 
 
 @pytest.mark.parametrize(
-    ("failed_count", "is_down", "tick_count"), [(3, False, 40), (7, True, 120), (7, False, 2000)]
+    ("failed_count", "is_down", "tick_count"),
+    [(3, False, 40), (3, True, 40), (7, True, 120), (7, False, 2000)],
 )
 def test_state_of_a_failed_vertex_is_recomputed(network, failed_count, is_down, tick_count):
     failed_replicas = network.graph.replicas[0][:failed_count]

@@ -42,7 +42,6 @@ VERTEX_ROUND_TRIPS = 4 * CLAIM_ROUND_TRIPS
 """Before the silent replicas of a vertex are probed."""
 SOURCE_HEDGE_SHARE = 0.4
 """The share of the time since the manifest that a hedge adds to its round trips."""
-MAX_SOURCE_HEDGE_SECONDS = 5.0
 
 # Chain
 BATCH_IDLE_SECONDS = 0.15

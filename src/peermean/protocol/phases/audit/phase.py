@@ -6,7 +6,7 @@ A receiver bypasses a source, and fetches the self-proving parts of its claim, i
 - The notice is late, or an earlier claim of the source has failed.
 - The vector has arrived, and the certificate has not followed within a hedge.
 - Most other vectors of the vertex have arrived, and a hedge has passed.
-- In stage 0, the vector could have crossed the slowest supported uplink. Later, two hedges have passed.
+- In stage 0, the vector could have crossed the slowest supported uplink. Later, three hedges have passed.
 
 A needless bypass costs only traffic, so nothing is remembered across instances.
 """
@@ -14,17 +14,16 @@ A needless bypass costs only traffic, so nothing is remembered across instances.
 from collections.abc import Sequence
 from functools import partial
 
-from peermean.crypto.field import ELEMENT_SIZE, FieldVector, encode_vector, sum_vectors
+from peermean.crypto.field import FieldVector, encode_vector, sum_vectors
 from peermean.crypto.fingerprint import Challenge
 from peermean.protocol.core.dealers import get_holders, is_guest
-from peermean.protocol.core.step import Callback, Context, Message, ProtocolViolationError
+from peermean.protocol.core.step import Context, Message, ProtocolViolationError
 from peermean.protocol.core.terms import Term
 from peermean.protocol.core.timeouts import (
     CLAIM_ROUND_TRIPS,
-    MIN_UPLINK_BYTES_PER_SECOND,
     SOURCE_ROUND_TRIPS,
 )
-from peermean.protocol.manifest.mixing_graph import REPLICA_COUNT, MixingGraph
+from peermean.protocol.manifest.mixing_graph import MixingGraph
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.audit.claims import Claim, ClusterClaim
 from peermean.protocol.phases.audit.messages import (
@@ -39,15 +38,6 @@ from peermean.protocol.phases.audit.messages import (
 from peermean.protocol.phases.audit.transfer import ClaimReceiver, ClaimSender
 from peermean.protocol.phases.opening.phase import Opening
 from peermean.protocol.phases.opening.summing_step import SummingStep
-
-
-def call_after_uploads(
-    context: Context, round_trip_count: int, upload_count: int, callback: Callback
-) -> None:
-    """Wait for the round trips, and then for `upload_count` vectors per replica on the slowest uplink."""
-    byte_count = upload_count * REPLICA_COUNT * ELEMENT_SIZE * context.layout.length
-    wait_for_uploads = partial(context.call_later, byte_count / MIN_UPLINK_BYTES_PER_SECOND, callback)
-    context.call_after_round_trips(round_trip_count, wait_for_uploads)
 
 
 def _bypass_sources(receivers: Sequence[ClaimReceiver], missing_type: type[ClaimMessage]) -> None:
@@ -153,10 +143,9 @@ class Audit(SummingStep):
         )
         bypass_late_sources = partial(_bypass_sources, receivers, ClaimVector)
         if stage > 0:
-            # Two hedges last about as long as the earlier stages did.
-            self.call_after_hedge(CLAIM_ROUND_TRIPS, partial(self.call_after_hedge, 0, bypass_late_sources))
+            self.call_after_hedge(CLAIM_ROUND_TRIPS, bypass_late_sources)
         else:
-            call_after_uploads(context, CLAIM_ROUND_TRIPS, 1, bypass_late_sources)
+            self.call_after_uploads(CLAIM_ROUND_TRIPS, 1, bypass_late_sources)
 
     def handle_message(self, sender: int, message: Message) -> bool:
         match message:

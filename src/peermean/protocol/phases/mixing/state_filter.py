@@ -6,7 +6,7 @@ so one replica sends the vector, and another one does on request.
 
 It asks the next vertex that has the state as well, and finally has the state recomputed, in these cases:
 
-- So many replicas differ or are down that 2F + 1 equal copies cannot arrive.
+- So many replicas differ or fail probes that 2F + 1 equal copies cannot arrive.
 - F + 1 replicas have answered, so an honest one has, and a hedge has passed.
 - A long timeout has passed.
 
@@ -26,7 +26,6 @@ from peermean.protocol.core.step import Callback
 from peermean.protocol.core.timeouts import CLAIM_ROUND_TRIPS, SOURCE_ROUND_TRIPS, VERTEX_ROUND_TRIPS
 from peermean.protocol.delivery.fetcher import Fetcher
 from peermean.protocol.manifest.mixing_graph import REPLICA_COUNT
-from peermean.protocol.phases.audit.phase import call_after_uploads
 from peermean.protocol.phases.mixing.messages import MixingState, StateDigest, StateKey, StateRequest
 from peermean.protocol.phases.opening.summing_step import SummingStep
 
@@ -72,7 +71,7 @@ class StateFilter:
             self._payload_sender = None
             context.multicast(self._replica_sets[self._attempt], StateRequest(self._key, False))
         context.call_after_round_trips(VERTEX_ROUND_TRIPS, self._start_probing)
-        call_after_uploads(context, LONG_TIMEOUT_FACTOR * VERTEX_ROUND_TRIPS, LONG_TIMEOUT_FACTOR, abandon)
+        self._step.call_after_uploads(LONG_TIMEOUT_FACTOR * VERTEX_ROUND_TRIPS, LONG_TIMEOUT_FACTOR, abandon)
         self.check_progress()
 
     def stop(self) -> None:
@@ -101,16 +100,21 @@ class StateFilter:
             if count >= RECEIPT_THRESHOLD:
                 self._accept_digest(digest, replicas)
                 return
-            if attempt == self._attempt:
-                down_count = sum(map(self._context.is_down, silent_replicas)) if self._is_probing else 0
-                if count + len(silent_replicas) - down_count < RECEIPT_THRESHOLD:
-                    self._context.call_soon(partial(self._abandon_vertex, attempt))
-                elif counts.total() > FAULT_BOUND:
-                    self._step.call_after_hedge(CLAIM_ROUND_TRIPS, partial(self._abandon_vertex, attempt))
+            if attempt != self._attempt:
+                continue
+            has_honest_answer = counts.total() > FAULT_BOUND
+            is_failed = self._context.is_suspected if has_honest_answer else self._context.is_down
+            failed_count = sum(map(is_failed, silent_replicas)) if self._is_probing else 0
+            if count + len(silent_replicas) - failed_count < RECEIPT_THRESHOLD:
+                self._context.call_soon(partial(self._abandon_vertex, attempt))
+            elif has_honest_answer:
+                self._context.call_after_round_trips(SOURCE_ROUND_TRIPS / 2, self._start_probing)
+                self._step.call_after_hedge(CLAIM_ROUND_TRIPS / 2, partial(self._abandon_vertex, attempt))
 
     def _start_probing(self) -> None:
-        self._is_probing = True
-        self.check_progress()
+        if not self._is_probing:
+            self._is_probing = True
+            self.check_progress()
 
     def _abandon_vertex(self, attempt: int) -> None:
         if self.is_active and self._accepted_digest is None and attempt == self._attempt:
@@ -127,13 +131,11 @@ class StateFilter:
             return
         sources = [peer for peer in (*replicas[1:], replicas[0]) if self._digests.get(peer) == digest]
         if self._payload_sender in sources:
-            self._step.call_after_hedge(SOURCE_ROUND_TRIPS / 2, partial(self._fetch_payload, sources))
+            self._step.call_after_hedge(SOURCE_ROUND_TRIPS, partial(self._fetch_payload, sources))
         elif self._payload_sender is None or self._payload_sender in self._digests:
             self._fetch_payload(sources)
         else:
-            self._context.call_after_round_trips(
-                SOURCE_ROUND_TRIPS / 4, partial(self._fetch_payload, sources)
-            )
+            self._step.call_after_hedge(SOURCE_ROUND_TRIPS / 4, partial(self._fetch_payload, sources))
 
     def _fetch_payload(self, sources: list[int]) -> None:
         def choose_sources(attempt: int) -> list[int]:

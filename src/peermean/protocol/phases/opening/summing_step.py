@@ -3,10 +3,11 @@
 from collections import Counter
 from functools import partial
 
+from peermean.crypto.field import ELEMENT_SIZE
 from peermean.protocol.core.step import Callback, Context, Handlers, Message, ProtocolViolationError, Step
-from peermean.protocol.core.timeouts import MAX_SOURCE_HEDGE_SECONDS, SOURCE_HEDGE_SHARE
+from peermean.protocol.core.timeouts import MIN_UPLINK_BYTES_PER_SECOND, SOURCE_HEDGE_SHARE
 from peermean.protocol.delivery.early_messages import MAX_BYTES_PER_SENDER, EarlyMessageBuffer
-from peermean.protocol.manifest.mixing_graph import MixingGraph
+from peermean.protocol.manifest.mixing_graph import REPLICA_COUNT, MixingGraph
 from peermean.protocol.manifest.model import Manifest
 
 MAX_EARLY_MESSAGES = 128
@@ -25,6 +26,10 @@ class SummingStep(Step):
     def __init__(self, context: Context) -> None:
         super().__init__(context)
         self._started_at_seconds: float | None = None
+        self._upload_seconds = (
+            REPLICA_COUNT * ELEMENT_SIZE * context.layout.length / MIN_UPLINK_BYTES_PER_SECOND
+        )
+        """How long the slowest supported uplink takes to send one vector to every replica."""
         self._request_counts: Counter[tuple[int, Message]] = Counter()
         self._early_messages: EarlyMessageBuffer[Message] = EarlyMessageBuffer(
             MAX_EARLY_MESSAGES, MAX_BYTES_PER_SENDER
@@ -50,13 +55,17 @@ class SummingStep(Step):
     def replay_messages(self) -> None:
         self.context.call_soon(partial(self._early_messages.remove_messages, self._replay_message))
 
-    def call_after_hedge(self, round_trip_count: float, callback: Callback) -> None:
-        """Wait for the round trips plus a share of the time since `start`, which grows with size and load."""
+    def call_after_hedge(self, hedge_count: float, callback: Callback) -> None:
+        """A hedge is a round trip plus a share of the time since `start`, so it follows size and load."""
         context = self.context
         assert self._started_at_seconds is not None
         elapsed_seconds = context.get_monotonic_seconds() - self._started_at_seconds
-        hedge_seconds = min(SOURCE_HEDGE_SHARE * elapsed_seconds, MAX_SOURCE_HEDGE_SECONDS)
-        context.call_later(hedge_seconds + round_trip_count * context.get_round_trip_seconds(), callback)
+        hedge_seconds = min(SOURCE_HEDGE_SHARE * elapsed_seconds, self._upload_seconds)
+        context.call_later(hedge_count * (hedge_seconds + context.get_round_trip_seconds()), callback)
+
+    def call_after_uploads(self, round_trip_count: int, upload_count: int, callback: Callback) -> None:
+        wait_for_uploads = partial(self.context.call_later, upload_count * self._upload_seconds, callback)
+        self.context.call_after_round_trips(round_trip_count, wait_for_uploads)
 
     def _replay_message(self, sender: int, message: Message) -> bool:
         try:
