@@ -92,6 +92,8 @@ def test_false_shares_that_arrive_before_the_honest_ones_are_rejected():
     trial.simulation.delay_frames(is_honest_answer, duration_seconds=3)
     assert run_exact_session(trial).counted == list(range(MEMBER_COUNT))
     assert list_observed(trial, "does not match its hash") == list_observed(trial, "") == [HEAD]
+
+
 def test_head_that_forces_a_recomputation_and_then_serves_false_seeds_changes_no_result():
     trial, report, responses = run_attack([HEAD], "lying-recomputation", ValueShares)
     assert report.has_bypass

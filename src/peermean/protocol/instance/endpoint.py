@@ -3,7 +3,7 @@
 import operator
 from collections import Counter, defaultdict
 from collections.abc import Callable
-from functools import partial, reduce
+from functools import reduce
 from typing import Any
 
 import msgspec
@@ -20,7 +20,6 @@ from peermean.protocol.core.frames import (
     Relayed,
 )
 from peermean.protocol.core.step import Message, Step
-from peermean.protocol.delivery.early_messages import EarlyMessageBuffer
 from peermean.protocol.instance.context import InstanceContext
 from peermean.protocol.phases.agreement import messages as agreement_messages
 from peermean.protocol.phases.audit import messages as audit_messages
@@ -47,7 +46,6 @@ MESSAGE_TYPES: tuple[type[Message], ...] = tuple(
     dict.fromkeys(kind for module in _MESSAGE_MODULES for kind in module.MESSAGE_TYPES)
 )
 MAX_RESENDS_PER_PEER = 16
-MAX_EARLY_MESSAGES_PER_PEER = 32
 
 _MESSAGE_FRAMES = (Direct, Relayed)
 _message_decoder: msgspec.msgpack.Decoder[Message] = msgspec.msgpack.Decoder(
@@ -64,7 +62,6 @@ class Endpoint:
         self.context = context
         self._steps: list[Step] = []
         self._handlers: defaultdict[type[Message], list[Callable[[int, Any], None]]] = defaultdict(list)
-        self._early_messages: EarlyMessageBuffer[Message] = EarlyMessageBuffer(MAX_EARLY_MESSAGES_PER_PEER)
         self._resend_counts: Counter[int] = Counter()
         self._is_peer_change_queued = False
 
@@ -87,12 +84,8 @@ class Endpoint:
             self.context.outbox.flush(peer)
 
     def dispatch(self, sender: int, message: Message) -> None:
-        handlers = self._handlers.get(type(message))
-        if handlers is not None:
-            for handler in handlers:
-                handler(sender, message)
-        else:
-            self._early_messages.add_message(sender, message)
+        for handler in self._handlers.get(type(message), ()):
+            handler(sender, message)
 
     def handle_peer_change(self, peer: int) -> None:
         self.context.outbox.flush(peer)
@@ -122,7 +115,3 @@ class Endpoint:
         for step in steps:
             for message_type, handler in step.get_handlers().items():
                 self._handlers[message_type].append(handler)
-
-    def _deliver_early_messages(self) -> None:
-        for sender, message in self._early_messages.pop_messages():
-            self.context.call_soon(partial(self.dispatch, sender, message))
