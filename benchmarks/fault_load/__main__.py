@@ -16,18 +16,18 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Collection
 from pathlib import Path
 
 import msgspec
 
-from benchmarks.fault_load.availability import Partition
-from benchmarks.fault_load.check import RecordChecker
+from benchmarks.fault_load.availability import Availability, Partition
+from benchmarks.fault_load.check import find_violations
 from benchmarks.fault_load.faults import MASS_FAULT_SHARES
 from benchmarks.fault_load.host import run_host
 from benchmarks.fault_load.record import Start, read_records
+from benchmarks.fault_load.replay import Replay
 from benchmarks.fault_load.report import build_report
-from benchmarks.fault_load.workload import Settings
+from benchmarks.fault_load.settings import LEADER_ROLES, Settings
 from peermean.cluster.plan import PORTS_PER_NODE, allocate_ports
 from peermean.cluster.processes import Cluster, create_cluster
 from peermean.documents import load_document, save_document
@@ -38,10 +38,13 @@ MAX_PRINTED_CHARACTERS = 1500
 SETTING_DESCRIPTIONS = {
     "seed": "determines keys, tokens, data and faults",
     "first_port": "local: ignored, because it allocates free ports",
-    "organizers": "the honest ones",
-    "cheating_waves": "this many final waves have sessions of a cheating organizer",
-    "mass_fault_seconds": "a mass fault starts within this long after each close",
-    "sessions": "per wave, all closed at once",
+    "organizers": "those of the burst",
+    "leader_strategies": f"each leads one of the first slots, of {', '.join(LEADER_ROLES)}",
+    "cheating_waves": "this many initial waves have sessions of a cheating organizer",
+    "mass_fault_delay_seconds": "a mass fault starts within this long after each close",
+    "mass_fault_seconds": "its duration",
+    "grace_seconds": "the grace period of one probe per wave",
+    "sessions": "per burst",
     "wave_seconds": "from one wave's announcements to the next one's",
     "open_seconds": "from a wave's announcements to its close",
     "fault_seconds": "faults start until this long after each close",
@@ -63,6 +66,7 @@ def parse_options() -> argparse.Namespace:
     add("--lost-disk", action="store_true", help="start: this host replaces a destroyed one")
     add("--start-at", type=float, help="run: the Unix time of the first announcement; default: now")
     add("--timeout", type=float, default=180.0, help="seconds for startup, and for recovery after the faults")
+    add("--processes", type=int, default=4, help="check: the number of worker processes")
     add("--lost-hosts", type=int, nargs="+", default=(), help="check: the indexes of destroyed hosts")
     add(
         "--partitions",
@@ -81,7 +85,7 @@ def parse_options() -> argparse.Namespace:
 
 
 def split_list(text: str) -> tuple[str, ...]:
-    return tuple(text.split(","))
+    return tuple(filter(None, text.split(",")))
 
 
 def parse_partition(text: str) -> Partition:
@@ -91,7 +95,7 @@ def parse_partition(text: str) -> Partition:
 
 def start_nodes(options: argparse.Namespace) -> None:
     settings = msgspec.convert(options, Settings, from_attributes=True)
-    cluster = create_cluster(options.directory, settings.create_plan(), options.host_index)
+    cluster = create_cluster(options.directory, settings.plan, options.host_index)
     save_document(settings, options.directory / SETTINGS_FILE_NAME)
     if options.lost_disk:
         for node in cluster.nodes:
@@ -106,21 +110,23 @@ def record_run(options: argparse.Namespace) -> None:
     asyncio.run(run_host(Cluster(options.directory), start, options.record_directory, options.timeout))
 
 
-def check_records(directory: Path, lost_hosts: Collection[int], partitions: Collection[Partition]) -> bool:
-    """Print the violations and the report, and return whether every promise held."""
-    records = read_records(directory)
+def check_records(options: argparse.Namespace) -> bool:
+    """Print the report and the violations, and return whether every promise held."""
+    records = read_records(options.record_directory)
     if not records:
-        sys.exit(f"directory {directory} holds no record")
-    checker = RecordChecker(records, lost_hosts)
+        sys.exit(f"directory {options.record_directory} holds no record")
+    replay = Replay(records, options.lost_hosts, options.processes)
+    availability = Availability(replay, options.partitions)
+    for name, value in build_report(replay, availability).items():
+        print(f"{name}: {json.dumps(value)}", flush=True)
     counts: Counter[str] = Counter()
-    for check, session_id, description in checker.find_violations():
+    for check, session_id, description in find_violations(replay, availability):
         counts[check] += 1
         if counts[check] <= MAX_PRINTED_VIOLATIONS_PER_CHECK:
-            session = checker.sessions.get(session_id)
+            session = replay.sessions.get(session_id)
             subject = f"session {session.number} ({session.kind}, {session_id[:12]}): " if session else ""
             print(f"{check}: {subject}{description[:MAX_PRINTED_CHARACTERS]}")
-    for name, value in (build_report(checker, partitions) | {"violations": counts}).items():
-        print(f"{name}: {json.dumps(value)}")
+    print(f"violations: {json.dumps(counts)}")
     return not counts
 
 
@@ -134,7 +140,7 @@ def run_locally(options: argparse.Namespace) -> bool:
         record_run(options)
     finally:
         Cluster(options.directory).stop()
-    has_passed = check_records(options.record_directory, (), ())
+    has_passed = check_records(options)
     if has_passed:
         shutil.rmtree(options.directory)
     else:
@@ -151,7 +157,7 @@ def main() -> None:
     elif options.command == "run":
         record_run(options)
     elif options.command == "check":
-        sys.exit(0 if check_records(options.record_directory, options.lost_hosts, options.partitions) else 1)
+        sys.exit(0 if check_records(options) else 1)
     else:
         sys.exit(0 if run_locally(options) else 1)
 

@@ -1,4 +1,4 @@
-"""Replays the records of all hosts into a history, and adds the checks that only real processes need.
+"""The checks of `peermean.testing.history`, and those that need real processes or real time.
 
 | Check | Violation |
 |---|---|
@@ -6,158 +6,150 @@
 | `error` | A node exits, hangs, logs an error, or answers with an undocumented HTTP status |
 | `coverage` | The record lacks a host, a session or the body of a result, or a wave has no result |
 | `protection` | A result ignores a history that most members had before its announcement |
+| `explanation` | A member's `is_counted` or `exclusion_reason` differs from the result |
+| `deadline` | A node accepts a new file that was sent after `closes_at` or after the final status |
+| `schedule` | A session closes before its `closes_at`, or only once its organizer has returned |
+| `grace` | A session with a long grace period excludes a submitter that was back in time |
+| `exposure` | A node reports fewer uses of unchanged costs than the results that have counted them |
 """
 
-from collections import defaultdict
-from collections.abc import Collection, Iterator
+from collections import Counter, defaultdict
+from collections.abc import Iterator
 
 from benchmarks.fault_load import record
-from benchmarks.fault_load.workload import PlannedSession, plan_sessions
-from peermean.testing.history import History, Violation
+from benchmarks.fault_load.availability import RESTART_SECONDS, Availability
+from benchmarks.fault_load.faults import ORGANIZER_OUTAGE
+from benchmarks.fault_load.replay import Replay
+from benchmarks.fault_load.workload import LATE_VERSION
+from peermean.testing.history import Violation
 from peermean.testing.protection_checks import is_usable_history
 
 ANNOUNCEMENT_MARGIN_SECONDS = 1.0
 """An announcement is recorded only after its acknowledgment."""
+CLOCK_MARGIN_SECONDS = 0.2
+"""The rounding of recorded times, plus the skew between hosts."""
 
 
-class RecordChecker:
-    """`lost_hosts` were destroyed with their records, and may have been replaced."""
+def find_violations(replay: Replay, availability: Availability) -> list[Violation]:
+    members = {member for host in replay.finished_hosts for member in replay.plan.get_indexes(host)}
+    violations = [
+        *replay.history.find_violations(sorted(members.difference(replay.plan.strategies))),
+        *replay.violations,
+        *_check_coverage(replay),
+        *_check_history_age(replay),
+        *_check_explanations(replay),
+        *_check_deadlines(replay),
+        *_check_schedules(replay, availability),
+        *_check_grace_periods(replay, availability),
+        *_check_exposure(replay),
+    ]
+    return list(dict.fromkeys(violations))
 
-    def __init__(self, records: dict[int, list[record.Event]], lost_hosts: Collection[int] = ()) -> None:
-        self.records = records
-        self.events = [event for events in records.values() for event in events]
-        self.settings = self.events[0].settings
-        self.plan = self.settings.create_plan()
-        identities = [self.plan.get_identity(member) for member in range(self.plan.node_count)]
-        self.history = History(self.plan.roster, self.plan.strategies, identities)
-        self.sessions: dict[str, PlannedSession] = {}
-        self.finished_hosts = {host for host, events in records.items() if isinstance(events[-1], record.End)}
-        self._planned_sessions = plan_sessions(self.settings)
-        self._lost_hosts = lost_hosts
-        self._bodies: dict[str, bytes] = {}
-        self._digests: defaultdict[str, set[str]] = defaultdict(set)
-        self._last_answers: dict[tuple[int, str], str | None] = {}
-        self._violations: list[Violation] = []
-        for event in self.events:
-            self._index_event(event)
-        for host in lost_hosts:
-            for member in self.plan.get_indexes(host):
-                self._assume_submissions(member)
-        for event in self.events:
-            self._replay_event(event)
 
-    def find_violations(self) -> list[Violation]:
-        members = {member for host in self.finished_hosts for member in self.plan.get_indexes(host)}
-        violations = self.history.find_violations(sorted(members.difference(self.plan.strategies)))
-        return list(
-            dict.fromkeys(
-                [*violations, *self._violations, *self._check_coverage(), *self._check_history_age()]
+def _check_coverage(replay: Replay) -> Iterator[Violation]:
+    for session_id, digests in replay.digests.items():
+        if missing_digests := sorted(digests - replay.bodies.keys()):
+            description = f"of {len(digests)} different results, no host has the body of {missing_digests}"
+            yield Violation("agreement" if len(digests) > 1 else "coverage", session_id, description)
+    if hosts := set(range(len(replay.plan.hosts))).difference(replay.finished_hosts, replay.lost_hosts):
+        yield Violation("coverage", "", f"the records of hosts {sorted(hosts)} are missing or incomplete")
+    announced_numbers = {session.number for session in replay.sessions.values()}
+    if numbers := sorted(set(range(len(replay.planned_sessions))) - announced_numbers):
+        yield Violation("coverage", "", f"sessions {numbers} were never announced")
+    done_waves = {replay.sessions[session_id].wave for session_id in replay.digests}
+    if waves := sorted(set(range(replay.settings.waves)) - done_waves):
+        yield Violation("coverage", "", f"no session of waves {waves} has a result")
+
+
+def _check_history_age(replay: Replay) -> Iterator[Violation]:
+    """Require a history at least as new as any that half of the members had before the announcement."""
+    announced_seconds: dict[str, float] = {}
+    done_seconds: defaultdict[str, dict[int, float]] = defaultdict(dict)
+    for event in sorted(replay.events, key=lambda event: event.seconds):
+        if isinstance(event, record.Announced):
+            announced_seconds.setdefault(event.session_id, event.seconds)
+        elif isinstance(event, record.Status) and event.status == "done":
+            done_seconds[event.session_id].setdefault(event.member, event.seconds)
+    for session_id, result in replay.results.items():
+        session, used = replay.sessions[session_id], replay.sessions.get(result["history_session"])
+        deadline_seconds = announced_seconds[session_id] - ANNOUNCEMENT_MARGIN_SECONDS
+        for earlier_id, earlier_result in replay.results.items() if session.spec.mode == "protected" else ():
+            earlier = replay.sessions[earlier_id]
+            if earlier.topic != session.topic or (used and used.wave >= earlier.wave):
+                continue
+            holder_count = sum(seconds < deadline_seconds for seconds in done_seconds[earlier_id].values())
+            if 2 * holder_count > replay.plan.node_count and is_usable_history(
+                replay.plan.roster, earlier_result
+            ):
+                yield Violation("protection", session_id, f"its history is older than session {earlier_id}")
+
+
+def _check_explanations(replay: Replay) -> Iterator[Violation]:
+    for event in replay.select_honest_events(record.Status):
+        if event.status == "done" and (result := replay.results.get(event.session_id)):
+            reason = result["excluded"].get(replay.plan.get_name(event.member))
+            if (event.is_counted, event.exclusion_reason) != (reason is None, reason):
+                yield Violation("explanation", event.session_id, f"the result has {reason!r}, unlike {event}")
+
+
+def _check_deadlines(replay: Replay) -> Iterator[Violation]:
+    """Repeating the stored file is allowed at any time."""
+    timely_files: set[tuple[int, str, int]] = set()
+    versions: dict[tuple[int, str], int] = {}
+    for event in replay.select_honest_events(record.SubmissionRequest | record.SubmissionReply):
+        key = event.member, event.session_id
+        if isinstance(event, record.SubmissionRequest):
+            versions[key] = event.version
+            deadline_seconds = replay.get_deadline_seconds(event.session_id) + CLOCK_MARGIN_SECONDS
+            if event.version != LATE_VERSION and event.seconds < deadline_seconds:
+                timely_files.add((*key, event.version))
+        elif event.http_status == 200 and (*key, versions[key]) not in timely_files:
+            yield Violation("deadline", event.session_id, f"member {event.member} accepted a late file")
+
+
+def _check_schedules(replay: Replay, availability: Availability) -> Iterator[Violation]:
+    for session_id, (close_seconds, _) in replay.intervals.items():
+        session, deadline_seconds = replay.sessions[session_id], replay.get_deadline_seconds(session_id)
+        if session.kind == "scheduled":
+            faults = availability.list_faults(session.organizer, deadline_seconds, deadline_seconds)
+            is_late = any(
+                item.kind == ORGANIZER_OUTAGE and item.end_seconds < close_seconds for item in faults
             )
-        )
+            if is_late or close_seconds < deadline_seconds - CLOCK_MARGIN_SECONDS:
+                description = f"it closed at {close_seconds} s, and closes_at is {deadline_seconds:.1f} s"
+                yield Violation("schedule", session_id, description)
 
-    def _index_event(self, event: record.Event) -> None:
+
+def _check_grace_periods(replay: Replay, availability: Availability) -> Iterator[Violation]:
+    for session_id, result in replay.results.items():
+        session = replay.sessions[session_id]
+        if session.kind != "long grace":
+            continue
+        close_seconds, answer_seconds = replay.intervals[session_id]
+        for member in replay.history.list_submitters(replay.history.sessions[session_id]):
+            faults = availability.list_faults(member, close_seconds - RESTART_SECONDS, answer_seconds)
+            times = [close_seconds, *(seconds for fault in faults for seconds in fault[:2])]
+            reason = result["excluded"].get(replay.plan.get_name(member))
+            if reason and max(times) - min(times) + RESTART_SECONDS <= session.spec.grace_seconds:
+                yield Violation("grace", session_id, f"member {member} is {reason!r} after faults {faults}")
+
+
+def _check_exposure(replay: Replay) -> Iterator[Violation]:
+    """It holds across lost disks. A correcting member's files have other costs."""
+    counted_ids: defaultdict[int, set[str]] = defaultdict(set)
+    max_versions: Counter[tuple[int, str]] = Counter()
+    for event in replay.select_honest_events(
+        record.Status | record.SubmissionRequest | record.SubmissionReply
+    ):
+        key = event.member, event.session_id
+        if replay.sessions[event.session_id].kind != "unchanged costs" or max_versions[key]:
+            continue
         match event:
-            case record.Announced(session_id, number):
-                session = self.sessions[session_id] = self._planned_sessions[number]
-                self.history.record_session(session_id, session.spec, session.organizer)
-            case record.ResultBody(body):
-                self._bodies[record.compute_result_digest(body.encode())] = body.encode()
-
-    def _assume_submissions(self, member: int) -> None:
-        """Record each file that `member` may have accepted before its host was lost."""
-        for session_id, session in self.sessions.items():
-            for version in session.list_versions(member):
-                self._record_submission(member, session_id, version)
-        self.history.record_disk_loss(member)
-
-    def _record_submission(self, member: int, session_id: str, version: int) -> None:
-        submission = self.sessions[session_id].get_market(version).get_submission(member)
-        self.history.record_submission(member, session_id, submission)
-
-    def _replay_event(self, event: record.Event) -> None:
-        history = self.history
-        match event:
-            case record.Status(member, session_id, status, reason, has_input):
-                history.record_status(member, session_id, status, reason, has_input)
-                self._last_answers[member, session_id] = reason
-            case record.SubmissionRequest(member, session_id, version):
-                self._record_submission(member, session_id, version)
-            case record.SubmissionReply(member, session_id, http_status, locking_id):
-                attempt = history.sessions[session_id].attempts[member][-1]
-                attempt.response = "accepted" if http_status == 200 else "rejected"
-                if locking_id is not None:
-                    history.record_lock_conflict(member, locking_id)
-            case record.Withdrawal(member, session_id, is_acknowledged):
-                history.record_withdrawal(member, session_id, is_acknowledged)
-            case record.Result(member, session_id, digest):
-                self._digests[session_id].add(digest)
-                self._last_answers[member, session_id] = digest
-                if digest in self._bodies:
-                    history.record_result(member, session_id, self._bodies[digest])
-            case record.Outcome(session_id, outcome):
-                history.record_outcome(session_id, outcome)
-            case record.Contribution(member, session_id, digest):
-                history.record_contribution(member, session_id, digest)
-            case record.Closed(session_id):
-                history.record_close(session_id)
-            case record.Cancellation(session_id, is_acknowledged):
-                is_open = self.sessions[session_id].kind == "cancelled while open"
-                history.record_cancellation(session_id, is_acknowledged and is_open)
-            case record.DiskLoss(member):
-                history.record_disk_loss(member)
-            case record.Certificate(member, session_id, answer):
-                if answer != self._last_answers[member, session_id]:
-                    description = f"the outcome of member {member} gives {answer!r}, which is not its answer"
-                    self._violations.append(Violation("certificate", session_id, description))
-            case record.NodeError(member, description):
-                self._violations.append(Violation("error", "", f"member {member}: {description}"))
-
-    def _check_coverage(self) -> Iterator[Violation]:
-        for session_id, digests in self._digests.items():
-            if missing_digests := sorted(digests - self._bodies.keys()):
-                description = (
-                    f"of {len(digests)} different results, no host has the body of {missing_digests}"
-                )
-                yield Violation("agreement" if len(digests) > 1 else "coverage", session_id, description)
-        hosts = set(range(len(self.plan.hosts))).difference(self.finished_hosts, self._lost_hosts)
-        if hosts:
-            yield Violation("coverage", "", f"the records of hosts {sorted(hosts)} are missing or incomplete")
-        announced_numbers = {session.number for session in self.sessions.values()}
-        if numbers := sorted(set(range(len(self._planned_sessions))) - announced_numbers):
-            yield Violation("coverage", "", f"sessions {numbers} were never announced")
-        done_waves = {self.sessions[session_id].wave for session_id in self._digests}
-        if waves := sorted(set(range(self.settings.waves)) - done_waves):
-            yield Violation("coverage", "", f"no session of waves {waves} has a result")
-
-    def _check_history_age(self) -> Iterator[Violation]:
-        """Require a history at least as new as any that half of the members had before the announcement."""
-        announced_seconds: dict[str, float] = {}
-        done_seconds: defaultdict[str, dict[int, float]] = defaultdict(dict)
-        for event in sorted(self.events, key=lambda event: event.seconds):
-            if isinstance(event, record.Announced):
-                announced_seconds.setdefault(event.session_id, event.seconds)
-            elif isinstance(event, record.Status) and event.status == "done":
-                done_seconds[event.session_id].setdefault(event.member, event.seconds)
-        results = {
-            key: item for key, session in self.history.sessions.items() for item in session.list_results()
-        }
-        for session_id, result in results.items():
-            session, used = self.sessions[session_id], self.sessions.get(result["history_session"])
-            for earlier_id, earlier_result in results.items():
-                earlier = self.sessions[earlier_id]
-                if (
-                    earlier.topic != session.topic
-                    or (used and used.wave >= earlier.wave)
-                    or session.mode == "exact"
-                ):
-                    continue
-                deadline_seconds = announced_seconds[session_id] - ANNOUNCEMENT_MARGIN_SECONDS
-                holder_count = sum(
-                    seconds < deadline_seconds for seconds in done_seconds[earlier_id].values()
-                )
-                if 2 * holder_count > self.plan.node_count and is_usable_history(
-                    self.plan.roster, earlier_result
-                ):
-                    yield Violation(
-                        "protection", session_id, f"its history is older than session {earlier_id}"
-                    )
+            case record.SubmissionRequest(version=version):
+                max_versions[key] = version
+            case record.Status(is_counted=True):
+                counted_ids[event.member].add(event.session_id)
+            case record.SubmissionReply(used_count=int(used_count)):
+                if used_count < (expected_count := len(counted_ids[event.member] | {event.session_id})):
+                    description = f"member {event.member} reports {used_count} uses of {expected_count}"
+                    yield Violation("exposure", event.session_id, description)

@@ -5,6 +5,7 @@ import contextlib
 import math
 import random
 import re
+import time
 from collections.abc import Awaitable
 from http import HTTPStatus
 
@@ -12,11 +13,12 @@ import aiohttp
 import msgspec
 
 from benchmarks.fault_load import record
+from benchmarks.fault_load.settings import Settings
 from benchmarks.fault_load.workload import (
     CANCELLATION_OFFSETS_SECONDS,
     LATE_VERSION,
+    REVISED_VERSION,
     PlannedSession,
-    Settings,
     plan_sessions,
 )
 from peermean.cluster.plan import ClusterPlan
@@ -24,11 +26,13 @@ from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.sessions.outcome import render_result, verify_outcome
 from peermean.protocol.status import FINAL_STATUSES
 from peermean.statistics.contribution_report import ContributionReport
-from peermean.statistics.spec import decode_spec, encode_spec
+from peermean.statistics.spec import decode_spec
 from peermean.testing.history import compute_report_digest
 
 POLL_SECONDS = 2.0
 ORGANIZER_POLL_SECONDS = 0.5
+REVISION_COUNT = 8
+"""After a backup, an owner corrects or withdraws this many inputs."""
 RESULT_BODY_COPIES = 2
 MAX_SESSIONS_PER_CERTIFICATE = 40
 """An owner verifies the outcome of one session in this many, or more in a small cluster."""
@@ -44,6 +48,9 @@ class ListedSession(msgspec.Struct, frozen=True):
     reason: str | None = None
     has_input: bool = False
     finished_at: float | None = None
+    is_counted: bool | None = None
+    exclusion_reason: str | None = None
+    phase: str | None = None
 
 
 class SessionList(msgspec.Struct):
@@ -68,15 +75,22 @@ class HostContext:
         self.planned_sessions = plan_sessions(settings)
         self.sessions: dict[str, PlannedSession] = {}
         self._host_index = host_index
-        self._sessions_by_spec = {encode_spec(session.spec): session for session in self.planned_sessions}
         self.outcome_ids: set[str] = set()
-        self.final_ids: set[str] = set()
+        self.closed_ids: set[str] = set()
         self._result_digests: dict[str, set[str]] = {}
 
     def add_session(self, session_id: str, document: bytes) -> None:
         if session_id not in self.sessions:
-            session = self.sessions[session_id] = self._sessions_by_spec[encode_spec(decode_spec(document))]
-            self.recorder.write_event(record.Announced(session_id, session.number))
+            spec = decode_spec(document)
+            candidates = (
+                session.apply_announcement(spec.period, spec.closes_at)
+                for session in self.planned_sessions
+                if session.period == spec.period.split()[0]
+            )
+            session = self.sessions[session_id] = next(item for item in candidates if item.spec == spec)
+            self.recorder.write_event(
+                record.Announced(session_id, session.number, spec.period, spec.closes_at)
+            )
 
     def is_assigned(self, session_id: str) -> bool:
         """Return whether this host keeps the session's result and outcome."""
@@ -106,17 +120,19 @@ class Owner:
         self._member = member
         self._write_event = context.recorder.write_event
         self._headers = {"Authorization": f"Bearer {context.plan.get_token(member)}"}
-        self._states: dict[str, tuple[str | None, str | bool | None, bool]] = {}
+        self._states: dict[str, ListedSession] = {}
         self._submitted_ids: set[str] = set()
         self._answered_ids: set[str] = set()
         self._cancelled_ids: set[str] = set()
+        self._late_submission_ids: set[str] = set()
+        self._pending_revision_ids: set[str] = set()
         self._is_organizer = member < context.plan.organizer_count
 
     @property
     def has_all_answers(self) -> bool:
-        """A cheating organizer's session needs an answer only if another node on this host has one."""
+        """A cheating organizer's session needs an answer only if a node on this host has seen its close."""
         context = self._context
-        required_ids = context.final_ids.union(
+        required_ids = context.closed_ids.union(
             key
             for key, session in context.sessions.items()
             if session.organizer not in context.plan.strategies
@@ -127,11 +143,23 @@ class Owner:
     def forget_answers(self) -> None:
         self._answered_ids.clear()
 
+    def request_revisions(self) -> None:
+        """At the next poll, correct or withdraw some of the inputs that the node has accepted so far."""
+        open_ids = sorted(key for key in self._submitted_ids if self._states[key].status == "open")
+        self._pending_revision_ids = set(open_ids[:REVISION_COUNT])
+
     async def poll_continuously(self) -> None:
-        interval_seconds = ORGANIZER_POLL_SECONDS if self._is_organizer else POLL_SECONDS
         while True:
-            await asyncio.sleep(interval_seconds * random.uniform(0.5, 1.5))
+            await asyncio.sleep(self._compute_poll_delay())
             await _attempt_request(self._poll_node())
+
+    def _compute_poll_delay(self) -> float:
+        """All organizers poll at the time of a close, so that a burst closes at once."""
+        if not self._is_organizer:
+            return POLL_SECONDS * random.uniform(0.5, 1.5)
+        now_seconds = self._context.recorder.get_seconds()
+        delays = (session.close_seconds - now_seconds for session in self._context.planned_sessions)
+        return min([ORGANIZER_POLL_SECONDS, *(delay for delay in delays if delay > 0)])
 
     async def _poll_node(self) -> None:
         listed = await self._list_sessions()
@@ -141,6 +169,10 @@ class Owner:
             for state in listed:
                 if state.status == "open" and not state.has_input and state.id not in self._submitted_ids:
                     tasks.create_task(_attempt_request(self._submit_files(state.id)))
+                elif state.id in self._pending_revision_ids:
+                    tasks.create_task(_attempt_request(self._revise_input(state.id)))
+                elif self._is_late_submission_due(state):
+                    tasks.create_task(_attempt_request(self._submit_late_file(state.id)))
         if self._member in self._context.plan.strategies:
             return
         deadline_seconds = self._context.recorder.get_seconds() + POLL_SECONDS  # Reads must not delay writes.
@@ -148,6 +180,15 @@ class Owner:
             is_unread = state.status in FINAL_STATUSES and state.id not in self._answered_ids
             if is_unread and self._context.recorder.get_seconds() < deadline_seconds:
                 await self._read_answer(state)
+
+    def _is_late_submission_due(self, state: ListedSession) -> bool:
+        """One member submits after the result. With `closes_at`, all correcting members submit after it."""
+        session = self._context.sessions[state.id]
+        if state.id in self._late_submission_ids:
+            return False
+        if (closes_at := session.fields["closes_at"]) is not None:
+            return time.time() > closes_at and self._member in session.correcting_members
+        return state.status in FINAL_STATUSES and self._member == session.correcting_members[0]
 
     async def _list_sessions(self) -> list[ListedSession]:
         sessions = self._context.sessions
@@ -158,16 +199,21 @@ class Owner:
         expected_ids = (self._states or sessions).keys()  # The previous process may have known any session.
         missing = map(ListedSession, expected_ids - {state.id for state in listed})
         for state in (*listed, *missing):
-            # The reason for a delay changes often, so only the first one is recorded.
-            key = (
-                state.status,
-                bool(state.reason) if state.status == "delayed" else state.reason,
-                state.has_input,
-            )
-            if self._states.get(state.id) != key:
-                self._states[state.id] = key
+            previous = self._states.get(state.id)
+            if previous is None or self._is_change_recorded(previous, state):
+                self._states[state.id] = state
                 self._write_event(record.Status(self._member, *msgspec.structs.astuple(state)))
+                if state.status not in (None, "open") and self._member not in self._context.plan.strategies:
+                    self._context.closed_ids.add(state.id)
         return sorted(listed, key=lambda state: sessions[state.id].number)
+
+    def _is_change_recorded(self, previous: ListedSession, state: ListedSession) -> bool:
+        """Phase and reason of a running session change often, so only its correcting members record them."""
+        if previous == state:
+            return False
+        is_sampled = self._member in self._context.sessions[state.id].correcting_members
+        has_new_status = (previous.status, previous.has_input) != (state.status, state.has_input)
+        return is_sampled or has_new_status or state.status in FINAL_STATUSES
 
     async def _organize_sessions(self, listed: list[ListedSession]) -> None:
         """Announce, close and cancel all own sessions that are due, at once."""
@@ -184,9 +230,13 @@ class Owner:
                     tasks.create_task(_attempt_request(self._announce_session(session)))
             for state in listed:
                 session = context.sessions[state.id]
-                if session.organizer != self._member or state.status in FINAL_STATUSES:
+                if (
+                    session.organizer != self._member
+                    or state.status in FINAL_STATUSES
+                    or session.kind == "scheduled"
+                ):
                     continue
-                overdue_seconds = now_seconds - settings.get_close_seconds(session.wave)
+                overdue_seconds = now_seconds - session.close_seconds
                 offset_seconds = CANCELLATION_OFFSETS_SECONDS.get(session.kind, math.inf)
                 if state.status == "open" and overdue_seconds >= 0 and offset_seconds > 0:
                     tasks.create_task(_attempt_request(self._close_session(state.id)))
@@ -196,6 +246,10 @@ class Owner:
                     tasks.create_task(_attempt_request(self._cancel_session(state.id)))
 
     async def _announce_session(self, session: PlannedSession) -> None:
+        if session.kind == "scheduled":
+            open_seconds = session.close_seconds - self._context.recorder.get_seconds()
+            closes_at = time.time() + max(open_seconds, self._context.settings.open_seconds / 2)
+            session = session.apply_announcement(session.period, round(closes_at, 1))
         body = await self._fetch_body("POST", "", session.document)
         self._context.add_session(msgspec.json.decode(body)["id"], session.document)
 
@@ -219,6 +273,18 @@ class Owner:
             await self._withdraw_input(session_id)
         self._submitted_ids.add(session_id)
 
+    async def _revise_input(self, session_id: str) -> None:
+        session = self._context.sessions[session_id]
+        if session.number % 2:
+            await self._withdraw_input(session_id)
+        elif self._member in session.submitters:
+            await self._submit_file(session_id, REVISED_VERSION)
+        self._pending_revision_ids.discard(session_id)
+
+    async def _submit_late_file(self, session_id: str) -> None:
+        await self._submit_file(session_id, LATE_VERSION)
+        self._late_submission_ids.add(session_id)
+
     async def _withdraw_input(self, session_id: str) -> None:
         self._write_event(record.Withdrawal(self._member, session_id, is_acknowledged=False))
         status, _ = await self._send_request("DELETE", f"/{session_id}/input", None, HTTPStatus.CONFLICT)
@@ -230,13 +296,13 @@ class Owner:
         self._write_event(record.SubmissionRequest(self._member, session_id, version))
         status, body = await self._send_request("PUT", f"/{session_id}/input", content, HTTPStatus.CONFLICT)
         named_ids = set(re.findall("[0-9a-f]{64}", body.decode())) - {session_id}
+        used_count = (msgspec.json.decode(body).get("exposure") or {}).get("used_count")
         self._write_event(
-            record.SubmissionReply(self._member, session_id, status, min(named_ids, default=None))
+            record.SubmissionReply(self._member, session_id, status, min(named_ids, default=None), used_count)
         )
 
     async def _read_answer(self, state: ListedSession) -> None:
         context, session = self._context, self._context.sessions[state.id]
-        context.final_ids.add(state.id)
         if context.is_assigned(state.id) and state.id not in context.outcome_ids:
             outcome = await self._fetch_body("GET", f"/{state.id}/outcome")
             self._write_event(record.Outcome(state.id, outcome))
@@ -252,8 +318,6 @@ class Owner:
             self._write_event(record.Certificate(self._member, state.id, self._verify_outcome(outcome)))
         if state.status == "done" and self._member in session.correcting_members:
             await self._read_contribution(state.id)
-        if self._member == session.correcting_members[0]:
-            await _attempt_request(self._submit_file(state.id, LATE_VERSION))
         self._answered_ids.add(state.id)
 
     async def _read_contribution(self, session_id: str) -> None:

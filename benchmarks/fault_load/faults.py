@@ -5,19 +5,18 @@ import random
 from typing import NamedTuple
 
 from benchmarks.burst.pauses import plan_pauses
-from benchmarks.fault_load.workload import Settings
+from benchmarks.fault_load.settings import Settings, can_add_faulty_member
+from benchmarks.fault_load.workload import PROBE_DELAY_SECONDS
 from peermean.cluster.plan import ClusterPlan
-from peermean.membership.roster import FAULT_BOUND
 
 PAUSED_SHARE = 0.05
-SHARES_PER_WAVE = {"kill": 0.02, "old-disk": 0.01, "empty-disk": 0.01}
+SHARES_PER_WAVE = {"kill": 0.02, "pause-short": 0.01, "old-disk": 0.01, "empty-disk": 0.01}
 MIN_FAULTS_PER_WAVE = 2
 SUSTAINED_PAUSE = "pause-quarter"
 """It lasts from before the close until the next wave, and replaces all other faults in that time."""
 SUSTAINED_PAUSE_LEAD_SECONDS = 3.0
 MASS_FAULT_SHARES = {
     "none": 0.0,
-    "pause-tenth": 0.1,
     SUSTAINED_PAUSE: 0.25,
     "pause-half": 0.5,
     "kill-fifth": 0.2,
@@ -26,7 +25,10 @@ MASS_FAULT_SHARES = {
 DURATION_RANGE_SECONDS = (0.5, 8.0)
 BRIEF_PAUSE_SHARE = 0.01
 BRIEF_PAUSE_SECONDS = 1.0
-"""It starts at the close, and is shorter than the sessions' grace period."""
+"""It starts at the close."""
+ORGANIZER_OUTAGE = "organizer-off"
+ORGANIZER_OUTAGE_MARGIN_SECONDS = 5.0
+"""The scheduling organizer stops this long before `closes_at`, and starts this long before the next wave."""
 
 
 class Fault(NamedTuple):
@@ -39,7 +41,7 @@ class Fault(NamedTuple):
 
 
 def get_faults_end_seconds(settings: Settings) -> float:
-    return settings.get_close_seconds(settings.waves - 1) + settings.fault_seconds + DURATION_RANGE_SECONDS[1]
+    return settings.waves * settings.wave_seconds
 
 
 def plan_faults(settings: Settings, plan: ClusterPlan) -> list[Fault]:
@@ -53,37 +55,43 @@ def plan_faults(settings: Settings, plan: ClusterPlan) -> list[Fault]:
         start_seconds = close_seconds + generator.uniform(-lead_seconds, lag_seconds)
         return start_seconds, start_seconds + generator.uniform(*DURATION_RANGE_SECONDS)
 
-    for wave in range(settings.waves):
-        close_seconds = settings.get_close_seconds(wave)
+    for wave, mass_fault in enumerate(settings.mass_faults):
+        close_seconds, open_seconds = settings.get_close_seconds(wave), settings.open_seconds
         for kind, share in SHARES_PER_WAVE.items():
-            candidates = members if kind == "kill" else damaged_members
+            candidates = damaged_members if kind.endswith("disk") else members
             fault_count = min(max(round(share * len(members)), MIN_FAULTS_PER_WAVE), len(candidates))
-            for member in generator.sample(candidates, fault_count):
-                start_seconds, end_seconds = draw_interval(
-                    close_seconds, settings.open_seconds / 2, settings.fault_seconds
-                )
-                faults.append(Fault(start_seconds, end_seconds, member, kind))
+            for index, member in enumerate(generator.sample(candidates, fault_count)):
+                interval = draw_interval(close_seconds, open_seconds / 2, settings.fault_seconds)
+                backup_seconds = interval[0] - min(settings.wave_seconds, interval[0]) * generator.random()
+                if kind == "old-disk" and index % 2 == 0:  # Its inputs are revised before it is restored.
+                    interval = draw_interval(close_seconds, open_seconds / 4, 0)
+                    backup_seconds = close_seconds - open_seconds / 2
+                faults.append(Fault(*interval, member, kind))
                 if kind == "old-disk":
-                    age_seconds = min(settings.wave_seconds, start_seconds) * generator.random() ** 2
-                    faults.append(Fault(start_seconds - age_seconds, end_seconds, member, "backup"))
-        kind = settings.mass_faults[wave % len(settings.mass_faults)]
-        interval = draw_interval(close_seconds, 0, min(settings.mass_fault_seconds, settings.fault_seconds))
-        affected_members = generator.sample(members, round(MASS_FAULT_SHARES[kind] * len(members)))
-        faults += [Fault(*interval, member, kind) for member in affected_members]
+                    faults.append(Fault(backup_seconds, interval[1], member, "backup"))
+        start_seconds = close_seconds + settings.mass_fault_delay_seconds * generator.uniform(0.25, 1)
+        interval = start_seconds, start_seconds + settings.mass_fault_seconds
+        affected_members = generator.sample(members, round(MASS_FAULT_SHARES[mass_fault] * len(members)))
+        faults += [Fault(*interval, member, mass_fault) for member in affected_members]
         for member in generator.sample(
             members[plan.organizer_count :], math.ceil(BRIEF_PAUSE_SHARE * len(members))
         ):
             faults.append(Fault(close_seconds, close_seconds + BRIEF_PAUSE_SECONDS, member, "pause-brief"))
-    for wave in range(settings.waves):
-        if settings.mass_faults[wave % len(settings.mass_faults)] == SUSTAINED_PAUSE:
+    for wave, mass_fault in enumerate(settings.mass_faults):
+        if mass_fault == SUSTAINED_PAUSE:
             faults = _sustain_pause(settings, plan, wave, faults)
+    faults = [fault for fault in faults if fault.member != settings.scheduling_organizer]
+    for wave in range(settings.waves):
+        times = settings.get_close_seconds(wave) + PROBE_DELAY_SECONDS, (wave + 1) * settings.wave_seconds
+        start_seconds, end_seconds = (seconds - ORGANIZER_OUTAGE_MARGIN_SECONDS for seconds in times)
+        faults.append(Fault(start_seconds, end_seconds, settings.scheduling_organizer, ORGANIZER_OUTAGE))
     return sorted(faults)
 
 
 def _sustain_pause(settings: Settings, plan: ClusterPlan, wave: int, faults: list[Fault]) -> list[Fault]:
     """Replace the faults after the close of `wave`. The organizers stay up, or nothing would be closed."""
     start_seconds = settings.get_close_seconds(wave) - SUSTAINED_PAUSE_LEAD_SECONDS
-    end_seconds = min((wave + 1) * settings.wave_seconds, get_faults_end_seconds(settings))
+    end_seconds = (wave + 1) * settings.wave_seconds
     members = random.Random(f"sustained pause {settings.seed} {wave}").sample(
         range(plan.organizer_count, plan.node_count),
         round(MASS_FAULT_SHARES[SUSTAINED_PAUSE] * plan.node_count),
@@ -100,9 +108,9 @@ def _sustain_pause(settings: Settings, plan: ClusterPlan, wave: int, faults: lis
 
 def select_damaged_members(plan: ClusterPlan, generator: random.Random) -> list[int]:
     """Return members that, together with the cheaters, are at most F in each neighborhood."""
-    neighbors, faulty = plan.roster.neighbors, set(plan.strategies)
+    faulty = set(plan.strategies)
     for member in generator.sample(range(plan.node_count), plan.node_count):
-        if all(len(faulty.intersection(neighbors[other])) < FAULT_BOUND for other in neighbors[member]):
+        if can_add_faulty_member(plan, faulty, member):
             faulty.add(member)
     return sorted(faulty.difference(plan.strategies))
 

@@ -122,6 +122,7 @@ class NodeDriver:
         )
         self._node.send_signal(signal.SIGCONT)
         self._recorder.write_event(record.FaultEnd(self._member))
+        self._owner.request_revisions()
 
     async def _restart_node(self, fault: Fault) -> None:
         self._check_process()
@@ -151,7 +152,7 @@ async def run_host(
     cluster: Cluster, start: record.Start, record_directory: Path, timeout_seconds: float
 ) -> None:
     """Read each honest node's answers, then all again. Stop `timeout_seconds` after the last fault."""
-    settings, plan = start.settings, start.settings.create_plan()
+    settings, plan = start.settings, start.settings.plan
     nodes = dict(zip(plan.get_indexes(start.host_index), cluster.nodes, strict=True))
     faults, launcher = plan_faults(settings, plan), Launcher(cluster)
     http = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0), timeout=aiohttp.ClientTimeout())

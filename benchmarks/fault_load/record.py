@@ -13,7 +13,7 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
-from benchmarks.fault_load.workload import Settings
+from benchmarks.fault_load.settings import Settings
 
 _GZIP_WINDOW_BITS = 31
 
@@ -39,6 +39,8 @@ class End(Event):
 class Announced(Event):
     session_id: str
     number: int
+    period: str
+    closes_at: float | None
 
 
 class Closed(Event):
@@ -61,6 +63,9 @@ class Status(Event):
     reason: str | None
     has_input: bool
     finished_at: float | None = None
+    is_counted: bool | None = None
+    exclusion_reason: str | None = None
+    phase: str | None = None
 
 
 class SubmissionRequest(Event):
@@ -70,12 +75,13 @@ class SubmissionRequest(Event):
 
 
 class SubmissionReply(Event):
-    """`locking_id` is another session that the error message names."""
+    """`locking_id` is another session that the error message names. `used_count` is the exposure."""
 
     member: int
     session_id: str
     http_status: int
     locking_id: str | None
+    used_count: int | None = None
 
 
 class Withdrawal(Event):

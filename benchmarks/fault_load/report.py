@@ -1,101 +1,83 @@
 """Counts what a run has exercised, so that a check without content is visible."""
 
-import math
 import re
 from collections import Counter, defaultdict
-from collections.abc import Collection
 from typing import Any
 
-import numpy as np
-
 from benchmarks.fault_load import record
-from benchmarks.fault_load.availability import Availability, Interval, Partition
-from benchmarks.fault_load.check import RecordChecker
+from benchmarks.fault_load.availability import Availability
 from benchmarks.fault_load.faults import get_faults_end_seconds
+from benchmarks.fault_load.replay import Interval, Replay
+from benchmarks.fault_load.workload import REVISED_VERSION
+from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, find_slot_number
 from peermean.protocol.sessions.outcome import decode_outcome
-from peermean.protocol.status import FINAL_STATUSES
-from peermean.statistics.submission import Submission
 
 CHECKED_FIGURES = ("mean", "weighted_mean", "trimmed_mean", "median", "price")
 
 
-def build_report(checker: RecordChecker, partitions: Collection[Partition] = ()) -> dict[str, Any]:
-    """The records do not show the `partitions`. Faults are counted per affected member."""
-    intervals = _find_running_intervals(checker.events)
+def build_report(replay: Replay, availability: Availability) -> dict[str, Any]:
+    """Faults are counted per affected member."""
+    intervals = replay.intervals
     faults: defaultdict[str, Counter[str]] = defaultdict(Counter)
-    availability = Availability(checker, partitions)
     for seconds, _, _, kind in availability.faults:
         faults[kind]["total"] += 1
         faults[kind]["while_running"] += any(start <= seconds < end for start, end in intervals.values())
-    answers = [answer for session in checker.history.sessions.values() for answer in session.answers]
+    answers = [answer for session in replay.history.sessions.values() for answer in session.answers]
     refusals = [re.sub(r"\d+", "N", body.decode())[:60] for status, body in answers if status == "refused"]
-    last_seconds = max(event.seconds for event in checker.events)
+    last_seconds = max(event.seconds for event in replay.events)
     return {
-        "finished_hosts": len(checker.finished_hosts),
-        "sessions": len(checker.sessions),
+        "finished_hosts": len(replay.finished_hosts),
+        "sessions": len(replay.sessions),
         "done": len(answers) - len(refusals),
         "refused": Counter(refusals),
         "unfinished": Counter(
-            checker.sessions[key].kind
-            for key, session in checker.history.sessions.items()
+            replay.sessions[key].kind
+            for key, session in replay.history.sessions.items()
             if not session.answers
         ),
         **{
-            f"wave_{wave}": _summarize_wave(checker, wave, intervals, availability)
-            for wave in range(checker.settings.waves)
+            name: summary
+            for wave in range(replay.settings.waves)
+            for name, summary in _summarize_wave(replay, wave, availability).items()
         },
         "faults": faults,
-        "replies": _count_replies(checker),
-        "lanes": _count_figures(checker),
-        "protected_mean_error_percent": _measure_mean_errors(checker),
-        "seconds_after_faults": round(last_seconds - get_faults_end_seconds(checker.settings), 1),
+        "replies": _count_replies(replay),
+        "inputs_revised_between_backup_and_restore": _count_stale_inputs(replay),
+        "lanes": _count_figures(replay),
+        "seconds_after_faults": round(last_seconds - get_faults_end_seconds(replay.settings), 1),
     }
 
 
-def _find_running_intervals(events: list[record.Event]) -> dict[str, Interval]:
-    """Return for each session the times of the first report of its close, and of its first final status."""
-    intervals: dict[str, Interval] = {}
-    for event in events:
-        status = event.status if isinstance(event, record.Status) else None
-        if isinstance(event, record.Closed) or status not in (None, "open"):
-            start, end = intervals.get(event.session_id, (math.inf, math.inf))
-            end = min(end, event.seconds) if status in FINAL_STATUSES else end
-            intervals[event.session_id] = min(start, event.seconds), end
-    return intervals
-
-
-def _summarize_wave(
-    checker: RecordChecker, wave: int, intervals: dict[str, Interval], availability: Availability
-) -> dict[str, Any]:
-    """The figures cover the honest organizers' sessions."""
-    session_ids = [
-        session_id
-        for session_id in intervals
-        if checker.sessions[session_id].wave == wave
-        and checker.sessions[session_id].organizer not in checker.plan.strategies
-    ]
-    results = {key: result for key in session_ids for result in checker.history.sessions[key].list_results()}
-    result_intervals = {key: intervals[key] for key in results}
-    instances: defaultdict[bytes, list[int]] = defaultdict(list)
-    for session_id in results:
-        session = checker.history.sessions[session_id]
-        if outcome := session.outcome and decode_outcome(session.outcome):
-            instances[outcome.progress.opening.instance_id].append(session.organizer)
+def _summarize_wave(replay: Replay, wave: int, availability: Availability) -> dict[str, Any]:
+    """Summarize the burst, the session with a long grace period, and the other honest probes."""
+    groups: defaultdict[str, dict[str, Interval]] = defaultdict(dict)
+    for session_id in replay.results:
+        session = replay.sessions[session_id]
+        if session.wave == wave and session.organizer not in replay.plan.strategies:
+            name = session.kind if session.kind in ("burst", "long grace") else "probes"
+            groups[name][session_id] = replay.intervals[session_id]
     return {
-        "done": Counter(checker.sessions[session_id].kind for session_id in results),
-        "with_history": sum(result["history_session"] is not None for result in results.values()),
-        "sessions_and_organizers_per_instance": sorted(
-            (len(item), len(set(item))) for item in instances.values()
-        ),
-        "counted": _summarize_values([len(result["counted"]) for result in results.values()]),
-        **availability.count_inputs(result_intervals),
-        "close_seconds": _summarize_values([intervals[session_id][0] for session_id in session_ids]),
-        "first_result_seconds": _summarize_values([seconds for _, seconds in result_intervals.values()]),
-        "first_refusal_seconds": _summarize_values(
-            [intervals[key][1] for key in session_ids if key not in results]
-        ),
-        "recoveries": availability.measure_recoveries(result_intervals),
+        f"wave {wave}, {name}": {
+            "sessions_per_slot": dict(
+                sorted(Counter(_find_slot_number(replay, key) for key in intervals).items())
+            ),
+            "with_history": sum(replay.results[key]["history_session"] is not None for key in intervals),
+            "close_seconds": _summarize_values([seconds for seconds, _ in intervals.values()]),
+            "first_result_seconds": _summarize_values([seconds for _, seconds in intervals.values()]),
+            "last_result_after": availability.measure_recoveries(intervals),
+            **availability.count_inputs(intervals),
+        }
+        for name, intervals in sorted(groups.items())
     }
+
+
+def _find_slot_number(replay: Replay, session_id: str) -> int:
+    """Return -1 if the record lacks the outcome."""
+    outcome = replay.history.sessions[session_id].outcome
+    if outcome is None:
+        return -1
+    instance_id = decode_outcome(outcome).progress.opening.instance_id
+    return find_slot_number(replay.plan.roster, instance_id[:CONSENSUS_ID_SIZE])
 
 
 def _summarize_values(values: list[float]) -> list[float]:
@@ -103,11 +85,11 @@ def _summarize_values(values: list[float]) -> list[float]:
     return [min(values), sorted(values)[len(values) // 2], max(values)] if values else []
 
 
-def _count_replies(checker: RecordChecker) -> Counter[str]:
+def _count_replies(replay: Replay) -> Counter[str]:
     counters: Counter[str] = Counter()
     read_results: set[tuple[int, str]] = set()
     is_final_read = False
-    for event in checker.events:
+    for event in replay.events:
         match event:
             case record.Start() | record.FinalRead():
                 is_final_read = isinstance(event, record.FinalRead)
@@ -125,34 +107,36 @@ def _count_replies(checker: RecordChecker) -> Counter[str]:
             case record.SubmissionReply(_, _, http_status, None):
                 counters[f"submission {http_status}"] += 1
             case record.SubmissionReply(_, session_id):
-                kind = checker.sessions[session_id].kind
+                kind = replay.sessions[session_id].kind
                 counters[f"lock on {kind if kind.startswith('repeated') else 'fresh data'}"] += 1
     return counters
 
 
-def _count_figures(checker: RecordChecker) -> Counter[str]:
+def _count_stale_inputs(replay: Replay) -> Counter[str]:
+    revisions: defaultdict[int, Counter[str]] = defaultdict(Counter)
+    versions: dict[tuple[int, str], int] = {}
     counters: Counter[str] = Counter()
-    for session in checker.history.sessions.values():
+    for event in replay.events:
+        match event:
+            case record.SubmissionRequest(member, session_id, version):
+                versions[member, session_id] = version
+            case record.SubmissionReply(member, session_id, 200):
+                revisions[member]["corrected"] += versions[member, session_id] == REVISED_VERSION
+            case record.Withdrawal(member, _, True):
+                revisions[member]["withdrawn"] += 1
+            case record.FaultStart(member, "backup"):
+                revisions[member].clear()
+            case record.FaultStart(member, "old-disk"):
+                counters += revisions[member]
+    return counters
+
+
+def _count_figures(replay: Replay) -> Counter[str]:
+    counters: Counter[str] = Counter()
+    for session in replay.history.sessions.values():
         constraints = session.spec.objective.constraints if session.spec.objective else ()
         linked_names = {name for constraint in constraints for name in constraint.terms}
         for lane in (lane for result in session.list_results() for lane in result["lanes"]):
             counters.update([name for name in CHECKED_FIGURES if lane.get(name) is not None] or ["withheld"])
             counters["linked price"] += lane["lane"] in linked_names and lane["price"] is not None
     return counters
-
-
-def _measure_mean_errors(checker: RecordChecker) -> list[float]:
-    """Return the median and 95th percentile of the distance to the counted honest members' plain mean."""
-    history, errors = checker.history, []
-    for session in history.sessions.values():
-        for result in session.list_results() if session.spec.mode == "protected" else ():
-            sums = np.zeros((2, session.spec.lane_count))
-            for member in history.list_submitters(session):
-                if checker.plan.get_name(member) not in result["excluded"]:
-                    *_, attempt = (item for item in session.attempts[member] if item.response == "accepted")
-                    submission = Submission.from_bytes(attempt.encoded_submission)
-                    sums += submission.present, submission.present * submission.costs / session.spec.scale
-            means = np.array([lane["mean"] for lane in result["lanes"]], np.float64)
-            is_compared = ~np.isnan(means) & (sums[0] > 0)
-            errors += np.abs(100 * (means * sums[0])[is_compared] / sums[1, is_compared] - 100).tolist()
-    return np.quantile(errors, [0.5, 0.95]).round(2).tolist() if errors else []

@@ -11,13 +11,16 @@ import pytest
 
 from benchmarks.fault_load import client, faults, record
 from benchmarks.fault_load.availability import Availability, Partition
-from benchmarks.fault_load.check import RecordChecker
+from benchmarks.fault_load.check import find_violations
 from benchmarks.fault_load.host import run_host
+from benchmarks.fault_load.replay import Replay
 from benchmarks.fault_load.report import build_report
-from benchmarks.fault_load.workload import Settings
+from benchmarks.fault_load.settings import Settings
+from benchmarks.fault_load.workload import LATE_VERSION, REVISED_VERSION
 from peermean.cluster.plan import LOOPBACK_HOST, PORTS_PER_NODE, ClusterPlan, allocate_ports
 from peermean.cluster.processes import create_cluster
 from peermean.membership.roster import FAULT_BOUND
+from peermean.testing.engine_adapter import get_slot_leader
 from tests.node.support import TIMEOUT_SECONDS
 
 MEMBER_COUNT = 12
@@ -34,11 +37,11 @@ def get_distinct_port(plan, index):
 
 
 class OrderedOwner(client.Owner):
-    """Submits to the first session before those that repeat it, so that each of their locks is reached."""
+    """Submits to the exact session before those that repeat it, so that each of their locks is reached."""
 
     async def _submit_files(self, session_id):
         sessions = self._context.sessions
-        has_original = any(sessions[key].number == 0 for key in self._submitted_ids)
+        has_original = any(sessions[key].kind == "exact" for key in self._submitted_ids)
         if has_original or not sessions[session_id].kind.startswith("repeated"):
             await super()._submit_files(session_id)
 
@@ -78,9 +81,12 @@ def original_records(tmp_path_factory):
         strategies=("max-input",),
         organizers=2,
         cheating_waves=0,
+        leader_strategies=(),
         lanes=12,
-        sessions=5,
-        waves=1,
+        probe_lanes=12,
+        sessions=3,
+        mass_faults=("none",),
+        grace_seconds=5.0,
         open_seconds=5.0,
     )
     with contextlib.ExitStack() as resources, pytest.MonkeyPatch.context() as monkeypatch:
@@ -88,7 +94,7 @@ def original_records(tmp_path_factory):
         monkeypatch.setattr("benchmarks.fault_load.host.Owner", OrderedOwner)
         monkeypatch.setattr(client, "POLL_SECONDS", 0.2)
         monkeypatch.setattr(ClusterPlan, "get_peer_port", get_distinct_port)
-        clusters = [create_cluster(directory / str(index), settings.create_plan(), index) for index in (0, 1)]
+        clusters = [create_cluster(directory / str(index), settings.plan, index) for index in (0, 1)]
         for cluster in clusters:
             resources.callback(cluster.stop)
         asyncio.run(run_with_power_loss(clusters, settings, directory / "records"))
@@ -104,8 +110,16 @@ def select_events(events, event_type):
     return [event for event in events if isinstance(event, event_type)]
 
 
+def list_violations(replay):
+    return find_violations(replay, Availability(replay, []))
+
+
 def list_failed_checks(records, lost_hosts=()):
-    return sorted({violation.check for violation in RecordChecker(records, lost_hosts).find_violations()})
+    return sorted({violation.check for violation in list_violations(Replay(records, lost_hosts))})
+
+
+def find_session_id(replay, kind):
+    return next(key for key, session in replay.sessions.items() if session.kind == kind)
 
 
 def append_events(records, *events):
@@ -116,17 +130,25 @@ def get_organizer_result(records):
     withdrawn_ids = {
         event.session_id for event in select_events(records[0], record.Withdrawal) if event.member == 0
     }
+    counted_ids = {
+        event.session_id
+        for event in select_events(records[0], record.Status)
+        if event.member == 0 and event.is_counted
+    }
     results = select_events(records[0], record.Result)
-    return next(event for event in results if event.member == 0 and event.session_id not in withdrawn_ids)
+    return next(
+        event for event in results if event.member == 0 and event.session_id in counted_ids - withdrawn_ids
+    )
 
 
 def test_run_passes_and_reports_what_it_exercised(records):
-    checker = RecordChecker(records)
-    assert checker.find_violations() == []
+    replay = Replay(records)
+    assert list_violations(replay) == []
     close_seconds = select_events(records[0], record.Closed)[0].seconds
-    report = build_report(checker, [Partition(0.0, 0.1, (0,)), Partition(close_seconds, close_seconds, (0,))])
-    assert report["sessions"] == 9
-    assert report["done"] >= 5
+    partitions = [Partition(0.0, 0.1, (0,)), Partition(close_seconds, close_seconds, (0,))]
+    report = build_report(replay, Availability(replay, partitions))
+    assert report["sessions"] == 16
+    assert report["done"] >= 12
     assert report["refused"]
     assert report["faults"].keys() == {"backup", "old-disk", "kill", "power-loss", "partition"}
     assert report["faults"]["partition"] == {"total": MEMBER_COUNT, "while_running": MEMBER_COUNT // 2}
@@ -172,9 +194,9 @@ def test_forgotten_session_is_excused_only_by_a_disk_loss(records):
 
 
 def test_acknowledged_correction_after_the_result_is_reported(records):
-    request = record.SubmissionRequest(0, get_organizer_result(records).session_id, 2)
+    request = record.SubmissionRequest(0, get_organizer_result(records).session_id, LATE_VERSION)
     append_events(records, request, record.SubmissionReply(0, request.session_id, 200, None))
-    assert list_failed_checks(records) == ["exactness"]
+    assert list_failed_checks(records) == ["deadline", "exactness"]
 
 
 def test_lock_of_a_refused_session_is_reported(records):
@@ -192,7 +214,7 @@ def test_invalid_certificate_and_node_error_are_reported(records):
 
 
 def test_error_of_a_cheater_is_reported(records):
-    [cheater] = RecordChecker(records).plan.strategies
+    [cheater] = Replay(records).plan.strategies
     append_events(records, record.NodeError(cheater, "the process exited without a fault"))
     assert list_failed_checks(records) == ["error"]
 
@@ -212,14 +234,13 @@ def test_record_without_result_bodies_is_reported(records):
 
 
 def test_healthy_member_that_is_excluded_is_counted_as_lost(records):
-    checker = RecordChecker(records)
+    replay = Replay(records)
     session_id, session = next(
-        item for item in checker.history.sessions.items() if len(item[1].list_results())
+        item for item in replay.history.sessions.items() if len(item[1].list_results())
     )
-    members = set(checker.history.list_submitters(session)) - {fault.member for fault in FAULTS}
-    result = session.list_results()[0] | {"excluded": {checker.plan.get_name(min(members)): "absent"}}
-    session.answers = {("done", json.dumps(result).encode()): members}
-    counts = Availability(checker, []).count_inputs({session_id: (4.0, 4.5)})
+    members = set(replay.history.list_submitters(session)) - {fault.member for fault in FAULTS}
+    replay.results[session_id]["excluded"] = {replay.plan.get_name(min(members)): "absent"}
+    counts = Availability(replay, []).count_inputs({session_id: (4.0, 4.5)})
     assert counts["inputs"]["healthy"] == [len(members) - 1, len(members)]
     assert counts["exclusion_reasons"] == {"healthy: absent": 1}
 
@@ -229,9 +250,69 @@ def test_recovery_time_is_that_of_the_last_answer_after_the_fault(records):
     session_id = get_organizer_result(records).session_id
     for event in select_events(records[0] + records[1], record.Status):
         event.finished_at = start_unix_seconds + (1020 if event.member == 0 else 1012)
-    availability = Availability(RecordChecker(records), [Partition(1000.0, 1010.0, (0,))])
-    [recovery] = availability.measure_recoveries({session_id: (999.0, 1012.0)}).values()
-    assert recovery["median_p99_max_seconds"][::2] == [2, 10]
+    availability = Availability(Replay(records), [Partition(1000.0, 1010.0, (0,))])
+    recoveries = availability.measure_recoveries({session_id: (999.0, 1012.0)})
+    assert recoveries["partition from 1000.0 to 1010.0"]["median_p99_max_seconds"][::2] == [2, 10]
+
+
+def test_status_that_contradicts_the_result_is_reported(records):
+    statuses = select_events(records[0], record.Status)
+    next(event for event in statuses if event.member == 0 and event.is_counted).is_counted = False
+    assert list_failed_checks(records) == ["explanation"]
+
+
+def test_file_is_reported_only_if_it_was_sent_after_closes_at(records):
+    replay = Replay(records)
+    session_id = find_session_id(replay, "scheduled")
+    request = record.SubmissionRequest(0, session_id, REVISED_VERSION)
+    append_events(records, request, record.SubmissionReply(0, session_id, 200, None))
+    for offset_seconds in (-1, 1):
+        request.seconds = replay.get_deadline_seconds(session_id) + offset_seconds
+        assert ("deadline" in list_failed_checks(records)) == (offset_seconds > 0)
+
+
+@pytest.mark.parametrize(("offset_seconds", "is_reported"), [(-1, True), (1, False), (11, True)])
+def test_scheduled_session_must_close_while_its_organizer_is_off(records, offset_seconds, is_reported):
+    replay = Replay(records)
+    session_id = find_session_id(replay, "scheduled")
+    organizer, seconds = replay.settings.scheduling_organizer, replay.get_deadline_seconds(session_id)
+    outage = record.FaultStart(organizer, faults.ORGANIZER_OUTAGE, seconds=seconds - 5)
+    append_events(records, outage, record.FaultEnd(organizer, seconds=seconds + 10))
+    replay.intervals[session_id] = seconds + offset_seconds, seconds + 20
+    assert [violation.check for violation in list_violations(replay)] == ["schedule"] * is_reported
+
+
+@pytest.mark.parametrize(("pause_seconds", "is_reported"), [(1, True), (6, False)])
+def test_exclusion_is_reported_only_within_the_grace_period(records, pause_seconds, is_reported):
+    replay = Replay(records)
+    session_id = find_session_id(replay, "long grace")
+    member = replay.history.list_submitters(replay.history.sessions[session_id])[0]
+    pause = record.FaultStart(member, "pause", seconds=1000)
+    append_events(records, pause, record.FaultEnd(member, seconds=1000 + pause_seconds))
+    replay.intervals[session_id] = 1000, 1010
+    replay.results[session_id]["excluded"][replay.plan.get_name(member)] = "absent"
+    assert ("grace" in {violation.check for violation in list_violations(replay)}) == is_reported
+
+
+def test_exposure_below_the_number_of_counted_sessions_is_reported(records):
+    replay = Replay(records)
+    earlier_id = get_organizer_result(records).session_id
+    session_id = next(key for key in replay.sessions if key != earlier_id)
+    replay.sessions[earlier_id].kind = replay.sessions[session_id].kind = "unchanged costs"
+    status = record.Status(0, earlier_id, "done", None, True, is_counted=True)
+    reply = record.SubmissionReply(0, session_id, 200, None, used_count=2)
+    replay.events = select_events(replay.events, record.Start | record.Announced)
+    replay.events += [status, record.SubmissionRequest(0, session_id, 0), reply]
+    assert list_violations(replay) == []
+    reply.used_count = 1
+    assert [violation.check for violation in list_violations(replay)] == ["exposure"]
+    assert any(event.used_count for event in select_events(records[0], record.SubmissionReply))
+
+
+def test_cheating_leaders_lead_early_slots():
+    plan = Settings(nodes=200, leader_strategies=("forging-proposer", "refusing-coordinator")).plan
+    assert plan.strategies[get_slot_leader(plan.roster, 1, "composition")] == "forging-proposer"
+    assert plan.strategies[get_slot_leader(plan.roster, 3, "manifest")] == "refusing-coordinator"
 
 
 def test_events_are_readable_without_a_close_and_after_a_partial_write(tmp_path):
@@ -247,9 +328,10 @@ def test_events_are_readable_without_a_close_and_after_a_partial_write(tmp_path)
 
 def test_schedule_has_every_fault_kind_and_keeps_lost_disks_within_the_bound():
     settings = Settings(nodes=60)
-    plan = settings.create_plan()
+    plan = settings.plan
     schedule = faults.plan_faults(settings, plan)
-    expected_kinds = {"pause", "pause-brief", "backup", *faults.SHARES_PER_WAVE, *settings.mass_faults}
+    expected_kinds = {"pause", "pause-brief", "backup", faults.ORGANIZER_OUTAGE, *faults.SHARES_PER_WAVE}
+    expected_kinds |= faults.MASS_FAULT_SHARES.keys() - {"none"}
     assert {fault.kind for fault in schedule} == expected_kinds
     assert max(fault.end_seconds for fault in schedule) <= faults.get_faults_end_seconds(settings)
     faulty = {fault.member for fault in schedule if fault.kind.endswith("disk")}.union(plan.strategies)

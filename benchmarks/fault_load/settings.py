@@ -1,0 +1,99 @@
+"""The settings of a run, from which every host and the checker derive the same cluster and cheaters."""
+
+import itertools
+import math
+from collections import Counter
+from functools import cached_property
+
+import msgspec
+
+from peermean.cluster.plan import LOOPBACK_HOST, ClusterPlan, create_plan
+from peermean.membership.roster import FAULT_BOUND
+from peermean.testing.cheaters import CHAIN_STRATEGIES, ORGANIZER_STRATEGY
+from peermean.testing.engine_adapter import get_slot_leader
+
+LEADER_ROLES = CHAIN_STRATEGIES | dict.fromkeys(
+    ("equivocating-coordinator", "refusing-coordinator", "isolating-coordinator"), "manifest"
+)
+
+
+class Settings(msgspec.Struct, frozen=True, kw_only=True, dict=True):
+    nodes: int = 24
+    degree: int = 8
+    seed: int = 1
+    hosts: tuple[str, ...] = (LOOPBACK_HOST,)
+    first_port: int = 12000
+    cheater_share: float = 0.02
+    strategies: tuple[str, ...] = (
+        *("drift", "max-input", "withhold", "equivocate"),
+        *("out-of-range", "silent", "slow", "false-load"),
+    )
+    leader_strategies: tuple[str, ...] = ("equivocating-proposer",)
+    organizer_strategy: str = ORGANIZER_STRATEGY
+    organizers: int = 3
+    cheating_waves: int = 2
+    lanes: int = 2000
+    probe_lanes: int = 100
+    sessions: int = 40
+    wave_seconds: float = 60.0
+    open_seconds: float = 20.0
+    fault_seconds: float = 10.0
+    mass_fault_delay_seconds: float = 3.0
+    mass_fault_seconds: float = 12.0
+    mass_faults: tuple[str, ...] = ("none", "kill-fifth", "pause-half", "kill-all", "pause-quarter")
+    grace_seconds: float = 30.0
+
+    @property
+    def waves(self) -> int:
+        return len(self.mass_faults)
+
+    @property
+    def scheduling_organizer(self) -> int:
+        """The member that announces the sessions with `closes_at`, and is off at that time."""
+        return self.organizers
+
+    @property
+    def cheating_organizer(self) -> int:
+        return self.organizers + 1
+
+    @cached_property
+    def plan(self) -> ClusterPlan:
+        cheater_count = math.ceil(self.cheater_share * self.nodes)
+        strategies = itertools.islice(itertools.cycle(self.strategies), cheater_count)
+        plan = create_plan(
+            self.nodes,
+            self.degree,
+            dict(Counter([*strategies, *[self.organizer_strategy] * bool(self.cheating_waves)])),
+            self.seed,
+            self.hosts,
+            first_port=self.first_port,
+            organizer_count=self.cheating_organizer + bool(self.cheating_waves),
+        )
+        _place_cheating_leaders(plan, self.leader_strategies)
+        return plan
+
+    def get_close_seconds(self, wave: int) -> float:
+        """Like all times of a run, it counts from the first announcement."""
+        return wave * self.wave_seconds + self.open_seconds
+
+
+def can_add_faulty_member(plan: ClusterPlan, faulty_members: set[int], member: int) -> bool:
+    """Return whether each neighborhood would still have at most `FAULT_BOUND` faulty members."""
+    neighbors = plan.roster.neighbors
+    return all(
+        len(faulty_members.intersection(neighbors[other])) < FAULT_BOUND for other in neighbors[member]
+    )
+
+
+def _place_cheating_leaders(plan: ClusterPlan, strategies: tuple[str, ...]) -> None:
+    """Add first leaders of odd slots to `plan.strategies`. At random indexes, they would rarely lead."""
+    slot_numbers = iter(range(1, 100 * len(strategies), 2))
+    for strategy in strategies:
+        for slot_number in slot_numbers:
+            leader = get_slot_leader(plan.roster, slot_number, LEADER_ROLES[strategy])
+            is_available = leader >= plan.organizer_count and leader not in plan.strategies
+            if is_available and can_add_faulty_member(plan, set(plan.strategies), leader):
+                plan.strategies[leader] = strategy
+                break
+        else:
+            raise ValueError(f"cannot place leader strategy {strategy!r} among {plan.node_count} nodes")
