@@ -92,7 +92,7 @@ def host():
 
 def test_silent_neighbors_are_marked_down_until_they_answer(host):
     del host.answer_delays[1], host.answer_delays[2]
-    host.run_for(2)
+    host.run_for(4)
     assert [peer for peer in NEIGHBORS if host.detector.peers[peer].is_down] == [1, 2]
     assert host.measure_timeout_seconds(10) == pytest.approx(1, abs=0.1)
     host.deliver_reply(1)
@@ -112,7 +112,7 @@ def test_only_awaited_peers_are_probed_often(host):
     host.awaited_peers, host.probed_peers = [1], []
     host.detector.watch_peer(NON_NEIGHBOR)
     host.run_for(5)
-    assert [host.probed_peers.count(peer) for peer in (1, 2, NON_NEIGHBOR)] == [15, 5, 1]
+    assert [host.probed_peers.count(peer) for peer in (1, 2, NON_NEIGHBOR)] == [15, 1, 1]
     assert NON_NEIGHBOR not in host.detector.peers
 
 
@@ -167,7 +167,7 @@ def test_changed_incarnation_reveals_a_restart(host):
 
 def test_slow_first_answers_are_forgotten_although_the_neighbors_do_all_the_probing(host):
     host.answer_delays = dict.fromkeys(NEIGHBORS, 0.6)
-    host.run_for(1.2)
+    host.run_for(3.4)
     assert host.clock.round_trip_seconds > MIN_ROUND_TRIP_SECONDS
     host.answer_delays = dict.fromkeys(NEIGHBORS, 0.002)
     for _ in range(20):

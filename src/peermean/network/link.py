@@ -215,10 +215,14 @@ class Link(asyncio.Protocol):
             self.silent_seconds += elapsed_seconds
             if previous_seconds < self._limits.silence_timeout_seconds / 2 <= self.silent_seconds:
                 self.request_answer()
-        else:
-            self._idle_seconds += elapsed_seconds
-            if self._idle_seconds >= self._limits.keepalive_seconds:
-                self.request_answer()
+        elif not self.count_idle_time(elapsed_seconds):
+            self.request_answer()
+
+    def count_idle_time(self, elapsed_seconds: float) -> bool:
+        """Add `elapsed_seconds` to the time without a read, and return whether nothing is expected or due."""
+        self._idle_seconds += elapsed_seconds
+        is_busy = self._is_answer_expected or self.is_closing
+        return not is_busy and self._idle_seconds < self._limits.keepalive_seconds
 
     def set_reading(self, is_reading: bool) -> None:
         if self._socket is not None and not self._socket.is_closing():

@@ -181,14 +181,24 @@ class Peer:
             self._waiting_since_seconds = None
             self._report_loss()
 
+    def count_idle_time(self, elapsed_seconds: float) -> bool:
+        """Return True if the peer has one permanent, unused link, which then needs no other check."""
+        links = self.links
+        is_settled = self.is_persistent and len(links) == 1 and not (self._dial_task or self._throttle_timer)
+        return is_settled and links[0].count_idle_time(elapsed_seconds)
+
     def check_links(self, elapsed_seconds: float) -> None:
         """Count `elapsed_seconds` of silence, and replace the links that have become silent."""
         self._check_dial_attempt(elapsed_seconds)
+        has_silent_link = False
         for link in self.links:
             if self.is_throttled:
                 link.send_control_frame(PONG_FRAME)  # Its pings are not read.
             else:
                 link.count_silence(elapsed_seconds)
+                has_silent_link |= link.is_silent
+        if not has_silent_link:
+            return
         if self._is_contested or not self.is_silent:
             self._abort_silent_links()
         elif self.member.address is not None:
@@ -313,6 +323,7 @@ class Peer:
         self._environment.counters.handshakes += 1
         self._environment.incompatible_names.discard(self._name)
         self.links.append(link)
+        self._waiting_since_seconds = None
         self.charge_work(HANDSHAKE_FRAME_COUNT, 0)
         self.flush()
 

@@ -208,9 +208,13 @@ class Transport:
             self._limits.maintenance_interval_seconds, self._run_maintenance
         )
         self._listener.expire_handshakes(now_seconds)
-        for name, peer in list(self._peers.items()):
+        elapsed_seconds = self._limits.maintenance_interval_seconds
+        peers = {
+            name: peer for name, peer in self._peers.items() if not peer.count_idle_time(elapsed_seconds)
+        }
+        for name, peer in peers.items():
             peer.expire_queue(now_seconds)
-            peer.check_links(self._limits.maintenance_interval_seconds)
+            peer.check_links(elapsed_seconds)
             for link in peer.links:
                 if (
                     link.is_closing
@@ -219,7 +223,7 @@ class Transport:
                     link.abort("close handshake timeout")
             if peer.is_unused:
                 del self._peers[name]
-        self._evict_idle_links(now_seconds)
+        self._evict_idle_links(peers.values(), now_seconds)
         self._limit_partial_frames()
         self._ping_after_replacement(now_seconds)
 
@@ -233,8 +237,8 @@ class Transport:
                 for link in peer.links:
                     link.request_answer()
 
-    def _evict_idle_links(self, now_seconds: float) -> None:
-        links = [link for peer in self._peers.values() if peer.is_evictable for link in peer.links]
+    def _evict_idle_links(self, peers: Iterable[Peer], now_seconds: float) -> None:
+        links = [link for peer in peers if peer.is_evictable for link in peer.links]
         links.sort(key=lambda link: link.last_activity_seconds)
         excess_count = self.connection_count - self._environment.max_connections * 3 // 4
         for index, link in enumerate(links):

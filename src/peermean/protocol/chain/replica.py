@@ -263,6 +263,7 @@ class Chain:
         round_trip_count = self._services.clock.count_round_trips()
         if slot.number not in self._finish_round_trips:
             self._finish_round_trips[slot.number] = round_trip_count
+            self._services.clock.call_after_round_trips(LINGER_ROUND_TRIPS + 0.5, self.queue_update)
             if slot.instance is not None:
                 slot.instance.mark_finished()
         elif round_trip_count - self._finish_round_trips[slot.number] > LINGER_ROUND_TRIPS:

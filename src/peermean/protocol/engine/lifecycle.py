@@ -47,6 +47,7 @@ class SessionLifecycle:
     def __init__(self, services: Services, slot_class: type[Slot], instance_class: type[Instance]) -> None:
         roster, host, neighbors = services.roster, services.host, services.neighbors
         self._services = services
+        self._maintenance_due_at_seconds = host.get_monotonic_seconds()
         self.status_listeners: list[Callable[[str], None]] = []
         registry = self.registry = Registry(roster, host)
         migrate_sessions(roster, services.identity, host, registry)
@@ -150,18 +151,25 @@ class SessionLifecycle:
         self._update_backfill()
 
     def handle_round(self) -> None:
+        self.catch_up.handle_round()
+        self.router.handle_round()
+        if (now_seconds := self._services.host.get_monotonic_seconds()) >= self._maintenance_due_at_seconds:
+            self._maintenance_due_at_seconds = now_seconds + IDLE_ROUND_SECONDS / 2
+            self._run_maintenance()
+
+    def _run_maintenance(self) -> None:
         self._handle_deadlines()
         host = self._services.host
         now_seconds = host.get_unix_seconds()
         deadlines = (record.closes_at for record in self.registry.unfinished.values())
-        for closes_at in {item for item in deadlines if item and 0 < item - now_seconds < IDLE_ROUND_SECONDS}:
+        for closes_at in {
+            item for item in deadlines if item and 0 < item - now_seconds < 2 * IDLE_ROUND_SECONDS
+        }:
             host.call_later(closes_at - now_seconds, self._handle_deadlines)
-        self.catch_up.handle_round()
         self.backfill.handle_round(self.chain.list_missing_sessions(), self.chain.is_active)
         self._update_backfill()
         self.repair.handle_round()
         self._resume_deferred_histories()  # An outcome may have been damaged at the start.
-        self.router.handle_round()
 
     def _list_pending_records(self) -> Iterator[SessionRecord]:
         return filterfalse(self.chain.eligibility.may_be_consumed, self.registry.unfinished.values())

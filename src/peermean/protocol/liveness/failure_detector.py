@@ -1,7 +1,7 @@
 """The health of each peer: connected, suspected or down.
 
-Any frame shows that its sender is alive. A peer is probed only if it is silent: a neighbor after an idle
-round, and any peer that somebody waits for after one round trip. It is suspected if it stays silent for
+Any frame shows that its sender is alive. A peer is probed only if it is silent: a neighbor after a few
+seconds, and any peer that somebody waits for after one round trip. It is suspected if it stays silent for
 another round trip, and down after `DOWN_ROUND_TRIPS`. All times are those of the `Clock`, so this member's
 own stalls count against nobody. Both states can be wrong, and affect only speed and who is counted.
 """
@@ -20,6 +20,7 @@ from peermean.protocol.core.timeouts import (
 )
 from peermean.protocol.liveness.clock import TOLERATED_LATENESS_SECONDS, Clock
 
+NEIGHBOR_SILENCE_SECONDS = 3 * IDLE_ROUND_SECONDS
 REPROBE_SECONDS = MAX_ROUND_TRIP_SECONDS
 PROBE_INTERVAL_SHARE = 0.2
 """Of the time for which a peer has been watched. Probes must not add much to an overload."""
@@ -94,7 +95,7 @@ class FailureDetector:
         if isinstance(frame, Probe):
             self._host.send_frame(peer, self._reply)
             # The peer's probes make this member's unnecessary, except to measure the round trip.
-            if peer in self._neighbors and now_seconds - state.measured_at_seconds > REPROBE_SECONDS:
+            if peer in self._neighbors and now_seconds - state.measured_at_seconds > 2 * REPROBE_SECONDS:
                 self._send_probe(peer, state, now_seconds)
         elif state.probed_at_seconds is not None:
             self._clock.record_answer(peer, now_seconds - state.probed_at_seconds)
@@ -135,7 +136,7 @@ class FailureDetector:
         return silent_seconds >= self._clock.round_trip_seconds and (
             (state.watched_at_seconds >= state.heard_at_seconds and silent_seconds >= interval_seconds)
             or not state.is_connected
-            or (peer in self._neighbors and silent_seconds >= IDLE_ROUND_SECONDS)
+            or (peer in self._neighbors and silent_seconds >= NEIGHBOR_SILENCE_SECONDS)
         )
 
     def _send_probe(self, peer: int, state: PeerState, now_seconds: float) -> None:
