@@ -89,3 +89,17 @@ A model-made review found the constraints sound. It, a second one and the author
 | `np.log` and `np.power` differ between machines | Knots use square roots, and distances a rational function |
 
 Omissions withheld the only lane of five carriers in 18% of first sessions, and hid nothing, since the counted members are public. A catalog of one lane has none.
+
+## A year on node processes
+
+`python -m benchmarks.protected_year --liars 1 2 3 5 10` (13 minutes) runs 12 months of 2,000 lanes on clusters of 64 node processes, with standing submissions, absences of up to 15%
+and a new member. Four times, a fifth of the lanes moves or is new. It checks every figure against the files.
+
+| Measure, in percent | Figure |
+|---|---|
+| Distance from the plain mean: calm; new topic; new lanes | 1.2 (4.7); 1.8 (5.9); 1.7 (6.2) |
+| On lanes that move by -25%; +30%; +60% | 1.8 (5.3); 2.1 (6.8); 2.8 (8.7) |
+| Margin when calm; its coverage in the rows above | 3.9; 95 to 98 |
+| Shift of the mean by 1, 2, 3, 5 and 10 `max-input` liars in month 12 | 2.0, 3.9, 6.0, 11, 30 |
+| Shift of the weighted price | 2.6, 5.3, 8.5, 16, 52 |
+| Lanes with 8 or more honest carriers that are withheld, over all runs | 0.7 |

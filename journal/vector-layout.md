@@ -53,3 +53,20 @@ The first limit, 640,000 table cells, was a guess. A curve session with 20,000 l
 
 The mean was first computed as `sum / count / scale`. That differs from the directly computed quotient in the
 last bit on some lanes, which the simulator's exact comparison caught. It is now one division.
+
+## The cost of each exact statistic in release 0.2.0
+
+One exact session of 1,000 members and 2,000 lanes in the simulator, which runs the production protocol without TLS or
+disks. CPU and bytes are per node, from one run on a shared 32-core AMD EPYC host; byte counts are stable and times
+vary by up to 2x.
+
+| Session | Elements | Opening stages | CPU | Bytes sent |
+|---|---|---|---|---|
+| `mean` | 2,765 | 1 | 54 ms | 0.8 MB |
+| Quadratic `price` alone | 6,683 | 1 | 87 ms | 1.4 MB |
+| `mean` and quadratic `price`, or `weighted_mean` | 8,765 | 1 | 94 ms | 1.6 MB |
+| `mean` and `trimmed_mean` | 10,765 | 4 | 89 ms | 1.6 MB |
+| `mean` and a tabulated `price` | 26,765 | 5 | 185 ms | 4.2 MB |
+
+Command: `python -m benchmarks.statistics_sessions 1000 1` (10 minutes, up to 25 GB of memory). With 2,000 linked lanes, one
+node also runs the solver: 20 ms for quadratics and 0.7 s for tabulated costs, in `benchmarks.statistics_accuracy`.
