@@ -39,9 +39,10 @@ class StandingSubmission(
     file: Path
     """`{period}` in the file name stands for the session's period."""
     read_options: dict[str, Any] = {}
-    max_repeats: Annotated[int, msgspec.Meta(ge=1)] | None = None
-    """The part of the exposure budget that standing submissions may use; by default half."""
     """The query parameters of `PUT /v1/sessions/ID/input` that describe the file's columns."""
+    max_repeats: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    """The part of the exposure budget that standing submissions may use. By default half, so that an
+    organizer cannot drain it. Raise it for a weekly topic (journal/exposure-budget.md)."""
 
 
 class Webhook(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):

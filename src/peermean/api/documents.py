@@ -244,6 +244,8 @@ class SubmissionQuery(msgspec.Struct, frozen=True):
     allow_repeat: Annotated[
         bool, Meta(description="Accept repeated data, or exceed the exposure budget.")
     ] = False
+    """Off, because many results over the same costs reveal a member's lanes. Set it for test data, or if the
+    owner accepts that leak (journal/exposure-budget.md)."""
 
 
 class ResultQuery(msgspec.Struct, frozen=True):

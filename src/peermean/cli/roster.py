@@ -70,6 +70,8 @@ def draft_first_roster(
     contributor_threshold: ThresholdOption = None,
     minimum_inputs: MinimumInputsOption = None,
     assignments: SessionPolicyOption = None,
+    # Off, because it adds a round and admits members that may never run a node. Use it if a large alliance
+    # cannot collect every approval (journal/roster.md).
     allows_absent: Annotated[
         bool, typer.Option("--allow-absent", help="Need only 75% of the approvals, and a second round.")
     ] = False,

@@ -22,6 +22,9 @@ class StoredSessionPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
     """The settings as a roster encodes them. UNSET is not encoded, so a roster of 0.2.0 keeps its ID."""
 
     allow_exact: bool = False
+    """Exact sessions have no noise or clamping error. Off, because one liar moves their mean by 12%, and two
+    results reveal an absent member's costs. Set it if members trust each other's inputs and accept that leak
+    (journal/protected-sessions.md)."""
     min_period_hours: float = 0.0
     """Between two sessions of a topic to which a node contributes. It hides short-term changes of costs, but
     also blocks a corrected session. Set it if all topics have a fixed period (journal/exposure-budget.md)."""
@@ -35,7 +38,9 @@ class StoredSessionPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
     max_bucket_count: int = 16
     max_grid_size: int = 16
     max_linked_grid_size: int = 0
-    """Applies if constraints or couplings link lanes, because the whole slope table is then opened."""
+    """A positive value allows constraints and couplings between lanes with curves or a penalty. Off, because
+    those open the whole slope table, which showed 5 of 15 exact costs at a `grid_size` of 64. Set it to 12 if
+    the alliance needs such prices (journal/organizer-queries.md)."""
     share_earlier_results: bool = True
     """Whether nodes give a member the results of roster versions that did not list it."""
     max_grace_seconds: float | UnsetType = UNSET

@@ -81,6 +81,9 @@ class SessionSpec(Struct, frozen=True, forbid_unknown_fields=True, omit_defaults
     max_volume: int | None = None
     objective: Objective | None = None
     noise: float = 0.0
+    """Fresh uniform noise hides a cost from a subtraction of two exact results. Off, because a protected
+    session has its own noise and an exact one is meant to have no error. Set it for an exact session whose
+    members vary between periods (journal/protected-sessions.md)."""
     trim_count: int = 3
     bucket_count: int = 13
     mode: Mode = DEFAULT_MODE
