@@ -86,12 +86,14 @@ def measure_dealing(options: argparse.Namespace, seed: int) -> dict[str, object]
     honest_members = [member for member in honest_members if not simulation.nodes[member].is_paused]
     for session in sessions:
         session.close()
+    for member in range(round((1 - options.outage) * options.members), options.members):
+        simulation.call_later(options.outage_after, partial(simulation.crash, member))
     while trace.manifest is None:
         if simulation.now_seconds > 120:
             return {"seed": seed, "manifest_seconds": None}
         simulation.run_for(0.01)
     elapsed_seconds, processor_seconds, sent_bytes = trace.read_totals() - trace.start_totals
-    live_members = [member for member in honest_members if not simulation.nodes[member].is_paused]
+    live_members = sorted(set(honest_members).intersection(simulation.list_live_members()))
     entry_seconds = [trace.entry_seconds[member] for member in live_members if member in trace.entry_seconds]
     is_live = np.isin(range(options.members), live_members) & trace.manifest.entry_mask
     is_live_link = is_live[:, np.newaxis] & is_live[simulation.roster.neighbor_array]
@@ -119,6 +121,8 @@ def main() -> None:
     add("--cheater-share", type=float, default=0.02)
     add("--cheaters", nargs="*", default=["slow", "false-load", "false-reports"])
     add("--pause", type=float, default=MEAN_PAUSE_SECONDS, help="mean seconds until those resume")
+    add("--outage", type=float, default=0.0, help="share that stops for good after the close")
+    add("--outage-after", type=float, default=0.8, help="seconds")
     add("--uplink", type=float, help="bits per second")
     add("--seeds", type=int, default=3)
     options = parser.parse_args()

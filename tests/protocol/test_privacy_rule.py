@@ -61,7 +61,8 @@ def test_root_needs_all_nine_edges_and_no_other_member():
 def test_member_needs_three_edges_in_one_group():
     victim = USERS[-1]
     neighbors = set(ROSTER.neighbors[victim])
-    groups = [neighbors, set(ISSUERS), set(ROSTER.ring.user_groups[victim])]
+    groups = [neighbors, *map(set, ROSTER.ring.issuer_groups[victim] + ROSTER.ring.user_groups[victim])]
+    assert len(groups) == 5
     exclusive_peers = [
         sorted(peer for peer in group if sum(peer in other for other in groups) == 1) for group in groups
     ]
@@ -114,11 +115,16 @@ def test_planned_manifest_connects_the_honest_members_under_every_sampled_coalit
         assert connected_components(adjacency[np.ix_(is_honest, is_honest)], directed=False)[0] == 1
 
 
-def test_member_without_a_dealing_neighbor_is_dropped_with_the_users_of_its_masks():
-    victim = USERS[-1]
-    manifest = plan_entries(list_entries(absent=ROSTER.neighbors[victim]))
-    assert manifest.pruned_mask[victim]
-    assert not manifest.dealer_mask[victim]
+def test_member_without_a_dealing_neighbor_is_kept_through_its_ring_masks():
+    member = USERS[-1]
+    assert plan_entries(list_entries(absent=ROSTER.neighbors[member])).entry_mask[member]
+
+
+def test_closure_passes_a_ring_group_without_entries():
+    (first, second), (_, third) = ROSTER.ring.links[:2]
+    entries = list_entries(absent=set(MEMBERS) - {*first, *third})
+    assert is_private(entries, [*first[:3], *third[:3]])
+    assert set(second).isdisjoint(entry.member for entry in entries)
 
 
 def test_manifest_needs_a_quorum_of_entries():
@@ -149,6 +155,16 @@ def create_guest_entry(mask_count=3):
 @pytest.fixture(scope="module")
 def guest_manifest():
     return plan_entries([*list_entries([GUEST, *OTHER_NEIGHBORS[:4]]), create_guest_entry()])
+
+
+def test_guest_counts_toward_the_quorum():
+    absent = {GUEST, *OTHER_NEIGHBORS[:4]}
+    candidates = [member for member in MEMBERS if member not in {HOST, *absent, *ROSTER.neighbors[HOST]}]
+    candidates.sort(key=lambda member: member in ROSTER.ring.user_groups)
+    entries = list_entries(absent.union(candidates[: MEMBER_COUNT - len(absent) - ROSTER.quorum + 1]))
+    assert plan_entries(entries).is_retry
+    manifest = decode_manifest(ROSTER, encode_manifest(plan_entries([*entries, create_guest_entry(7)])))
+    assert len(manifest.list_counted()) == ROSTER.quorum
 
 
 def test_guest_is_counted_at_the_vertex_of_its_host(guest_manifest):

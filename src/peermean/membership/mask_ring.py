@@ -1,9 +1,11 @@
 """Who issues masks to whom: every neighbor, and along a ring of disjoint neighborhoods.
 
 The masks between neighbors alone do not prove that the honest members stay connected once more than about an
-eighth of the members are absent. So in a retry, each group of the ring also issues masks to the next. A group
-lies in one neighborhood and therefore has at most F cheaters, which the privacy rule builds on.
+eighth of the members are absent. So in a retry, each group of the ring also issues masks to the next two. A
+group lies in one neighborhood and therefore has at most F cheaters, which the privacy rule builds on.
 """
+
+from itertools import chain
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,28 +14,38 @@ from peermean.membership.graph import Neighbors
 
 RING_GROUP_SIZE = 8
 """At a higher degree, a group is only part of a neighborhood, so the number of ring masks does not grow."""
+RING_REACH = 2
+"""With 1, the closure stops at any group with fewer than F + 1 entries; see journal/absence-design.md."""
+
+Group = tuple[int, ...]
 
 
 class MaskRing:
     def __init__(self, neighbors: Neighbors) -> None:
-        groups: list[tuple[int, ...]] = []
+        groups: list[Group] = []
         covered: set[int] = set()
         for row in neighbors:
             if covered.isdisjoint(group := row[:RING_GROUP_SIZE]):
                 groups.append(group)
                 covered.update(group)
-        link_count = len(groups) if len(groups) > 2 else len(groups) - 1
-        self.links = tuple((groups[index], groups[(index + 1) % len(groups)]) for index in range(link_count))
+        links: dict[frozenset[Group], tuple[Group, Group]] = {}
+        for distance in range(1, min(RING_REACH + 1, len(groups))):
+            for link in zip(groups, groups[distance:] + groups[:distance], strict=True):
+                links.setdefault(frozenset(link), link)
+        self.links = tuple(links.values())
         """Pairs of groups. Each member of the first issues a mask to each member of the second."""
-        self.issuer_groups = {user: issuers for issuers, users in self.links for user in users}
-        self.user_groups = {issuer: users for issuers, users in self.links for issuer in issuers}
+        self.issuer_groups: dict[int, list[Group]] = {}
+        self.user_groups: dict[int, list[Group]] = {}
+        for issuers, users in self.links:
+            for issuer, user in zip(issuers, users, strict=True):
+                self.user_groups.setdefault(issuer, []).append(users)
+                self.issuer_groups.setdefault(user, []).append(issuers)
 
 
-def extend_neighbors(neighbors: Neighbors, groups: dict[int, tuple[int, ...]]) -> Neighbors:
-    """Return each member's neighbors, followed by the other members of its entry in `groups`."""
+def extend_neighbors(neighbors: Neighbors, groups: dict[int, list[Group]]) -> Neighbors:
+    """Return each member's neighbors, followed by the other members of its `groups`."""
     return tuple(
-        row + tuple(peer for peer in groups[member] if peer not in row) if member in groups else row
-        for member, row in enumerate(neighbors)
+        tuple(dict.fromkeys(chain(row, *groups.get(member, ())))) for member, row in enumerate(neighbors)
     )
 
 

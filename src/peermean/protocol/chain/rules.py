@@ -146,7 +146,7 @@ class SlotRules:
                 opened_ids.append(session_id)
             else:
                 shortfall_counts[session_id] = shortfall_counts.get(session_id, 0) + 1
-                absent_count = manifest.roster.member_count - manifest.entry_count
+                absent_count = manifest.roster.member_count - manifest.contributor_count
                 if (
                     input_count + absent_count < minimum
                     or shortfall_counts[session_id] == MAX_SHORTFALL_COUNT

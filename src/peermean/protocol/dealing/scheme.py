@@ -36,7 +36,7 @@ from peermean.protocol.dealing.items import (
 from peermean.protocol.dealing.lane_masks import LaneGeometry
 from peermean.protocol.dealing.structures import DealingHeader
 
-MAX_EXTRA_USERS = 24
+MAX_EXTRA_USERS = 32
 
 
 class Scheme:

@@ -34,7 +34,7 @@ class Commitment(Record, frozen=True):
     received_masks: tuple[ReceivedMask | None, ...]
     """Per issuer."""
     extra_users: tuple[int, ...] = ()
-    """The users besides the neighbors: members of the next ring group, and guests."""
+    """The users besides the neighbors: members of the next ring groups, and guests."""
 
 
 class DealingHeader(Record, frozen=True):

@@ -81,7 +81,7 @@ def _check_guest_columns(roster: Roster, columns: ManifestColumns) -> None:
 def _check_entries(manifest: Manifest) -> None:
     roster, entry_mask = manifest.roster, manifest.entry_mask
     _require_condition(not (entry_mask & ~manifest.dealer_mask).any(), "an entry has no dealing")
-    _require_condition(manifest.entry_count >= roster.quorum, "fewer than a quorum have an entry")
+    _require_condition(manifest.contributor_count >= roster.quorum, "fewer than a quorum have an entry")
     members = [member for member, _ in manifest.columns.empty_sessions]
     _require_condition(members == sorted(set(members)), "empty_sessions is unsorted")
     _require_condition(

@@ -142,6 +142,11 @@ class Manifest:
         return self._attribute_reason(f"too many members absent to keep the inputs private: {absence}")
 
     @cached_property
+    def contributor_count(self) -> int:
+        """The number of entries, with those of guests."""
+        return self.entry_count + len(self.guests)
+
+    @cached_property
     def entry_count(self) -> int:
         return int(np.count_nonzero(self.entry_mask))
 
@@ -172,12 +177,12 @@ class Manifest:
     def describe_shortfall(self, session_index: int, minimum: int) -> str:
         """Return, for users, why a session with fewer than `minimum` inputs has no result."""
         reason = f"too few inputs: {self.count_inputs(session_index)} of the required {minimum}"
-        if self.entry_count < self.roster.member_count:
+        if self.contributor_count < self.roster.member_count:
             reason += f"; {self.describe_absent_members()}"
         return self._attribute_reason(reason)
 
     def describe_absent_members(self) -> str:
-        return self._describe_absence(self.entry_count)
+        return self._describe_absence(self.contributor_count)
 
     def list_dealers(self, vertex: int) -> tuple[int, ...]:
         """Return `vertex` and its guests, whose dealings make up its value."""

@@ -9,7 +9,6 @@ from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.certificates import Entry
 from peermean.protocol.core.dealers import get_member, is_guest
 from peermean.protocol.core.quorum import MemberMask, encode_bitmap
-from peermean.protocol.manifest.closure import grow_set
 from peermean.protocol.manifest.guest_rule import find_guest_violation
 from peermean.protocol.manifest.model import (
     LANE_MASK_ISSUER_COUNT,
@@ -61,26 +60,20 @@ def plan_manifest(
 
     It yields between expensive steps, so that the caller can run each as a separate job.
     """
-    retry = create_retry(roster, coordinator, len({get_member(roster, entry.member) for entry in entries}))
-    non_guest_entries = kept_entries = [entry for entry in entries if not is_guest(roster, entry.member)]
-    while True:
-        draft = build_manifest(roster, kept_entries, ())
-        yield
-        selection = (yield from select_entries(draft)) if draft.entry_count >= roster.quorum else None
-        if selection is None:
-            return retry
-        root, kept = selection
-        yield
-        if np.count_nonzero(kept) < draft.entry_count:
-            kept_entries = [entry for entry in kept_entries if kept[entry.member]]
-            draft = build_manifest(roster, kept_entries, ())
-        is_disconnected = find_disconnected_entries(draft)
-        if not is_disconnected.any():
-            break
-        kept_entries = [entry for entry in kept_entries if not is_disconnected[entry.member]]
-    issuers = select_lane_mask_issuers(roster, rotation_seed, kept)
-    if issuers is None or draft.entry_count < roster.policy.minimum_inputs:
+    contributor_count = len({get_member(roster, entry.member) for entry in entries})
+    retry = create_retry(roster, coordinator, contributor_count)
+    non_guest_entries = [entry for entry in entries if not is_guest(roster, entry.member)]
+    min_count = roster.quorum - (contributor_count - len(non_guest_entries))
+    draft = build_manifest(roster, non_guest_entries, ())
+    yield
+    selection = (yield from select_entries(draft, min_count)) if draft.entry_count >= min_count else None
+    if selection is None:
         return retry
+    root, kept = selection
+    kept_entries = [entry for entry in non_guest_entries if kept[entry.member]]
+    yield
+    if len(kept_entries) < draft.entry_count:
+        draft = build_manifest(roster, kept_entries, ())
     guest_entries = {
         get_member(roster, entry.member): entry
         for entry in entries
@@ -88,6 +81,9 @@ def plan_manifest(
     }
     if guest_entries:
         draft = build_manifest(roster, [*kept_entries, *guest_entries.values()], ())
+    issuers = select_lane_mask_issuers(roster, rotation_seed, kept)
+    if issuers is None or draft.contributor_count < max(roster.quorum, roster.policy.minimum_inputs):
+        return retry
     is_pruned = np.isin(range(roster.member_count), [entry.member for entry in non_guest_entries]) & ~kept
     columns = msgspec.structs.replace(
         draft.columns,
@@ -99,20 +95,6 @@ def plan_manifest(
         absences=tuple(sorted(absences.items())),
     )
     return Manifest(roster, columns)
-
-
-def find_disconnected_entries(draft: Manifest) -> MemberMask:
-    """Return the entries that own or use a dealing outside the main component of G[V], where none can mix.
-
-    Ring masks can connect a member for the privacy rule although none of its neighbors has dealt.
-    """
-    roster, dealer_mask = draft.roster, draft.dealer_mask
-    has_edge = dealer_mask[:, None] & dealer_mask[roster.neighbor_array]
-    start = np.arange(roster.member_count) == has_edge.sum(axis=1).argmax()
-    is_outside = dealer_mask & ~grow_set(start, roster.neighbor_array[:, None], has_edge[:, None], 1)
-    uses_outside = (is_outside[roster.mask_issuer_array] & (draft.used_masks > 0)).any(axis=1)
-    is_disconnected: MemberMask = draft.entry_mask & (is_outside | uses_outside)
-    return is_disconnected
 
 
 def select_lane_mask_issuers(

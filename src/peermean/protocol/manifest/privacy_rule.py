@@ -39,16 +39,18 @@ def satisfies_privacy_rule(manifest: Manifest, secret_seed: bytes) -> bool:
     return spectrum.second_smallest > REQUIRED_CONNECTIVITY
 
 
-def select_entries(draft: Manifest) -> Generator[None, None, tuple[MemberMask, MemberMask] | None]:
-    """Return a root and its closure of at least Q entries, or None. It yields between expensive steps."""
+def select_entries(
+    draft: Manifest, min_count: int
+) -> Generator[None, None, tuple[MemberMask, MemberMask] | None]:
+    """Return a root and its closure of at least `min_count` entries, or None. It yields between steps."""
     roster, graph = draft.roster, MaskGraph(draft)
     for root in graph.find_ring_roots(draft.entry_mask):
         closure = graph.compute_closure(root)
-        if np.count_nonzero(closure) >= roster.quorum:
+        if np.count_nonzero(closure) >= min_count:
             return root, closure
         yield
     core = yield from prune_entries(roster.neighbor_array, draft.entry_mask, graph.neighbor_edges)
-    if core is None or np.count_nonzero(closure := graph.compute_closure(core)) < roster.quorum:
+    if core is None or np.count_nonzero(closure := graph.compute_closure(core)) < min_count:
         return None
     return core, closure
 

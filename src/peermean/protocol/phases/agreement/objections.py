@@ -24,20 +24,13 @@ from peermean.protocol.phases.agreement.messages import CertificateRequest
 
 
 def is_omitted_needlessly(manifest: Manifest, entry: Entry) -> bool:
-    """Return whether `manifest` lacks `entry` although `plan_manifest` would keep it.
-
-    That needs F + 1 masks of its holders' entries, and no ring mask from an issuer that is cut off from G[V].
-    """
+    """Return whether `manifest` lacks `entry` although `plan_manifest` would keep it."""
     roster = manifest.roster
     if manifest.input_mask[get_member(roster, entry.member)]:
         return False
     if is_guest(roster, entry.member):
         return find_guest_violation(manifest, entry) is None
-    return manifest.count_holder_masks(entry) > FAULT_BOUND and all(
-        issuer in roster.neighbors[entry.member] or manifest.dealer_mask[roster.neighbor_array[issuer]].any()
-        for issuer, digest in zip(roster.mask_issuers[entry.member], entry.used_dealings, strict=True)
-        if digest
-    )
+    return manifest.count_holder_masks(entry) > FAULT_BOUND
 
 
 class Objections:
