@@ -1,5 +1,7 @@
 # Blame after a failed audit
 
+[verified-mixing.md](verified-mixing.md) replaced this design. Commit `74fd1be` has its code and benchmarks.
+
 ## Problem
 
 A lie inside the trim band passes the filter and spreads to every member within a few rounds. The audit rejects the sum

@@ -1,5 +1,7 @@
 # Opening the lane masks of a batch
 
+[verified-mixing.md](verified-mixing.md) replaced this design. Commit `74fd1be` has its code and benchmarks.
+
 ## The problem
 
 After the certified sum, every member needs the three lane masks on the selected groups. For 40 sessions of 2,000 lanes that is 80,000 groups, or 320 KB per mask, and nothing else runs meanwhile. Each issuer used to send its values to 8 holders and then flood them, so every member received 960 KB.

@@ -1,5 +1,7 @@
 # Mixing: quantization, schedule and recomputation
 
+[verified-mixing.md](verified-mixing.md) replaced this design. Commit `74fd1be` has its code and benchmarks.
+
 ## Problem
 
 Plain mixing sends a vector to 8 neighbors in each of about 35 rounds. With 4,000 elements as int64 that is 9 MB per
