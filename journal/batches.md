@@ -1,5 +1,7 @@
 # Batches
 
+**Superseded in part:** seals, turns and per-organizer batches gave way to [chain.md](chain.md), and passes to [one-pass.md](one-pass.md).
+
 Forty sessions of 2,000 lanes took 21 s and 87 ms of CPU per node and session. One session with the data of 25 took 6.8 s and 30 ms per 2,000 lanes.
 So sessions that close together should share one run of the protocol, an *instance*. The vector is the easy part ([batch-vector.md](batch-vector.md)).
 This entry is about who decides which sessions those are, since any organizer may cheat, and since two overlapping instances would give a session two results,

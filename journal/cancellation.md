@@ -1,5 +1,7 @@
 # Cancelling a session, and asking for its turnout
 
+**Superseded in part:** [chain.md](chain.md) has the mechanism of a cancellation.
+
 ## Problem
 
 An organizer that announced wrong lanes could only close the session, which opened its sums. A delayed session kept its members'

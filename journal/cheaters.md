@@ -1,5 +1,7 @@
 # Cheaters: what each attack achieves
 
+**Superseded in part:** direct sums, blame and the memory of liars are gone; see [the protocol](../docs/protocol.md#opening-and-audit).
+
 ## Problem
 
 A test with a cheater proves nothing if the attack does not happen. Each of the 26 strategies in `peermean.testing.cheaters`

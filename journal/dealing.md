@@ -1,6 +1,6 @@
 # Dealings and openings
 
-This is the design with Shamir shares, which [seed-dealing.md](seed-dealing.md) replaced.
+**Superseded:** [seed-dealing.md](seed-dealing.md) replaced this design with Shamir shares.
 
 ## Problem
 

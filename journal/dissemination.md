@@ -1,5 +1,7 @@
 # Broadcast, votes and catch-up
 
+**Superseded in part:** the auditor is gone, and under [chain.md](chain.md) every node applies `closes_at`.
+
 ## Problem
 
 Every session has 4 collections at a leader (reports, two votes, audit rows and audit votes) and 7 broadcasts, three of them 12 to 40 KB. With

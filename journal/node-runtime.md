@@ -1,5 +1,7 @@
 # The node runtime: store, scheduling and launcher
 
+**Superseded in part:** [speed-store.md](speed-store.md) replaced its store and its repeat check.
+
 All figures come from one 32-core AMD EPYC virtual machine with ext4, Python 3.11.7 and SQLite 3.40.1. Other jobs
 loaded it throughout, so compare figures only within a table.
 

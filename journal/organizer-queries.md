@@ -1,5 +1,7 @@
 # An organizer's choices as queries
 
+**Superseded in part:** [withheld-constraints.md](withheld-constraints.md) replaced its rule for constraints.
+
 ## Problem
 
 An organizer is a competitor, and chooses ranges, names, grids and constraints. In version 0.1.0 one organizer with no

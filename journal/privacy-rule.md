@@ -1,5 +1,7 @@
 # The privacy rule and how many members may be absent
 
+**Superseded in part:** this rule now applies only to the root of the closure in [absence-design.md](absence-design.md).
+
 ## Problem
 
 A coalition learns the sum of any set of honest members that no secret mask connects to the other honest members. The

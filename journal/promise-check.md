@@ -194,8 +194,32 @@ In the last 220 s, an instance spent about 10 s in agreement, 5 s in contributio
 Waves 55 s apart overlapped, so a second run had 75 s. Exact sessions rejected 390 fresh files as repeats, of about 80,000.
 With four `max-input` liars on every lane, the protected means were a median of 7.6% from the honest members' plain mean, and 25% at the 95th percentile.
 
-The second run was of commit 6e8040c and the third of 926cd00; [reliability.md](../docs/reliability.md#real-processes) has both. The third was meant to repeat all seven waves, but its start was missed, and the remaining time
+The second run was of commit 6e8040c and the third of 926cd00; the next section has both. The third was meant to repeat all seven waves, but its start was missed, and the remaining time
 allowed three. Commit 0504d0b then changed when batches are sealed, and no run followed it.
 
 The third run's first two waves had the same faults as the first run's. Healthy members lost to the pause of half fell from 9.2% to 0.74%, but recovery took 47 and 41 s instead of 24 and 24.
 The cause is not established. In between came the retry for omitted entries, objections to omissions, and more time between batches under load; the first wave also ran in six batches instead of four.
+
+## The two runs before release 0.2.0
+
+Both runs used 32 virtual machines of 8 cores, which also ran the clients, and `--nodes 1000 --open-seconds 22`. Their traffic goes through tunnels, and their speed varies.
+
+| Run | Further options | Done | Refused | Results compared | Certificates verified | Violations |
+|---|---|---|---|---|---|---|
+| A | `--seed 30 --waves 4 --wave-seconds 75 --cheating-waves 0 --mass-faults none,kill-all,pause-half,none` | 168 | 8 | 378,808 | 9,904 | 0 |
+| B | `--seed 29 --waves 3 --wave-seconds 55 --mass-faults pause-tenth,pause-half,kill-fifth` | 129 | 6 | 273,638 | 7,155 | 0 |
+
+Each refusal was a planned one, for too few inputs or a cancellation. Every input of a member that only paused for 1 s was counted. The table counts acknowledged inputs of
+honest members, without those of members that had a further fault of their own, such as one of the continuous pauses. Seconds are accurate to about 2.
+
+| Run | Mass fault | Excluded, of the members without a fault | Counted, of those that it hit | Seconds from its end to the last result on the last node |
+|---|---|---|---|---|
+| A | None, in the topics' first period | 0.10% | | |
+| A | All killed | | 99.9% | 34 |
+| A | Half paused | 0.24% | 99.8% | 32 |
+| A | A 50:50 partition | | 99.8% | 26 |
+| B | A tenth paused, in the topics' first period | 0.10% | 100% | 47 |
+| B | Half paused, and an organizer's machine loses power | 0.74% | 93.6% | 41 |
+| B | A fifth killed, a one-way partition, and the cheating organizer | 0.17% | 99.8% | 70 |
+
+The goal of 15 s is missed in every wave, and that of 0.5% excluded in one.

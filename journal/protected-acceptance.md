@@ -1,5 +1,7 @@
 # Showing and checking protected sessions
 
+**Superseded in part:** its year ran the mechanism before [one-pass.md](one-pass.md).
+
 ## The problem
 
 Bands, caps and noise mean that a published figure no longer follows from the submitted files. An owner could not see what its node had added, the history

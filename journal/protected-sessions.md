@@ -1,5 +1,7 @@
 # Protected sessions
 
+**Superseded in part:** [one-pass.md](one-pass.md) replaced the encoding, the noise and the search for bands.
+
 ## Problem
 
 One liar within range moved a plain mean by 12.4%, a weighted one by 93% and a penalty price by 140%, and two exact

@@ -1,5 +1,7 @@
 # Review of the organizer's limits and of protected sessions
 
+**Superseded in part:** it reviews the mechanism before [one-pass.md](one-pass.md).
+
 A model that had written none of the code read the policy, the locks, the history, the batches and `statistics/protected`,
 and attacked them under a new alliance's policy and a local cluster's. Every finding was reproduced before its fix.
 Figures come from `testing.topic` on the 1,330 generated lanes with 10 to 30 carriers, or from the simulator.

@@ -1,5 +1,7 @@
 # Tuning protected sessions
 
+**Superseded:** [one-pass.md](one-pass.md) replaced the mechanism that this entry tunes.
+
 ## Problem
 
 The mechanism met its targets narrowly on added vectors and missed them in the year on 64 node processes: two liars moved the first month's mean by 6.2% (target 5),

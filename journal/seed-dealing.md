@@ -1,5 +1,7 @@
 # Dealing seeds instead of vectors
 
+**Superseded in part:** a restarted member no longer resumes its dealing; see [the protocol](../docs/protocol.md#restarts-and-timing).
+
 ## Problem
 
 With Shamir shares ([dealing.md](dealing.md)) a member sent 46 vectors: a third of a session's bytes, and 21 MB per batch of 40 sessions.

@@ -1,5 +1,7 @@
 # Speed of the agreement and the audit
 
+**Superseded in part:** the audit no longer has votes; see [the protocol](../docs/protocol.md#opening-and-audit).
+
 ## Problem
 
 Every member waits for ten crossings of the graph in series: reports, proposal, two rounds of votes and certificates, rows,

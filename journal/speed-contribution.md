@@ -1,5 +1,7 @@
 # CPU and memory of dealing, opening and their cryptography
 
+**Superseded in part:** [seed-dealing.md](seed-dealing.md) replaced the dealing that it measures.
+
 ## Problem
 
 A burst of 40 sessions on 1,000 nodes was CPU-bound at about 135 ms per node and session, and a running

@@ -1,5 +1,7 @@
 # The fixed cost of an instance
 
+**Superseded in part:** its clock and its mixing were replaced; see [clock.md](clock.md) and [mixing.md](mixing.md).
+
 On 1,000 nodes, one session of 2,000 lanes cost 205 to 280 ms of CPU per node, and a batch of 40 only 750 ms. The fixed
 part decides the cost of single sessions and of closes that are spread out.
 

@@ -1,5 +1,7 @@
 # Peak memory in a burst
 
+**Superseded in part:** it measures one run per session, which [batches.md](batches.md) replaced.
+
 At 1,000 nodes, the proportional set size peaked at 91 MB in the first burst of 40 sessions and at 101 MB in the second. The target is 80 MB.
 
 ## What held the memory

@@ -1,5 +1,7 @@
 # The store and the input path
 
+**Superseded in part:** finished sessions now move to the SQLite files of [archive.md](archive.md).
+
 In the 40-session burst, the SQLite store took 8% of the interpreter time and wrote 1.36 MB per node and session in about 300 calls.
 A specification was decoded three times, and the repeat check read the whole history for each submission.
 

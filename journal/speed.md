@@ -1,5 +1,7 @@
 # The 40-session burst
 
+**Superseded in part:** [batches.md](batches.md) replaced one run per session.
+
 Target: p99 of 15 s with 1,000 nodes on 256 cores, 3.8 MB and half the textbook's CPU per node and session. Bytes and CPU are met. Latency is not;
 [docs/performance.md](../docs/performance.md) has the current figures. This entry has the way to release 0.1.0, and [batches.md](batches.md) continues it. Up to "Second round", all runs used 128 virtual machines with 2 cores
 each, whose traffic passes through user-space tunnels. Unless a row says otherwise it is one run, and identical runs differed by up to 15%.

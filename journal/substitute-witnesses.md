@@ -32,3 +32,15 @@ The first version checked its timeout in the probe rounds. A member that is cut 
 A model's review found a double vote without any cheater. A copy of the node had *read* every group, but its first record had reached only the neighbors. It voted through them while the
 suspended original voted through a substitute group. A process now votes only once every group has *stored* its first record. The same review showed that two sets of 5 among 8 neighbors
 may share only the two cheaters, so that first record now needs 6.
+
+## Before: release 0.2.0
+
+At degree 8, the absent members paused at the close (`python -m benchmarks.absence_tolerance`).
+
+| Members | Absent | Finished | Live members counted, mean | In the worst run | Median seconds from the close | In the worst run |
+|---|---|---|---|---|---|---|
+| 1,000, simulated in virtual time | 15% | 5 of 5 | 100% | 100% | 2.7 | 2.7 |
+| The same | 25% | 5 of 5 | 99.8% | 99.5% | 3.1 | 10.2 |
+| The same | 27% | 3 of 5 | 99.7% | 99.6% | 3.9 | 10.4 |
+| 120 processes on one busy host | 15% | 3 of 3 | 100% | 100% | 3.5 | 4.1 |
+| The same | 25% | 3 of 3 | 99.3% | 97.8% | 4.5 | 6.3 |

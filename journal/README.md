@@ -1,0 +1,92 @@
+# Journal
+
+One entry per design decision: the problem, the options with their measurements, and the wrong guesses. An entry describes the code of its time; [docs/](../docs) describes today's.
+A superseded entry names its replacement in its first line.
+
+## Protocol
+
+| Entry | Outcome | Superseded |
+|---|---|---|
+| [textbook](textbook.md) | Decaying masks with W-MSR are over 100% off and reveal every input, so they are only the baseline | |
+| [roster](roster.md) | The aggregate BLS approval seeds the graph; a committee does if approvals are missing | |
+| [batches](batches.md) | Sessions that close together share one run of the protocol | In part |
+| [chain](chain.md) | A proposer names each batch and the manifest commits it, so no session is opened twice | |
+| [cancellation](cancellation.md) | Consensus decides a cancellation; turnout is a sample on demand | In part |
+| [agreement](agreement.md) | Two phases with locks instead of Simplex | |
+| [omissions](omissions.md) | Neighbors object to needless omissions in every view | |
+| [privacy-rule](privacy-rule.md) | The mask graph needs `lambda_2 > F` | In part |
+| [absence-design](absence-design.md) | Degree 8 stays; ring masks and guests count members whose neighbors are absent | |
+| [dealing](dealing.md) | Shamir shares of whole vectors, 46 per member | Yes |
+| [seed-dealing](seed-dealing.md) | Replicated shares of seeds, with 5 roles and 10 blocks | In part |
+| [mixing](mixing.md) | Quantized Laplacian consensus on the neighbor graph took 22 rounds | Yes |
+| [blame](blame.md) | A replay of a few positions named the liar after a failed audit | Yes |
+| [lane-opening](lane-opening.md) | The sum of the lane masks was flooded in stripes | In part |
+| [dissemination](dissemination.md) | Broadcasts and votes use standing links instead of direct ones | In part |
+| [clock](clock.md) | Timeouts counted the ticks of a clock that load suspended | Yes |
+| [rollback](rollback.md) | A counter at 5 neighbors exposes an old or empty disk | |
+| [stale-inputs](stale-inputs.md) | Every change of an input raises that counter | |
+| [substitute-witnesses](substitute-witnesses.md) | Two other neighborhoods may witness a vote, which tolerates 33% absent instead of 26% | |
+| [range-proof](range-proof.md) | A Ligero variant with one response and stratified queries | |
+| [batch-vector](batch-vector.md) | A batch's sessions share the rows of one proof | |
+
+## Statistics and privacy
+
+| Entry | Outcome | Superseded |
+|---|---|---|
+| [vector-layout](vector-layout.md) | Exact sessions pack three counts per element, and split only wide lanes | |
+| [trimmed-mean](trimmed-mean.md) | Rank statistics come from 13 buckets, opened only as needed | |
+| [joint-prices](joint-prices.md) | Members contribute slopes on a grid, and agree on one solver result | |
+| [withheld-constraints](withheld-constraints.md) | A withheld lane enters constraints at a substitute price | |
+| [organizer-queries](organizer-queries.md) | A signed policy, and one range check per file, limit what an organizer learns | In part |
+| [protected-sessions](protected-sessions.md) | Bands, caps and noise became the default | In part |
+| [protection-tuning](protection-tuning.md) | A circular search located first bands | Yes |
+| [one-pass](one-pass.md) | Knots beyond the band, winsorizing and a persistent factor answer every session in one pass | |
+| [exposure-budget](exposure-budget.md) | The same costs may go to 60 sessions a year, instead of one in 144 hours | |
+
+## Node and interfaces
+
+| Entry | Outcome | Superseded |
+|---|---|---|
+| [transport](transport.md) | Mutual TLS 1.3 through memory BIOs on uvloop | |
+| [silent-links](silent-links.md) | A silent link is replaced once a second one works; a second node with one key is refused | |
+| [rate-limits](rate-limits.md) | One token bucket per peer, with backpressure | |
+| [bounded-decoding](bounded-decoding.md) | The values in a peer's data are counted before decoding | |
+| [node-runtime](node-runtime.md) | Shares are erased by overwriting their keys | In part |
+| [store-damage](store-damage.md) | The log store keeps two copies of what peers cannot resupply | |
+| [archive](archive.md) | Finished sessions move to two SQLite files, as differences from earlier periods | |
+| [upgrade](upgrade.md) | Old outcome formats get separate verifiers and pinned fixtures | |
+| [input-files](input-files.md) | The reader infers only what a file proves | |
+| [file-layouts](file-layouts.md) | Charges, rates, hidden cells and further sheets are read correctly or refused | |
+| [reports](reports.md) | Own costs go into a separate report, never into the result's export | |
+| [dashboard](dashboard.md) | The node copies sessions, and searches and pages their list | |
+
+## Speed
+
+| Entry | Outcome | Superseded |
+|---|---|---|
+| [baseline](baseline.md) | The commits against which speed is compared | |
+| [speed](speed.md) | Release 0.1.0 met its goals for CPU and bytes, but not for latency | In part |
+| [speed-agreement](speed-agreement.md) | Attested certificates, and two edges per hop | In part |
+| [speed-contribution](speed-contribution.md) | Fewer calls and signature checks in the dealing | In part |
+| [speed-instance](speed-instance.md) | Frames, mostly probes, were a run's fixed cost | In part |
+| [speed-large-frames](speed-large-frames.md) | Streamed frames and an untrimmed heap avoid page faults | |
+| [speed-memory](speed-memory.md) | Freeing states early lowered the peak by a tenth | In part |
+| [speed-runtime](speed-runtime.md) | Small gains in the frame path, the store and the garbage collector | |
+| [speed-startup](speed-startup.md) | Six processes compile the kernels at a first start | |
+| [speed-store](speed-store.md) | A log with reused extents replaced SQLite | In part |
+
+## Tests and reviews
+
+| Entry | Outcome | Superseded |
+|---|---|---|
+| [fault-testing](fault-testing.md) | One history checker serves the simulator and real processes | |
+| [incidents](incidents.md) | Faults that start at a store write find the double result of release 0.2.0 | |
+| [cheaters](cheaters.md) | Each strategy subclasses the production steps, and its test observes the attack | In part |
+| [disabled-checks](disabled-checks.md) | A tool lists the checks that no test needs | |
+| [restructuring](restructuring.md) | Shared fetchers and collectors, and a test of the import layers | |
+| [acceptance](acceptance.md) | An outside client confirmed the documented interface | |
+| [protected-acceptance](protected-acceptance.md) | A contribution is reproduced from the outcome, the key and the submission | In part |
+| [promise-check](promise-check.md) | The promises were checked under faults on 1,000 nodes | |
+| [security-review](security-review.md) | A model reviewed the proof, the dealing and the agreement | |
+| [batch-security-review](batch-security-review.md) | A model reviewed seed dealings, batches and guests | |
+| [protection-review](protection-review.md) | A model attacked the organizer's limits and protected sessions | In part |
