@@ -20,7 +20,8 @@ A superseded entry names its replacement in its first line.
 | [seed-dealing](seed-dealing.md) | Replicated shares of seeds, with 5 roles and 10 blocks | In part |
 | [mixing](mixing.md) | Quantized Laplacian consensus on the neighbor graph took 22 rounds | Yes |
 | [blame](blame.md) | A replay of a few positions named the liar after a failed audit | Yes |
-| [lane-opening](lane-opening.md) | The sum of the lane masks was flooded in stripes | In part |
+| [lane-opening](lane-opening.md) | The sum of the lane masks was flooded in stripes | Yes |
+| [verified-mixing](verified-mixing.md) | Attested sums mix on a Hamming graph of replicated vertices, exactly and in two rounds | |
 | [dissemination](dissemination.md) | Broadcasts and votes use standing links instead of direct ones | In part |
 | [clock](clock.md) | Timeouts counted the ticks of a clock that load suspended | Yes |
 | [rollback](rollback.md) | A counter at 5 neighbors exposes an old or empty disk | |

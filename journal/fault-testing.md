@@ -49,7 +49,7 @@ A run takes 0.7 to 1 s of CPU. The profile is flat; recording and hashing frames
 
 ## Earlier sweeps
 
-[Reliability](../docs/reliability.md#seeded-simulations) has the sweeps of commit `29efcd7`. These ran on earlier code:
+[Reliability](../docs/reliability.md#seeded-simulations) has the current sweeps. These ran on earlier code:
 
 | Options | Runs | Violations | Median virtual seconds to the last answer | Maximum |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # Opening the lane masks of a batch
 
-[verified-mixing.md](verified-mixing.md) replaced this design. Commit `74fd1be` has its code and benchmarks.
+**Superseded:** [verified-mixing.md](verified-mixing.md) replaced this design. Commit `74fd1be` has its code and benchmarks.
 
 ## The problem
 
