@@ -91,6 +91,7 @@ def test_margin_and_bounds_appear_in_the_table_and_the_chart(result_id, phone_pa
     phone_page.get_by_label("Show bounds").tap()
     expect(rows.first).to_contain_text("34.50")
     expect(rows.first.locator("td").last).to_have_text("7")
+    phone_page.unroute_all(behavior="wait")
 
 
 def test_search_ignores_separators_case_and_accents(result_id, phone_page):

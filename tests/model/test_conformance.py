@@ -73,7 +73,7 @@ def run_voter(generator):
     def start_voter():
         callbacks.clear()
         context = SimpleNamespace(load=disk.get, store=disk.__setitem__)
-        context.call_when_witnessed = lambda callback, **_: callbacks.append(callback)
+        context.call_when_vote_witnessed = callbacks.append
         return RecordingVoter(context, "manifest")
 
     voter = start_voter()
