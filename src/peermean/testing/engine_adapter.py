@@ -21,10 +21,11 @@ FRAME_TYPE_NAMES = tuple(
     sorted(kind.__name__ for kind in {*get_args(Frame), *MESSAGE_TYPES} - {Direct, Gossip, Relayed})
 )
 LARGE_ALLIANCE_THRESHOLDS = {
+    "engine.lifecycle.MIN_SKIPPED_COUNT": 1,
     "phases.mixing.phase.MAX_REDUNDANT_BYTES": 0,
     "delivery.gossip.MAX_FLOODED_BYTES": 256,
 }
-"""Constants in `peermean.protocol`, with values at which a few members and lanes count as many."""
+"""Constants in `peermean.protocol`, with values at which a few members, lanes and sessions are many."""
 
 
 class FrameDescription(NamedTuple):
