@@ -18,7 +18,7 @@ a lost disk it accepted any earlier input. It now accepts none that an acknowled
 
 Take a request that was acknowledged and replaced an input. Five neighbors hold a counter that was written with it or later, so every disk
 without it fails the check. That disk discards the inputs of the sessions that it shows as open, in the commit that raises its own counter,
-and nothing is dealt before the check ends. A session that the disk shows as closed had its final input already.
+and nothing is dealt before the check ends. Closed sessions were first exempt, until a fault run corrected an input on an empty disk that lacked the close, and then restored a copy that had it.
 
 The inputs are marked on disk at each start. A list in memory would miss a session whose outcome is fetched during a check that a crash then
 interrupts, and the owner's report would show the stale costs as the counted ones.

@@ -1,4 +1,4 @@
-"""A member that has dealt on a session acknowledges no change to its input, even if it lacks the close."""
+"""A member that lacks the close acknowledges no change to its input that the result then ignores."""
 
 import contextlib
 
@@ -43,3 +43,27 @@ def test_acknowledged_withdrawal_is_not_counted(loses_disk, restarts_again):
     stop_dropping()
 
     assert (node.index in session.list_counted(session.wait_for_result(MEMBERS))) != is_withdrawn
+
+
+def test_backup_from_after_the_close_does_not_revive_an_input_withdrawn_on_an_empty_disk():
+    simulation = create_simulation()
+    session, node = FreightSession(simulation, dense=True), simulation.nodes[5]
+    first_host = node.host
+
+    def is_dropped(source, destination, data):
+        type_name = describe_frame(data).type_name
+        return type_name == "CompositionProposal" or (type_name == "Close" and node.host is not first_host)
+
+    stop_dropping = simulation.drop_frames(is_dropped)
+    session.close()
+    simulation.run_for(0.1)
+    backup, node.disk = node.disk, {}
+    simulation.restart(node.index)
+    simulation.run_for(0.5)
+    node.engine.owner.withdraw_input(session.id)
+    simulation.run_for(0.1)
+    node.disk = backup
+    simulation.restart(node.index)
+    stop_dropping()
+
+    assert node.index not in session.list_counted(session.wait_for_result(MEMBERS))

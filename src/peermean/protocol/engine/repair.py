@@ -1,6 +1,6 @@
 """Recovery from an old disk (journal/stale-inputs.md), and from damaged values (journal/store-damage.md).
 
-At each start, the inputs of open sessions are marked as unchecked, until their owner changes them or the disk
+At each start, unfinished sessions have their inputs marked as unchecked, until those change or the disk
 check ends. If the disk fails the check they are discarded, because a later request may have replaced them.
 
 | Lost key      | Consequence                                                                         |
@@ -85,7 +85,7 @@ class StoreRepair:
             if session_id not in self._registry.unfinished:
                 self._host.delete_prefix(_SUBMISSION_PREFIX + session_id.hex())
         for record in self._registry.unfinished.values():
-            if record.is_open and record.has_input:
+            if record.has_input:
                 self._host.write(_UNCHECKED_INPUT_PREFIX + record.session_id.hex(), b"1")
         self._rollback_detector.check_listeners.append(self._resolve_unchecked_inputs)
 
