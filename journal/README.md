@@ -23,7 +23,7 @@ A superseded entry names its replacement in its first line.
 | [lane-opening](lane-opening.md) | The sum of the lane masks was flooded in stripes | Yes |
 | [verified-mixing](verified-mixing.md) | Attested sums mix on a Hamming graph of replicated vertices, exactly and in two rounds | |
 | [dissemination](dissemination.md) | Broadcasts and votes use standing links instead of direct ones | In part |
-| [clock](clock.md) | Timeouts counted the ticks of a clock that load suspended | Yes |
+| [clock](clock.md) | Timeouts follow measured round trips, instead of a clock that load suspends | |
 | [rollback](rollback.md) | A counter at 5 neighbors exposes an old or empty disk | |
 | [stale-inputs](stale-inputs.md) | Every change of an input raises that counter | |
 | [substitute-witnesses](substitute-witnesses.md) | Two other neighborhoods may witness a vote, which tolerates 33% absent instead of 26% | |

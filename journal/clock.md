@@ -1,4 +1,6 @@
-# Timeouts on a logical clock
+# Timeouts
+
+The first four sections describe the logical clock of release 0.2.0. [Measured round trips](#measured-round-trips) replaced it.
 
 ## Problem
 
@@ -62,3 +64,54 @@ One overloaded neighbor cannot be told from one that lies about it, so the credi
 Load that F + 1 neighbors claim is believed as before. Relayed levels spend the credit more slowly, so that a member that waits is not excluded by those that wait for it.
 
 Checking a stalled source's excuse with the neighbor that it blames was rejected on paper. The clock's rounds are 1.5 ticks, so a cheater could still take 3 ticks per mixing round unnoticed, which is what it gets now.
+
+## Measured round trips
+
+Probes and load reports were 125 of about 380 frames per node in a lone session at 1,000 nodes. And once the dealing and the mixing waited in proportion to their elapsed time, no phase needed a clock that load suspends.
+
+| Part | Rule |
+|---|---|
+| Own time | A late wake-up counts for no timer. A timer starts after the job that set it, because that job's frames leave only then |
+| Round trip | The recent peak of own stalls and commits, and of 1.5 times the answers of the third slowest neighbor. It has a half-life of 0.5 s, and one sample counts for at most three times the estimate |
+| Probes | Only to silent peers: an awaited one after a round trip or a fifth of the wait, and any neighbor after 3 s |
+| View timeout | 80 round trips plus three times the member's own dealing time, doubled at each expiry |
+| Silent leader | Reported one round trip after its suspicion, plus 15% of the dealing time. The round trip doubles per view, or a long planning job would end every view |
+| Relay | Each hop probes the next in the same write, and reroutes on suspicion |
+
+Clock, detector, deadlines and rules went from 742 lines to 318. The figures below come from a shared 32-core host at loads of 50 to 250, so only the counts compare well. Nothing was alternated three times.
+
+| Per node, lone session with 5% paused | Logical clock | Round trips | With neighbors probed after 3 s instead of 1 s |
+|---|---|---|---|
+| Probe, reply and load frames, 60 nodes | 176, 142, 108 (on 4 cores) | 47, 52, 47, 53 | |
+| The same, 150 nodes and a lead of 7 s | | 91, 95, 84 | 66, 42, 48 |
+| The same, 150 nodes on 4 cores | | 120, 129 | 37, 41, 42, 42, 40 |
+| The same, 1,000 nodes on 256 cores | 125 | 80 | |
+| Idle CPU of 70 nodes, ms a second, both clusters at once | | 4.6, 4.4, 5.2 | 2.7, 2.6, 3.3 |
+
+The last gain includes two changes that were not timed alone: the transport skips unused links, and the chain is polled at most twice a second.
+With 150 nodes on 4 cores, twelve runs counted every live member, one of them with 80 ms round trips. The median round trip rose to 0.9 s there.
+
+Simulated seconds for one session, three seeds each:
+
+| Case | 40 members | With 80 ms round trips | | Cheater among 60 members | Before | Now |
+|---|---|---|---|---|---|---|
+| No fault | 0.15 | 1.7 to 1.75 | | `false-load` | 5.1 | 0.25 |
+| The proposer pauses at the close, and is also missed in the dealing | 0.75 to 0.95 | 2.2 to 2.45 | | `slow` | 5.0 | 0.55 |
+| The coordinator pauses at the first report | 0.59 | 2.1 to 2.2 | | `slow` as coordinator | 11.2 | 7.7 |
+| At the first vote | 0.7 | 2.4 to 2.5 | | `stalling-leader` as coordinator | | 3.05 |
+
+The cheaters' rows include the new dealing and mixing.
+
+### What went wrong
+
+1. **The estimate alone does not replace load reports.** Under the old dealing, whose timeouts excluded members, 100 nodes at a load of 150 counted 71 to 95% and took 26 to 51 s; the logical clock counted 99 to 100% in 4 to 11 s.
+   The likely cause is that a waiting node is scheduled promptly, and so sees little of the load. The new clock is right only together with the proportional waits.
+2. **A quarter of the nodes kept a round trip of 1.5 s,** and sessions took 5 to 14 s instead of 2. The estimate decays toward the smallest sample. Their first samples included the wait for a link, and they never took another, because their neighbors always probed first.
+   Such samples are now discarded, and a member with an old sample probes back.
+3. **Asking probes.** Two callers asked about all neighbors again and again, and a session had 83 probes per node. They now read the known state.
+4. **Busy coordinators were reported.** On 4 cores the round trip had decayed to 0.1 s by the time of the planning, and four of nine runs had skip notices. Hence the share of the dealing time. With it one of three runs had them, whether for a paused or a busy leader is unknown, so its gain is not shown.
+
+### The remaining fixed cost
+
+A `SIGPROF` sampler in 150 nodes put a lone session at 277 ms, before the last column's changes: 111 in jobs, 50 in receiving, 20 in sending, 18 in timers, 11 in the upload, 10 in the writer thread, and 18 in reading the
+proportional memory for two scrapes of `/metrics`. No function of ours in the frame path had more than 4 ms, apart from the system calls, so it was not tuned further. In a burst, the work before the close is mostly layouts, witnesses and announcements.

@@ -17,14 +17,14 @@ Silence is counted by the maintenance timer, so a node's own pause adds nothing.
 A dial now gives up after 4 s without a TCP connection or 8 s without a byte. With the earlier 30 s, a dial into the outage would have outlasted it.
 The first version gave `create_connection` 3 s of real time. When 150 nodes started on 4 cores, that fired after finished handshakes, uvloop closed those sockets without a callback, and the cluster did not start.
 
-Ten processes, each behind a relay (`tests/network/tcp_relay.py`) that silences every connection at once. Seconds until a new announcement has reached all nodes, two runs each:
+Ten processes, each behind a relay (`tests/network/tcp_relay.py`) that silences every connection at once. Seconds until a new announcement has reached all nodes, four runs each:
 
 | Fault | Seconds | Counted afterwards |
 |---|---|---|
-| Both directions | 5.6, 5.4 | All |
-| Toward the dialer | 5.4, 5.7 | All |
-| Toward the acceptor | 8.7, 9.1 | All |
-| Both, with one node paused for 35 s; from its return, one run | 0.1 | All |
+| Both directions | 5.4 to 5.8 | All |
+| Toward the dialer | 5.4 to 6.3 | All |
+| Toward the acceptor | 8.7 to 10.0 | All |
+| Both, with one node paused for 35 s; from its return, two runs | 0.1, 0.2 | All |
 
 In the third case the dialer keeps hearing its peer, so its own silence starts late. A shorter timeout would help, and make starved nodes pay for more abandoned handshakes.
 

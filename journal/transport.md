@@ -108,5 +108,6 @@ The protocol retransmits only after `on_link_loss`, so every loss must be report
   what follows, and reports once it has drained.
 - **Failed dials** report nothing, since the frames are still queued. They expire, with one report, after 30 s.
 
-Half-open connections are left to TCP keepalive and `TCP_USER_TIMEOUT` (45 s, above the longest pause that must be tolerated,
+Half-open connections were left to TCP keepalive and `TCP_USER_TIMEOUT` (45 s, above the longest pause that must be tolerated,
 30 s), which cost the process nothing. The transport's tests run on loopback and do not exercise those kernel timers.
+That was not enough behind a relay ([silent-links.md](silent-links.md)).
