@@ -125,9 +125,9 @@ def test_forged_certificate_with_two_attestations_costs_no_view(has_valid_copy):
 
 def test_reports_wait_only_briefly_for_neighbors_without_an_entry():
     network = Network(12)
-    for member in pick_followers(network, 3):
+    for member in pick_followers(network, 2):
         network.remove_entry(member)
-    assert len(network.start().run_to_decision(tick_limit=10).list_counted()) == 9
+    assert len(network.start().run_to_decision(tick_limit=10).list_counted()) == 10
 
 
 def test_member_with_too_few_live_neighbors_is_not_awaited():
@@ -304,3 +304,23 @@ def test_suspicions_from_an_outage_exclude_nobody_afterwards():
     network.partition(())
     network.schedule(9, network.certify_entry, entry)
     assert slow_member in network.run_to_decision().list_counted()
+
+
+def test_many_isolated_members_end_a_first_attempt_before_the_others_report():
+    roster, leader = Network(100).roster, Network(100).get_leader(0)
+    absent = set(range(0, 100, 4)) - {leader}
+    network = Network(100, absent=absent)
+    network.report_ticks = {
+        member: 10_000 for member in network.members if len(absent.intersection(roster.neighbors[member])) < 4
+    }
+    for member in set(network.members) - network.report_ticks.keys():
+        network.remove_entry(member)
+    assert network.start().run_to_decision(tick_limit=20).is_retry
+
+
+@pytest.mark.parametrize(("abstainer_count", "is_retry"), [(10, False), (11, True)])
+def test_first_attempt_ends_if_over_a_tenth_of_the_members_abstain(abstainer_count, is_retry):
+    network = Network(100)
+    for member in pick_followers(network, abstainer_count):
+        network.remove_entry(member)
+    assert network.start().run_to_decision().is_retry == is_retry

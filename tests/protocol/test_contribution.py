@@ -403,3 +403,15 @@ def test_mutated_messages_of_one_member_never_change_the_sum(seed):
     assert set(network.get_entries()) | {CHEATER} == set(range(16))
     network.finish_session()
     assert all(CHEATER in (sender, receiver) for sender, receiver, _ in network.violations)
+
+
+@pytest.mark.parametrize("message_type", [MaskOffer, MaskChallenge, DealingCertified])
+def test_member_with_five_live_neighbors_needs_no_round_message_of_two(message_type):
+    network = Network(member_count=64)
+    neighbors = network.roster.neighbors[0]
+    network.down_members.update(neighbors[:3])
+    network.rewrite = lambda sender, peer, message: (
+        None if sender in neighbors[3:5] and peer == 0 and isinstance(message, message_type) else message
+    )
+    network.run_contribution(tick_count=5 * HEDGE_TICKS)
+    assert sum(map(bool, network.get_entries()[0].used_dealings)) >= 3

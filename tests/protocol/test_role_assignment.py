@@ -108,3 +108,11 @@ def test_holder_signs_only_its_first_role_even_after_a_restart():
         network.send_message(DEALER, holder, grant)
     network.run_ticks()
     assert network.get_sent_messages(DealingReceipt) == signed
+
+
+def test_holders_that_are_down_are_replaced_before_the_timeout():
+    network, silent, _ = create_network(3)
+    for holder in silent:
+        network.crash_member(holder)
+    network.run_ticks(HEDGE_TICKS)
+    assert count_proofs(network) == 8

@@ -17,8 +17,12 @@ class HedgeTimer:
         return self._context.get_monotonic_seconds() - self._started_at_seconds
 
     def get_hedge_seconds(self) -> float:
-        proportional_seconds = min(HEDGE_SHARE * self.get_elapsed_seconds(), MAX_HEDGE_SECONDS)
-        return max(proportional_seconds, self._context.get_round_trip_seconds())
+        """The round trip follows the peak of the load, which is over when the last answers are due."""
+        round_trip_seconds = self._context.get_round_trip_seconds()
+        hedge_seconds = max(
+            HEDGE_SHARE * self.get_elapsed_seconds(), min(round_trip_seconds, MAX_HEDGE_SECONDS / 4)
+        )
+        return min(hedge_seconds, max(round_trip_seconds, MAX_HEDGE_SECONDS))
 
     def call_after_hedges(self, hedge_count: float, callback: Callback) -> None:
         self._context.call_later(hedge_count * self.get_hedge_seconds(), callback)

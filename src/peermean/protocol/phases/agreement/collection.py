@@ -34,7 +34,7 @@ from peermean.protocol.core.quorum import compute_coverage, describe_missing_quo
 from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import (
     CERTIFICATE_FETCH_ROUND_TRIPS,
-    HOST_SELECTION_HEDGES,
+    HOST_SELECTION_ROUND_TRIPS,
     MAX_SLOW_MEMBER_SECONDS,
     REPORT_ROUND_TRIPS,
     REQUEST_ROUND_TRIPS,
@@ -43,6 +43,7 @@ from peermean.protocol.core.timeouts import (
 from peermean.protocol.delivery.collector import Collector
 from peermean.protocol.delivery.fetcher import MessageFetcher, create_message_fetcher
 from peermean.protocol.manifest.model import AbsenceCause, Accusation, Manifest, find_dealings_without_entry
+from peermean.protocol.manifest.planning import RETRY_ABSENT_SHARE
 from peermean.protocol.phases.agreement.attestation import UnverifiedEntries
 from peermean.protocol.phases.agreement.evidence import CertificateStore, check_certificate_count
 from peermean.protocol.phases.agreement.messages import (
@@ -55,6 +56,9 @@ VICTIM_DELAY_HEDGES = 2.5
 """By how much F cheating neighbors can delay the entry of an honest member."""
 SHARE_PER_HEDGE = 0.01
 """For each such share of awaited members, the deadline is one hedge later."""
+
+MAX_ISOLATED_SHARE = 0.03
+"""That many are isolated if about 18% of the members are absent."""
 
 EARLY_POLL_SHARE = 0.03
 """In a large roster, resuming members keep reports arriving, so idleness alone would start the polls late."""
@@ -93,6 +97,8 @@ class ReportCollector(Step):
         self._has_reported = self._reports.has_answered
         self._timer = HedgeTimer(context)
         self._is_finished = np.zeros(context.roster.member_count, dtype=np.bool_)
+        self._has_certificate = self._is_finished.copy()
+        self._is_isolated = self._is_finished.copy()
         self._is_suspected = self._is_finished.copy()
         self._downtimes: defaultdict[int, dict[int, int]] = defaultdict(dict)
         """By suspect and reporting neighbor."""
@@ -133,6 +139,9 @@ class ReportCollector(Step):
     def handle_peer_change(self) -> None:
         self.queue_evaluation()
 
+    def list_missing_members(self) -> list[int]:
+        return self._list_awaited_members() if self._attempt and self._reports.has_quorum else []
+
     def describe_delay(self) -> str | None:
         if self._attempt is None or self._reports.has_quorum or not self._attempt.had_outage:
             return None
@@ -168,6 +177,23 @@ class ReportCollector(Step):
         isolated = np.flatnonzero((live_counts < RECEIPT_THRESHOLD) & has_host).tolist()
         return len(set(isolated) - self._store.entries.keys())
 
+    def _is_hopeless(self) -> bool:
+        """Return whether too many members have reported that they lack neighbors, or abstain."""
+        roster, is_lost = self.context.roster, self._is_finished & ~self._has_certificate
+        lost_count, isolated_count = int(is_lost.sum()), int((is_lost & self._is_isolated).sum())
+        if self._max_awaited_downtime_seconds or lost_count <= FAULT_BOUND:
+            return False
+        if self.context.is_retry:
+            return lost_count > roster.member_count - roster.quorum
+        return lost_count > RETRY_ABSENT_SHARE * roster.member_count or (
+            isolated_count > max(FAULT_BOUND, MAX_ISOLATED_SHARE * roster.member_count)
+        )
+
+    def count_unsuspected_members(self) -> int:
+        """Return how many members could still have an entry, according to the reports so far."""
+        is_lost = self._is_finished & ~self._has_certificate
+        return sum(not self._downtimes[member] for member in np.flatnonzero(~is_lost).tolist())
+
     def _await_absent_members(self, duration_seconds: float, max_downtime_seconds: float) -> None:
         def end_grace_period() -> None:
             self._max_awaited_downtime_seconds = 0.0
@@ -201,7 +227,9 @@ class ReportCollector(Step):
             if neighbor in downtimes:
                 claims[sender] = downtimes[neighbor]
             self._is_suspected[neighbor] = len(claims) > FAULT_BOUND
-        self._is_finished[sender] |= not report.is_dealing
+        self._is_isolated[sender] = len(neighbors) - len(downtimes) < RECEIPT_THRESHOLD
+        self._has_certificate[sender] |= report.certificate is not None
+        self._is_finished[sender] = self._has_certificate[sender] or not report.is_dealing
         self._reports.record_answer(sender)
         self.queue_evaluation()
 
@@ -213,11 +241,14 @@ class ReportCollector(Step):
     def _list_awaited_members(self) -> list[int]:
         roster = self.context.roster
         is_certifiable = compute_coverage(roster, self._has_reported | ~self._is_suspected)
-        is_certifiable |= self.context.is_retry or self._max_awaited_downtime_seconds > 0
+        # A guest reports when it starts to deal.
+        is_awaited = (is_certifiable | self._has_reported) & ~self._is_finished
+        if self._max_awaited_downtime_seconds:
+            is_awaited = ~self._has_certificate
         certified_members = {get_member(roster, dealer) for dealer in self._store.entries}
         return [
             member
-            for member in np.flatnonzero(is_certifiable & ~self._is_finished).tolist()
+            for member in np.flatnonzero(is_awaited).tolist()
             if member not in certified_members and not self._is_absent(member)
         ]
 
@@ -233,7 +264,9 @@ class ReportCollector(Step):
 
     def _handle_round_trip(self, attempt: _Attempt) -> None:
         self._unverified.resolve_certificates(len(self.context.neighbors) - 1)
-        if attempt.fetch_round_trips is not None:
+        if self._is_hopeless():
+            self._evaluate_attempt(attempt)
+        elif attempt.fetch_round_trips is not None:
             attempt.fetch_round_trips += 1
         elif self._reports.has_quorum:
             self._reports.idle_round_trips += 1
@@ -278,7 +311,7 @@ class ReportCollector(Step):
         deadline_seconds = max(
             elapsed_seconds + hedge_seconds * awaited_count / (SHARE_PER_HEDGE * member_count),
             attempt.quorum_seconds
-            + hedge_seconds * (VICTIM_DELAY_HEDGES + HOST_SELECTION_HEDGES * context.is_retry),
+            + hedge_seconds * (VICTIM_DELAY_HEDGES + HOST_SELECTION_ROUND_TRIPS * context.is_retry),
             max(self._grace_end_seconds, self._timer.compute_upload_seconds()) + slow_member_seconds,
         )
         if deadline_seconds < attempt.deadline_seconds:
@@ -304,6 +337,10 @@ class ReportCollector(Step):
             yield from ((peer, CertificateRequest(member, ())) for peer in peers)
 
     def _evaluate_attempt(self, attempt: _Attempt) -> None:
+        if self._is_hopeless():
+            self.cancel()
+            attempt.on_complete([], [])
+            return
         if attempt.had_outage:  # The suspicions date from it, and its members return one by one.
             attempt.had_outage = False
             self._await_absent_members(self._timer.get_hedge_seconds(), math.inf)

@@ -76,6 +76,8 @@ class ManifestAgreement:
 
     def create_plan(self, entries: list[Entry], accusations: list[Accusation]) -> Plan:
         context, absences = self.context, self.collector.explain_absences(entries)
+        if not entries:
+            return create_retry(context.roster, context.own_index, self.collector.count_unsuspected_members())
         isolated_count = self.collector.count_isolated_members()
         manifest = yield from plan_manifest(
             context.roster,

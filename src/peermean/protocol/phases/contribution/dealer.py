@@ -21,10 +21,8 @@ from msgspec.structs import replace
 from peermean.crypto.circuit import Circuit, Witness
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.crypto.range_proof import Prover
-from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.batch_layout import encode_sessions
 from peermean.protocol.core.certificates import (
-    RECEIPT_THRESHOLD,
     DealingCertificate,
     EntryCertificate,
     compute_entry_statement,
@@ -64,7 +62,7 @@ from peermean.protocol.phases.contribution.messages import (
 )
 from peermean.protocol.phases.contribution.receipts import ReceiptCollector
 from peermean.protocol.phases.contribution.role_assigner import RoleAssigner
-from peermean.protocol.phases.contribution.rounds import Round, require_dealer, require_member
+from peermean.protocol.phases.contribution.rounds import Round, is_isolated, require_dealer, require_member
 from peermean.statistics.submission import Submission
 
 Submissions = Sequence[Submission | None]
@@ -131,7 +129,7 @@ class Dealer(Step):
     def handle_peer_change(self) -> None:
         if not self.is_in_progress:
             return
-        if self._is_isolated():
+        if is_isolated(self.context, self.holders):
             self._report_abstention()
         for protocol_round in self._rounds:
             protocol_round.check_progress()
@@ -307,11 +305,6 @@ class Dealer(Step):
         self._has_reported, self.is_in_progress = True, False
         self._on_report()
 
-    def _is_isolated(self) -> bool:
-        if self.holders == self.context.neighbors and not self.context.list_down_neighbors():
-            return False  # Asking would probe every holder.
-        return sum(not self.context.is_down(holder) for holder in self.holders) < RECEIPT_THRESHOLD
-
     def _restart_stall_timer(self) -> None:
         self._progress_count += 1
         self._timer.call_after_upload(STALL_HEDGES, partial(self._handle_stall, self._progress_count))
@@ -320,7 +313,7 @@ class Dealer(Step):
         if progress_count == self._progress_count and self.is_in_progress:
             self._report_abstention()
             self._restart_stall_timer()
-            if not self._is_isolated():
+            if not is_isolated(self.context, self.holders):
                 self._challenge_round.expire()
                 self._certificate_round.expire()
 
@@ -388,9 +381,5 @@ class Dealer(Step):
         self._select_awaited_issuers(self._certificate_round.peers)
 
     def _select_awaited_issuers(self, issuers: set[int]) -> None:
-        """F of them may never send a certificate, but the privacy rule needs more than F masks."""
-        protocol_round = self._certificate_round
-        protocol_round.peers = issuers - self._abstainers
-        expected_count = len(protocol_round.peers.intersection(self.holders)) - FAULT_BOUND
-        protocol_round.required_count = min(max(expected_count, FAULT_BOUND + 1), RECEIPT_THRESHOLD)
-        protocol_round.check_progress()
+        self._certificate_round.peers = issuers - self._abstainers
+        self._certificate_round.check_progress()

@@ -13,11 +13,10 @@ from functools import partial
 
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.dealers import create_guest_id, get_holders, get_member, get_vertex, is_guest
-from peermean.protocol.core.hedge_timer import HedgeTimer
 from peermean.protocol.core.step import Callback, Context, Handlers, ProtocolViolationError, Step
-from peermean.protocol.core.timeouts import HOST_SELECTION_HEDGES
+from peermean.protocol.core.timeouts import HOST_SELECTION_ROUND_TRIPS
 from peermean.protocol.phases.contribution.messages import Abstention, GuestList, HostChoice, LiveNeighbors
-from peermean.protocol.phases.contribution.rounds import require_member
+from peermean.protocol.phases.contribution.rounds import is_isolated, require_member
 
 NONCE_SIZE = 16
 ROUND_COUNT = 3
@@ -44,7 +43,6 @@ class HostSelection(Step):
         self._awaited = set(context.neighbors)
         self._round: tuple[dict[int, tuple[int, ...]], Callback] | None = None
         self._round_count = 0
-        self._timer = HedgeTimer(context)
 
     def get_handlers(self) -> Handlers:
         return {
@@ -61,8 +59,8 @@ class HostSelection(Step):
         self._begin_round(self._live_neighbors, partial(self._choose_host, may_be_guest))
         # A neighbor that has waited out one round is in time for the next.
         for round_count in range(1, ROUND_COUNT + 1):
-            hedge_count = HOST_SELECTION_HEDGES - ROUND_COUNT + round_count
-            self._timer.call_after_hedges(hedge_count, partial(self._end_round, round_count))
+            round_trip_count = HOST_SELECTION_ROUND_TRIPS - ROUND_COUNT + round_count
+            context.call_after_round_trips(round_trip_count, partial(self._end_round, round_count))
 
     def stop(self) -> None:
         self._round = None
@@ -87,7 +85,7 @@ class HostSelection(Step):
 
     def _choose_host(self, may_be_guest: bool) -> None:
         context, guest_id = self.context, None
-        if may_be_guest and 0 < len(self._live_neighbors) < RECEIPT_THRESHOLD:
+        if may_be_guest and self._live_neighbors and is_isolated(context, context.neighbors):
             holders = {host: set(live) - {context.own_index} for host, live in self._live_neighbors.items()}
             host = max(holders, key=lambda host: len(holders[host]))
             if len(holders[host]) >= RECEIPT_THRESHOLD:

@@ -15,6 +15,7 @@ from peermean.protocol.phases.contribution.guests import GuestRouter, create_gue
 from peermean.protocol.phases.contribution.holder import Holder
 from peermean.protocol.phases.contribution.host_selection import HostSelection, Placement
 from peermean.protocol.phases.contribution.late_bindings import BindingHolder
+from peermean.protocol.phases.contribution.rounds import is_isolated
 from peermean.statistics.submission import Submission
 
 
@@ -85,7 +86,8 @@ class Contribution:
     @property
     def is_in_progress(self) -> bool:
         """Whether this member may yet get an entry, at its own vertex or as a guest."""
-        return (self.guests.dealer or self.dealer).is_in_progress
+        dealer = self.guests.dealer or self.dealer
+        return dealer.is_in_progress and not is_isolated(dealer.context, dealer.holders)
 
     @property
     def complaints(self) -> dict[int, Receipt]:

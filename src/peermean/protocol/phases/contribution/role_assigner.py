@@ -115,8 +115,11 @@ class RoleAssigner:
         self._on_certificate(self._certificate)
 
     def replace_holders(self) -> None:
-        """Start a wave if the last one is overdue, and the spare holders suffice for every missing role."""
-        if self._is_wave_overdue and self._certificate is None:
+        """Start a wave if the last one is overdue or down, and the spare holders cover every missing role."""
+        awaited_holders = (holder for holder, role in self.roles.items() if role not in self._receipts)
+        if self._certificate is None and (
+            self._is_wave_overdue or all(map(self.context.is_down, awaited_holders))
+        ):
             spares = [holder for holder in self.rank_holders() if not self.context.is_down(holder)]
             if len(spares) + len(self._receipts) >= ROLE_COUNT:
                 self._send_wave(spares)

@@ -1,12 +1,14 @@
 """Decides when a member stops waiting for its neighbors in one round.
 
 A round ends when 2F + 1 holders have answered, and the other peers have answered, are down, or have had one
-more hedge. F cheaters can neither start that hedge early nor prevent it. A skipped peer stays countable,
+more hedge. With few live holders, all but F of them and two hedges suffice. F cheaters can neither start a
+hedge early nor prevent it. A skipped peer stays countable,
 because it can still use this member's mask through a late binding.
 """
 
 from collections.abc import Collection
 
+from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.dealers import is_guest
 from peermean.protocol.core.hedge_timer import HedgeTimer
@@ -32,6 +34,10 @@ def require_neighborhood(context: Context, vertex: int, sender: int) -> None:
         raise ProtocolViolationError(f"member {sender} shares no dealing of vertex {vertex} with this member")
 
 
+def is_isolated(context: Context, holders: Collection[int]) -> bool:
+    return sum(not context.is_down(holder) for holder in holders) < RECEIPT_THRESHOLD
+
+
 class Round:
     """Collects answers from its creation on, and runs `on_end` once after `begin`, as a separate job.
 
@@ -40,14 +46,12 @@ class Round:
 
     def __init__(self, context: Context, timer: HedgeTimer, holders: Collection[int]) -> None:
         self.peers = set(holders)
-        self.required_count = RECEIPT_THRESHOLD
-        """Of answers from `holders`."""
         self._context = context
         self._timer = timer
         self._holders = frozenset(holders)
         self._answered: set[int] = set()
         self._on_end: Callback | None = None
-        self._has_timer = False
+        self._timers: set[int] = set()
         self._is_expired = False
 
     def begin(self, on_end: Callback) -> None:
@@ -68,12 +72,19 @@ class Round:
 
     def check_progress(self) -> None:
         is_over = self._is_expired or self.peers <= self._answered
-        if not is_over and len(self._answered & self._holders) >= self.required_count:
-            awaited_count = sum(not self._context.is_down(peer) for peer in self.peers - self._answered)
-            is_over = not awaited_count
-            if 0 < awaited_count < len(self._answered) and not self._has_timer:
-                self._has_timer = True
-                self._timer.call_after_hedges(1, self._handle_timeout)
+        answer_count = len(self._answered & self._holders)
+        if (
+            not is_over
+            and answer_count > FAULT_BOUND
+            and (answer_count >= RECEIPT_THRESHOLD or not is_isolated(self._context, self._holders))
+        ):
+            awaited = {peer for peer in self.peers - self._answered if not self._context.is_down(peer)}
+            is_over = not awaited
+            hedge_count = 1 if answer_count >= RECEIPT_THRESHOLD else 2
+            is_nearly_over = hedge_count == 1 or len(awaited & self._holders) <= FAULT_BOUND
+            if is_nearly_over and 0 < len(awaited) < len(self._answered) and hedge_count not in self._timers:
+                self._timers.add(hedge_count)
+                self._timer.call_after_hedges(hedge_count, self._handle_timeout)
         if is_over and self._on_end is not None:
             self._context.call_soon(self._end_round)
 
