@@ -1,6 +1,7 @@
 """A session gets its topic's newest history, whatever its organizer and its proposer claim."""
 
 import pytest
+from msgspec.structs import replace
 
 from peermean.crypto.hashing import compute_digest
 from peermean.protocol.chain.eligibility import RECENT_HISTORY_SECONDS
@@ -66,6 +67,24 @@ def test_proposer_that_lacks_a_recent_result_causes_no_retry(simulation):
     second.close()
     assert second.wait_for_result(MEMBERS).history_session is None
     assert get_slot_number(second) == 1
+
+
+def test_proposer_cannot_name_a_deferred_history_of_another_topic(simulation):
+    """No member could load it after a restart, so the consumed session might never end."""
+    second = FreightSession(simulation, 1)
+    other = FreightSession(simulation, 0, submitters=())
+    other.id = simulation.announce(replace(other.spec, topic="other"))
+    for member in MEMBERS:
+        simulation.submit(member, other.id, other.market.get_submission(member))
+    other.close()
+    simulation.wait_until_final(other.id, MEMBERS)
+    send_composition(simulation, create_composition(second, history=other), MEMBERS)
+    second.close()
+    chains = [node.engine.chain for node in simulation.nodes]
+    simulation.run_until(lambda: any(chain.head.number > 1 for chain in chains), step_seconds=0.001)
+    for member in MEMBERS:
+        simulation.restart(member)
+    assert len(second.wait_for_result(MEMBERS).counted) == len(MEMBERS)
 
 
 def test_result_of_few_members_is_no_history():

@@ -65,10 +65,11 @@ class HistoryStore:
         return msgspec.msgpack.decode(stored, type=HistoryRecord) if stored else HistoryRecord()
 
     def has_history(self, topic: str, session_id: bytes) -> bool:
+        topic_digest, deferred = compute_topic_digest(topic), self._deferred.get(session_id)
         return (
             not session_id
-            or session_id in self._deferred
-            or bool(self._host.list_keys(_get_key(compute_topic_digest(topic), session_id)))
+            or (deferred is not None and deferred.topic_digest == topic_digest)
+            or bool(self._host.list_keys(_get_key(topic_digest, session_id)))
         )
 
     def add_history(self, topic: str, record: HistoryRecord) -> None:
