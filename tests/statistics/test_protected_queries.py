@@ -12,6 +12,7 @@ from peermean.statistics.curves import tabulate_curves
 from peermean.statistics.policy import check_policy
 from peermean.statistics.protected.inputs import MemberInputs
 from peermean.statistics.spec import Objective, SessionSpec
+from peermean.statistics.submission import validate_submission
 from peermean.testing.topic import Topic
 from tests.statistics.liars import Liar, run_periods
 from tests.statistics.markets import compute_errors, generate_table
@@ -76,7 +77,14 @@ def test_a_range_neither_changes_the_public_counts_nor_publishes_a_clamped_mean(
     assert clamped.totals.opened_groups.tolist() == [True, False]
 
 
-@pytest.mark.parametrize("curve", [[(1000, 900), (1900, 0), (3000, 1100)], lambda price: abs(price - 1900)])
+@pytest.mark.parametrize(
+    "curve",
+    [
+        [(1000, 900), (1900, 0), (3000, 1100)],
+        lambda price: abs(price - 1900),
+        lambda price: (price - 1900) ** 2 / 2000,
+    ],
+)
 @pytest.mark.parametrize("bounds", [(400, 1500), (2400, 9000)])
 def test_a_range_that_excludes_the_minimum_of_a_curve_does_not_reveal_the_factor(curve, bounds):
     spec = create_spec([bounds], mode="protected", objective=Objective("curve", max_slope=9))
@@ -95,6 +103,27 @@ def test_the_table_of_a_curve_depends_on_neither_the_range_nor_the_grid_size():
         submission = tabulate_curves(spec, {"L0": [(1000, 900), (1900, 0), (2100, 50), (3000, 1100)]})
         inputs.append(MemberInputs.from_submission(spec, submission, b"secret", 0.04))
     np.testing.assert_equal(*map(vars, inputs))
+
+
+def test_a_negative_range_does_not_change_the_slopes_around_a_kink():
+    """Otherwise an organizer finds the true minimizer by a binary search over the range's minimum."""
+    prices, slopes = np.linspace(150_000, 250_000, 101)[:, np.newaxis], []
+    for minimum in (0, -999, -1001, -20_000):
+        spec = create_spec([(minimum, 90_000)], mode="protected", objective=Objective("curve", max_slope=9))
+        submission = tabulate_curves(spec, {"L0": [(1000, 1000), (2000, 0), (3000, 1000)]})
+        inputs = MemberInputs.from_submission(spec, submission, b"secret", 0.04)
+        slopes.append(inputs.evaluate_curves(np.arange(1), prices))
+    assert np.ptp(slopes, axis=0).max() == 0
+
+
+def test_a_curve_with_its_minimum_at_zero_is_tabulated_across_a_negative_range():
+    spec = create_spec([(-1000, 1000)], mode="protected", objective=Objective("curve", max_slope=10**6))
+    submission = tabulate_curves(spec, {"L0": lambda price: price**2})
+    validate_submission(spec, submission)
+    inputs = MemberInputs.from_submission(spec, submission, b"secret", 0)
+    prices = np.array([[-70_000.0], [-900], [20_000]])
+    slopes = inputs.evaluate_curves(np.arange(1), prices) * inputs.weights["steepness"]
+    assert slopes == pytest.approx(2 * prices / spec.scale)
 
 
 @pytest.mark.parametrize("bounds", [(-1000, 12_000), (1000, 2300)])

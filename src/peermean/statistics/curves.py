@@ -12,7 +12,7 @@ import numpy as np
 
 from peermean.errors import InvalidInputError
 from peermean.statistics.catalog import LaneSpec
-from peermean.statistics.grids import compute_grid, compute_relative_grid
+from peermean.statistics.grids import compute_grid, compute_relative_grid, compute_relative_grid_size
 from peermean.statistics.prices import DIFFERENCE_STEP
 from peermean.statistics.protected.bands import compute_min_magnitudes
 from peermean.statistics.spec import FloatArray, SessionSpec
@@ -53,10 +53,8 @@ def tabulate_curves(spec: SessionSpec, curves: Mapping[str, Curve]) -> Submissio
 def _tabulate_around_minimizers(
     spec: SessionSpec, curves: Mapping[str, Curve], submission: Submission
 ) -> Submission:
-    grid = (
-        compute_relative_grid(submission.costs.astype(np.float64), compute_min_magnitudes(spec)).T
-        / spec.scale
-    )
+    size = compute_relative_grid_size(compute_min_magnitudes(spec).max())
+    grid = compute_relative_grid(submission.costs.astype(np.float64), size).T / spec.scale
     slopes = np.zeros(grid.shape)
     for name, curve in curves.items():
         index = spec.lane_indexes[name]
@@ -75,7 +73,9 @@ def _extrapolate_function(lane: LaneSpec, function: Callable[[float], float], gr
     clipped = grid.clip(lane.min, lane.max)
     prices, indexes = np.unique(clipped, return_inverse=True)
     slopes, _ = _tabulate_function(lane, function, prices, np.inf)
-    curvatures = np.gradient(slopes, prices) if len(prices) > 1 else np.zeros(1)
+    # `MemberInputs` recognizes a minimizer that the range has cut by slopes that never change their sign.
+    has_minimum = len(prices) > 1 and slopes[0] <= 0 <= slopes[-1]
+    curvatures = np.gradient(slopes, prices) if has_minimum else np.zeros(len(prices))
     extended: FloatArray = slopes[indexes] + curvatures[indexes] * (grid - clipped)
     return extended
 

@@ -1,5 +1,7 @@
 """The public prices at which a lane's range is divided into buckets or its curves are tabulated."""
 
+import math
+
 import numpy as np
 
 from peermean.statistics.spec import FloatArray, SessionSpec
@@ -7,7 +9,9 @@ from peermean.statistics.spec import FloatArray, SessionSpec
 # Steps are shorter by this fraction in the middle of a range, where most costs are; journal/joint-prices.md.
 _CONCENTRATION = 0.4
 # Above any `grid_size`, so that the shape of a stored table tells its grid.
-RELATIVE_GRID_SIZE = 65
+MIN_RELATIVE_GRID_SIZE = 65
+RELATIVE_GRID_SIZES = range(MIN_RELATIVE_GRID_SIZE, 256, 2)
+_OUTER_RATIO = 1.5
 
 
 def compute_grid(spec: SessionSpec, point_count: int) -> FloatArray:
@@ -28,15 +32,20 @@ def compute_grid(spec: SessionSpec, point_count: int) -> FloatArray:
     return grid
 
 
-def compute_relative_grid(minimizers: FloatArray, min_magnitudes: FloatArray) -> FloatArray:
-    """Return the prices (rows) around each of `minimizers` at which a protected session tabulates a curve.
+def compute_relative_grid_size(min_magnitude: float) -> int:
+    """Return the size at which the grid around a minimizer of one unit still spans `min_magnitude`."""
+    return MIN_RELATIVE_GRID_SIZE + 2 * math.ceil(math.log(min_magnitude / 2, _OUTER_RATIO))
 
-    On a grid that an organizer can choose, the slopes would locate the minimizer without its noise.
+
+def compute_relative_grid(minimizers: FloatArray, size: int) -> FloatArray:
+    """Return the `size` prices (rows) around each of `minimizers` at which a protected curve is tabulated.
+
+    Each is a fixed multiple of the minimizer. If the spacing also depended on anything that an organizer
+    chooses, the slopes would locate the minimizer without its noise.
     """
-    fractions = np.linspace(-1, 1, RELATIVE_GRID_SIZE)[:, np.newaxis]
-    offsets = fractions * (0.5 + 2.5 * np.abs(fractions) ** 3)
-    # The spacing stays a multiple of the minimizer, because `min_magnitudes` are public.
-    magnitudes = np.maximum(np.abs(minimizers), 1)
-    magnitudes *= 4 ** np.ceil(np.log2(np.maximum(min_magnitudes / (2 * magnitudes), 1)) / 2)
-    grid: FloatArray = minimizers + offsets * magnitudes
+    fractions = np.linspace(-1, 1, MIN_RELATIVE_GRID_SIZE)
+    inner_offsets = fractions * (0.5 + 2.5 * np.abs(fractions) ** 3)
+    outer_offsets = inner_offsets[-1] * np.full((size - len(fractions)) // 2, _OUTER_RATIO).cumprod()
+    offsets = np.concatenate([-outer_offsets[::-1], inner_offsets, outer_offsets])
+    grid: FloatArray = minimizers + offsets[:, np.newaxis] * np.maximum(np.abs(minimizers), 1)
     return grid

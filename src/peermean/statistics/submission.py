@@ -9,7 +9,7 @@ import numpy as np
 
 from peermean.errors import InvalidInputError
 from peermean.statistics.contribution import Limit, LimitedField
-from peermean.statistics.grids import RELATIVE_GRID_SIZE
+from peermean.statistics.grids import RELATIVE_GRID_SIZES
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 
 MAX_SUBMITTED_VOLUME = 10**18
@@ -202,8 +202,8 @@ def _check_slopes(spec: SessionSpec, submission: Submission, grid_size: int) -> 
         raise InvalidInputError(
             "this session minimizes curves, so the input needs lane, price and cost points"
         )
-    if spec.mode == "protected" and slopes.shape[1:] == (RELATIVE_GRID_SIZE,):
-        grid_size = RELATIVE_GRID_SIZE
+    if spec.mode == "protected" and slopes.ndim == 2 and slopes.shape[1] in RELATIVE_GRID_SIZES:
+        grid_size = slopes.shape[1]
     _check_array("slopes", slopes, (spec.lane_count, grid_size), np.floating)
     for index in np.flatnonzero(submission.present & ~np.isfinite(slopes).all(axis=1))[:1]:
         raise InvalidInputError(f"lane {spec.lane_names[index]!r}: the curve's slope is not finite")

@@ -10,7 +10,7 @@ from typing import Self
 
 import numpy as np
 
-from peermean.statistics.grids import RELATIVE_GRID_SIZE, compute_grid, compute_relative_grid
+from peermean.statistics.grids import RELATIVE_GRID_SIZES, compute_grid, compute_relative_grid
 from peermean.statistics.protected.bands import (
     BASE_HALF_WIDTH,
     WeightName,
@@ -64,8 +64,8 @@ class MemberInputs:
             )
             costs = np.where(is_cut, true_costs, costs)
             min_magnitudes = compute_min_magnitudes(spec)
-            if len(slopes) == RELATIVE_GRID_SIZE:
-                prices = compute_relative_grid(true_costs, min_magnitudes)
+            if len(slopes) in RELATIVE_GRID_SIZES:
+                prices = compute_relative_grid(true_costs, len(slopes))
             else:  # Release 0.2.0 stored this form.
                 prices = compute_grid(spec, len(slopes))
             # A public distance would reveal the factor that it is multiplied by.
