@@ -9,7 +9,6 @@ import pytest
 from peermean.api.documents import SessionListQuery
 from peermean.errors import ConflictError
 from peermean.node.archiver import MIN_BATCH_SESSION_COUNT, RETAINED_SESSION_COUNT
-from peermean.protocol.sessions.outcome import decode_outcome
 from peermean.storage.store_format import ARCHIVE_FILE_NAMES
 from peermean.testing.freight import generate_market
 from tests.node.support import TIMEOUT_SECONDS, run_cluster, wait_until
@@ -36,9 +35,6 @@ def describe_sessions(node, session_ids):
             line for line in http.get("/metrics").text.splitlines() if line.startswith("peermean_sessions{")
         ]
         responses = {path: http.get(f"/v1/sessions{path}").raise_for_status().content for path in paths}
-    for path in (f"/{item}/outcome" for item in session_ids):  # Certificates can differ by member.
-        outcome = decode_outcome(responses[path])
-        responses[path] = outcome.announcement, outcome.progress
     return responses | {"counts": counts}
 
 
@@ -61,11 +57,19 @@ def test_archived_sessions_stay_the_same_also_after_the_loss_of_a_file(tmp_path)
         page = client.get_session_page(SessionListQuery(id_prefix=session_ids[0][:9]))
         assert [session.id for session in page.sessions] == session_ids[:1]
 
-        stop_node(node, signal.SIGTERM)  # A kill can set the last `finished_at` back by one commit.
+        stop_node(node, signal.SIGKILL)
+        cluster.start()
+        assert describe_sessions(node, session_ids) == expected
+
+        stop_node(node, signal.SIGKILL)
         (directory / ARCHIVE_FILE_NAMES[0]).unlink()
         cluster.start()
         wait_until(lambda: any("without an intact copy" in item for item in client.get_node().warnings))
         wait_until(lambda: all(map(client.get_outcome, session_ids)) and client.get_node().ready)
+        # Two collectors certify each result, so a neighbor's outcome can have the other quorum.
+        for session_id in session_ids:
+            outcome = expected[f"/{session_id}/outcome"] = client.get_outcome(session_id)
+            assert outcome in [peer.get_outcome(session_id) for peer in clients if peer is not client]
         assert describe_sessions(node, session_ids) == expected
         result = run_period(clients, market.advance_period(), "2027-03")
         assert result.history_session == session_ids[1]

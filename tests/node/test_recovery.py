@@ -2,6 +2,7 @@ import resource
 import shutil
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import psutil
@@ -9,6 +10,7 @@ import pytest
 
 from peermean.errors import UnavailableError
 from peermean.storage.database import DATABASE_FILE_NAME
+from peermean.storage.store import CHECKPOINT_DELAY_SECONDS
 from peermean.testing.freight import generate_market
 from tests.node.support import (
     TIMEOUT_SECONDS,
@@ -45,6 +47,17 @@ def test_acknowledged_submissions_survive_killing_every_node(cluster, clients):
     assert len(cluster.start()) == len(cluster.nodes)
     assert old_pids.isdisjoint(node.pid for node in cluster.nodes)
     assert len(finish_session(clients, session_id, market).counted) == len(clients)
+
+
+def test_finish_times_survive_killing_every_node(cluster, clients):
+    session_id, market = open_session(clients, seed=11)
+    finish_session(clients, session_id, market)
+    expected = [client.get_session(session_id).finished_at for client in clients]
+    time.sleep(CHECKPOINT_DELAY_SECONDS / 15)
+    for node in cluster.nodes:
+        node.send_signal(signal.SIGKILL)
+    assert len(cluster.start()) == len(cluster.nodes)
+    assert [client.get_session(session_id).finished_at for client in clients] == expected
 
 
 def test_lost_and_corrupt_stores_are_rebuilt_from_peers(cluster, clients):

@@ -281,6 +281,7 @@ class SessionLifecycle:
         services = self._services
         record.finished_at = services.host.get_unix_seconds()  # Now it includes the commit.
         self.registry.save_record(record)
+        services.host.call_when_durable(lambda: None)  # Otherwise the write waits for the next commit.
         self._send_to_neighbors(encode(Finished(record.session_id)), None)
         self.unreported_ids.discard(record.session_id)
         services.counters["refused_sessions" if record.refusal else "completed_sessions"] += 1
