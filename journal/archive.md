@@ -67,6 +67,13 @@ A model's review of the first version found these defects:
 
 100 runs of `benchmarks.fault_sweep` passed before those fixes, with the threshold for skipping lowered to one session.
 
+## What differs after a kill
+
+The test of archived sessions failed once after SIGKILL. Two differences were then reproduced, and the archive lost nothing in either:
+
+- `finished_at` is rewritten after the outcome's commit, and nobody waited for that write. A kill in the next 30 s could set it back by 3 ms. It is now committed at once, which leaves a window of one commit.
+- After the loss of the primary file, outcomes come from a neighbor. In 4 of 8 runs one had the second collector's certificate. That is valid, so the test requires the bytes of some neighbor.
+
 ## What remains
 
 - The check does not wait for the history. If no F + 1 neighbors agree on the newest one, the member votes with an older one or none, as a new member does.

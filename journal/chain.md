@@ -48,6 +48,8 @@ instance applied the period only to neighbors of the absent member, so about hal
 - *Any known cancellation can ride on any manifest.* A model's review stalled the chain for 9 views and 200 s: the organizer sent each coordinator a fresh announcement and its cancellation, which no voter knew.
   Cancellations outside the composition now wait 1 s and ride only on the first view, and voters repeat a validation that lacked a session.
 - *A lock of the old protocol can stay a local flag.* A member that lost its disk after the upgrade would have voted for a half-opened session again. Inventories now spread the flag.
+- *A history's ID identifies it.* In the second before a history is written, it counted as present under every topic. A proposer could name it for a new topic, and the decision then
+  named a history that no restarted member could load. A model's review found this stall; the lookup now compares the topic.
 
 ## What it costs
 

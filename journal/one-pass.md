@@ -83,6 +83,8 @@ A model-made review found the constraints sound. It, a second one and the author
 | A changed range forces a grid, whose histogram shows an absent outlier's step | Stated as a limit |
 | A curve tabulated on the organizer's grid locates its minimizer without the factor: 0.5% after 100 sessions with two grid prices | Curves are tabulated around their own minimizer. Factors on the slopes would not do, since two ranges give a ratio |
 | Public lengths inside a curve get multiplied by the factor too: the floor of the widths in a negative range (0.5% after 60 sessions), and the bend where a function meets the range's end (0.14%) | The spacing is a multiple of the minimizer, the steepness is measured at a distance divided by the factor, and slopes continue linearly. The distance alone left 0.7% |
+| That spacing grew fourfold where the true minimizer fell below half of the floor. With `min` at -999 and -1,001, the slope beside a kink at 2,000 was 1.0 and 0.28, which allows a binary search | The spacing depends on the minimizer alone, and a negative range adds outer rows. A secret threshold would still give one bit per session |
+| The linear continuation hid that the range had cut a parabola's minimizer, so the member contributed the range's end times its factor | Such a function is not continued. A Python function is called only within the range, so its slopes then have no factor; points have no such limit |
 | Ranks from the plain sums let five liars move a trimmed mean by 168% in a wide range | They use the winsorized sums |
 | A `min` of -1 made every width relative to a quarter of the range: one liar 6.5% | The floor is at most four times the negative part |
 | The factor took costs near the range's end beyond it, and 9% of such lanes were withheld | A cost up to 8% beyond the range is inside |
