@@ -324,3 +324,25 @@ def test_first_attempt_ends_if_over_a_tenth_of_the_members_abstain(abstainer_cou
     for member in pick_followers(network, abstainer_count):
         network.remove_entry(member)
     assert network.start().run_to_decision().is_retry == is_retry
+
+
+def test_members_that_never_finish_dealing_cost_no_view():
+    network = Network(100)
+    network.report_ticks = dict.fromkeys(network.members, 10)
+    for member in pick_followers(network, 90):
+        network.remove_entry(member)
+        network.contributions[member].is_in_progress = True
+    assert network.start().run_to_decision().is_retry
+    assert network.get_decision().view == 0
+
+
+@pytest.mark.parametrize(("late_count", "is_counted"), [(2, False), (100, True)])
+def test_deadline_grows_with_the_share_of_late_members(monkeypatch, late_count, is_counted):
+    monkeypatch.setattr("peermean.protocol.phases.agreement.collection.MAX_SLOW_MEMBER_SECONDS", 0)
+    network = Network(300)
+    late_members = pick_followers(network, late_count)
+    for member in late_members:
+        network.schedule(19, network.certify_entry, network.contributions[member].own_entry_certificate.entry)
+        network.remove_entry(member)
+        network.report_ticks[member] = 20
+    assert network.start().run_to_decision().entry_mask[late_members].tolist() == [is_counted] * late_count

@@ -308,10 +308,17 @@ class ReportCollector(Step):
         slow_member_seconds = min(
             SLOW_MEMBER_SECONDS_PER_PERCENT * 100 / member_count, MAX_SLOW_MEMBER_SECONDS
         )
+        victim_hedges = VICTIM_DELAY_HEDGES + HOST_SELECTION_ROUND_TRIPS * context.is_retry
         deadline_seconds = max(
             elapsed_seconds + hedge_seconds * awaited_count / (SHARE_PER_HEDGE * member_count),
-            attempt.quorum_seconds
-            + hedge_seconds * (VICTIM_DELAY_HEDGES + HOST_SELECTION_ROUND_TRIPS * context.is_retry),
+            attempt.quorum_seconds + hedge_seconds * victim_hedges,
+        )
+        deadline_seconds = max(
+            # A later one would outlast this view, and likewise every further view.
+            min(
+                deadline_seconds,
+                attempt.quorum_seconds + REPORT_ROUND_TRIPS * context.get_round_trip_seconds(),
+            ),
             max(self._grace_end_seconds, self._timer.compute_upload_seconds()) + slow_member_seconds,
         )
         if deadline_seconds < attempt.deadline_seconds:
