@@ -72,6 +72,7 @@ A superseded entry names its replacement in its first line.
 | [speed-instance](speed-instance.md) | Frames, mostly probes, were a run's fixed cost | In part |
 | [speed-large-frames](speed-large-frames.md) | Streamed frames and an untrimmed heap avoid page faults | |
 | [speed-memory](speed-memory.md) | Freeing states early lowered the peak by a tenth | In part |
+| [speed-realistic-burst](speed-realistic-burst.md) | One pass and fewer waits cut the realistic burst to a sixth; the roofline and the rejected designs | |
 | [speed-runtime](speed-runtime.md) | Small gains in the frame path, the store and the garbage collector | |
 | [speed-startup](speed-startup.md) | Six processes compile the kernels at a first start | |
 | [speed-store](speed-store.md) | A log with reused extents replaced SQLite | In part |

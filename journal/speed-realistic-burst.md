@@ -1,0 +1,58 @@
+# The realistic burst
+
+## Problem
+
+Release 0.2.0 took 7.8 s for a calm burst, but real markets are not calm. With 1% new lanes, ten topics with rising lanes, two new topics and four prices, it took
+30.6, 36.0 and 34.8 s: half of the sessions needed further passes, and each pass was a whole batch with about 89 hops. Half of a batch's time was waiting for particular members.
+
+All runs here have 1,000 processes on 32 machines with 8 cores, 5% paused and 2% cheating. [docs/performance.md](../docs/performance.md) has the method and the current figures.
+
+## What each change gained
+
+The changes were measured in the order of the table, with one or two runs each. p99 in seconds:
+
+| State | Realistic | Calm | New topics | One session | Entry |
+|---|---|---|---|---|---|
+| Release 0.2.0 | 34.8 | 8.7 | 31.8 | 4.0 | |
+| With one chain and one pass | 9.6 | 17.4, with a retry | 43.1 | 4.7 | [chain](chain.md), [one-pass](one-pass.md) |
+| With the new dealing and mixing too | 10.7 | 6.5 | 19.5 | 2.0, 2.4 | [dealing](dealing.md), [verified-mixing](verified-mixing.md) |
+| With a shorter report deadline, measured round trips, inputs encoded at submission and histories written after the result too | 5.4, 5.8 | 4.1 | 14.8 | 1.5 | [clock](clock.md), [archive](archive.md) |
+
+- One pass gives the largest gain, and makes new topics slower: their vectors are four times as long.
+- The dealing could not be measured without the mixing. A merge of the new dealing with the old mixing did not finish a burst. Their entries have simulated figures for each alone.
+- The last row mixes four changes. Writing the histories later cut the time from the certificate to the stored results from 1.3 to 4.8 s to 0.25 to 0.39 s, on 100 overloaded nodes.
+- A wrong guess: that fewer hops and bytes would show at once in the realistic burst. They did not (9.6 to 10.7 s), as long as the coordinator's deadline
+  and the work after the certificate stayed. Only a timeline of phases from separate machines showed that.
+
+## Roofline
+
+The realistic burst adds one vector of about 155,000 field elements, or 0.62 MB. In the runs of the last row:
+
+| Limit | Work | Floor |
+|---|---|---|
+| Processors | 0.72 CPU-seconds per node after the close, and 0.91 with the machines' tunnels; 3.7 live nodes per core | 2.7 s; 3.4 s with the tunnels |
+| Network | 9.9 MB per node, of which 5.4 are dealings and 2.7 cluster sums and states | Within the processors' figure here. 4 s on a 20 Mbit/s uplink |
+| Hops | A lone session has the same ones | 1.5 s, of which 0.8 is processor time |
+
+The dealing, from 0.15 to 2.2 s, saturates the machines. From the 95th percentile of the entries to the proposal they are nearly idle for 1.4 s: the coordinator waits for honest members
+that cheating or paused neighbors have delayed. A shorter wait excludes those members. The mixing takes 0.8 s, and the certificate and the stores 0.4 s.
+
+A profile of a node is flat. Its largest items, as shares of the main thread, are the verification of dealings (10%), submissions (9%), histories (6%) and receiving frames (5%).
+
+## Designs that were rejected without being built
+
+The figures are model-made estimates.
+
+| Design | Gain | Reason |
+|---|---|---|
+| A committee of 32 gets shares of every pad at submission | A burst in 3 s, one session in 0.4 s, absent submitters counted, far less code | Any 13 of the 32 can decrypt all inputs, and each needs a link to everybody. The product would have a server and no neighbor masks |
+| Long-lived mask keys, with entries certified at submission | Absent submitters counted | Each correction reuses the blinding of a mask. With a quarter absent, 98% of the sessions contain an entry that nobody can open |
+| Holders keep the pads, and masks are not secret-shared | Fewer rounds | A pause during the attempt ends it, in 19 to 56% of them. Removing a slow member's masks afterwards reveals parts of its input |
+| Key-homomorphic masks | Only keys are shared | A key has 2,048 elements, about one session's vector, and the error term doubles the vector's length |
+| Every holder can prove a dealer's fraud | A shift risk of 0.0005 per session | The dealer can wait until its honest holders are paused, which gives 0.15 over 1,000 sessions |
+
+## Counting a paused member
+
+About 95% of the submitters are counted, because the paused ones are not. The new dealing needs no dealer after its entry is certified, so a member could deal when it submits.
+That gives up the shared slot, since the sessions of a slot are not known then. Each session would cost a lone dealing: 0.47 MB instead of 0.14, and several times the processor time.
+Each correction would need new masks from all neighbors. Holders would be chosen days before the opening, so the failure of long-lived keys above returns. It is not built.
