@@ -12,7 +12,7 @@ from peermean.statistics.plan import PassTotals
 from peermean.statistics.protected.knots import LaneClass, LaneFormat
 from peermean.statistics.protected.packing import ClassVector
 from peermean.statistics.spec import STATISTIC_NAMES, Objective
-from peermean.testing.topic import Topic
+from peermean.testing.topic import Topic, open_groups
 from tests.statistics.liars import Liar
 from tests.statistics.markets import generate_table
 from tests.statistics.support import create_spec, create_submissions
@@ -30,9 +30,10 @@ def create_plan(member_count, lane_count, has_history, carrier_count=9, **fields
 
 
 @pytest.mark.parametrize("steps", [(1, 1, 7, 1, 1), (1, 1, 7, 3, 1), (1, 3, 3, 1), (1,) * 6])
-def test_only_one_level_of_a_counted_member_satisfies_the_constraints(steps):
-    lane_class = LaneClass(LaneFormat(steps, range(1, 2), 48, (), False), np.arange(1), None, None, None)
-    vector = ClassVector(lane_class, 1000, 0)
+@pytest.mark.parametrize("has_public_count", [False, True])
+def test_only_one_level_of_a_counted_member_satisfies_the_constraints(steps, has_public_count):
+    lane_format = LaneFormat(steps, range(1, 2), 48, (), False, has_public_count)
+    vector = ClassVector(LaneClass(lane_format, np.arange(1), None, None, None), 48, 0)
     circuit = Circuit(vector.build_blocks(), vector.end)
     witness, inputs = circuit.create_witness(), []
     for bits in itertools.product((0, 1), repeat=len(witness.blocks[0])):
@@ -41,8 +42,8 @@ def test_only_one_level_of_a_counted_member_satisfies_the_constraints(steps):
             output = circuit.compute_output(witness)
             fields = {name: int(values[0]) for name, values in vector.read_fields(output)[0].items()}
             (is_inside,) = vector.read_public_counts(output)
-            level = is_inside + sum(value for name, value in fields.items() if name[0] == "segment")
-            inputs.append((fields["count", 0], level + sum(steps) * fields["highest", 0], is_inside))
+            level = sum(value for name, value in fields.items() if name[0] == "segment")
+            inputs.append((fields["count", 0], level, is_inside))
     expected = [(1, level, 0 < level < sum(steps)) for level in range(sum(steps) + 1)]
     assert sorted(inputs) == [(0, 0, 0), *expected]
 
@@ -62,11 +63,11 @@ def test_no_digit_can_be_forged_or_set_without_the_count(has_history):
     assert not is_verified(layout.circuit, witness)
 
 
-@pytest.mark.parametrize("member_count", [9, 48, 49, 1000, 1402, 100_000])
+@pytest.mark.parametrize("member_count", [9, 129, 130, 1000, 1402, 100_000])
 @pytest.mark.parametrize(("lane_count", "has_history"), [(3, False), (130, True), (600, True)])
 def test_no_sum_wraps_when_every_member_has_the_same_input(member_count, lane_count, has_history):
     fields = {"statistics": ("weighted_mean",), "max_volume": 99}
-    layout = create_plan(member_count, lane_count, has_history, min(member_count, 48), **fields).layout
+    layout = create_plan(member_count, lane_count, has_history, min(member_count, 129), **fields).layout
     for cost in (0, 150_000, 270_000, 330_000, 10**6):
         levels = layout.create_levels(cost)
         total = combine_vectors([member_count], [layout.circuit.compute_output(layout.encode_levels(levels))])
@@ -81,20 +82,17 @@ def test_a_lane_with_more_contributors_than_its_capacity_is_withheld_once():
     table, topic = generate_table(), Topic()
     spec = table.create_spec()
     topic.run_session(spec, table.create_submissions(spec))
-    first, second = (topic.run_session(spec, table.create_submissions(spec) * 3) for _ in range(2))
-    reasons = {
-        (count > 48, lane.withheld_reason)
-        for count, lane in zip(first.plan.layout.read_counts(first.totals.total), first.lanes, strict=True)
-    }
+    first, second = (topic.run_session(spec, table.create_submissions(spec) * 7) for _ in range(2))
+    reasons = {(lane.count > 129, lane.withheld_reason) for lane in first.lanes}
     assert reasons == {(False, None), (True, "too_many_contributors")}
     assert {lane.withheld_reason for lane in second.lanes} == {None}
 
 
 def test_the_capacity_allows_for_members_that_were_absent():
-    table, topic = generate_table(), Topic(90)
+    table, topic = generate_table(), Topic(210)
     spec = table.create_spec()
-    topic.run_session(spec, table.create_submissions(spec) + [None] * 60)
-    lanes = topic.run_session(spec, table.create_submissions(spec) * 3).lanes
+    topic.run_session(spec, table.create_submissions(spec) + [None] * 180)
+    lanes = topic.run_session(spec, table.create_submissions(spec) * 7).lanes
     assert {lane.withheld_reason for lane in lanes} == {None}
 
 
@@ -110,8 +108,32 @@ def test_totals_that_no_inputs_give_are_withheld(lane_count, has_history):
     assert np.mean([lane.withheld_reason == "invalid_totals" for lane in plan.decode_lanes(totals, 2)]) > 0.99
 
 
-def test_a_lane_that_falls_and_overflows_its_lowest_counter_is_withheld():
-    spec, topic = create_spec([(0, 9000)] * 600, mode="protected"), Topic(60)
-    topic.run_session(spec, create_submissions(np.full((24, 600), 400_000)))
-    costs = np.repeat([[120_000]] * 52 + [[220_000]] * 8, 600, axis=1)
-    assert {lane.mean for lane in topic.run_session(spec, create_submissions(costs)).lanes} == {None}
+@pytest.mark.parametrize("member_count", [60, 129, 130, 1000, 1261, 1262, 16_384])
+@pytest.mark.parametrize("fields", [{}, {"statistics": ("weighted_mean",), "max_volume": 99}])
+def test_any_mix_of_inputs_on_a_compact_lane_is_decoded_exactly_or_withheld(member_count, fields):
+    generator, lane_count = np.random.default_rng(member_count), 5000
+    plan = create_plan(member_count, lane_count, True, 24, **fields)
+    layout = plan.layout
+    (levels,) = layout.create_levels(0)
+    counts = np.minimum(np.rint((2 * member_count) ** generator.random(lane_count)), member_count).astype(int)
+    # Most members of a lane share a few of its 12 levels.
+    histograms = generator.multinomial(counts, generator.dirichlet(np.full(12, 0.15), lane_count)).T
+    total, cost_sums = np.zeros(layout.length, np.int64), np.zeros(lane_count)
+    for level, level_counts in enumerate(histograms):
+        uniform = replace(levels, costs=np.full(lane_count, level))
+        cost_sums += level_counts * layout.describe_levels([uniform], None).costs
+        for bit in range(member_count.bit_length()):
+            witness = layout.encode_levels([replace(uniform, is_counted=level_counts >> bit & 1 == 1)])
+            total += layout.circuit.compute_output(witness).astype(np.int64) << bit
+    totals, _ = open_groups(layout, (total % MODULUS).astype(np.uint32))
+    expected_reasons = np.select(
+        [histograms[1:-1].sum(axis=0) < 5, counts > 129, histograms[[0, -1]].max(axis=0) > 0.6 * counts],
+        ["contributors_lost", "too_many_contributors", "outside_band"],
+        None,
+    )
+    assert len(set(expected_reasons)) == 3 + (member_count > 129)
+    assert [lane.withheld_reason for lane in plan.decode_lanes(totals, 2)] == expected_reasons.tolist()
+    (item,) = layout.open_classes(totals.total, totals.opened_groups)
+    assert np.array_equal(item.counts[totals.opened_groups], counts[totals.opened_groups])
+    assert item.sums.plain_means[item.is_published] == pytest.approx((cost_sums / counts)[item.is_published])
+    assert item.sums.weighted_means[item.is_published] == pytest.approx(item.sums.means[item.is_published])

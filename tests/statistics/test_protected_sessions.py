@@ -289,7 +289,7 @@ def test_the_owner_sees_which_values_are_limited():
     ("lane_count", "fields", "expected"),
     [
         (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "87626cecacf290aa"),
-        (600, {"objective": Objective("quadratic")}, "31fe17c1f19df6eb"),
+        (600, {"objective": Objective("quadratic")}, "ca29c4d430a47e1f"),
     ],
 )
 def test_results_and_history_are_bit_identical_on_every_machine(lane_count, fields, expected):

@@ -76,8 +76,6 @@ def _bound_inside_count(lane: LaneContributions) -> tuple[int, int]:
     may_be_withheld = count > lane.format.capacity or outermost_counts.max() > 0.6 * count
     if not lane.format.core:
         return 0 if may_be_withheld else count, count
-    start, stop = lane.knots[[lane.format.core.start, lane.format.core.stop]]
-    may_be_withheld |= outermost_counts[1] > 0 and np.quantile(lane.costs, 0.25) < (3 * start + stop) / 4
     # Where the range cuts a whole segment, a cost at its end may be inside.
     has_width = np.diff(lane.knots)[[0, -1]] > 0
     return 0 if may_be_withheld else count - outermost_counts.sum(), count - outermost_counts @ has_width

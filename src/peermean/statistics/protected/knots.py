@@ -29,8 +29,8 @@ _SMALL_LANE_COUNT = 500
 _SHORT_RATIOS = (1.3, 1.85)
 _MEDIUM_RATIOS = (1.14, 1.3, 1.55, 1.85)
 _LONG_RATIOS = (*_MEDIUM_RATIOS, 2.4, 3.4)
-# The sums of this many contributors fit in one element if the core has 7 steps.
-_COMPACT_CAPACITY, _MAX_COMPACT_PEAK_COUNT = 48, 32
+# The fields of this many contributors fit in one element if the core has 7 steps and the count is public.
+_COMPACT_CAPACITY, _MAX_COMPACT_PEAK_COUNT = 129, 96
 _PRICE_SEGMENT_COUNT = 6
 _RANGE_TOLERANCE = 0.08
 
@@ -55,6 +55,8 @@ class LaneFormat:
     cap_counts: tuple[tuple[WeightName, int], ...]
     """Under how many caps a member sends each kind of weight."""
     has_slopes: bool
+    has_public_count: bool
+    """Whether the number of all contributors is public, which `capacity` below the member count requires."""
 
     @property
     def weight_steps(self) -> int:
@@ -133,19 +135,20 @@ def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands) -> list[L
     band_extras = tuple((name, 1) for name in ranges), spec.needs_curves
     grid_extras = tuple((name, count_tiers(ends)) for name, ends in ranges.items()), spec.needs_curves
     classes = []
-    for is_selected, ratios, steps, capacity in _list_band_formats(spec, member_count, bands):
+    for is_selected, ratios, steps, is_compact in _list_band_formats(spec, bands):
         if len(lanes := np.flatnonzero(is_selected & bands.has_band)):
             core = range(len(ratios), len(steps) - len(ratios))
             centers, is_signed = bands.centers[lanes], _find_signed_ranges(bounds)[lanes]
             offsets = _compute_band_offsets(bands.counts[lanes], ratios, len(core), is_signed)
             prices = centers + offsets * np.maximum(np.abs(centers), min_magnitudes[lanes])
-            lane_format = LaneFormat(steps, core, capacity, *band_extras)
+            capacity = min(member_count, _COMPACT_CAPACITY) if is_compact else member_count
+            lane_format = LaneFormat(steps, core, capacity, *band_extras, has_public_count=is_compact)
             classes.append(
                 LaneClass(lane_format, lanes, prices, bounds.take(lanes, 1), min_magnitudes[lanes])
             )
     for lanes, size in _list_grid_sizes(bounds, np.flatnonzero(~bands.has_band)):
         lane_format, lane_bounds = (
-            LaneFormat((1,) * size, range(0), member_count, *grid_extras),
+            LaneFormat((1,) * size, range(0), member_count, *grid_extras, has_public_count=True),
             bounds.take(lanes, 1),
         )
         prices = _compute_grid(lane_bounds, size, _MIN_WEIGHTED_GRID_RATIO if ranges else 1)
@@ -154,9 +157,9 @@ def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands) -> list[L
 
 
 def _list_band_formats(
-    spec: SessionSpec, member_count: int, bands: Bands
-) -> Iterator[tuple[BooleanArray | bool, tuple[float, ...], tuple[int, ...], int]]:
-    """Yield the lanes, the outer ratios, the steps and the capacity of each format."""
+    spec: SessionSpec, bands: Bands
+) -> Iterator[tuple[BooleanArray | bool, tuple[float, ...], tuple[int, ...], bool]]:
+    """Yield the lanes, the outer ratios and the steps of each format, and whether it is compact."""
     has_table = spec.objective is not None and spec.objective.is_tabulated
     if spec.needs_buckets or has_table or spec.lane_count <= _SMALL_LANE_COUNT:
         ratios = _LONG_RATIOS if spec.lane_count <= _SMALL_LANE_COUNT else _MEDIUM_RATIOS
@@ -165,11 +168,11 @@ def _list_band_formats(
             (1,) * spec.bucket_count if spec.needs_buckets else core_steps,
             (1,) * len(ratios),
         )
-        yield True, ratios, outer_steps + core_steps + outer_steps, member_count
+        yield True, ratios, outer_steps + core_steps + outer_steps, False
         return
-    is_compact = (bands.peak_counts <= _MAX_COMPACT_PEAK_COUNT) | (member_count <= _COMPACT_CAPACITY)
-    yield is_compact, _SHORT_RATIOS, (1, 1, 7, 1, 1), min(member_count, _COMPACT_CAPACITY)
-    yield ~is_compact, _SHORT_RATIOS, (1, 1, 31, 3, 1), member_count
+    is_compact = bands.peak_counts <= _MAX_COMPACT_PEAK_COUNT
+    yield is_compact, _SHORT_RATIOS, (1, 1, 7, 1, 1), True
+    yield ~is_compact, _SHORT_RATIOS, (1, 1, 31, 3, 1), False
 
 
 def _find_signed_ranges(bounds: FloatArray) -> BooleanArray:

@@ -45,22 +45,21 @@ class OpenedClass:
         opened_groups: BooleanArray,
     ) -> None:
         self.encoding, lane_class = encoding, encoding.lane_class
-        self.lanes, capacity = lane_class.lanes, lane_class.format.capacity
+        self.lanes, lane_format = lane_class.lanes, lane_class.format
         is_opened, public_counts = opened_groups[self.lanes], vector.read_public_counts(total)
         fields, is_valid = vector.read_fields(total)
-        sums = self.sums = ClassSums.from_fields(lane_class, fields, is_opened & is_valid)
-        is_valid &= is_opened & sums.is_consistent
-        self.counts = np.where(is_valid, fields["count", 0], public_counts)
+        is_over_capacity = (
+            is_opened & lane_format.has_public_count & (fields["count", 0] > lane_format.capacity)
+        )
+        is_valid &= is_opened & ~is_over_capacity
+        sums = self.sums = ClassSums.from_fields(lane_class, fields, is_valid)
+        is_valid &= sums.is_consistent
+        self.counts = np.where(is_valid | is_over_capacity, fields["count", 0], public_counts)
         outermost_counts = np.maximum(sums.counts - sums.segments[0], sums.segments[-1])
         is_lost = encoding.has_band & (public_counts <= _LOST_SHARE * bands.counts[self.lanes])
         is_outside = outermost_counts > _MAX_OUTERMOST_SHARE * sums.counts
-        if vector.can_overflow:
-            # On a lane that fell, a member at the highest knot may be the carry of those at the lowest.
-            has_fallen = 2 * sums.means < lane_class.knots[lane_class.format.core.start] + encoding.centers
-            is_outside |= is_lost & has_fallen & (sums.segments[-1] > 0)
         self.withheld: dict[WithheldReason, BooleanArray] = {
-            # Members at an outermost knot have their own fields, but add to those of the weights.
-            "too_many_contributors": (self.counts if sums.weights else public_counts) > capacity,
+            "too_many_contributors": is_over_capacity,
             "invalid_totals": is_opened & ~is_valid,
             "outside_band": is_valid & is_outside,
             "contributors_lost": is_lost & ~is_opened,

@@ -4,9 +4,19 @@ On each lane the witness has a bit `counted`, and binary digits for each segment
 shows that all digits are 0 unless the member is counted, and that a segment's digits are 0 unless the
 segment before it is full. A counted member therefore has exactly one level.
 
-The only public sum counts the members strictly between the outermost knots of a band. On a grid it counts all
-of them, or an organizer could locate a lone member's cost by moving the range. The other sums are mixed-radix
-digits of the lane's elements, which open together.
+A lane's public sums are *counters*. The first decides whether the lane opens. On a band it counts the members
+strictly between the outermost knots. On a grid it counts all of them, or an organizer could locate a lone
+member's cost by moving the range. The other sums are *fields*: mixed-radix digits of the lane's elements,
+which open together.
+
+No overflow can reach a published figure, whatever the members contribute:
+
+1. The proof limits a member's part of a counter to 0 or 1, and its part of a field to 0 to `maximum`.
+2. A counter's radix is `member_count + 1`, a field's is `capacity * maximum + 1`, and the product of an
+   element's radixes is at most the modulus. So counters are always exact, and a lane's fields are exact if it
+   has at most `capacity` contributors. No element holds fields of two lanes.
+3. If `capacity` is below `member_count`, the number of all contributors is a counter, which no field can
+   change. `opening` withholds every lane on which it exceeds `capacity`.
 """
 
 from dataclasses import dataclass, replace
@@ -28,7 +38,7 @@ from peermean.statistics.spec import BooleanArray, IntegerArray
 
 SLOPE_STEPS = 15
 # Each public counter in an element takes a block of its own, and so its own rows of the proof.
-_MAX_COUNTERS_PER_ELEMENT, _MIN_PACKED_LANE_COUNT = 3, 128
+_MAX_COUNTERS_PER_ELEMENT, _LANES_PER_EXTRA_COUNTER = 3, 104
 
 FieldName = tuple[str, int]
 """A kind of sum, and the index of its segment or knot."""
@@ -69,13 +79,17 @@ class _Statement:
             if previous_steps > 1:
                 self._block.require_zero(segments[-1] * (previous - previous_steps))
             previous = segments[-1]
-        self.public_bit = segments[0] - segments[-1] if lane_format.core else counted
-        # Members at an outermost knot are in no other field, so the public count bounds the inner segments.
         fields = [
-            (("segment", index), segments[index] - steps * segments[-1], steps)
-            for index, steps in list(enumerate(lane_format.steps))[1:-1]
+            (("segment", index), segments[index], steps) for index, steps in enumerate(lane_format.steps)
         ]
-        fields += [(("lowest", 0), counted - segments[0], 1), (("highest", 0), segments[-1], 1)]
+        self.counters: dict[FieldName, Expression] = {}
+        if lane_format.core:
+            self.counters["inside", 0] = segments[0] - segments[-1]
+            del fields[0]  # It follows from that counter and the last segment.
+        if lane_format.has_public_count:
+            self.counters["count", 0] = counted
+        else:
+            fields.append((("count", 0), counted, 1))
         # What a weight multiplies, with its maximum: each segment of the core, or the two waves of a grid.
         factors = [(segments[index], lane_format.steps[index]) for index in lane_format.core]
         for wave in compute_waves(len(segments)) if lane_format.cap_counts and not factors else ():
@@ -135,15 +149,18 @@ class ClassVector:
         self._format, self._lanes = lane_class.format, lane_class.lanes
         self._statement = _compile_statement(lane_class.format)
         self._member_count = member_count
-        self.can_overflow = member_count > lane_class.format.capacity
+        if self._format.capacity < member_count and not self._format.has_public_count:
+            raise ValueError(
+                f"capacity {self._format.capacity} for {member_count} members needs a public count"
+            )
         lane_count = len(self._lanes)
-        counter_count = _MAX_COUNTERS_PER_ELEMENT if lane_count >= _MIN_PACKED_LANE_COUNT else 1
+        counter_count = min(1 + lane_count // _LANES_PER_EXTRA_COUNTER, _MAX_COUNTERS_PER_ELEMENT)
         self._multipliers = compute_counter_multipliers(member_count)[:counter_count]
         block_size = -(-lane_count // len(self._multipliers))
         self._blocks = [
             slice(start, min(start + block_size, lane_count)) for start in range(0, lane_count, block_size)
         ]
-        self._counters = slice(offset, offset + block_size)
+        self._counters = slice(offset, offset + len(self._statement.counters) * block_size)
         self.end = self._counters.stop + len(self._statement.elements) * lane_count
 
     def list_position_groups(self) -> IntegerArray:
@@ -154,7 +171,10 @@ class ClassVector:
         statement, definition, blocks = self._statement, self._statement.definition, []
         for lanes, multiplier in zip(self._blocks, self._multipliers, strict=True):
             offsets = range(self._counters.stop + lanes.start, self.end, len(self._lanes))
-            outputs = [(self._counters.start, statement.public_bit * multiplier)]
+            outputs = [
+                (self._counters.start + index * self._blocks[0].stop, counter * multiplier)
+                for index, counter in enumerate(statement.counters.values())
+            ]
             outputs += zip(offsets, statement.outputs, strict=True)
             blocks.append(replace(definition, lane_count=lanes.stop - lanes.start, outputs=outputs))
         return blocks
@@ -171,26 +191,32 @@ class ClassVector:
         return [witness[:, lanes] for lanes in self._blocks]
 
     def read_public_counts(self, total: FieldVector) -> IntegerArray:
-        elements = total[self._counters].astype(np.int64)
-        counters = [elements // multiplier % (self._member_count + 1) for multiplier in self._multipliers]
-        return np.concatenate(counters)[: len(self._lanes)]
+        """Return the counter that decides whether each lane opens."""
+        counts: IntegerArray = self._read_counters(total)[0]
+        return counts
 
     def read_fields(self, total: FieldVector) -> tuple[dict[FieldName, IntegerArray], BooleanArray]:
-        """Return each field's sum, with `count`, and whether every sum is possible for `count` members."""
+        """Return the counters and fields, and whether every field is possible for `count` members."""
         rows = total[self._counters.stop : self.end].reshape(-1, len(self._lanes)).astype(np.int64)
-        sums = {}
+        sums = dict(zip(self._statement.counters, self._read_counters(total), strict=True))
         for remainders, fields in zip(rows, self._statement.elements, strict=True):
             for field in reversed(fields):
                 sums[field.name] = remainders // field.multiplier
                 remainders -= sums[field.name] * field.multiplier
-        counts = sums["count", 0] = self.read_public_counts(total)
         if self._format.core:
-            counts += sums["lowest", 0] + sums["highest", 0]
-        is_valid = counts <= self._member_count
+            sums["segment", 0] = sums["inside", 0] + sums["segment", len(self._format.steps) - 1]
+        counts = sums["count", 0]
+        is_valid = (sums["segment", 0] <= counts) & (counts <= self._member_count)
         for fields in self._statement.elements:
             for field in fields:
                 is_valid &= sums[field.name] <= counts * field.maximum
         return sums, is_valid
+
+    def _read_counters(self, total: FieldVector) -> IntegerArray:
+        """Return a row per counter."""
+        elements = total[self._counters].reshape(len(self._statement.counters), -1).astype(np.int64)
+        counters = [elements // multiplier % (self._member_count + 1) for multiplier in self._multipliers]
+        return np.concatenate(counters, axis=1)[:, : len(self._lanes)]
 
 
 def _split_digits(values: IntegerArray, maximum: int) -> FieldMatrix:

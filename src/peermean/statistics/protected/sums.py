@@ -56,9 +56,7 @@ class ClassSums:
             rows = [fields[name] for name in sorted(fields) if name[0] == kind]
             return np.array(rows, np.float64).reshape(-1, len(is_read)) * is_read
 
-        (counts,), highest = read_rows("count"), read_rows("highest")
-        inner = read_rows("segment") / lane_class.steps[1:-1] + highest
-        segments = np.concatenate([counts - read_rows("lowest"), inner, highest])
+        (counts,), segments = read_rows("count"), read_rows("segment") / lane_class.steps
         slopes = read_rows("slope") * (2 / SLOPE_STEPS) - counts
         sums = cls(lane_class, np.maximum(counts, 1), segments, {}, slopes, {})
         for name, _ in lane_format.cap_counts:
