@@ -54,11 +54,14 @@ def test_close_costs_give_their_mean_within_the_margin_in_any_range(member_count
         assert np.nanmedian(errors) <= 0.03 * abs(center) / spec.scale
 
 
-def test_five_carriers_always_get_a_mean_on_the_only_lane():
+def test_five_carriers_always_get_an_unbiased_mean_and_its_margin_on_the_only_lane():
     submissions = create_submissions([[180_000 + 5000 * index] for index in range(5)])
-    for seed in range(40):
-        (lane,) = Topic(12, seed=seed).run_session(create_protected_spec([RANGE]), submissions).lanes
-        assert (lane.count, lane.mean) == (5, pytest.approx(1900, rel=0.12))
+    spec = create_protected_spec([RANGE])
+    lanes = [Topic(12, seed=seed).run_session(spec, submissions).lanes[0] for seed in range(400)]
+    counts, means, margins = np.array([(lane.count, lane.mean, lane.margin) for lane in lanes]).T
+    assert (set(counts), means.tolist()) == ({5}, pytest.approx([1900] * 400, rel=0.12))
+    assert means.mean() == pytest.approx(1900, rel=0.004)
+    assert np.mean(np.abs(means - 1900) <= margins) >= 0.95
 
 
 @pytest.mark.parametrize("cost", [101_000, 199_000])
@@ -77,6 +80,19 @@ def test_widely_spread_costs_get_a_margin_that_covers_the_error():
         errors = np.abs(session.get_column("mean") - costs.mean(axis=0) / 100)
         assert np.mean(errors <= session.get_column("margin")) >= 0.9
         assert np.nanmedian(100 * errors / costs.mean(axis=0)) < 0.09
+
+
+@pytest.mark.parametrize("lane_count", [400, 600])
+@pytest.mark.parametrize("log_deviation", [0.5, 0.7, 1, 1.5])
+def test_the_margin_covers_a_long_tail_beyond_the_highest_knot(lane_count, log_deviation):
+    costs = np.minimum(
+        200_000 * np.random.default_rng(1).lognormal(0, log_deviation, (14, lane_count)), 10**7
+    )
+    spec, topic = create_protected_spec([(0, 100_000)] * lane_count), Topic()
+    for _ in range(3):
+        session = topic.run_session(spec, create_submissions(costs))
+        errors = np.abs(session.get_column("mean") - costs.mean(axis=0) / 100)
+        assert np.mean(errors <= session.get_column("margin"), where=~np.isnan(errors)) >= 0.9
 
 
 @pytest.mark.parametrize(("mode", "noise"), [("protected", 0), ("protected", 0.01), ("exact", 0.01)])
@@ -288,8 +304,8 @@ def test_the_owner_sees_which_values_are_limited():
 @pytest.mark.parametrize(
     ("lane_count", "fields", "expected"),
     [
-        (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "87626cecacf290aa"),
-        (600, {"objective": Objective("quadratic")}, "ca29c4d430a47e1f"),
+        (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "02155900811e7c9f"),
+        (600, {"objective": Objective("quadratic")}, "fb48616557160c44"),
     ],
 )
 def test_results_and_history_are_bit_identical_on_every_machine(lane_count, fields, expected):

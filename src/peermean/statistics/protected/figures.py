@@ -23,6 +23,10 @@ _DISTANT_OMISSION_RATE = 0.03
 _DEVIATION_COUNT, _MOVE_SHARE = 2.05, 0.02
 # A cost beyond an outermost knot of a band is taken to exceed it by this share.
 _OUTERMOST_EXCESS = 0.15
+# A cost beyond the highest knot may exceed it by the fourth power of the others' spread over this one.
+_DOUBLING_SPREAD = 0.33
+# In that spread, a cost at the lowest knot counts as this logarithmic distance below it.
+_LOWEST_EXCESS = 0.5
 
 
 def compute_columns(
@@ -78,7 +82,8 @@ def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise:
     padded = np.vstack([counts, sums.winsorized, 0 * counts])
     occupancies = np.maximum(padded[:-2] - padded[2:], 0) / np.where(lane_class.steps > 3, 1, 2)
     minorities = np.minimum(sums.segments, counts - sums.segments)
-    occupancies = np.minimum(occupancies, 2 * minorities)
+    if encoding.has_band:  # On a grid, members that chose the same knot may all have rounded to it.
+        occupancies = np.minimum(occupancies, 2 * minorities)
     variances += add_rows(occupancies * np.square(lane_class.widths / lane_class.steps)) / 6
     # An omission outside the core removes a large squared distance from the mean.
     squares = np.abs(np.diff(np.square(lane_class.knots - means), axis=0))
@@ -91,6 +96,8 @@ def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise:
         changes += (
             _OUTERMOST_EXCESS * (sums.segments[-1] * highest - (counts - sums.segments[0]) * lowest) / counts
         )
+        tail_excesses = np.maximum(_estimate_tail_lengths(sums) - _OUTERMOST_EXCESS * highest, 0)
+        changes = np.maximum(-changes, changes + tail_excesses * sums.segments[-1] / counts)
     # An end of the range cuts off the noise in one direction, by 0.4 deviations on average.
     deviations = np.sqrt(factor_variances) * np.abs(means)
     changes = np.abs(changes) + np.maximum(
@@ -98,6 +105,28 @@ def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise:
     )
     margins: FloatArray = _DEVIATION_COUNT * np.sqrt(variances) / counts + changes
     return margins + encoding.has_band * _MOVE_SHARE * np.abs(means - encoding.centers)
+
+
+def _estimate_tail_lengths(sums: ClassSums) -> FloatArray:
+    """Return how far the costs at a band's highest knot may lie beyond it on average.
+
+    This follows from the other members' mean logarithmic distance to their median, so liars at that knot do
+    not lengthen the tail of a lane with close costs.
+    """
+    lane_class, highest_counts = sums.lane_class, sums.segments[-1]
+    minorities = np.minimum(sums.segments - highest_counts, sums.counts - sums.segments)
+    # The core's sum shows no spread. Members that are evenly spread over it have half of this distance.
+    minorities /= np.where(lane_class.steps > 3, 2, 1)
+    magnitudes = lane_class.compute_magnitudes(lane_class.knots)
+    distances = add_rows(minorities * 2 * lane_class.widths / (magnitudes[:-1] + magnitudes[1:]))
+    distances += _LOWEST_EXCESS * (sums.counts - sums.segments[0])
+    # The more members the knot cuts off, the more the others understate the spread.
+    spreads = distances * sums.counts / np.square(np.maximum(sums.counts - highest_counts, 1))
+    lengths: FloatArray = np.minimum(
+        magnitudes[-1] * np.square(np.square(spreads / _DOUBLING_SPREAD)),
+        lane_class.bounds[1] - lane_class.knots[-1],
+    )
+    return lengths
 
 
 def _bound_true_means(
