@@ -11,7 +11,12 @@ import pytest
 
 from peermean.membership.roster import load_roster
 from peermean.protocol.instance.session_part import create_plan
-from peermean.protocol.sessions.outcome import compute_result, render_result, verify_outcome
+from peermean.protocol.sessions.outcome import (
+    compute_result,
+    describe_omissions,
+    render_result,
+    verify_outcome,
+)
 from peermean.statistics.spec import decode_encoded_spec
 from tests.upgrade.generate_version2_outcomes import ARCHIVE_PATH
 
@@ -45,3 +50,9 @@ def test_histories_are_reproduced_and_give_bands_to_new_sessions(roster, tmp_pat
     centers = (bands.centers * bands.has_band / 100)[figures > 0]
     assert len(centers) > 15
     assert centers == pytest.approx(figures[figures > 0], rel=1e-4 if kind == "mean" else 0.15)
+
+
+@pytest.mark.parametrize("release", ["version2-omission"], indirect=True)
+def test_stored_proof_of_an_omission_stays_valid(release):
+    (path,) = release.glob("*.outcome")
+    assert list(describe_omissions(load_roster(release / "roster.json"), path.read_bytes())) == [path.stem]
