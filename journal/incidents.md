@@ -46,6 +46,9 @@ were the hard part. The workload was: with one session per organizer, or with hi
 |---|---|---|
 | A member dealt, lost its disk, and got the proposal again before the close. It acknowledged a correction, and the slot counted the old input | 1 of 4,120 seeds | It takes no input until that slot is decided. Checking the proposal would miss a second one |
 | A fetch lapsed while all its sources were down, and only a first source restarted it. Six of ten members never got a decision | 1 of the next 500 | Any offer restarts it |
+| An empty disk that lacked the close accepted a correction. A restored copy from after the close then contributed the old input | 1 of about 5,500 | A failed disk check also discards the inputs of closed sessions |
+
+Two of the three involve a correction, so owners now also correct their inputs during other faults.
 
 ## Cost
 

@@ -49,6 +49,8 @@ class FaultInjector:
         """Writes count toward their `occurrence` while this list is not empty."""
         self.started_faults: list[tuple[float, Fault]] = []
         """Each with its start in virtual seconds."""
+        self.fault_listeners: list[Callable[[Fault], None]] = []
+        """Called when a fault starts."""
         self.departed_members: set[int] = set()
         self.end_seconds = 0.0
         """When the last of the faults scheduled so far ends."""
@@ -81,6 +83,8 @@ class FaultInjector:
 
         def start_fault() -> None:
             self.started_faults.append((simulation.now_seconds, fault))
+            for listener in self.fault_listeners:
+                listener(fault)
             simulation.call_later(fault.duration_seconds, self._appliers[fault.kind](fault))
 
         if fault.kind == "old disk":

@@ -176,6 +176,7 @@ class FaultRun:
             # Some sessions close during an incident.
             self._close_times[-1] += variation.choice((0.0, draw_log_uniform(variation, 0.2, 6.0)))
             self._earlier_mode = variation.choice((None, self._earlier_mode))
+            self.injector.fault_listeners.append(self._schedule_correction)
             if variation.random() < DEPARTURE_PROBABILITY:
                 self.incidents[0] = add_departure(variation, self.incidents[0], departing_members)
         if absent_count := round(options.absent_share * member_count):
@@ -285,10 +286,21 @@ class FaultRun:
 
         self._client.announce_session(spec, submit_inputs, self._organizers[number])
 
-    def _resubmit_inputs(self, member: int) -> None:
-        """The owner of a lost disk submits new data to every session."""
+    def _schedule_correction(self, fault: Fault) -> None:
+        """During or just after some faults, the owner of an affected member corrects its inputs."""
+        generator = self._variation
+        if fault.members and generator.random() < (0.6 if fault.kind in DISK_FAULT_KINDS else 0.2):
+            resubmit = partial(
+                self._resubmit_inputs, generator.choice(fault.members), generator.randint(1, 2)
+            )
+            self.simulation.call_later(
+                fault.duration_seconds * generator.choice((1.0, generator.random() ** 3)), resubmit
+            )
+
+    def _resubmit_inputs(self, member: int, revision: int = 2) -> None:
+        """The owner submits new data to every session."""
         for session_id, market in self._markets.items():
-            submission = market.get_submission(2 * len(self.simulation.nodes) + member)
+            submission = market.get_submission(revision * len(self.simulation.nodes) + member)
             self._client.submit_inputs(member, session_id, [submission])
 
     def _poll_periodically(self) -> None:
