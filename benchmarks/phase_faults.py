@@ -1,6 +1,6 @@
 """Pause or kill 5 of 100 node processes in each phase of a session, and check the result on every node.
 
-python -m benchmarks.phase_faults
+python -m benchmarks.phase_faults [--return-after 6]
 """
 
 import argparse
@@ -23,6 +23,7 @@ PHASES = ("submission", "contribution", "agreement", "mixing", "certification", 
 FAULT_COUNT = 5
 LANE_COUNT = 200
 TIMEOUT_SECONDS = 120
+GRACE_SECONDS = 30
 
 
 def wait_for_phase(client: Client, session_id: str, phase: str) -> str:
@@ -34,12 +35,19 @@ def wait_for_phase(client: Client, session_id: str, phase: str) -> str:
 
 
 def run_session(
-    cluster: Cluster, plan: ClusterPlan, clients: list[Client], phase: str, fault: signal.Signals
+    cluster: Cluster,
+    plan: ClusterPlan,
+    clients: list[Client],
+    return_seconds: float | None,
+    phase: str,
+    fault: signal.Signals,
 ) -> bool:
     """Return whether the result is exact, the same on every node, and counts every live member."""
     seed = random.getrandbits(32)
     market = generate_market(len(clients), LANE_COUNT, seed, dense=True)
-    session_id = clients[0].create_session(market.get_spec_document("freight", str(seed)))
+    grace_seconds = 0 if return_seconds is None else GRACE_SECONDS
+    document = market.get_spec_document("freight", str(seed), grace_seconds=grace_seconds)
+    session_id = clients[0].create_session(document)
     for member, client in enumerate(clients):
         client.wait_for_announcement(session_id, TIMEOUT_SECONDS)
         client.submit_file(session_id, market.get_csv(member))
@@ -51,16 +59,24 @@ def run_session(
     for member in faulty:
         cluster.nodes[member].send_signal(fault)
     clients[0].close_session(session_id)
+
+    def resume_members() -> None:
+        for member in faulty:
+            cluster.nodes[member].send_signal(signal.SIGCONT)
+        cluster.start([cluster.nodes[member].name for member in faulty])
+
+    if return_seconds is not None:
+        time.sleep(return_seconds)
+        resume_members()
     results = {
         member: client.wait_for_result(session_id, TIMEOUT_SECONDS)
         for member, client in enumerate(clients)
-        if member not in faulty
+        if member not in faulty or return_seconds is not None
     }
     duration_seconds = time.monotonic() - start_seconds
     report = check_results(plan.roster, market, {}, results)
-    for member in faulty:
-        cluster.nodes[member].send_signal(signal.SIGCONT)
-    cluster.start([cluster.nodes[member].name for member in faulty])
+    if return_seconds is None:
+        resume_members()
     has_caught_up = all(clients[i].wait_for_result(session_id, TIMEOUT_SECONDS) == results[0] for i in faulty)
     print(
         f"{fault.name} in {observed_phase}: {report.status}, {len(report.counted)} counted, "
@@ -73,14 +89,18 @@ def run_session(
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, default=100)
-    plan = create_plan(parser.parse_args().nodes)
+    parser.add_argument("--return-after", type=float, help="seconds; the members must then be counted")
+    options = parser.parse_args()
+    plan = create_plan(options.nodes)
     with tempfile.TemporaryDirectory(prefix="peermean-faults-") as directory, ExitStack() as resources:
         cluster = create_cluster(Path(directory), plan)
         resources.callback(cluster.stop)
         cluster.start()
         clients = [resources.enter_context(node.create_client()) for node in cluster.nodes]
         cases = itertools.product(PHASES[:-1], (signal.SIGSTOP, signal.SIGKILL))
-        failure_count = sum(not run_session(cluster, plan, clients, *case) for case in cases)
+        failure_count = sum(
+            not run_session(cluster, plan, clients, options.return_after, *case) for case in cases
+        )
     if failure_count:
         raise SystemExit(f"{failure_count} sessions failed")
 
