@@ -38,7 +38,7 @@ def store_released_close(session, version, locked_members=(), lock_value=(0, Non
 def test_session_without_a_manifest_finishes_even_without_its_organizer(version, locked_members):
     simulation = Simulation(len(MEMBERS), seed=1)
     session = FreightSession(simulation)
-    store_released_close(session, version, locked_members, lock_value=(0, "a refusal"))
+    store_released_close(session, version, locked_members, lock_value=(0, (3, ())))
     for member in MEMBERS[1:]:
         simulation.restart(member)
     assert session.list_counted(session.wait_for_result(MEMBERS[1:])) == list(MEMBERS[1:])
@@ -62,3 +62,14 @@ def test_session_with_a_final_manifest_never_runs_again_and_blocks_no_later_peri
         assert "must announce another period" in status.reason
     with pytest.raises(ConflictError, match="cannot be cancelled"):
         simulation.nodes[session.organizer].engine.owner.cancel_session(session.id)
+
+
+def test_session_with_a_decided_cancellation_gets_no_result_while_its_organizer_is_away():
+    simulation = Simulation(len(MEMBERS), seed=1)
+    session = FreightSession(simulation)
+    cancellation = (9, bytes.fromhex(session.id), 0, b"", False, bytes(64), True)
+    store_released_close(session, 2, MEMBERS, lock_value=(0, (len(MEMBERS), [cancellation]), b""))
+    for member in MEMBERS[1:]:
+        simulation.restart(member)
+    simulation.run_for(25.0)
+    assert {simulation.get_status(member, session.id) for member in MEMBERS[1:]} == {"delayed"}

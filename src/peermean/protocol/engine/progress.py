@@ -14,8 +14,8 @@ MAX_AWAITED_MEMBER_COUNT = 20
 DELAYED_AFTER_SECONDS = 5.0
 UNEXPLAINED_DELAY_SECONDS = 120.0
 _HALF_OPENED_REASON = (
-    "an earlier release had begun to open its sums, so a second run could reveal a member's costs. It ends "
-    "only if a member already has its result; otherwise the organizer must announce another period"
+    "an earlier release had begun to open or cancel it, so a second run could reveal costs or change its "
+    "outcome. It ends only if a member has that outcome; otherwise the organizer must announce another period"
 )
 
 

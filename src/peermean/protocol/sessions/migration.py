@@ -1,12 +1,10 @@
 """Carries the unfinished sessions of protocol versions 1 and 2 over to the chain.
 
 A closed session stays closed, and its organizer signs the close or cancellation again. A session on whose
-manifest this member had locked may have been opened, so the member never votes for it again. A final manifest
-had locked a quorum, which shares an honest member with any later one. Inventories spread the flag, also to
-members that lose their disks afterwards.
+manifest or cancellation this member had locked may have an outcome, so the member never votes for it again.
+A decision had locked a quorum, which shares an honest member with any later one. Inventories spread the flag,
+also to members that lose their disks afterwards.
 """
-
-from typing import Any
 
 import msgspec
 
@@ -50,6 +48,16 @@ class _Version2Batch(msgspec.Struct):
     participants: list[tuple[bytes, bytes, bool]]
 
 
+class _Version2Refusal(msgspec.Struct, array_like=True):
+    entry_count: int
+    cancellations: tuple[_Version2Close, ...]
+
+
+class _Version2Manifest(msgspec.Struct, array_like=True):
+    coordinator: int
+    refusal: _Version2Refusal | None
+
+
 def migrate_sessions(roster: Roster, identity: Identity, host: Host, registry: Registry) -> None:
     if host.read(_MIGRATED_KEY) is not None:
         return
@@ -79,13 +87,15 @@ def _may_have_lock(host: Host, consensus_id: bytes) -> bool:
 
 
 def _list_version2_locks(roster: Roster, host: Host) -> set[bytes]:
-    """Return the sessions of each running instance that is locked on a manifest which opens sums."""
+    """Return the sessions that the locked manifest of a running instance opens or cancels."""
     session_ids: set[bytes] = set()
     for key in host.list_keys("batch/"):
         batch = msgspec.msgpack.decode(host.read(key) or b"", type=_Version2Batch)
         consensus_id = roster.roster_id[:16] + batch.number.to_bytes(4) + batch.instance_index.to_bytes(4)
-        value = host.read(f"{get_scratch_prefix(consensus_id)}manifest/value")
-        is_refusal = value is not None and msgspec.msgpack.decode(value, type=list[Any])[1] is not None
-        if _may_have_lock(host, consensus_id) and not is_refusal:
-            session_ids.update(participant[0] for participant in batch.participants)
+        if _may_have_lock(host, consensus_id):
+            value = host.read(f"{get_scratch_prefix(consensus_id)}manifest/value")
+            if value and (refusal := msgspec.msgpack.decode(value, type=_Version2Manifest).refusal):
+                session_ids.update(cancellation.session_id for cancellation in refusal.cancellations)
+            else:
+                session_ids.update(participant[0] for participant in batch.participants)
     return session_ids

@@ -48,7 +48,7 @@ class SessionRecord(msgspec.Struct):
     signed_close: Close | None = None
     signed_cancellation: Close | None = None
     is_half_opened: bool = False
-    """Whether an earlier protocol version may have opened it; see `migration`."""
+    """Whether an earlier protocol version may have opened or cancelled it; see `migration`."""
     slot_number: int | None = None
     """The slot that consumed it, once its outcome is stored."""
     finished_at: float | None = None
