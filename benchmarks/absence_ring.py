@@ -1,4 +1,4 @@
-"""Simulate ring masks, hosted dealings and the closure rule at degree 8, and compute the shift risks.
+"""Simulate ring masks, guest dealings and the closure rule at degree 8, and compute the shift risks.
 
 It simulates graphs only, and runs no protocol code. See journal/absence-design.md.
 
@@ -17,8 +17,8 @@ from peermean.membership.graph import FAULT_BOUND, generate_graph
 DEGREE = 8
 RECEIPT_THRESHOLD = 2 * FAULT_BOUND + 1
 MAX_GUEST_COUNT = 6
-# (label, has hosted dealings)
-DESIGNS = (("ring", False), ("ring and hosts", True))
+# (label, has guest dealings)
+DESIGNS = (("ring", False), ("ring and parents", True))
 
 
 def select_ring(neighbors):
@@ -41,14 +41,14 @@ def select_coalition(neighbors, generator):
     return coalition
 
 
-def select_hosts(neighbors, live, issuers):
+def select_parents(neighbors, live, issuers):
     """Map each live non-issuer to its live neighbor with the most other live neighbors, if it has 5."""
-    hosts = {}
+    parents = {}
     for guest in sorted(live - issuers):
-        counts = {host: len(neighbors[host] & live) - 1 for host in neighbors[guest] & live}
+        counts = {parent: len(neighbors[parent] & live) - 1 for parent in neighbors[guest] & live}
         if counts and max(counts.values()) >= RECEIPT_THRESHOLD:
-            hosts[guest] = max(counts, key=counts.get)
-    return hosts
+            parents[guest] = max(counts, key=counts.get)
+    return parents
 
 
 def compute_closure(groups, entries, root):
@@ -63,16 +63,16 @@ def compute_closure(groups, entries, root):
     return accepted
 
 
-def run_trial(neighbors, live, has_hosts, late_failures):
+def run_trial(neighbors, live, has_parents, late_failures):
     """Return the counted set, and the issuers."""
     issuers = {member for member in live if len(neighbors[member] & live) >= RECEIPT_THRESHOLD}
-    hosts = select_hosts(neighbors, live, issuers) if has_hosts else {}
+    parents = select_parents(neighbors, live, issuers) if has_parents else {}
     issuers -= late_failures
-    entries = issuers | {guest for guest, host in hosts.items() if host in issuers} - late_failures
+    entries = issuers | {guest for guest, parent in parents.items() if parent in issuers} - late_failures
     groups = {member: [neighbors[member] & issuers] if member in issuers else [] for member in entries}
     guest_counts = Counter()
     for guest in sorted(entries - issuers):
-        group = {peer for peer in neighbors[hosts[guest]] & issuers if guest_counts[peer] < MAX_GUEST_COUNT}
+        group = {peer for peer in neighbors[parents[guest]] & issuers if guest_counts[peer] < MAX_GUEST_COUNT}
         guest_counts.update(group)
         groups[guest].append(group)
     ring = [neighbors[center] & issuers for center in select_ring(neighbors)]
@@ -106,7 +106,7 @@ def print_absence(member_count, trial_count):
     print(f"{member_count} members, {ring_size:.1f} neighborhoods in the ring")
     print("| Design | Absent, late | Finished | Counted %: mean, least | Voting % | Least mixing lambda_2 |")
     cases = ((0.05, 0), (0.15, 0), (0.20, 0), (0.25, 0), (0.20, 0.05), (0.27, 0), (0.30, 0), ("coalition", 0))
-    for label, has_hosts in DESIGNS:
+    for label, has_parents in DESIGNS:
         for share, late_share in cases:
             generator = np.random.default_rng(0)
             rows, connectivities = [], []
@@ -119,7 +119,7 @@ def print_absence(member_count, trial_count):
                 )
                 live = set(order) - absent
                 late_failures = set(order[::-1][: round(late_share * member_count)])
-                counted, issuers = run_trial(neighbors, live, has_hosts, late_failures)
+                counted, issuers = run_trial(neighbors, live, has_parents, late_failures)
                 live -= late_failures
                 voter_count = sum(len(neighbors[member] & live) >= RECEIPT_THRESHOLD for member in live)
                 is_finished = min(voter_count, len(counted)) >= quorum

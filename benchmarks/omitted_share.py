@@ -9,12 +9,12 @@ import argparse
 
 import numpy as np
 
-from benchmarks.absence_ring import DEGREE, RECEIPT_THRESHOLD, select_hosts
+from benchmarks.absence_ring import DEGREE, RECEIPT_THRESHOLD, select_parents
 from peermean.membership.graph import FAULT_BOUND, generate_graph
 
 # (absent share, cheating share)
 POPULATIONS = ((0, 0), (0, 0.05), (0, 0.15), (0.1, 0.05), (0.2, 0.05), (0.25, 0), (0.25, 0.05))
-# (label, omitted neighbors that a voter tolerates, hosts object, victims are chosen greedily)
+# (label, omitted neighbors that a voter tolerates, parents object, victims are chosen greedily)
 RULES = (
     ("random victims", 0, True, False),
     ("greedy victims", 0, True, True),
@@ -26,7 +26,7 @@ RULES = (
 def compute_omitted_share(neighbors, population, rule, generator):
     """Return the omitted share of the live members, or NaN if they have no quorum at all."""
     count, (absent_share, cheating_share) = len(neighbors), population
-    _, tolerated_count, do_hosts_object, is_greedy = rule
+    _, tolerated_count, do_parents_object, is_greedy = rule
     quorum = (count + FAULT_BOUND * count // DEGREE) // 2 + 1
     is_live = generator.permutation(count) >= absent_share * count
     is_voter = is_live & (is_live[neighbors].sum(axis=1) >= RECEIPT_THRESHOLD)
@@ -37,8 +37,8 @@ def compute_omitted_share(neighbors, population, rule, generator):
     objectors[np.arange(count)[:, None], neighbors] = is_voter[:, None]
     live, voters = (set(np.flatnonzero(mask).tolist()) for mask in (is_live, is_voter))
     is_candidate = is_voter & is_honest
-    for guest, host in select_hosts([set(row) for row in neighbors.tolist()], live, voters).items():
-        objectors[guest, host], is_candidate[guest] = do_hosts_object, is_honest[guest]
+    for guest, parent in select_parents([set(row) for row in neighbors.tolist()], live, voters).items():
+        objectors[guest, parent], is_candidate[guest] = do_parents_object, is_honest[guest]
     objectors *= is_voter & is_honest
     omitted_counts, victim_count, entry_count = np.zeros(count), 0, int(is_voter.sum())
     while is_candidate.any() and entry_count > quorum:

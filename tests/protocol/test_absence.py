@@ -17,9 +17,9 @@ from peermean.protocol.phases.contribution.messages import (
     Abstention,
     GuestList,
     GuestMessage,
-    HostChoice,
     LiveNeighbors,
     MaskOffer,
+    ParentChoice,
 )
 from peermean.testing.cheaters import get_engine_class
 from peermean.testing.cheaters.trials import get_first_leader
@@ -104,8 +104,8 @@ def test_guest_that_crashes_after_its_entry_is_opened_by_its_holders():
     simulation.run_until(lambda: any(chain.head.number for chain in chains), step_seconds=0.0005)
     assert chains[GUEST].head.number == 0  # So the guest has opened nothing itself.
     simulation.crash(GUEST)
-    host = get_vertex(ROSTER, guest_id)
-    assert session.list_counted(session.wait_for_result([host])) == LIVE
+    parent = get_vertex(ROSTER, guest_id)
+    assert session.list_counted(session.wait_for_result([parent])) == LIVE
 
 
 def test_restarted_guest_takes_no_mask_of_its_earlier_process():
@@ -208,24 +208,29 @@ def test_invalid_guest_messages_are_rejected():
     session.close()
     simulation.run_for(0.03)
     guest_id = get_guest_id(simulation)
-    host = get_vertex(ROSTER, guest_id)
+    parent = get_vertex(ROSTER, guest_id)
     holder = next(peer for peer in get_holders(ROSTER, guest_id) if peer in LIVE)
-    stranger = next(peer for peer in LIVE if peer != host and peer not in ROSTER.neighbors[host])
+    stranger = next(peer for peer in LIVE if peer != parent and peer not in ROSTER.neighbors[parent])
     abstention = msgspec.msgpack.encode(Abstention())
     for receiver, sender, message, violation in [
-        (host, stranger, LiveNeighbors(()), "takes part"),
-        (host, stranger, HostChoice(None), "takes part"),
-        (host, stranger, GuestList(()), "takes part"),
-        (host, holder, HostChoice(guest_id), "does not belong"),
-        (holder, host, GuestList((guest_id, guest_id)), "not distinct neighbors"),
-        (holder, host, GuestList((GUEST,)), "not distinct neighbors"),
+        (parent, stranger, LiveNeighbors(()), "takes part"),
+        (parent, stranger, ParentChoice(None), "takes part"),
+        (parent, stranger, GuestList(()), "takes part"),
+        (parent, holder, ParentChoice(guest_id), "does not belong"),
+        (holder, parent, GuestList((guest_id, guest_id)), "not distinct neighbors"),
+        (holder, parent, GuestList((GUEST,)), "not distinct neighbors"),
         (stranger, GUEST, GuestMessage(guest_id, abstention), "no part"),
-        (host, stranger, GuestMessage(create_guest_id(ROSTER, stranger, host, b""), abstention), "no part"),
-        (host, GUEST, GuestMessage(GUEST, abstention), "no part"),
+        (
+            parent,
+            stranger,
+            GuestMessage(create_guest_id(ROSTER, stranger, parent, b""), abstention),
+            "no part",
+        ),
+        (parent, GUEST, GuestMessage(GUEST, abstention), "no part"),
     ]:
         with pytest.raises(ProtocolViolationError, match=violation):
             get_instance(simulation, receiver).dispatch(sender, message)
     simulation.run_for(0.03)
-    second_id, instance = create_guest_id(ROSTER, GUEST, host, b"\1"), get_instance(simulation, holder)
+    second_id, instance = create_guest_id(ROSTER, GUEST, parent, b"\1"), get_instance(simulation, holder)
     instance.dispatch(GUEST, GuestMessage(second_id, abstention))
     assert second_id not in instance.contribution.guests.finished_guests

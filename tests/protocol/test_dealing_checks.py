@@ -195,7 +195,7 @@ def test_every_message_of_a_member_that_takes_no_part_is_rejected(transcript):
     special_messages += [messages.BindingRequest(0, b"", b""), messages.BindingReceipt(0, b"")]
     examples = {type(message): message for message in special_messages}
     non_neighbor = min(set(range(16)) - {DEALER, *ROSTER.neighbors[DEALER]})
-    retry_types = {messages.LiveNeighbors, messages.HostChoice, messages.GuestList, messages.GuestMessage}
+    retry_types = {messages.LiveNeighbors, messages.ParentChoice, messages.GuestList, messages.GuestMessage}
     for message_type in [kind for kind in messages.MESSAGE_TYPES if kind not in retry_types]:
         message = examples.get(message_type) or transcript.find_message(message_type)
         cases = [(OUTSIDER, message)]

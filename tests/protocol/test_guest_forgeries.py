@@ -15,20 +15,20 @@ from tests.protocol.contribution_harness import Network
 from tests.protocol.test_absence import GUEST, get_guest_id, get_instance
 
 
-def test_host_takes_no_role_from_its_guest():
+def test_parent_takes_no_role_from_its_guest():
     session = create_session()
     simulation = session.simulation
     session.close()
     simulation.run_for(0.03)
     guest_id, dealer = get_guest_id(simulation), get_instance(simulation, GUEST).contribution.guests.dealer
-    host = get_vertex(ROSTER, guest_id)
-    instance = get_instance(simulation, host)
+    parent = get_vertex(ROSTER, guest_id)
+    instance = get_instance(simulation, parent)
     records = instance.contribution.records
     simulation.run_until(lambda: dealer.records.load_dealing(guest_id), step_seconds=0.001)
     block_keys = derive_block_keys(dealer.records.load_record(guest_id, OwnStart).master_seed)
     keys = b"".join(block_keys[block] for block in ROLE_BLOCKS[0])
     header = dealer.records.load_dealing(guest_id).header
-    grant = Dealing(header, 0, encrypt_payload(dealer.context, KEYS_PURPOSE, host, keys), b"", b"")
+    grant = Dealing(header, 0, encrypt_payload(dealer.context, KEYS_PURPOSE, parent, keys), b"", b"")
     with pytest.raises(ProtocolViolationError, match="takes part"):
         instance.dispatch(GUEST, GuestMessage(guest_id, msgspec.msgpack.encode(grant)))
     assert records.load_record(guest_id, HeldRole) is None

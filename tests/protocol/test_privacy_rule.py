@@ -141,8 +141,8 @@ def test_padding_of_used_masks_is_zero():
 
 
 GUEST = 100
-HOST, *OTHER_NEIGHBORS = ROSTER.neighbors[GUEST]
-GUEST_ID = create_guest_id(ROSTER, GUEST, HOST, b"\7")
+PARENT, *OTHER_NEIGHBORS = ROSTER.neighbors[GUEST]
+GUEST_ID = create_guest_id(ROSTER, GUEST, PARENT, b"\7")
 
 
 def create_guest_entry(mask_count=3):
@@ -159,7 +159,7 @@ def guest_manifest():
 
 def test_guest_counts_toward_the_quorum():
     absent = {GUEST, *OTHER_NEIGHBORS[:4]}
-    candidates = [member for member in MEMBERS if member not in {HOST, *absent, *ROSTER.neighbors[HOST]}]
+    candidates = [member for member in MEMBERS if member not in {PARENT, *absent, *ROSTER.neighbors[PARENT]}]
     candidates.sort(key=lambda member: member in ROSTER.ring.user_groups)
     entries = list_entries(absent.union(candidates[: MEMBER_COUNT - len(absent) - ROSTER.quorum + 1]))
     assert plan_entries(entries).is_retry
@@ -167,10 +167,10 @@ def test_guest_counts_toward_the_quorum():
     assert len(manifest.list_counted()) == ROSTER.quorum
 
 
-def test_guest_is_counted_at_the_vertex_of_its_host(guest_manifest):
+def test_guest_is_counted_at_the_vertex_of_its_parent(guest_manifest):
     manifest = decode_manifest(ROSTER, encode_manifest(guest_manifest))
     assert manifest.get_entry(GUEST_ID) == create_guest_entry()
-    assert manifest.list_dealers(HOST) == (HOST, GUEST_ID)
+    assert manifest.list_dealers(PARENT) == (PARENT, GUEST_ID)
     assert sorted(manifest.get_exclusions()) == OTHER_NEIGHBORS[:4]
 
 
@@ -178,7 +178,7 @@ def test_guest_is_counted_at_the_vertex_of_its_host(guest_manifest):
     ("absent", "mask_count", "violation"),
     [
         (OTHER_NEIGHBORS[:4], 3, "also has an entry"),
-        ([GUEST, HOST, *OTHER_NEIGHBORS[:4]], 3, "host of a guest has no entry"),
+        ([GUEST, PARENT, *OTHER_NEIGHBORS[:4]], 3, "parent of a guest has no entry"),
         ([GUEST, *OTHER_NEIGHBORS[:3]], 3, "enough neighbors"),
         ([GUEST, *OTHER_NEIGHBORS[:4]], 2, "too few masks"),
         ([GUEST, get_holders(ROSTER, GUEST_ID)[0], *OTHER_NEIGHBORS[:4]], 3, "too few masks"),

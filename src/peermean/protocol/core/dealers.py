@@ -1,9 +1,9 @@
 """Dealer IDs, and the members that take part in the dealing of each.
 
 A member deals at its own vertex under its index. One with too few live neighbors deals as a *guest* at the
-vertex of a neighbor, its host. A guest ID exceeds every index, and encodes the member, the host and a nonce.
-Every hash, key and signature of a dealing covers the ID. A restarted guest has another nonce, so it shares no
-secret with its earlier process, and needs no witness against a rollback.
+vertex of a neighbor, its parent. A guest ID exceeds every index, and encodes the member, the parent and a
+nonce. Every hash, key and signature of a dealing covers the ID. A restarted guest has another nonce, so it
+shares no secret with its earlier process, and needs no witness against a rollback.
 """
 
 from peermean.membership.roster import Roster
@@ -11,10 +11,10 @@ from peermean.membership.roster import Roster
 GUEST_ID_LIMIT = 2**63
 
 
-def create_guest_id(roster: Roster, member: int, host: int, random_bytes: bytes) -> int:
+def create_guest_id(roster: Roster, member: int, parent: int, random_bytes: bytes) -> int:
     count = roster.member_count
     nonce = int.from_bytes(random_bytes) % (GUEST_ID_LIMIT // count**2 - 1)
-    return member + count * (1 + host + count * nonce)
+    return member + count * (1 + parent + count * nonce)
 
 
 def remove_nonce(roster: Roster, dealer: int) -> int:
@@ -33,7 +33,7 @@ def get_member(roster: Roster, dealer: int) -> int:
 
 
 def get_vertex(roster: Roster, dealer: int) -> int:
-    """Return the vertex whose value includes the dealing: the host of a guest, or else the dealer itself."""
+    """Return the vertex at which `dealer` deals: the parent of a guest, or else the dealer itself."""
     return (dealer // roster.member_count - 1) % roster.member_count if is_guest(roster, dealer) else dealer
 
 

@@ -70,7 +70,7 @@ def _check_guest_columns(roster: Roster, columns: ManifestColumns) -> None:
     _require_condition(members == sorted(set(members)), "guests is unsorted, or has a member twice")
     for guest in columns.guests:
         holders = get_holders(roster, guest.guest_id) if is_guest(roster, guest.guest_id) else ()
-        _require_condition(bool(holders), "the host of a guest is not its neighbor")
+        _require_condition(bool(holders), "the parent of a guest is not its neighbor")
         _require_condition(
             (len(guest.used_masks), len(guest.dealing_digest)) == (len(holders), DIGEST_SIZE),
             "a field of a guest has the wrong length",

@@ -20,7 +20,7 @@ def find_guest_violation(manifest: Manifest, entry: Entry) -> str | None:
     if entry_mask[member]:
         return "a guest also has an entry at its own vertex"
     if not entry_mask[get_vertex(roster, entry.member)]:
-        return "the host of a guest has no entry"
+        return "the parent of a guest has no entry"
     if np.count_nonzero(entry_mask[roster.neighbor_array[member]]) >= RECEIPT_THRESHOLD:
         return "a guest has enough neighbors with an entry"
     if manifest.count_holder_masks(entry) <= FAULT_BOUND:

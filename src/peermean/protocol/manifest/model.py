@@ -83,7 +83,7 @@ class ManifestColumns(msgspec.Struct, array_like=True, frozen=True):
     root: bytes = b""
     """The bitmap of the entries from which the privacy rule starts."""
     guests: tuple[GuestEntry, ...] = ()
-    """The entries that are not in S, because they are dealt at a host. They are ordered by member."""
+    """The entries that are not in S, because they are dealt at a parent. They are ordered by member."""
     unopened_sessions: bytes = b""
     """The bitmap of the instance's sessions that stay masked, counts included."""
     chain_record: bytes = b""
@@ -106,12 +106,12 @@ class Manifest:
         self.guests = {guest.guest_id: guest for guest in columns.guests}
         self.input_mask = self.entry_mask.copy()
         """S and the members that are guests."""
-        self._hosted_guests: dict[int, tuple[int, ...]] = {}
+        self._own_guests: dict[int, tuple[int, ...]] = {}
         for guest_id, guest in self.guests.items():
-            member, host = get_member(roster, guest_id), get_vertex(roster, guest_id)
+            member, parent = get_member(roster, guest_id), get_vertex(roster, guest_id)
             self.input_mask[member] = True
             self._empty_sessions[member] = guest.empty_sessions
-            self._hosted_guests[host] = (*self._hosted_guests.get(host, ()), guest_id)
+            self._own_guests[parent] = (*self._own_guests.get(parent, ()), guest_id)
         self._dealer_ranks = np.cumsum(self.dealer_mask, dtype=np.int32) - 1
         self._extra_digests: dict[int, tuple[bytes, ...]] = {}
         for issuer, digest in columns.extra_dealings:
@@ -186,7 +186,7 @@ class Manifest:
 
     def list_dealers(self, vertex: int) -> tuple[int, ...]:
         """Return `vertex` and its guests, whose dealings make up its value."""
-        return (vertex, *self._hosted_guests.get(vertex, ()))
+        return (vertex, *self._own_guests.get(vertex, ()))
 
     def has_entry(self, dealer: int) -> bool:
         return dealer in self.guests if is_guest(self.roster, dealer) else bool(self.entry_mask[dealer])

@@ -34,8 +34,8 @@ from peermean.protocol.core.quorum import compute_coverage, describe_missing_quo
 from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import (
     CERTIFICATE_FETCH_ROUND_TRIPS,
-    HOST_SELECTION_ROUND_TRIPS,
     MAX_SLOW_MEMBER_SECONDS,
+    PARENT_SELECTION_ROUND_TRIPS,
     REPORT_ROUND_TRIPS,
     REQUEST_ROUND_TRIPS,
     SLOW_MEMBER_SECONDS_PER_PERCENT,
@@ -173,8 +173,8 @@ class ReportCollector(Step):
         """
         roster, is_live = self.context.roster, self._has_reported
         live_counts = is_live[roster.neighbor_array].sum(axis=1)
-        has_host = (is_live & (live_counts > RECEIPT_THRESHOLD))[roster.neighbor_array].any(axis=1)
-        isolated = np.flatnonzero((live_counts < RECEIPT_THRESHOLD) & has_host).tolist()
+        has_parent = (is_live & (live_counts > RECEIPT_THRESHOLD))[roster.neighbor_array].any(axis=1)
+        isolated = np.flatnonzero((live_counts < RECEIPT_THRESHOLD) & has_parent).tolist()
         return len(set(isolated) - self._store.entries.keys())
 
     def _is_hopeless(self) -> bool:
@@ -308,7 +308,7 @@ class ReportCollector(Step):
         slow_member_seconds = min(
             SLOW_MEMBER_SECONDS_PER_PERCENT * 100 / member_count, MAX_SLOW_MEMBER_SECONDS
         )
-        victim_hedges = VICTIM_DELAY_HEDGES + HOST_SELECTION_ROUND_TRIPS * context.is_retry
+        victim_hedges = VICTIM_DELAY_HEDGES + PARENT_SELECTION_ROUND_TRIPS * context.is_retry
         deadline_seconds = max(
             elapsed_seconds + hedge_seconds * awaited_count / (SHARE_PER_HEDGE * member_count),
             attempt.quorum_seconds + hedge_seconds * victim_hedges,

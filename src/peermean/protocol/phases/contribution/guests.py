@@ -1,4 +1,4 @@
-"""Runs the four rounds between a guest and the neighbors of its host.
+"""Runs the four rounds between a guest and the neighbors of its parent.
 
 Both sides use the ordinary `Dealer` and `Holder`, with the guest ID in place of a member's index. Their
 messages travel inside a `GuestMessage`. A holder serves the first guest ID of each member.

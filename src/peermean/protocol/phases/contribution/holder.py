@@ -46,8 +46,8 @@ class Holder(Step):
         self.complaints: dict[int, Receipt] = {}
         self._directory = directory
         self._backups = backups
-        self._answered_dealers: set[int] = set()
-        self._answered_entrants: set[int] = set()
+        self._answered_dealing_senders: set[int] = set()
+        self._answered_entry_senders: set[int] = set()
         self._early_requests: dict[int, EntryRequest] = {}
         """Those that arrived before their dealing."""
         self._lane_mask_candidates = get_lane_mask_candidates(context.roster, context.rotation_seed)
@@ -84,7 +84,7 @@ class Holder(Step):
     def _handle_dealing(self, sender: int, message: Dealing) -> None:
         context = self.context
         require_member(context.own_index, self.scheme.get_holders(sender))
-        if sender in self._answered_dealers or sender in self.complaints:
+        if sender in self._answered_dealing_senders or sender in self.complaints:
             return
         dealing, role = self.records.load_dealing(sender), self.records.load_record(sender, HeldRole)
         if dealing is None or role is None:
@@ -94,7 +94,7 @@ class Holder(Step):
                 self.verify_dealing(dealing, role, message)
             self.records.store_dealing(dealing, message.difference)
             self.records.store_role(sender, role)
-        self._answered_dealers.add(sender)
+        self._answered_dealing_senders.add(sender)
         if role.is_verified:
             self._backups.send_backup(dealing, role)
             statement = compute_dealing_statement(context.instance_id, sender, dealing.digest, role.role)
@@ -110,7 +110,7 @@ class Holder(Step):
 
     def _handle_entry_request(self, sender: int, message: EntryRequest) -> None:
         require_dealer(self.context, sender, self.context.neighbors)
-        if self._is_stopped or sender in self._answered_entrants or sender in self.complaints:
+        if self._is_stopped or sender in self._answered_entry_senders or sender in self.complaints:
             return
         signed_entry = self.records.load_record(sender, SignedEntry)
         if signed_entry is None:
@@ -121,7 +121,7 @@ class Holder(Step):
             with self._complain_on_violation(sender, "entry"):
                 signed_entry = self.verify_request(dealing, message)
             self.records.store_record(sender, signed_entry)
-        self._answered_entrants.add(sender)
+        self._answered_entry_senders.add(sender)
         send_receipt = partial(self._send_receipt, sender, EntryReceipt, signed_entry.statement)
         if signed_entry.disclosed_seeds:
             self.context.call_when_durable(send_receipt)

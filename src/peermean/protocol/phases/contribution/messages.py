@@ -91,7 +91,7 @@ class LiveNeighbors(Message, frozen=True, tag=110):
     members: tuple[int, ...]
 
 
-class HostChoice(Message, frozen=True, tag=111):
+class ParentChoice(Message, frozen=True, tag=111):
     """`guest_id` is None if the sender deals at its own vertex."""
 
     guest_id: int | None
@@ -124,7 +124,7 @@ MESSAGE_TYPES: tuple[type[Message], ...] = (
     BackupRequest,
     BackupReply,
     LiveNeighbors,
-    HostChoice,
+    ParentChoice,
     GuestList,
     GuestMessage,
 )

@@ -13,8 +13,8 @@ from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.directory import CertificateDirectory
 from peermean.protocol.phases.contribution.guests import GuestRouter, create_guest_context
 from peermean.protocol.phases.contribution.holder import Holder
-from peermean.protocol.phases.contribution.host_selection import HostSelection, Placement
 from peermean.protocol.phases.contribution.late_bindings import BindingHolder
+from peermean.protocol.phases.contribution.parent_selection import ParentSelection, Placement
 from peermean.protocol.phases.contribution.rounds import is_isolated
 from peermean.statistics.submission import Submission
 
@@ -22,7 +22,7 @@ from peermean.statistics.submission import Submission
 class Contribution:
     """Calls `on_report` when this member gives up, and when its entry is certified, even after that.
 
-    A host first waits for its guests, whose certificates it attests in its report.
+    A parent first waits for its guests, whose certificates it attests in its report.
     """
 
     dealer_class: type[Dealer] = Dealer
@@ -38,7 +38,7 @@ class Contribution:
         self.dealer = self.dealer_class(context, self.records, self._directory, self._handle_report)
         self.backups = RoleBackups(context, self.records)
         self.holder = self.holder_class(context, self.records, self._directory, self.backups)
-        self._selection = HostSelection(context, self._create_guest_dealer)
+        self._selection = ParentSelection(context, self._create_guest_dealer)
         handlers = {**self.dealer.get_handlers(), **self.holder.get_handlers()}
         self.guests = GuestRouter(context, handlers, self._release_report)
         self.steps: tuple[Step, ...] = (
@@ -49,7 +49,7 @@ class Contribution:
         )
         if context.is_retry:
             self.steps = (self._selection, self.guests, *self.steps)
-        self._hosted_guests: tuple[int, ...] = ()
+        self._own_guests: tuple[int, ...] = ()
         self._is_report_due = False
         self._are_guests_overdue = False
 
@@ -104,10 +104,10 @@ class Contribution:
     def list_guest_certificates(self) -> list[EntryCertificate]:
         """Return those of this member's guests, or its own as a guest."""
         own_ids = () if self.guests.dealer is None else (self.guests.dealer.context.own_index,)
-        return list(filter(None, map(self.get_entry_certificate, self._hosted_guests + own_ids)))
+        return list(filter(None, map(self.get_entry_certificate, self._own_guests + own_ids)))
 
     def _start_dealer(self, submissions: Sequence[Submission | None], placement: Placement) -> None:
-        self._hosted_guests = placement.hosted_guests
+        self._own_guests = placement.own_guests
         self.dealer.choose_users(placement.nearby_guests)
         if self.guests.dealer is None:
             self.dealer.start(submissions)
@@ -122,7 +122,7 @@ class Contribution:
     def _list_awaited_guests(self) -> list[int]:
         if self._are_guests_overdue:
             return []
-        return [guest for guest in self._hosted_guests if guest not in self.guests.finished_guests]
+        return [guest for guest in self._own_guests if guest not in self.guests.finished_guests]
 
     def _handle_report(self) -> None:
         self._is_report_due = True

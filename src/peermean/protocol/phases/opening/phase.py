@@ -110,7 +110,7 @@ class Opening(SummingStep):
         return f"too few neighbors of {names} are reachable to open its shares" if vertices else None
 
     def _list_sources(self, dealer: int) -> tuple[int, ...]:
-        """Return the dealer's member, then its holders, and the host if it is a guest."""
+        """Return the dealer's member, then its holders, and the parent if it is a guest."""
         roster = self.context.roster
         return tuple(
             dict.fromkeys(

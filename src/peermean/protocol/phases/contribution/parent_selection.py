@@ -1,4 +1,4 @@
-"""Before the dealings of a retry, each member with too few live neighbors finds a host.
+"""Before the dealings of a retry, each member with too few live neighbors finds a parent.
 
 1. Every member tells its neighbors which of its neighbors are live.
 2. One with fewer than 2F + 1 chooses the neighbor with the most, and tells its neighbors its guest ID.
@@ -14,8 +14,8 @@ from functools import partial
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.dealers import create_guest_id, get_holders, get_member, get_vertex, is_guest
 from peermean.protocol.core.step import Callback, Context, Handlers, ProtocolViolationError, Step
-from peermean.protocol.core.timeouts import HOST_SELECTION_ROUND_TRIPS
-from peermean.protocol.phases.contribution.messages import Abstention, GuestList, HostChoice, LiveNeighbors
+from peermean.protocol.core.timeouts import PARENT_SELECTION_ROUND_TRIPS
+from peermean.protocol.phases.contribution.messages import Abstention, GuestList, LiveNeighbors, ParentChoice
 from peermean.protocol.phases.contribution.rounds import is_isolated, require_member
 
 NONCE_SIZE = 16
@@ -24,12 +24,12 @@ ROUND_COUNT = 3
 
 @dataclass(frozen=True)
 class Placement:
-    hosted_guests: tuple[int, ...]
+    own_guests: tuple[int, ...]
     nearby_guests: tuple[int, ...]
     """The guests of this member's neighbors, to which it offers a mask."""
 
 
-class HostSelection(Step):
+class ParentSelection(Step):
     """Calls `on_guest_id` with this member's guest ID and its live holders, before anyone else learns it."""
 
     _on_placement: Callable[[Placement], None]
@@ -47,7 +47,7 @@ class HostSelection(Step):
     def get_handlers(self) -> Handlers:
         return {
             LiveNeighbors: self._handle_live_neighbors,
-            HostChoice: self._handle_choice,
+            ParentChoice: self._handle_choice,
             GuestList: self._handle_guest_list,
             Abstention: self._handle_abstention,
         }
@@ -56,10 +56,10 @@ class HostSelection(Step):
         context, self._on_placement = self.context, on_placement
         live_neighbors = tuple(peer for peer in context.neighbors if not context.is_suspected(peer))
         context.multicast(context.neighbors, LiveNeighbors(live_neighbors))
-        self._begin_round(self._live_neighbors, partial(self._choose_host, may_be_guest))
+        self._begin_round(self._live_neighbors, partial(self._choose_parent, may_be_guest))
         # A neighbor that has waited out one round is in time for the next.
         for round_count in range(1, ROUND_COUNT + 1):
-            round_trip_count = HOST_SELECTION_ROUND_TRIPS - ROUND_COUNT + round_count
+            round_trip_count = PARENT_SELECTION_ROUND_TRIPS - ROUND_COUNT + round_count
             context.call_after_round_trips(round_trip_count, partial(self._end_round, round_count))
 
     def stop(self) -> None:
@@ -83,16 +83,18 @@ class HostSelection(Step):
             self._awaited &= answers.keys()
             on_end()
 
-    def _choose_host(self, may_be_guest: bool) -> None:
+    def _choose_parent(self, may_be_guest: bool) -> None:
         context, guest_id = self.context, None
         if may_be_guest and self._live_neighbors and is_isolated(context, context.neighbors):
-            holders = {host: set(live) - {context.own_index} for host, live in self._live_neighbors.items()}
-            host = max(holders, key=lambda host: len(holders[host]))
-            if len(holders[host]) >= RECEIPT_THRESHOLD:
+            holders = {
+                parent: set(live) - {context.own_index} for parent, live in self._live_neighbors.items()
+            }
+            parent = max(holders, key=lambda parent: len(holders[parent]))
+            if len(holders[parent]) >= RECEIPT_THRESHOLD:
                 nonce = context.generate_random_bytes(NONCE_SIZE)
-                guest_id = create_guest_id(context.roster, context.own_index, host, nonce)
-                self._on_guest_id(guest_id, holders[host])
-        context.multicast(context.neighbors, HostChoice(guest_id))
+                guest_id = create_guest_id(context.roster, context.own_index, parent, nonce)
+                self._on_guest_id(guest_id, holders[parent])
+        context.multicast(context.neighbors, ParentChoice(guest_id))
         self._begin_round(self._choices, self._announce_guests)
 
     def _announce_guests(self) -> None:
@@ -100,12 +102,12 @@ class HostSelection(Step):
         self.context.multicast(self.context.neighbors, GuestList(guests))
         self._begin_round(self._guest_lists, partial(self._report_placement, guests))
 
-    def _report_placement(self, hosted_guests: tuple[int, ...]) -> None:
+    def _report_placement(self, own_guests: tuple[int, ...]) -> None:
         roster, own_index = self.context.roster, self.context.own_index
-        # The shortest lists come first, so that a host with invented guests displaces no real ones.
+        # The shortest lists come first, so that a parent with invented guests displaces no real ones.
         guests = (guest for guests in sorted(self._guest_lists.values(), key=len) for guest in guests)
         nearby_guests = tuple(guest for guest in guests if own_index in get_holders(roster, guest))
-        self._on_placement(Placement(hosted_guests, nearby_guests))
+        self._on_placement(Placement(own_guests, nearby_guests))
 
     def _record_answer(self, answers: dict[int, tuple[int, ...]], sender: int, ids: tuple[int, ...]) -> None:
         answers.setdefault(sender, ids)
@@ -116,7 +118,7 @@ class HostSelection(Step):
         live_neighbors = tuple(set(self.context.roster.neighbors[sender]).intersection(message.members))
         self._record_answer(self._live_neighbors, sender, live_neighbors)
 
-    def _handle_choice(self, sender: int, message: HostChoice) -> None:
+    def _handle_choice(self, sender: int, message: ParentChoice) -> None:
         context, guest = self.context, message.guest_id
         require_member(sender, context.neighbors)
         if guest is None or get_vertex(context.roster, guest) != context.own_index:
