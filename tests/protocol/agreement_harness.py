@@ -73,6 +73,9 @@ class TableContribution:
     def get_entry_certificate(self, member):
         return self.entries.get(member)
 
+    def list_silent_neighbors(self):
+        return []
+
     def list_guest_certificates(self):
         return []
 

@@ -7,6 +7,7 @@ from peermean.errors import InvalidInputError
 from peermean.statistics.spec import UNENCODED_GRACE_SECONDS, decode_encoded_spec, encode_spec
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
+from tests.privacy.recording import decode_session_message
 
 MEMBER_COUNT = 24
 MEMBER = 5
@@ -105,3 +106,14 @@ def test_default_of_stored_sessions_is_not_encoded_and_other_values_are_bounded(
     assert decode_encoded_spec(encoded).grace_seconds == 1.2
     with pytest.raises(InvalidInputError, match="grace_seconds must be between 0 and 600"):
         FreightSession(simulation, 1, grace_seconds=601)
+
+
+def test_member_that_answers_probes_but_never_deals_is_reported_instead_of_awaited():
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    session = FreightSession(simulation)
+    simulation.drop_frames(
+        lambda source, _, data: source == MEMBER and decode_session_message(data) is not None
+    )
+    session.close()
+    (reason,) = session.wait_for_result([0]).excluded.values()
+    assert "its neighbors reported it" in reason

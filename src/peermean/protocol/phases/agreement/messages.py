@@ -29,7 +29,7 @@ class Report(Message, tag=49, frozen=True):
     evidence: CertificateSet
     """What the member has of the certificates of `suspects`, and of neighbors without an entry."""
     suspects: tuple[int, ...]
-    """The neighbors that are down at the time of the report, or have cheated."""
+    """The neighbors that are down at the time of the report, have not begun to deal, or have cheated."""
     complaints: tuple[tuple[int, Receipt], ...]
     """Its signed complaints, each with the accused neighbor."""
     downtimes: tuple[int, ...] = ()

@@ -136,6 +136,12 @@ class Dealer(Step):
         if self._assigner is not None:
             self._assigner.replace_holders()
 
+    def list_silent_holders(self) -> list[int]:
+        """Return those that have neither offered a mask nor abstained."""
+        return [
+            holder for holder in self.holders if holder not in self._offers and holder not in self._abstainers
+        ]
+
     def choose_users(self, guests: tuple[int, ...]) -> None:
         """In a retry, before `start` or `resume`: add the ring's users and `guests`."""
         self._extra_users = (self._allowed_users[len(self.holders) :] + guests)[:MAX_EXTRA_USERS]

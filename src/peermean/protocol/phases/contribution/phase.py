@@ -101,6 +101,9 @@ class Contribution:
     def get_dealing_certificate(self, dealer: int, digest: bytes) -> DealingCertificate | None:
         return self._directory.dealing_certificates.get((dealer, digest))
 
+    def list_silent_neighbors(self) -> list[int]:
+        return self.dealer.list_silent_holders()
+
     def list_guest_certificates(self) -> list[EntryCertificate]:
         """Return those of this member's guests, or its own as a guest."""
         own_ids = () if self.guests.dealer is None else (self.guests.dealer.context.own_index,)
