@@ -1,6 +1,6 @@
 # Dealing seeds instead of vectors
 
-**Superseded in part:** a restarted member no longer resumes its dealing; see [the protocol](../docs/protocol.md#restarts-and-timing).
+**Superseded in part:** a restarted member no longer resumes its dealing; see [late-bindings.md](late-bindings.md).
 
 ## Problem
 
