@@ -48,6 +48,18 @@ def test_heap_is_trimmed_only_after_a_long_idle_time(monkeypatch):
     assert glibc.malloc_trim.call_count == 1
 
 
+def test_heap_is_trimmed_again_only_after_the_resident_set_has_grown(monkeypatch):
+    glibc, memory_info = Mock(), Mock(rss=200 << 20)
+    monkeypatch.setattr(memory, "_glibc", glibc)
+    monkeypatch.setattr(memory.psutil.Process, "memory_info", lambda _: memory_info)
+    reclaimer, trim_counts = InstanceReclaimer(), []
+    for step, growth_bytes in enumerate((0, memory.MIN_TRIMMED_GROWTH_BYTES - 1, 1, 0), start=1):
+        memory_info.rss += growth_bytes
+        reclaimer.reclaim_instances(0, 0, now_seconds=step * memory.TRIM_AFTER_IDLE_SECONDS)
+        trim_counts.append(glibc.malloc_trim.call_count)
+    assert trim_counts == [1, 1, 2, 2]
+
+
 def test_ended_instance_is_garbage():
     simulation = Simulation(9, seed=1)
     session = FreightSession(simulation)

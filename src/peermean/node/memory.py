@@ -5,14 +5,19 @@ in vain, so they run only after one has ended.
 
 A batch allocates and frees hundreds of megabytes in large buffers. Each page that returns to the kernel costs
 a fault and its zeroing at the next use, so the heap keeps its pages until the node has been idle for a while.
+It keeps the few megabytes of a single session permanently (journal/speed-lone-session.md).
 """
 
 import ctypes
 import gc
 import platform
 
+import psutil
+
 YOUNG_GENERATION_THRESHOLD = 200_000
 TRIM_AFTER_IDLE_SECONDS = 5.0
+MIN_TRIMMED_GROWTH_BYTES = 8 << 20
+"""The heap is trimmed only if the resident set has grown by this much since the previous trim."""
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 _MALLOC_OPTIONS = {_M_TRIM_THRESHOLD: 1 << 30, _M_MMAP_THRESHOLD: 32 << 20, _M_ARENA_MAX: 1}
@@ -38,7 +43,9 @@ class InstanceReclaimer:
     def __init__(self) -> None:
         self._reclaimed_count = 0
         self._used_at_seconds = 0.0
-        """When an instance last ran, or the heap was last trimmed."""
+        """When an instance last ran, or the resident set was last checked."""
+        self._process = psutil.Process()
+        self._trimmed_resident_bytes = 0
 
     def reclaim_instances(self, ended_count: int, running_count: int, now_seconds: float) -> None:
         """Run a full collection if one is due. `ended_count` counts from the start of the node."""
@@ -50,5 +57,10 @@ class InstanceReclaimer:
             self._used_at_seconds = now_seconds
         elif now_seconds - self._used_at_seconds >= TRIM_AFTER_IDLE_SECONDS:
             self._used_at_seconds = now_seconds
-            if _glibc is not None:
-                _glibc.malloc_trim(0)
+            self._trim_heap()
+
+    def _trim_heap(self) -> None:
+        growth_bytes = self._process.memory_info().rss - self._trimmed_resident_bytes
+        if _glibc is not None and growth_bytes >= MIN_TRIMMED_GROWTH_BYTES:
+            _glibc.malloc_trim(0)
+            self._trimmed_resident_bytes = self._process.memory_info().rss
