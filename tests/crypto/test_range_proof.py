@@ -1,6 +1,7 @@
 """Completeness, one forgery for each check of the verifier, and the zero-knowledge masking."""
 
 import copy
+import itertools
 import tracemalloc
 from fractions import Fraction
 
@@ -8,6 +9,7 @@ import numpy as np
 import pytest
 
 from benchmarks.range_proof import build_statement
+from peermean.crypto import proof_parameters
 from peermean.crypto.circuit import CircuitBuilder
 from peermean.crypto.extension import multiply_extension_elements
 from peermean.crypto.field import MODULUS, add_vectors, subtract_vectors
@@ -210,6 +212,15 @@ def test_parameters_give_100_bits_in_exact_arithmetic(lane_count, variable_count
     assert MODULUS**parameters.row_count >= column_count * 2**128
     assert parameters.row_length <= parameters.domain_start
     assert parameters.interpolation_size <= column_count
+
+
+def test_selected_parameters_are_those_of_an_exhaustive_search():
+    choices = (proof_parameters._ROW_LENGTHS, proof_parameters._TREE_DEPTHS, proof_parameters._QUERY_COUNTS)
+    for lane_count in np.geomspace(1, 500_000, 100).astype(int).tolist():
+        shapes = ((lane_count, 1 + lane_count % 40), (16, 1))
+        candidates = (proof_parameters.find_parameters(shapes, *item) for item in itertools.product(*choices))
+        expected = min(filter(None, candidates), key=lambda parameters: parameters.estimate_cost())
+        assert select_parameters(shapes) == expected
 
 
 def test_blinding_hides_fingerprints_under_four_challenges():

@@ -4,7 +4,7 @@ docs/range-proof.md derives the formulas.
 """
 
 import math
-from functools import lru_cache
+from functools import cache, lru_cache
 from typing import NamedTuple
 
 from peermean.crypto.batch_hashing import DIGEST_WORD_COUNT
@@ -109,10 +109,8 @@ def find_parameters(
 
     `block_shapes` holds the lane count and the variable count of each block.
     """
-    row_count = sum(
-        -(-lane_count // row_length) * variable_count for lane_count, variable_count in block_shapes
-    )
-    parameters = ProofParameters(max(row_count, MIN_ROW_COUNT), row_length, query_count, tree_depth, 0)
+    row_count = _count_rows(block_shapes, row_length)
+    parameters = ProofParameters(row_count, row_length, query_count, tree_depth, 0)
     grinding_bits = max(math.ceil(SECURITY_BITS - parameters.soundness_bits), _MIN_GRINDING_BITS)
     parameters = parameters._replace(grinding_bits=min(grinding_bits, _MAX_GRINDING_BITS))
     return parameters if parameters.soundness_bits >= SECURITY_BITS else None
@@ -121,10 +119,38 @@ def find_parameters(
 @lru_cache(maxsize=256)
 def select_parameters(block_shapes: tuple[tuple[int, int], ...]) -> ProofParameters:
     """Return the secure parameters of the lowest estimated cost."""
+    candidates = []
+    for row_length in _ROW_LENGTHS:
+        row_count, models = _count_rows(block_shapes, row_length), _list_cost_models(row_length)
+        costs = [base_cost + (row_count - MIN_ROW_COUNT) * row_cost for _, base_cost, row_cost in models]
+        if costs:
+            candidates.append(models[costs.index(min(costs))][0]._replace(row_count=row_count))
+    return min(candidates, key=ProofParameters.estimate_cost)
+
+
+def _count_rows(block_shapes: tuple[tuple[int, int], ...], row_length: int) -> int:
+    row_count = sum(
+        -(-lane_count // row_length) * variable_count for lane_count, variable_count in block_shapes
+    )
+    return max(row_count, MIN_ROW_COUNT)
+
+
+@cache
+def _list_cost_models(row_length: int) -> list[tuple[ProofParameters, float, float]]:
+    """Return all secure parameters for MIN_ROW_COUNT rows, each with its cost and that of a further row.
+
+    Soundness is independent of the row count, and the cost is linear in it.
+    """
     candidates = (
-        find_parameters(block_shapes, row_length, tree_depth, query_count)
-        for row_length in _ROW_LENGTHS
+        find_parameters((), row_length, tree_depth, query_count)
         for tree_depth in _TREE_DEPTHS
         for query_count in _QUERY_COUNTS
     )
-    return min(filter(None, candidates), key=ProofParameters.estimate_cost)
+    return [
+        (
+            item,
+            cost := item.estimate_cost(),
+            item._replace(row_count=MIN_ROW_COUNT + 1).estimate_cost() - cost,
+        )
+        for item in filter(None, candidates)
+    ]
