@@ -31,6 +31,13 @@ def test_aggregate_verifies_for_exactly_its_signers_and_digest(signer_count):
     assert not VOTE_KEYS.verify(DIGEST, create_mask(signers)[:-1], aggregate)
 
 
+def test_every_signer_set_verifies_with_an_incomplete_key_group():
+    keys = VoteKeys([key.public_key for key in SECRET_KEYS[:7]])
+    for bitmap in range(1, 2**7):
+        mask = (bitmap >> np.arange(7) & 1).astype(bool)
+        assert keys.verify(DIGEST, mask, aggregate_signatures(VOTES[index] for index in np.flatnonzero(mask)))
+
+
 def test_empty_signer_set_and_points_outside_the_subgroup_are_rejected():
     assert not VOTE_KEYS.verify(DIGEST, create_mask([]), aggregate_signatures([]))
     assert not VOTE_KEYS.verify(DIGEST, create_mask([0]), aggregate_signatures([VOTES[0], SMALL_ORDER_POINT]))

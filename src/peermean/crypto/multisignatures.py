@@ -17,6 +17,7 @@ from pyblst import BlstP1Element, BlstP2Element, final_verify, miller_loop
 
 VOTE_SIGNATURE_SIZE = 96
 
+_KEY_GROUP_SIZE = 4
 _GROUP_ORDER = 0x73EDA753299D7D483339D80809A1D80553BDA402FFFE5BFEFFFFFFFF00000001
 _VOTE_DOMAIN = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 _POSSESSION_DOMAIN = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
@@ -65,15 +66,22 @@ class VoteKeys:
     def __init__(self, public_keys: Sequence[bytes]) -> None:
         self._keys = [G2Point.from_xy_bytes_unchecked_be(public_key) for public_key in public_keys]
         self._total_key = sum(self._keys, G2Point.identity())
+        self._subset_sums: list[G2Point] = []
+        """For each group of `_KEY_GROUP_SIZE` consecutive keys, the sum of each subset, ordered by bitmap."""
+        for start in range(0, len(self._keys), _KEY_GROUP_SIZE):
+            sums = [G2Point.identity()]
+            for key in self._keys[start : start + _KEY_GROUP_SIZE]:
+                sums += [key, *(key + other for other in sums[1:])]
+            self._subset_sums += sums
 
     def verify(self, digest: bytes, signers: NDArray[np.bool_], signature: bytes) -> bool:
         """Return whether `signature` aggregates the votes for `digest` of exactly the mask `signers`."""
         if signers.shape != (len(self._keys),) or len(signature) != VOTE_SIGNATURE_SIZE:
             return False
         if 2 * np.count_nonzero(signers) > len(self._keys):
-            key = self._total_key - self._sum_keys(np.flatnonzero(~signers).tolist())
+            key = self._total_key - self._sum_keys(np.flatnonzero(~signers))
         else:
-            key = self._sum_keys(np.flatnonzero(signers).tolist())
+            key = self._sum_keys(np.flatnonzero(signers))
         return _verify_vote(digest, key, signature)
 
     def select_valid(self, digest: bytes, signatures: Mapping[int, bytes]) -> tuple[NDArray[np.bool_], bytes]:
@@ -93,7 +101,7 @@ class VoteKeys:
         self, digest: bytes, points: Mapping[int, G1Point], signers: list[int], is_known_invalid: bool = False
     ) -> list[int]:
         if not is_known_invalid and _check_pairing(
-            _hash_vote(digest), self._sum_keys(signers), _sum_signatures(points, signers)
+            _hash_vote(digest), self._sum_keys(np.array(signers, np.intp)), _sum_signatures(points, signers)
         ):
             return signers
         if len(signers) <= 1:
@@ -102,8 +110,13 @@ class VoteKeys:
         left = self._bisect_votes(digest, points, signers[:middle])
         return left + self._bisect_votes(digest, points, signers[middle:], len(left) == middle)
 
-    def _sum_keys(self, indexes: Iterable[int]) -> G2Point:
-        return sum(map(self._keys.__getitem__, indexes), G2Point.identity())
+    def _sum_keys(self, indexes: NDArray[np.intp]) -> G2Point:
+        """Add the keys at the distinct `indexes`, with one addition per group that has any."""
+        groups, bits = np.divmod(indexes, _KEY_GROUP_SIZE)
+        bitmaps = np.bincount(groups, 1 << bits).astype(np.intp)
+        used_groups = np.flatnonzero(bitmaps)
+        subsets = (used_groups << _KEY_GROUP_SIZE | bitmaps[used_groups]).tolist()
+        return sum(map(self._subset_sums.__getitem__, subsets), G2Point.identity())
 
 
 @cache
