@@ -29,7 +29,9 @@ for three seeds. Rows are cumulative. Jobs cost their measured time on a busy ho
 | Hedges instead of timeouts | 2.3 to 2.4 | 1.5 to 1.6 | 4.5 | 0.75 to 0.79 | 0.3 to 0.4 |
 | A shorter deadline; not alone, but with the new clock and inputs encoded at submission | 1.9 to 2.1 | 1.3 to 1.4 | 4.5 | 0.58 to 0.64 | 0.3 |
 
-So the waits hid everything else, and the second row gained nothing measurable with simulated commits of up to 20 ms. On saturated processes, the commits and witness rounds that it removes took 0.5 to 1 s of 10.
+With 19 topics, or 203,000 elements, the last row takes 2.2 to 2.4 s.
+
+The waits hid everything else, and the second row gained nothing measurable with simulated commits of up to 20 ms. On saturated processes, the commits and witness rounds that it removes took 0.5 to 1 s of 10.
 I expected shorter waits to cost masks. The share in use between live honest neighbors instead rose from 85 to 96% to 96 to 99%, because neighbors no longer drift apart. With starved processes it is about 82%, as before.
 
 **One process per slot.** Resuming a dealing after a restart needed every decision stored and two of them witnessed. Now only the start is, while the member proves. The price: a member that restarts
@@ -93,7 +95,7 @@ A coordinator ends a first attempt once 3% of the members report too few neighbo
 
 | Absent | 25% | 30% | 33% |
 |---|---|---|---|
-| Live members counted, mean and worse run | 99.9%, 99.9% | 98.7%, 98.4% | 97.3%, 97.2% |
+| Live members counted, mean and worse run | 99.9%, 99.9% | 98.8%, 98.7% | 97.5%, 97.2% |
 
 Neither change was run alone; on graphs, a single ring counts 80% at 30% absent. With obstructing cheaters and fresh pauses on top, simulations of 400 members counted 94 to 96%: a fifth of the
 live members then have exactly five live neighbors, and need all of them.

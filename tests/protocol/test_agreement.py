@@ -338,7 +338,7 @@ def test_members_that_never_finish_dealing_cost_no_view():
 
 @pytest.mark.parametrize(("late_count", "is_counted"), [(2, False), (100, True)])
 def test_deadline_grows_with_the_share_of_late_members(monkeypatch, late_count, is_counted):
-    monkeypatch.setattr("peermean.protocol.phases.agreement.collection.MAX_SLOW_MEMBER_SECONDS", 0)
+    monkeypatch.setattr("peermean.protocol.core.timeouts.MAX_SLOW_MEMBER_SECONDS", 0)
     network = Network(300)
     late_members = pick_followers(network, late_count)
     for member in late_members:

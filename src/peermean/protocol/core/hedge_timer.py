@@ -16,12 +16,13 @@ class HedgeTimer:
     def get_elapsed_seconds(self) -> float:
         return self._context.get_monotonic_seconds() - self._started_at_seconds
 
-    def get_hedge_seconds(self) -> float:
+    def get_min_hedge_seconds(self) -> float:
         """The round trip follows the peak of the load, which is over when the last answers are due."""
+        return min(self._context.get_round_trip_seconds(), MAX_HEDGE_SECONDS / 4)
+
+    def get_hedge_seconds(self) -> float:
         round_trip_seconds = self._context.get_round_trip_seconds()
-        hedge_seconds = max(
-            HEDGE_SHARE * self.get_elapsed_seconds(), min(round_trip_seconds, MAX_HEDGE_SECONDS / 4)
-        )
+        hedge_seconds = max(HEDGE_SHARE * self.get_elapsed_seconds(), self.get_min_hedge_seconds())
         return min(hedge_seconds, max(round_trip_seconds, MAX_HEDGE_SECONDS))
 
     def call_after_hedges(self, hedge_count: float, callback: Callback) -> None:

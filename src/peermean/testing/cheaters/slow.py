@@ -23,7 +23,7 @@ from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.context import InstanceContext
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.phases.agreement.collection import VICTIM_DELAY_HEDGES
+from peermean.protocol.phases.agreement.deadline import VICTIM_DELAY_HEDGES
 from peermean.protocol.phases.agreement.messages import Report
 from peermean.protocol.phases.audit.messages import Attestation, ClaimCertificate
 from peermean.protocol.phases.contribution import messages

@@ -34,28 +34,21 @@ from peermean.protocol.core.quorum import compute_coverage, describe_missing_quo
 from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import (
     CERTIFICATE_FETCH_ROUND_TRIPS,
-    MAX_SLOW_MEMBER_SECONDS,
-    PARENT_SELECTION_ROUND_TRIPS,
     REPORT_ROUND_TRIPS,
     REQUEST_ROUND_TRIPS,
-    SLOW_MEMBER_SECONDS_PER_PERCENT,
 )
 from peermean.protocol.delivery.collector import Collector
 from peermean.protocol.delivery.fetcher import MessageFetcher, create_message_fetcher
 from peermean.protocol.manifest.model import AbsenceCause, Accusation, Manifest, find_dealings_without_entry
 from peermean.protocol.manifest.planning import RETRY_ABSENT_SHARE
 from peermean.protocol.phases.agreement.attestation import UnverifiedEntries
+from peermean.protocol.phases.agreement.deadline import ReportDeadline
 from peermean.protocol.phases.agreement.evidence import CertificateStore, check_certificate_count
 from peermean.protocol.phases.agreement.messages import (
     CertificateRequest,
     CertificateSet,
     Report,
 )
-
-VICTIM_DELAY_HEDGES = 2.5
-"""By how much F cheating neighbors can delay the entry of an honest member."""
-SHARE_PER_HEDGE = 0.01
-"""For each such share of awaited members, the deadline is one hedge later."""
 
 MAX_ISOLATED_SHARE = 0.03
 """That many are isolated if about 18% of the members are absent."""
@@ -72,11 +65,8 @@ CollectionCallback = Callable[[list[Entry], list[Accusation]], None]
 @dataclass
 class _Attempt:
     on_complete: CollectionCallback
-    quorum_seconds: float = math.inf
-    deadline_seconds: float = math.inf
-    """Both count from the start of the instance."""
+    deadline: ReportDeadline
     had_outage: bool = False
-    is_overdue: bool = False
     fetch_round_trips: int | None = None
     """None until the wait for reports is over."""
     uncertified_dealings: dict[tuple[int, bytes], list[int]] = field(default_factory=dict)
@@ -119,7 +109,9 @@ class ReportCollector(Step):
     def collect_reports(self, on_complete: CollectionCallback) -> None:
         """Call `on_complete(entries, accusations)` once, never synchronously, unless cancelled."""
         self.cancel()
-        attempt = self._attempt = _Attempt(on_complete)
+        attempt = self._attempt = _Attempt(
+            on_complete, ReportDeadline(self.context, self._timer, self.queue_evaluation)
+        )
         self._reports.start(
             partial(self._handle_round_trip, attempt), partial(self._evaluate_attempt, attempt)
         )
@@ -297,34 +289,6 @@ class ReportCollector(Step):
                     attempt.asked_holders.add((holder, member))
                     self.context.send(holder, CertificateRequest(member, ()))
 
-    def _shorten_deadline(self, attempt: _Attempt, awaited_count: int) -> None:
-        def handle_deadline() -> None:
-            attempt.is_overdue = True
-            self.queue_evaluation()
-
-        context, elapsed_seconds = self.context, self._timer.get_elapsed_seconds()
-        hedge_seconds, member_count = self._timer.get_hedge_seconds(), context.roster.member_count
-        attempt.quorum_seconds = min(attempt.quorum_seconds, elapsed_seconds)
-        slow_member_seconds = min(
-            SLOW_MEMBER_SECONDS_PER_PERCENT * 100 / member_count, MAX_SLOW_MEMBER_SECONDS
-        )
-        victim_hedges = VICTIM_DELAY_HEDGES + PARENT_SELECTION_ROUND_TRIPS * context.is_retry
-        deadline_seconds = max(
-            elapsed_seconds + hedge_seconds * awaited_count / (SHARE_PER_HEDGE * member_count),
-            attempt.quorum_seconds + hedge_seconds * victim_hedges,
-        )
-        deadline_seconds = max(
-            # A later one would outlast this view, and likewise every further view.
-            min(
-                deadline_seconds,
-                attempt.quorum_seconds + REPORT_ROUND_TRIPS * context.get_round_trip_seconds(),
-            ),
-            max(self._grace_end_seconds, self._timer.compute_upload_seconds()) + slow_member_seconds,
-        )
-        if deadline_seconds < attempt.deadline_seconds:
-            attempt.deadline_seconds = deadline_seconds
-            context.call_later(deadline_seconds - elapsed_seconds, handle_deadline)
-
     def _list_reported_neighbors(self, member: int) -> list[int]:
         return [
             neighbor for neighbor in self.context.roster.neighbors[member] if self._has_reported[neighbor]
@@ -352,8 +316,8 @@ class ReportCollector(Step):
             attempt.had_outage = False
             self._await_absent_members(self._timer.get_hedge_seconds(), math.inf)
         if attempt.fetch_round_trips is None:
-            if not attempt.is_overdue and (awaited_members := self._list_awaited_members()):
-                self._shorten_deadline(attempt, len(awaited_members))
+            if not attempt.deadline.is_expired and (awaited_members := self._list_awaited_members()):
+                attempt.deadline.update_deadline(len(awaited_members), self._grace_end_seconds)
                 return
             attempt.fetch_round_trips = 0
         self._unverified.resolve_certificates()
