@@ -6,13 +6,16 @@ import numpy as np
 import pytest
 
 from peermean.errors import InvalidInputError
+from peermean.files.options import ReadOptions
+from peermean.files.submissions import read_submission
 from peermean.membership.policy import SessionPolicy
 from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.curves import tabulate_curves
 from peermean.statistics.policy import check_policy
+from peermean.statistics.projection import project_submission
 from peermean.statistics.protected.inputs import MemberInputs
 from peermean.statistics.spec import Objective, SessionSpec
-from peermean.statistics.submission import validate_submission
+from peermean.statistics.submission import Submission, validate_submission
 from peermean.testing.topic import Topic
 from tests.statistics.liars import Liar, run_periods
 from tests.statistics.markets import compute_errors, generate_table
@@ -59,6 +62,35 @@ def test_the_persistent_factor_ignores_what_an_organizer_chooses():
 
 def test_a_cost_that_few_decimals_make_recognizable_does_not_reveal_its_factor():
     assert compute_inputs(2, (0, 9), decimals=0) == 2
+
+
+@pytest.mark.parametrize(
+    ("content", "fields"),
+    [
+        (b"lane,cost\nL0,7.46\n", {}),
+        (b"lane,cost\nL0,7.4\nL0,7.52\n", {}),
+        (b"lane,price,cost\nL0,1,5\nL0,7.46,0\nL0,20,9\n", {"objective": Objective("curve", max_slope=9)}),
+    ],
+)
+def test_every_value_of_decimals_rounds_the_same_noisy_cost(content, fields):
+    def compute_noisy_costs(decimals):
+        spec = create_spec([(0, 30)], mode="protected", decimals=decimals, **fields)
+        submission = read_submission(spec, content, ReadOptions(rounding="nearest", duplicates="mean"))
+        stored = Submission.from_bytes(project_submission(submission, np.arange(1)).to_bytes())
+        return np.hstack(
+            [MemberInputs.from_submission(spec, stored, bytes([n]), 0.04).costs for n in range(99)]
+        )
+
+    for decimals in (0, 1, 2):
+        expected = np.rint(compute_noisy_costs(8) / 10 ** (8 - decimals))
+        assert np.array_equal(compute_noisy_costs(decimals), expected)
+
+
+@pytest.mark.parametrize("remainder", [0.6, np.nan])
+def test_a_remainder_beyond_half_a_unit_is_rejected(remainder):
+    submission = replace(create_submissions([[700]])[0], remainders=np.array([remainder]))
+    with pytest.raises(InvalidInputError, match="remainders"):
+        validate_submission(create_spec([(0, 30)], mode="protected"), submission)
 
 
 @pytest.mark.parametrize("bounds", [(400, 1500), (2400, 9000)])

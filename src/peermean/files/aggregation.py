@@ -17,6 +17,7 @@ from peermean.statistics.submission import MAX_SUBMITTED_VOLUME, Submission
 
 _EXACT = Context(prec=MAX_PREC)
 _SPREADSHEET_PRECISION = Context(prec=15)
+_REMAINDER_DECIMALS = 4  # Drops a spreadsheet's binary rounding errors.
 _SELECTORS: dict[str, Callable[[list[Record]], Record]] = {
     "first": lambda records: records[0],
     "last": lambda records: records[-1],
@@ -48,16 +49,23 @@ class LaneAggregator:
         spec = self._spec
         present = np.zeros(spec.lane_count, np.bool_)
         costs, volumes = np.zeros((2, spec.lane_count), np.int64)
+        remainders = np.zeros(spec.lane_count)
         for index, records in lane_records.items():
             try:
-                costs[index], volumes[index] = self._read_lane(index, records)
+                costs[index], remainders[index], volumes[index] = self._read_lane(index, records)
                 present[index] = True
             except _LaneError as error:
                 self._findings.reject_records(error.records, spec.lane_names[index], str(error))
-        return Submission(present, costs, volumes if self._needs_volumes else None)
+        remainders = remainders.round(_REMAINDER_DECIMALS)
+        return Submission(
+            present,
+            costs,
+            volumes if self._needs_volumes else None,
+            remainders=remainders if spec.mode == "protected" and remainders.any() else None,
+        )
 
-    def _read_lane(self, index: int, records: list[Record]) -> tuple[int, int]:
-        """Return the lane's cost in fixed-point units, and its volume."""
+    def _read_lane(self, index: int, records: list[Record]) -> tuple[int, float, int]:
+        """Return the lane's cost in fixed-point units, the remainder of that rounding, and its volume."""
         selected = records
         if len(records) > 1:
             self._check_duplicates(records)
@@ -67,14 +75,14 @@ class LaneAggregator:
             self._findings.counts["merged_row_count"] += len(records) - 1
             if self._rule in _SELECTORS:
                 selected = [_SELECTORS[self._rule](records)]
-        cost = selected[0].cost if len(selected) == 1 else self._average_costs(selected)
+        cost, remainder = (selected[0].cost, 0.0) if len(selected) == 1 else self._average_costs(selected)
         units = self._convert_to_integer(
             selected, self._cost_name, cost, self._spec.decimals, selected[0].cost_decimals
         )
         self._check_range(index, selected, cost, units)
-        return units, self._sum_volumes(
-            records if self._counts_rows else selected
-        ) if self._needs_volumes else 0
+        remainder += float(cost.scaleb(self._spec.decimals, _EXACT) - units)
+        volume = self._sum_volumes(records if self._counts_rows else selected) if self._needs_volumes else 0
+        return units, remainder, volume
 
     def _check_range(self, index: int, records: list[Record], cost: Decimal, units: int) -> None:
         if not self._spec.minimums.item(index) <= units <= self._spec.maximums.item(index):
@@ -136,8 +144,8 @@ class LaneAggregator:
                 self._findings.skip_record(record, lane, "an outlier")
         return [record for index, record in enumerate(records) if index not in skipped_indexes]
 
-    def _average_costs(self, records: list[Record]) -> Decimal:
-        """Return the mean or weighted mean, rounded to the session's decimals."""
+    def _average_costs(self, records: list[Record]) -> tuple[Decimal, float]:
+        """Return the mean or weighted mean, rounded to the session's decimals, and the remainder in units."""
         is_weighted = self._rule == "weighted-mean"
         with localcontext(_EXACT):
             total = sum(record.cost * record.quantity if is_weighted else record.cost for record in records)
@@ -146,7 +154,7 @@ class LaneAggregator:
             raise _LaneError(records, f"{self._options.volume_column} is 0 on every row")
         units = Fraction(total) * self._spec.scale / Fraction(weight)
         self._findings.counts["rounded_value_count"] += units.denominator != 1
-        return Decimal(f"{round(units)}e-{self._spec.decimals}")
+        return Decimal(f"{round(units)}e-{self._spec.decimals}"), float(units - round(units))
 
     def _sum_volumes(self, records: list[Record]) -> int:
         column = "the row count" if self._counts_rows else self._options.volume_column

@@ -47,14 +47,19 @@ def tabulate_curves(spec: SessionSpec, curves: Mapping[str, Curve]) -> Submissio
         minimizers[index] = minimizer if is_kept else min(max(minimizer, lane.min), lane.max)
     submission = Submission(present, np.rint(minimizers * spec.scale).astype(np.int64), slopes=slopes)
     validate_submission(spec, submission)
-    return _tabulate_around_minimizers(spec, curves, submission) if spec.mode == "protected" else submission
+    if spec.mode != "protected":
+        return submission
+    # `MemberInputs` compares a minimizer that the range has cut with the range's end.
+    is_at_end = (minimizers == spec.bounds / spec.scale).any(axis=0)
+    remainders = np.where(is_at_end, 0, minimizers * spec.scale - submission.costs)
+    return _tabulate_around_minimizers(spec, curves, replace(submission, remainders=remainders))
 
 
 def _tabulate_around_minimizers(
     spec: SessionSpec, curves: Mapping[str, Curve], submission: Submission
 ) -> Submission:
     size = compute_relative_grid_size(compute_min_magnitudes(spec).max())
-    grid = compute_relative_grid(submission.costs.astype(np.float64), size).T / spec.scale
+    grid = compute_relative_grid(submission.unrounded_costs, size).T / spec.scale
     slopes = np.zeros(grid.shape)
     for name, curve in curves.items():
         index = spec.lane_indexes[name]

@@ -34,6 +34,7 @@ def project_submission(submission: Submission, indexes: IntegerArray) -> Submiss
         submission.costs[indexes],
         None if submission.volumes is None else submission.volumes[indexes],
         None if submission.slopes is None else submission.slopes[indexes],
+        None if submission.remainders is None else submission.remainders[indexes],
     )
 
 

@@ -18,7 +18,7 @@ _MAX_VALUE_COUNT = 3_000_000
 _Count = Annotated[int, msgspec.Meta(ge=0, le=_MAX_VALUE_COUNT)]
 
 
-class _EncodedSubmission(msgspec.Struct, array_like=True):
+class _EncodedSubmission(msgspec.Struct, array_like=True, omit_defaults=True):
     """The arrays of a Submission, restricted to the lanes that are present."""
 
     lane_count: _Count
@@ -27,6 +27,7 @@ class _EncodedSubmission(msgspec.Struct, array_like=True):
     volumes: bytes | None
     slopes: bytes | None
     grid_size: _Count
+    remainders: bytes | None = None
 
 
 @dataclass(frozen=True, eq=False)
@@ -35,12 +36,20 @@ class Submission:
 
     `costs` are in units of 10^-decimals. `slopes` has one row per lane with the slope of the member's
     cost curve at each grid price, and `costs` then holds the price that minimizes each curve.
+    `remainders` are the fractions of a unit that rounding took from `costs`. A protected session adds
+    them before its noise, which two roundings of a cost with the organizer's `decimals` would reveal.
     """
 
     present: BooleanArray
     costs: IntegerArray
     volumes: IntegerArray | None = None
     slopes: FloatArray | None = None
+    remainders: FloatArray | None = None
+
+    @property
+    def unrounded_costs(self) -> FloatArray:
+        costs: FloatArray = self.costs + (0.0 if self.remainders is None else self.remainders)
+        return costs
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, Submission) and self.to_bytes() == other.to_bytes()
@@ -50,6 +59,7 @@ class Submission:
         return f"Submission(lane_count={len(self.present)})"
 
     def to_bytes(self) -> bytes:
+        remainders = self.remainders
         encoded = _EncodedSubmission(
             lane_count=len(self.present),
             present=np.packbits(self.present).tobytes(),
@@ -57,6 +67,7 @@ class Submission:
             volumes=None if self.volumes is None else self.volumes[self.present].astype("<i8").tobytes(),
             slopes=None if self.slopes is None else self.slopes[self.present].astype("<f8").tobytes(),
             grid_size=0 if self.slopes is None else self.slopes.shape[1],
+            remainders=None if remainders is None else remainders[self.present].astype("<f8").tobytes(),
         )
         return msgspec.msgpack.encode(encoded)
 
@@ -83,6 +94,7 @@ class Submission:
             expand_column(encoded.costs, "<i8"),
             None if encoded.volumes is None else expand_column(encoded.volumes, "<i8"),
             None if encoded.slopes is None else expand_column(encoded.slopes, "<f8", encoded.grid_size),
+            None if encoded.remainders is None else expand_column(encoded.remainders, "<f8"),
         )
 
 
@@ -121,6 +133,10 @@ def validate_structure(spec: SessionSpec, submission: Submission) -> None:
     """Raise InvalidInputError unless the result of `limit_submission` can be proved in range."""
     _check_array("present", submission.present, (spec.lane_count,), np.bool_)
     _check_array("costs", submission.costs, (spec.lane_count,), np.integer)
+    if (remainders := submission.remainders) is not None:
+        _check_array("remainders", remainders, (spec.lane_count,), np.floating)
+        if not (np.abs(remainders[submission.present]) <= 0.5).all():
+            raise InvalidInputError("remainders must be from -0.5 to 0.5")
     if spec.needs_volumes and submission.present.any():
         _check_volumes(spec, submission)
     if spec.objective is not None and spec.needs_curves and submission.present.any():

@@ -49,7 +49,7 @@ class MemberInputs:
         common_offsets, lane_offsets = derive_persistent_offsets(member_secret, spec, present)
         deviations = _COMMON_AMPLITUDE * common_offsets + _LANE_AMPLITUDE * lane_offsets
         cost_factors, volume_factors, steepness_factors = 1 + persistent_noise * deviations
-        true_costs = np.where(present, submission.costs, 0).astype(np.float64)
+        true_costs = np.where(present, submission.unrounded_costs, 0)
         # Without rounding, a cost of a few units would be recognizable, and so would its factor.
         costs = np.rint(true_costs * cost_factors)
         weights: dict[WeightName, FloatArray] = {name: np.ones(spec.lane_count) for name in ranges}
