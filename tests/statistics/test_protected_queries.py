@@ -1,5 +1,6 @@
 """What an organizer's choice of range and its colluders gain in a protected session."""
 
+import math
 from dataclasses import replace
 
 import numpy as np
@@ -158,12 +159,37 @@ def test_a_curve_with_its_minimum_at_zero_is_tabulated_across_a_negative_range()
     assert slopes == pytest.approx(2 * prices / spec.scale)
 
 
-@pytest.mark.parametrize("bounds", [(-1000, 12_000), (1000, 2300)])
-def test_parabolas_with_the_same_noisy_minimum_give_the_same_slopes(bounds):
-    spec = create_spec([bounds], mode="protected", objective=Objective("curve", max_slope=10**6))
+@pytest.mark.parametrize(
+    ("function", "expected"),
+    [
+        (lambda price: price - 900 * math.log(price), 900),
+        (lambda price: price - 100 * price**0.5, 2500),
+        (lambda price: price + 90_000 / price, 300),
+        (lambda price: np.interp(price, (900, 1500, 2400), (600, 0, 900)), 1500),
+        (lambda price: np.interp(price, (1000, 2300), (600, 0)), 2300),
+        (lambda price: -price if 1000 <= price <= 2300 else math.nan, 2300),
+        (lambda price: -price, 2300),
+        (lambda price: price, 1000),
+    ],
+)
+def test_a_function_may_be_undefined_or_concave_outside_the_range(function, expected):
+    spec = create_spec([(1000, 2300)], mode="protected", objective=Objective("curve", max_slope=9))
+    submission = tabulate_curves(spec, {"L0": function})
+    validate_submission(spec, submission)
+    assert submission.costs.item() / 100 == pytest.approx(expected, abs=0.01)
+    plain, noisy = (MemberInputs.from_submission(spec, submission, b"other", noise) for noise in (0, 0.04))
+    assert (noisy.costs == submission.costs) == (expected in (1000, 2300))
+    slope = plain.evaluate_curves(np.arange(1), np.array([[110_000.0]])) * plain.weights["steepness"]
+    assert slope.item() == pytest.approx(function(1100.5) - function(1099.5), rel=0.01)
+
+
+@pytest.mark.parametrize("bounds", [(-1000, 12_000), (1000, 2300), (1000, 1950), (2050, 4000), (0, 10**8)])
+@pytest.mark.parametrize("shape", [np.square, lambda offset: math.hypot(offset, 0.3)])
+def test_functions_of_one_shape_with_the_same_noisy_minimum_give_the_same_slopes(shape, bounds):
+    spec = create_spec([bounds], mode="protected", objective=Objective("curve", max_slope=10**8))
 
     def compute_curve_inputs(cost, persistent_noise):
-        submission = tabulate_curves(spec, {"L0": lambda price: (price - cost) ** 2})
+        submission = tabulate_curves(spec, {"L0": lambda price: 10**6 * shape(price / cost - 1)})
         return MemberInputs.from_submission(spec, submission, b"other", persistent_noise)
 
     noisy = compute_curve_inputs(2000, 0.04)

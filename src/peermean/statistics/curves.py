@@ -15,6 +15,7 @@ from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.grids import compute_grid, compute_relative_grid, compute_relative_grid_size
 from peermean.statistics.prices import DIFFERENCE_STEP
 from peermean.statistics.protected.bands import compute_min_magnitudes
+from peermean.statistics.protected.functions import find_minimizer, tabulate_slopes
 from peermean.statistics.spec import FloatArray, SessionSpec
 from peermean.statistics.submission import Submission, validate_submission
 
@@ -32,6 +33,7 @@ def tabulate_curves(spec: SessionSpec, curves: Mapping[str, Curve]) -> Submissio
     grid = compute_grid(spec, spec.objective.grid_size).T / spec.scale
     present = np.zeros(spec.lane_count, bool)
     minimizers, slopes = np.zeros(spec.lane_count), np.zeros(grid.shape)
+    resolution = np.inf if spec.mode == "protected" else 1 / spec.scale
     for name, curve in curves.items():
         if name not in spec.lane_indexes:
             raise InvalidInputError(f"lane {name!r} is not in the session's catalog")
@@ -39,7 +41,9 @@ def tabulate_curves(spec: SessionSpec, curves: Mapping[str, Curve]) -> Submissio
         lane = spec.lanes[index]
         present[index] = True
         if callable(curve):
-            slopes[index], minimizer = _tabulate_function(lane, curve, grid[index], 1 / spec.scale)
+            slopes[index], minimizer = _tabulate_function(lane, curve, grid[index], resolution)
+            if spec.mode == "protected":
+                minimizer = find_minimizer(lane, curve)
         else:
             slopes[index], minimizer = _tabulate_points(lane, curve, grid[index])
         # A protected session applies the range itself, after the noise.
@@ -65,24 +69,12 @@ def _tabulate_around_minimizers(
         index = spec.lane_indexes[name]
         lane = spec.lanes[index]
         if callable(curve):
-            slopes[index] = _extrapolate_function(lane, curve, grid[index])
+            slopes[index] = tabulate_slopes(lane, curve, grid[index])
         else:
             slopes[index], _ = _tabulate_points(lane, curve, grid[index])
     # `max_slope` has been checked only within the range.
     max_slope = (spec.objective.max_slope if spec.objective else None) or np.inf
     return replace(submission, slopes=slopes.clip(-max_slope, max_slope))
-
-
-def _extrapolate_function(lane: LaneSpec, function: Callable[[float], float], grid: FloatArray) -> FloatArray:
-    """Continue the slopes linearly beyond the range. A bend at its public end would reveal the noise."""
-    clipped = grid.clip(lane.min, lane.max)
-    prices, indexes = np.unique(clipped, return_inverse=True)
-    slopes, _ = _tabulate_function(lane, function, prices, np.inf)
-    # `MemberInputs` recognizes a minimizer that the range has cut by slopes that never change their sign.
-    has_minimum = len(prices) > 1 and slopes[0] <= 0 <= slopes[-1]
-    curvatures = np.gradient(slopes, prices) if has_minimum else np.zeros(len(prices))
-    extended: FloatArray = slopes[indexes] + curvatures[indexes] * (grid - clipped)
-    return extended
 
 
 def _tabulate_function(

@@ -73,7 +73,7 @@ class MemberInputs:
             ends = interpolate_slopes(
                 prices, slopes, np.stack([true_costs - distances, true_costs + distances])
             )
-            steepness = np.maximum(np.abs(ends).max(axis=0), ranges["steepness"][0])
+            steepness = np.maximum(np.abs(ends).max(axis=0), ranges["steepness"][0] / steepness_factors)
             weights["steepness"] = steepness * steepness_factors
             prices, slopes = prices * np.where(is_cut, 1, cost_factors), slopes / steepness
         return cls(present, costs, weights, prices, slopes)
