@@ -76,7 +76,7 @@ def test_a_cost_that_few_decimals_make_recognizable_does_not_reveal_its_factor()
 def test_every_value_of_decimals_rounds_the_same_noisy_cost(content, fields):
     def compute_noisy_costs(decimals):
         spec = create_spec([(0, 30)], mode="protected", decimals=decimals, **fields)
-        submission = read_submission(spec, content, ReadOptions(rounding="nearest", duplicates="mean"))
+        submission = read_submission(content, spec, ReadOptions(rounding="nearest", duplicates="mean"))
         stored = Submission.from_bytes(project_submission(submission, np.arange(1)).to_bytes())
         return np.hstack(
             [MemberInputs.from_submission(spec, stored, bytes([n]), 0.04).costs for n in range(99)]

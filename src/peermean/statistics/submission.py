@@ -18,7 +18,7 @@ _MAX_VALUE_COUNT = 3_000_000
 _Count = Annotated[int, msgspec.Meta(ge=0, le=_MAX_VALUE_COUNT)]
 
 
-class _EncodedSubmission(msgspec.Struct, array_like=True, omit_defaults=True):
+class _EncodedSubmission(msgspec.Struct, array_like=True):
     """The arrays of a Submission, restricted to the lanes that are present."""
 
     lane_count: _Count
@@ -69,7 +69,8 @@ class Submission:
             grid_size=0 if self.slopes is None else self.slopes.shape[1],
             remainders=None if remainders is None else remainders[self.present].astype("<f8").tobytes(),
         )
-        return msgspec.msgpack.encode(encoded)
+        # Without remainders, the bytes equal those that earlier releases stored.
+        return msgspec.msgpack.encode(msgspec.structs.astuple(encoded)[: -1 if remainders is None else None])
 
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:
