@@ -3,12 +3,16 @@
 import json
 
 import httpx
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from peermean.cli import results
 from peermean.cli.common import ExitCode
 from peermean.errors import ConflictError
+from peermean.membership.roster import load_roster
+from peermean.protocol.sessions.contributions import OpenedSession
+from peermean.testing.winsorizing import WinsorizedLane
 from tests.cli.support import run_command
 from tests.node.support import TIMEOUT_SECONDS, run_cluster
 
@@ -73,13 +77,17 @@ def test_preview_and_receipt_state_the_limits_that_then_apply(periods):
 
 
 def test_published_mean_follows_from_the_owners_contributions(periods):
+    (roster,) = map(load_roster, (periods.cluster.directory / "rosters").glob("*.json"))
     for session_id in periods.ids:
         result = periods.clients[0].get_result(session_id)
         clients = [periods.clients[int(name[-4:])] for name in result.counted]
         lanes = [client.get_contribution(session_id).lanes[0] for client in clients]
-        costs = [min(lane.cost, lane.band_max) for lane in lanes if lane.count]
+        costs = np.array([100 * lane.cost for lane in lanes if lane.count])
+        opened = OpenedSession(roster, periods.clients[0].get_outcome(session_id))
+        lane_class = opened.layout.encodings[0].lane_class
+        expected = WinsorizedLane(lane_class.knots[:, 0], 0, lane_class.format.core, costs, costs, np.nan)
         assert result.lanes[0].count == len(costs)
-        assert result.lanes[0].mean == pytest.approx(sum(costs) / len(costs), rel=0.04)
+        assert result.lanes[0].mean == pytest.approx(expected.mean / 100, rel=1e-12)
 
 
 def test_contribution_needs_the_token_and_a_counted_input(periods):

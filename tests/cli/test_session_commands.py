@@ -54,8 +54,10 @@ def test_session_from_announcement_to_verified_export(cluster, tmp_path):
     session_id = run_command("session", "create", "session.json").strip()
     prefix = session_id[:8]
     assert run_command("session", "template", prefix).split()[1] == "CHI-ATL,,400.00,60000.00"
+    clients = []
     for index, node in enumerate([node for node in cluster.nodes if not node.cheater][:10]):
-        node.create_client().wait_for_announcement(session_id, TIMEOUT_SECONDS)
+        clients.append(node.create_client())
+        clients[-1].wait_for_announcement(session_id, TIMEOUT_SECONDS)
         (tmp_path / "costs.csv").write_text(f"Lane;Rate\nCHI-ATL;{1110 + 20 * index},50\n")
         submit = (
             "session",
@@ -76,7 +78,13 @@ def test_session_from_announcement_to_verified_export(cluster, tmp_path):
 
     table = run_command("session", "result", prefix, "--timeout", TIMEOUT_SECONDS).splitlines()
     lane, count, mean = table[1].replace(",", "").split()[:3]
-    assert (lane, 5 <= int(count) <= 10, float(mean)) == ("CHI-ATL", True, pytest.approx(1200, rel=0.12))
+    for client in clients:
+        client.wait_for_result(session_id, TIMEOUT_SECONDS)
+    reports = [client.get_contribution(session_id).lanes[0] for client in clients]
+    assert [item.submitted_cost for item in reports] == [1110.5 + 20 * index for index in range(10)]
+    assert (lane, int(count)) == ("CHI-ATL", sum(item.count for item in reports))
+    assert mean == f"{clients[0].get_result(session_id).lanes[0].mean:.2f}"
+    assert float(mean) == pytest.approx(1200, rel=0.12)
     assert table[2].split()[:3] == ["ATL-CHI", "0", "-"]
     assert json.loads(run_command("session", "status", prefix, "--json"))["status"] == "done"
     assert f"{session_id[:12]}  dry-van  2027-01  yes" in run_command("session", "list")

@@ -21,6 +21,7 @@ CONSTRAINT = {"terms": dict.fromkeys(MARKET.lane_names[:2], 1), "max": MARKET.ba
 LINKED_PRICES = {"objective": {"type": "quadratic", "constraints": [CONSTRAINT]}, "max_volume": MAX_VOLUME}
 SESSION_FIELDS = {
     "protected": {"mode": "protected", "statistics": ["mean", "weighted_mean", "quartiles"], **LINKED_PRICES},
+    "protected means": {"mode": "protected", "statistics": ["weighted_mean"], "max_volume": MAX_VOLUME},
     "protected curves": {"mode": "protected", "objective": {"type": "curve", "max_slope": 100_000}},
     "noise": {"mode": "exact", "noise": 0.01},
     "exact curves": {
@@ -42,10 +43,10 @@ def create_submission(spec, market, member):
     return tabulate_curves(spec, curves)
 
 
-def run_periods(kind, period_count):
+def run_periods(kind, period_count, market=MARKET):
     simulation = Simulation(MEMBER_COUNT, seed=1)
     history = History(simulation.roster, {}, simulation.identities)
-    client, market = SimulatedClient(simulation, history), MARKET
+    client = SimulatedClient(simulation, history)
 
     def submit_inputs(session_id):
         for member in range(MEMBER_COUNT):
@@ -135,10 +136,13 @@ def test_encoder_that_distorts_inputs_is_reported_although_the_sums_match(monkey
 
     def distort_levels(self, submission, *secrets):
         values = getattr(submission, field)
-        return compute_levels(self, replace(submission, **{field: values - values // 2}), *secrets)
+        return compute_levels(self, replace(submission, **{field: 0.95 * values}), *secrets)
 
+    market = generate_market(MEMBER_COUNT, 400, seed=1, dense=True)
+    assert list_failed_checks(run_periods("protected means", 2, market)) == []
     monkeypatch.setattr(ProtectedLayout, "_compute_levels", distort_levels)
-    assert "contribution" in list_failed_checks(run_periods("protected", 2))
+    violations = run_periods("protected means", 2, market).find_violations(range(MEMBER_COUNT))
+    assert any(f"{field} are biased" in violation.description for violation in violations)
 
 
 def test_session_without_its_outcome_does_not_pass():

@@ -75,11 +75,11 @@ def test_costs_at_an_end_of_the_range_are_published_within_the_margin(cost):
 def test_widely_spread_costs_get_a_margin_that_covers_the_error():
     costs = np.random.default_rng(0).integers(40_000, 600_000, (14, 100))
     spec, topic = create_protected_spec([RANGE] * 100), Topic(20)
-    for _ in range(6):
+    for max_error in [0.075] + [0.062] * 5:
         session = topic.run_session(spec, create_submissions(costs))
         errors = np.abs(session.get_column("mean") - costs.mean(axis=0) / 100)
         assert np.mean(errors <= session.get_column("margin")) >= 0.9
-        assert np.nanmedian(100 * errors / costs.mean(axis=0)) < 0.09
+        assert np.median(100 * errors / costs.mean(axis=0)) < max_error
 
 
 @pytest.mark.parametrize("lane_count", [400, 600])
@@ -112,13 +112,15 @@ def test_every_figure_follows_from_the_contributions(kind, mode, noise):
             )
             == []
         )
+        # The other figures are checked only within their tolerance of about one bucket.
+        factor = 1.5 if spec.needs_buckets or (spec.objective and spec.objective.is_tabulated) else 1.001
         shifted = [
             replace(
                 item,
-                costs=item.costs * 1.5,
+                costs=item.costs * factor,
                 slope_prices=None
                 if item.slope_prices is None
-                else {index: item.slope_prices[index] * 1.5 for index in range(len(lanes))},
+                else {index: item.slope_prices[index] * factor for index in range(len(lanes))},
             )
             for item in contributions
         ]

@@ -49,7 +49,7 @@ def test_a_liar_barely_moves_a_weighted_price(kind, strategy):
     for prices, honest_prices in zip(
         run_periods(table, kind, strategy, 1), run_honest_periods(kind, lane_count=600), strict=True
     ):
-        assert 0.5 < np.median(compute_errors(prices, honest_prices)) <= 4
+        assert 1 < np.median(compute_errors(prices, honest_prices)) <= 3.5
 
 
 @pytest.mark.parametrize(
@@ -64,8 +64,8 @@ def test_a_liar_steers_an_exact_session(kind, min_error):
 @pytest.mark.parametrize(
     ("kind", "max_error"),
     [
-        ("mean", 2),
-        ("unweighted price", 2),
+        ("mean", 1.6),
+        ("unweighted price", 1.6),
         ("trimmed mean", 1.6),
         ("median", 2.2),
         ("weighted mean", 5.5),
@@ -89,7 +89,8 @@ def test_weights_within_the_cap_count_in_full(kind):
         )
         > 4
     )
-    for values, max_error in zip(run_periods(table, kind, period_count=3), (2, 1), strict=True):
+    max_errors = 2 if kind == "penalty price" else 1.3, 1
+    for values, max_error in zip(run_periods(table, kind, period_count=3), max_errors, strict=True):
         assert np.median(compute_errors(values, expected)) < max_error
 
 
@@ -141,7 +142,7 @@ def test_subtraction_reveals_little_about_an_absent_or_new_member(participation,
     )
     assert (exact.median_error < 1e-6, exact.lane_accuracy) == (True, 1)
     assert protected.rms_error >= 0.7
-    assert protected.lane_accuracy <= 0.72
+    assert protected.lane_accuracy <= 0.7
 
 
 @pytest.mark.parametrize(("member_count", "liar_count"), [(12, 0), (40, 1), (300, 6)])

@@ -10,7 +10,7 @@ from peermean.membership.roster import Roster
 from peermean.protocol.sessions.contributions import OpenedSession
 from peermean.statistics.results import SessionResult
 from peermean.statistics.submission import Submission
-from peermean.testing.contribution_checks import check_figures, check_submission
+from peermean.testing.contribution_checks import check_bias, check_figures, check_submission
 from peermean.testing.lane_checks import Failure
 
 
@@ -29,7 +29,7 @@ def find_session_failures(
     """
     strategies = plan.strategies if strategies is None else strategies
     roster = roster or plan.roster
-    opened, contributions = OpenedSession(roster, outcome), []
+    opened, contributions, honest_inputs = OpenedSession(roster, outcome), [], []
     for member in opened.counted:
         if strategies.get(member) == "max-input":
             contributions.append(opened.layout.create_extreme_contribution())
@@ -37,5 +37,7 @@ def find_session_failures(
         identity = (added_identities or {}).get(member) or plan.get_identity(member)
         submission = get_submission(member)
         contributions.append(opened.compute_contribution(identity, submission))
+        honest_inputs.append((identity, submission, contributions[-1]))
         yield from check_submission(opened, submission, contributions[-1])
+    yield from check_bias(opened, honest_inputs)
     yield from check_figures(roster, opened, msgspec.to_builtins(result.lanes), contributions)

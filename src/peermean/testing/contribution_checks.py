@@ -4,15 +4,18 @@ A contribution is reproduced from the member's key. The first step does not trus
 contribution with the submission, within the documented bounds of the noise.
 """
 
-from collections.abc import Iterator, Sequence
+import math
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
 
+from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.sessions.contributions import OpenedSession
 from peermean.statistics.contribution import Contribution
 from peermean.statistics.protected.layout import ProtectedLayout
+from peermean.statistics.randomness import derive_persistent_offsets
 from peermean.statistics.spec import BooleanArray, FloatArray
 from peermean.statistics.submission import Submission
 from peermean.testing.contributions import LaneContributions, check_contributions, split_contributions
@@ -22,6 +25,7 @@ from peermean.testing.reference import SOLVER_TOLERANCE, compute_linked_prices
 _MARGIN_UNITS = 1e-6
 # The largest persistent factor in its standard deviations, and the largest fresh one.
 _MAX_PERSISTENT_DEVIATIONS, _MAX_FRESH_AMPLITUDE = 2.45, 0.07
+_FALSE_FAILURE_PROBABILITY = 1e-9
 
 
 def check_submission(
@@ -34,8 +38,10 @@ def check_submission(
     volume_ends = np.minimum(volumes, spec.max_volume or 1) + 0 * signs
     if isinstance(layout, ProtectedLayout):
         amplitude = _MAX_PERSISTENT_DEVIATIONS * layout.persistent_noise
-        errors = np.abs(submission.costs) * ((1 + amplitude) * (1 + _MAX_FRESH_AMPLITUDE) - 1)
-        cost_ends = _round_outward(layout, submission.costs + signs * (errors + spec.noise_amplitudes + 1))
+        errors = np.abs(costs := submission.unrounded_costs) * (
+            (1 + amplitude) * (1 + _MAX_FRESH_AMPLITUDE) - 1
+        )
+        cost_ends = _round_outward(layout, costs + signs * (errors + spec.noise_amplitudes + 1))
         if (caps := contribution.volume_caps) is not None:
             volume_ends = np.minimum(volumes * (1 + signs * amplitude), caps) + signs * caps / 7
             volume_ends = np.where(np.isnan(caps), 1, np.minimum(volume_ends, caps))
@@ -47,6 +53,44 @@ def check_submission(
         if is_wrong.any():
             lane = spec.lane_names[is_wrong.argmax()]
             yield "contribution", f"the {name} on lane {lane!r} does not follow from the submission"
+
+
+def check_bias(
+    opened: OpenedSession, inputs: Iterable[tuple[Identity, Submission, Contribution]]
+) -> Iterator[Failure]:
+    """Yield a failure if the fresh noise of `inputs`, one for each honest member, has a bias.
+
+    Rounding hides a small distortion in each value, but not in the sum over all members and lanes.
+    """
+    spec, layout, signs = opened.spec, opened.layout, np.array([[-1.0], [1.0]])
+    if not isinstance(layout, ProtectedLayout):
+        return
+    sums = {"cost": np.zeros(2), "volume": np.zeros(2)}
+
+    def add_errors(name: str, errors: FloatArray, widths: FloatArray, is_unbiased: BooleanArray) -> None:
+        sums[name] += np.sum((errors / widths)[is_unbiased]), is_unbiased.sum()
+
+    for identity, submission, contribution in inputs:
+        common, by_lane = derive_persistent_offsets(identity.noise_secret, spec, submission.present)
+        factors = 1 + layout.persistent_noise * math.sqrt(3) * (3 * common + math.sqrt(7) * by_lane) / 4
+        costs = np.rint(submission.unrounded_costs * factors[0])
+        ends = costs + signs * (np.abs(costs) * _MAX_FRESH_AMPLITUDE + spec.noise_amplitudes)
+        lower, upper = _round_outward(layout, ends)
+        is_inside = (lower < ends[0]) & (ends[1] < upper) & (submission.costs != spec.bounds).all(axis=0)
+        add_errors(
+            "cost", contribution.costs - costs, np.maximum(upper - lower, 1), submission.present & is_inside
+        )
+        if (caps := contribution.volume_caps) is not None and submission.volumes is not None:
+            errors = contribution.volumes - np.minimum(submission.volumes * factors[1], caps)
+            is_below_cap = submission.volumes * factors[1] < caps
+            add_errors("volume", errors, caps / 7, submission.present & is_below_cap)
+    for name, (total, count) in sums.items():
+        # Hoeffding's bound for independent errors within intervals of width 1.
+        if abs(total) > math.sqrt(count * math.log(2 / _FALSE_FAILURE_PROBABILITY) / 2):
+            yield (
+                "contribution",
+                f"{count:.0f} {name}s are biased by {total / count:.1%} of their noise's width",
+            )
 
 
 def check_figures(

@@ -49,7 +49,7 @@ from peermean.statistics.contribution import Contribution
 from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission, create_extreme_submission
-from peermean.testing.contribution_checks import check_figures, check_submission
+from peermean.testing.contribution_checks import check_bias, check_figures, check_submission
 from peermean.testing.lane_checks import Failure, PublishedLanes, is_exact_session
 from peermean.testing.protection_checks import check_band_centers, check_protections
 from peermean.testing.reference import NO_ROWS, Rows, extract_rows
@@ -412,6 +412,7 @@ class History:
         self, opened: OpenedSession, lanes: list[dict[str, Any]], candidates: dict[int, list[bytes]]
     ) -> Iterator[Failure]:
         contributions: dict[tuple[int, bytes], Contribution] = {}
+        honest_inputs = {}
         for member, inputs in candidates.items():
             for encoded in inputs:
                 if lie := _create_liar_contribution(opened, self._strategies.get(member)):
@@ -420,7 +421,9 @@ class History:
                 submission = Submission.from_bytes(encoded)
                 contribution = opened.compute_contribution(self._identities[member], submission)
                 contributions[member, encoded] = contribution
+                honest_inputs[member] = self._identities[member], submission, contribution
                 yield from check_submission(opened, submission, contribution)
+        yield from check_bias(opened, honest_inputs.values())
 
         def check_inputs(inputs: dict[int, bytes]) -> Iterator[Failure]:
             selected = [contributions[item] for item in inputs.items()]
