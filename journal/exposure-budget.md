@@ -23,6 +23,10 @@ The rejected options were estimated, not built.
 Adding up all matching sets would let ten monthly regional topics exhaust a national one, although each lane is used 24 times a year. So each set is
 weighted by its share of the new submission's lanes. Random halves of a catalog then get about 120 sessions, which is 60 per lane.
 
+A match first needed 8 close lanes. Random catalogs of 20% of 2,000 lanes then got 104 sessions per lane, and at 10% none of 1,500 sessions was refused, because two such catalogs share 3 sampled lanes.
+Fewer lanes now count if their costs are equal within 0.2%, which an unrelated cost is once in about 180. Random catalogs of 50%, 30%, 20%, 10% and 3% get 55 to 59 sessions per lane,
+and 1,500 unrelated ones count at most 2. With a full ledger, the check still takes 0.6 ms.
+
 The ledger keeps 8,192 sets. Only frequent sets matter, so it evicts by frequency with dynamic aging: at 150,000 contributions a year the eviction
 threshold rises by at most 18. An inverted index would need no eviction, but with shared lanes it visits a tenth of all entries.
 
@@ -62,7 +66,8 @@ standing ones, so a flood before and after the loss left the owner 0 of 60. The 
 
 ## Left open
 
-- Renamed lanes, catalogs that share less than a quarter of their lanes, and steps above 2% get their own budgets. None of them reaches a standing submission without its owner.
-  Random catalogs of 50%, 30% and 20% of 2,000 lanes got 56, 65 and 104 sessions per lane. At 10%, none of 1,500 sessions was refused.
+- Renamed lanes and steps above 2% get their own budgets. None of them reaches a standing submission without its owner.
+- The budget limits the average over a submission's lanes. One lane that joined every random catalog of 10, 45 or 200 out of 2,000 got 609, 1,334 and 570 manual submissions.
+  The maximum over the lanes would refuse two weekly topics that share one lane, and 32 sampled lanes do not show it for large catalogs.
 - A flood stops the standing submissions of that file, and when they resume shows that its costs have moved. A limit per topic would show nothing, but would also stop topics whose costs do change.
 - `min_period_hours` remains as a spacing per topic, because rosters of 0.2.0 have signed it. It is off by default.

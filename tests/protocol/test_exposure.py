@@ -112,6 +112,27 @@ def test_random_halves_of_the_catalog_share_one_budget_per_lane(member):
     assert 110 <= member.count_accepted(halves) <= 130
 
 
+def sample_lanes(costs, lane_count, random):
+    return {name: costs[name] for name in random.choice(list(costs), lane_count, replace=False).tolist()}
+
+
+@pytest.mark.parametrize(("catalog_size", "lane_count"), [(2000, 400), (2000, 200), (200, 20), (200, 8)])
+def test_small_random_parts_of_the_catalog_share_one_budget_per_lane(member, catalog_size, lane_count):
+    costs, random, share = (
+        generate_costs(1, catalog_size),
+        np.random.default_rng(1),
+        lane_count / catalog_size,
+    )
+    parts = [sample_lanes(costs, lane_count, random) for _ in range(round(70 / share))]
+    assert 50 <= share * member.count_accepted(parts) <= 66
+
+
+def test_small_parts_of_unrelated_costs_do_not_use_up_the_budget_of_each_other(member):
+    random = np.random.default_rng(1)
+    parts = (sample_lanes(generate_costs(seed), 20, random) for seed in range(1500))
+    assert max(member.submit_costs(costs).used_count for costs in parts) <= 2
+
+
 def test_regional_topics_do_not_use_up_the_budget_of_each_other_or_of_a_national_one(member):
     regions = [dict(list(COSTS.items())[index::10]) for index in range(10)]
     assert member.count_accepted([COSTS, *regions] * 12) == 132

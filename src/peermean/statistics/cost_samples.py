@@ -2,7 +2,8 @@
 
 A summary from `differencing` matches a sample if most of the sampled lanes that it serves have a cost within
 TOLERANCE. These must be at least MIN_CLOSE_COUNT, or most lanes of the smaller set, so that unrelated sets do
-not match by chance.
+not match by chance. Fewer lanes count too if their costs are equal within 0.2% and they are at least half of
+the served ones, so that small parts of a catalog, which share few sampled lanes, still add up.
 """
 
 from typing import NamedTuple
@@ -39,18 +40,18 @@ class CostTable:
     def __init__(self, summary: bytes) -> None:
         lane_keys, costs = decode_summary(summary)
         self.lane_count = len(costs)
-        self._lane_keys = lane_keys.astype(np.uint32)
+        self.lane_keys = lane_keys.astype(np.uint32)
         logarithms = np.log(np.maximum(np.abs(costs), 2 * _MIN_COST) / _MIN_COST)
         levels = np.copysign(np.minimum(logarithms * (_TOLERANCE_LEVELS / TOLERANCE), _MAX_LEVEL), costs)
         self._levels = np.where(np.isnan(costs), _UNKNOWN_LEVEL, levels).astype(np.int16)
         self.slots = np.zeros(2 ** max(15, (_SLOTS_PER_LANE * self.lane_count).bit_length()), np.int16)
-        self.slots[self._lane_keys & (len(self.slots) - 1)] = self._levels
+        self.slots[self.lane_keys & (len(self.slots) - 1)] = self._levels
 
     def create_sample(self) -> bytes:
         """The costs select the lanes, so an organizer cannot drop the sampled ones from a catalog."""
         sample = np.empty(min(SAMPLE_SIZE, self.lane_count), _SAMPLE_TYPE)
         indexes = np.arange(len(sample)) * self.lane_count // len(sample) + int(self._levels.sum())
-        sample["lane_key"] = self._lane_keys[indexes % self.lane_count]
+        sample["lane_key"] = self.lane_keys[indexes % self.lane_count]
         return self.update_sample(sample.tobytes())
 
     def update_sample(self, encoded_sample: bytes) -> bytes:
@@ -76,22 +77,22 @@ class SampleIndex:
         self._sizes[row] = len(sample)
 
     def find_matches(self, table: CostTable) -> list[Match]:
-        counts = _count_served_lanes(
-            table.slots, table.lane_count, self._lane_keys, self._levels, self._sizes
-        )
+        counts = _count_served_lanes(table.slots, table.lane_keys, self._lane_keys, self._levels, self._sizes)
         rows = np.flatnonzero(counts).tolist()
         return [Match(row, counts.item(row) / self._sizes.item(row)) for row in rows]
 
 
-@compile_kernel(numba.int16[::1], numba.int64, numba.uint32[:, ::1], numba.int16[:, ::1], numba.uint8[::1])
+@compile_kernel(
+    numba.int16[::1], numba.uint32[::1], numba.uint32[:, ::1], numba.int16[:, ::1], numba.uint8[::1]
+)
 def _count_served_lanes(
     slots: NDArray[np.int16],
-    lane_count: int,
+    served_keys: NDArray[np.uint32],
     lane_keys: NDArray[np.uint32],
     levels: NDArray[np.int16],
     sizes: NDArray[np.uint8],
 ) -> NDArray[np.uint8]:
-    """Return for each sample the number of its lanes in `slots`, or 0 if it does not match."""
+    """Return for each sample the number of its lanes that count as served, or 0 if it does not match."""
     served_counts = np.zeros(len(sizes), np.uint8)
     mask = np.uint32(len(slots) - 1)
     for row, size in enumerate(sizes):
@@ -100,7 +101,15 @@ def _count_served_lanes(
             level = slots[lane_keys[row, column] & mask]
             served_count += level != 0
             close_count += abs(level - levels[row, column]) <= _TOLERANCE_LEVELS
-        is_significant = close_count >= MIN_CLOSE_COUNT or 2 * close_count > min(size, lane_count)
+        is_significant = close_count >= MIN_CLOSE_COUNT or 2 * close_count > min(size, len(served_keys))
         if is_significant and 2 * close_count > served_count:
             served_counts[row] = served_count
+        elif 2 * close_count >= served_count > 0:
+            equal_count = 0
+            for column in range(size):
+                key = lane_keys[row, column]
+                # No majority outweighs a colliding slot here.
+                if slots[key & mask] == levels[row, column] and key in served_keys:
+                    equal_count += 1
+            served_counts[row] = equal_count * (2 * equal_count >= served_count)
     return served_counts
