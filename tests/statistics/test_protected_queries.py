@@ -127,6 +127,23 @@ def test_a_range_that_excludes_the_minimum_of_a_curve_does_not_reveal_the_factor
         assert not bounds[0] < cost < bounds[1]
 
 
+@pytest.mark.parametrize(
+    "curve",
+    [
+        lambda price: max(0, 1800 - price, price - 2000),
+        lambda price: max(0, 1900 - price),
+        lambda price: 5,
+        [(0, 0), (1900, 0), (3000, 5)],
+        [(0, 5), (3000, 5)],
+    ],
+)
+def test_a_curve_with_a_flat_part_does_not_apply_the_factor_to_the_end_of_the_range(curve):
+    spec = create_spec([(2400, 9000)], mode="protected", objective=Objective("curve", max_slope=9))
+    submission = tabulate_curves(spec, {"L0": curve})
+    for secret in range(20):
+        assert MemberInputs.from_submission(spec, submission, bytes([secret]), 0.04).costs <= 240_000
+
+
 def test_the_table_of_a_curve_depends_on_neither_the_range_nor_the_grid_size():
     inputs = []
     for bounds, grid_size in (((0, 25_000), 2), ((1700, 4000), 12)):

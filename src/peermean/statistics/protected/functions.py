@@ -26,14 +26,14 @@ def find_minimizer(lane: LaneSpec, function: Callable[[float], float]) -> float:
     lower, upper, end = lane.min, lane.max, None
     if _compute_slope(function, upper) < 0:
         lower, upper, end = upper, _MAX_PRICE, upper
-    elif _compute_slope(function, lower) > 0:
+    elif _compute_slope(function, lower) >= 0:
         lower, upper, end = -_MAX_PRICE if lower < 0 else 0, lower, lower
     interval = lower, upper
     while upper - lower > _RELATIVE_RESOLUTION * max(abs(lower), 1):
         middle = (lower + upper) / 2
         slope = _compute_slope(function, middle)
         # A price without a slope is farther from the range than the minimizer.
-        is_below = not slope > 0 if middle < lane.min else slope < 0
+        is_below = not slope >= 0 if middle < lane.min else slope < 0
         lower, upper = (middle, upper) if is_below else (lower, middle)
     is_at_limit = min(abs(lower - limit) for limit in interval) <= 2 * _compute_step(lower)
     return end if end is not None and is_at_limit else lower

@@ -59,7 +59,7 @@ class MemberInputs:
         if spec.needs_curves and submission.slopes is not None:
             slopes = np.where(present, submission.slopes.T, 0.0)
             # A minimizer that the range has cut is known to the organizer, and would reveal the factor.
-            is_cut = (true_costs == spec.minimums) & (slopes[0] > 0) | (true_costs == spec.maximums) & (
+            is_cut = (true_costs == spec.minimums) & (slopes[0] >= 0) | (true_costs == spec.maximums) & (
                 slopes[-1] < 0
             )
             costs = np.where(is_cut, true_costs, costs)
