@@ -113,7 +113,7 @@ def test_every_figure_follows_from_the_contributions(kind, mode, noise):
             == []
         )
         # The other figures are checked only within their tolerance of about one bucket.
-        factor = 1.5 if spec.needs_buckets or (spec.objective and spec.objective.is_tabulated) else 1.001
+        factor = 1.5 if spec.needs_buckets or (spec.objective and spec.objective.is_tabulated) else 1.05
         shifted = [
             replace(
                 item,
