@@ -19,14 +19,26 @@ Figures are medians (95th percentiles) in percent on lanes with 10 to 30 carrier
 |---|---|
 | Several passes, per pass | 2,683 |
 | Every field sized for 1,000 contributors; steps 1, 1, 31, 3, 1 | 4,683 (computed) |
-| **Lanes with a peak count up to 32 sized for 48; steps 1, 1, 7, 1, 1 in one element** | **3,204** |
+| Lanes with a peak count up to 32 sized for 48; steps 1, 1, 7, 1, 1 in one element | 3,204, but unsound |
+| **The same with a second public counter, of all contributors; a peak count up to 96 sized for 129** | **3,460** |
 
 Seven core steps round with a standard deviation of 3.4%, about what the fresh factor had to add anyway, so rounding replaces it. The calm error is 1.26 with 7 steps and 1.25 with 31.
-The proof has 8 bits on such a lane instead of 11. The price is a lane withheld once if its count jumps past 48. The peak count is scaled to full turnout and decays by 5% per session.
-More than 48 members at one outermost knot of such a lane overflow a field. Fuzzing published 2,320 for 1,347 that way, on a lane that grew from 24 to 58 members and fell by 60%.
-A lane that fell and lost 40% of its members inside is now withheld if any is at the highest knot. What remains needs a count that triples while most costs leave the knots, or a cartel that is the lane's majority.
+The proof has 8 bits on such a lane instead of 11. The price is a lane withheld once if its count jumps past 129, and an error of 0.75 instead of 0.6 with 33 to 96 carriers.
+The peak count is scaled to full turnout and decays by 5% per session.
 
-Not built: one counter for both outermost knots would raise the capacity to about 100, but makes `liar_bound` ambiguous. A count-only vector for lanes that are known to be thin would save 6 to 27 elements each,
+With one public counter, more than 48 members at one outermost knot overflowed a field. Fuzzing published 2,320 for 1,347 that way, on a lane that grew from 24 to 58 members and fell by 60%.
+
+| Remedy | Verdict |
+|---|---|
+| Withhold a lane that fell and has a member at the highest knot | Built first. It missed a count that triples, and a majority cartel |
+| The outermost count as the top field, sized for every member | Leaves room for 22 contributors |
+| Two lanes' counters in one element | As long as the chosen option, for a capacity of 42 that shrinks with the alliance |
+| A check sum over several lanes | Closed lanes confound it, so liars could withhold their neighbors |
+| **The count of all contributors as a public counter** | Exact for any inputs; `packing.py` has the argument. It shows how many members of a closed lane are beyond the knots |
+
+The proof for 2,000 lanes has 60 to 79 KB with either layout, depending on how the blocks fill its rows.
+
+Not built: a count-only vector for lanes that are known to be thin would save 6 to 27 elements each,
 but withholds a lane in the period in which it fills.
 
 ## The preliminary estimate and the ramp
@@ -59,6 +71,19 @@ the 2^20 range of curves (3.5%), so the number now follows the range. One liar s
 | 2.05 deviations, all of that change, and 15% beyond an outermost knot | 3.5, 95.6 | 95.4 | 90 | 93 |
 | **With the variance of omitting distant members** | 3.4, 95.5 | 96.4 | 93 | 95 |
 
+That formula covered 38% of the widest real freight lanes, whose costs run from 1.40 to 425. The table has its coverage with history, for 17 log-normal costs in a catalog of 1,000 lanes.
+
+| Distance of a cost beyond the highest knot | Deviation 0.7 | 1 | 1.5 | Those freight lanes |
+|---|---|---|---|---|
+| 15% | 69 | 31 | 13 | 38 |
+| The fourth power of the others' logarithmic spread over 0.33 | 88 | 77 | 50 | 70 |
+| **With the spread corrected for the members that both outermost knots cut off** | 97 | 98 | 99 | 96 |
+
+Margins on calm and moving lanes, and with one liar, stay the same. Taking the range's end instead would always cover, but one liar would raise every margin to about 370% in a range up to 100,000.
+So a lone distant cost among close ones is still not covered, and 7 carriers with a deviation of 1 or more get 85% in a large catalog. The constants were fitted on these data.
+
+On a grid, members at one knot were taken not to have rounded. Five costs from 1,800 to 2,000 were covered in 89.6% of 1,500 sessions, and now in 97.5%. Their mean has no bias: 1,900.2.
+
 ## History lookups
 
 With 1% new lanes, hashing each name with its range and matching through a dictionary took 2.8 of the layout's 4.5 ms on loaded nodes. Names now have cached hashes, which topics share, one AES call hashes all ranges,
@@ -68,6 +93,7 @@ and only moved lanes are searched. The layout takes 1.3 ms in a loop.
 
 Bands no longer stretch. Costs spread evenly from 400 to 6,000 over 14 carriers are 6% off instead of under 5%, and real panels with a spread of 34% to 42% are 5% to 6% off.
 A stretch from the pooled tail counts was rejected on paper: at twice the spread 6% of a lane is in each tail, and two liars are 12%. Only a split core could tell them apart, and it does not fit in one element.
+Release 0.2.0 was 2.7% off on pooled airfares (now 4.6%), and 8% and 70% on the thin and the widest freight lanes (now 17% and 72%), where it withheld 19% and 20% (now 5% and 7%).
 The margin states the error instead. A calm mean went from 0.8 to 1.3, mostly from the persistent factor.
 
 ## Attacks
@@ -79,8 +105,12 @@ A model-made review found the constraints sound. It, a second one and the author
 | On a grid, a public count of the members inside the range lets an organizer bisect a lone carrier's cost without colluders | A grid's public count has every member |
 | A range cuts a curve's minimizer to a known value, whose product with the factor then shows the factor | The minimizer is kept, or gets no factor if it is the range's end. For a function, colluders can still test whether the minimum is inside a range, with one manual submission per test |
 | With `decimals` 0, a cost of 2 is recognizable, and so is its factor | The noisy cost is rounded to whole units |
+| Costs were rounded to `decimals` before the factor, so two sessions gave a cost below 15 to 2.1% | A submission keeps the remainders, and every session rounds the same noisy cost. A persistent dither left 2.0% to 2.1%. An owner who rounds its own file per session stays exposed |
+| A function's table ended with the range: 0.95% unless it was a parabola | It is tabulated on its own domain, up to where it raises or stops being convex |
+| A curve with a flat part contributed the range's end times the factor | It counts as cut |
+| A huge `max_slope` made the public floor of the steepness the divisor of the slopes | The floor follows the factor |
 | A fresh key gives a fresh factor to average | It derives from the oldest seed |
-| A changed range forces a grid, whose histogram shows an absent outlier's step | Stated as a limit |
+| A changed range forces a grid, whose histogram shows an absent outlier's step | Stated as a limit: 67% to 69% of an absent member's lanes are identified, against 60% to 62% on bands. A new topic gives a grid too, so keeping bands across ranges would not help |
 | A curve tabulated on the organizer's grid locates its minimizer without the factor: 0.5% after 100 sessions with two grid prices | Curves are tabulated around their own minimizer. Factors on the slopes would not do, since two ranges give a ratio |
 | Public lengths inside a curve get multiplied by the factor too: the floor of the widths in a negative range (0.5% after 60 sessions), and the bend where a function meets the range's end (0.14%) | The spacing is a multiple of the minimizer, the steepness is measured at a distance divided by the factor, and slopes continue linearly. The distance alone left 0.7% |
 | That spacing grew fourfold where the true minimizer fell below half of the floor. With `min` at -999 and -1,001, the slope beside a kink at 2,000 was 1.0 and 0.28, which allows a binary search | The spacing depends on the minimizer alone, and a negative range adds outer rows. A secret threshold would still give one bit per session |

@@ -48,8 +48,8 @@ class Submission:
 
     @property
     def unrounded_costs(self) -> FloatArray:
-        costs: FloatArray = self.costs + (0.0 if self.remainders is None else self.remainders)
-        return costs
+        costs = self.costs.astype(np.float64)
+        return costs if self.remainders is None else costs + self.remainders
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, Submission) and self.to_bytes() == other.to_bytes()
