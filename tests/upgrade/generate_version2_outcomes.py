@@ -22,13 +22,14 @@ KINDS = ("mean", "median", "weighted price", "penalty price", "curve price")
 COST_FACTORS = (1, 1.02, 1.9)
 
 
-def write_outcomes(directory):
-    table = generate_table(1, 36, lane_count=24, member_count=200)
+def write_outcomes(directory, kinds=KINDS, table=None):
+    table = table or generate_table(1, 36, lane_count=24, member_count=200)
     simulation = Simulation(len(table.costs), seed=1)
     save_roster(simulation.roster, directory / "roster.json")
     members = range(simulation.roster.member_count)
-    cases = [(kind, "protected", period) for kind in KINDS for period in range(len(COST_FACTORS))]
-    for kind, mode, period in [*cases, ("penalty price", "exact", 3)]:
+    cases = [(kind, "protected", period) for kind in kinds for period in range(len(COST_FACTORS))]
+    cases += [(kind, "exact", 3) for kind in kinds if kind == "penalty price"]
+    for kind, mode, period in cases:
         spec = msgspec.structs.replace(table.create_spec(kind, mode), topic=kind, period=str(period))
         submissions = table.scale_costs((*COST_FACTORS, 0.9)[period]).create_submissions(spec)
         session_id = simulation.announce(spec)
