@@ -103,7 +103,7 @@ A model-made review found the constraints sound. It, a second one and the author
 | Attack | Outcome |
 |---|---|
 | On a grid, a public count of the members inside the range lets an organizer bisect a lone carrier's cost without colluders | A grid's public count has every member |
-| A range cuts a curve's minimizer to a known value, whose product with the factor then shows the factor | The minimizer is kept, or gets no factor if it is the range's end. For a function, colluders can still test whether the minimum is inside a range, with one manual submission per test |
+| A range cuts a curve's minimizer to a known value, whose product with the factor then shows the factor | The minimizer is kept, or gets no factor if it is the range's end |
 | With `decimals` 0, a cost of 2 is recognizable, and so is its factor | The noisy cost is rounded to whole units |
 | Costs were rounded to `decimals` before the factor, so two sessions gave a cost below 15 to 2.1% | A submission keeps the remainders, and every session rounds the same noisy cost. A persistent dither left 2.0% to 2.1%. An owner who rounds its own file per session stays exposed |
 | A function's table ended with the range: 0.95% unless it was a parabola | It is tabulated on its own domain, up to where it raises or stops being convex |
@@ -114,7 +114,7 @@ A model-made review found the constraints sound. It, a second one and the author
 | A curve tabulated on the organizer's grid locates its minimizer without the factor: 0.5% after 100 sessions with two grid prices | Curves are tabulated around their own minimizer. Factors on the slopes would not do, since two ranges give a ratio |
 | Public lengths inside a curve get multiplied by the factor too: the floor of the widths in a negative range (0.5% after 60 sessions), and the bend where a function meets the range's end (0.14%) | The spacing is a multiple of the minimizer, the steepness is measured at a distance divided by the factor, and slopes continue linearly. The distance alone left 0.7% |
 | That spacing grew fourfold where the true minimizer fell below half of the floor. With `min` at -999 and -1,001, the slope beside a kink at 2,000 was 1.0 and 0.28, which allows a binary search | The spacing depends on the minimizer alone, and a negative range adds outer rows. A secret threshold would still give one bit per session |
-| The linear continuation hid that the range had cut a parabola's minimizer, so the member contributed the range's end times its factor | Such a function is not continued. A Python function is called only within the range, so its slopes then have no factor; points have no such limit |
+| The linear continuation hid that the range had cut a parabola's minimizer, so the member contributed the range's end times its factor | The minimizer is sought beyond the range too. A curve without any is not continued, and its slopes have no factor |
 | Ranks from the plain sums let five liars move a trimmed mean by 168% in a wide range | They use the winsorized sums |
 | A `min` of -1 made every width relative to a quarter of the range: one liar 6.5% | The floor is at most four times the negative part |
 | The factor took costs near the range's end beyond it, and 9% of such lanes were withheld | A cost up to 8% beyond the range is inside |
