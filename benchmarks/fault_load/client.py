@@ -173,12 +173,20 @@ class Owner:
                     tasks.create_task(_attempt_request(self._revise_input(state.id)))
                 elif self._is_late_submission_due(state):
                     tasks.create_task(_attempt_request(self._submit_late_file(state.id)))
-        if self._member in self._context.plan.strategies:
-            return
-        deadline_seconds = self._context.recorder.get_seconds() + POLL_SECONDS  # Reads must not delay writes.
-        for state in listed:
-            is_unread = state.status in FINAL_STATUSES and state.id not in self._answered_ids
-            if is_unread and self._context.recorder.get_seconds() < deadline_seconds:
+        if self._member not in self._context.plan.strategies:
+            await self._read_answers(listed)
+
+    async def _read_answers(self, listed: list[ListedSession]) -> None:
+        """While a burst runs, read one per poll, or reading all again after a restart would slow it."""
+        context = self._context
+        unread = [
+            item for item in listed if item.status in FINAL_STATUSES and item.id not in self._answered_ids
+        ]
+        running_ids = (item.id for item in listed if item.status in ("running", "delayed"))
+        is_burst_running = any(context.sessions[key].kind == "burst" for key in running_ids)
+        deadline_seconds = context.recorder.get_seconds() + POLL_SECONDS  # Reads must not delay writes.
+        for state in unread[-1:] if is_burst_running else unread:
+            if context.recorder.get_seconds() < deadline_seconds:
                 await self._read_answer(state)
 
     def _is_late_submission_due(self, state: ListedSession) -> bool:
