@@ -13,6 +13,7 @@ The dealing took 3.5 s of a 7.6 s burst, about half of it waiting, and saturated
 No timeout fixes the second point. Now the issuer fingerprints the mask under the late challenge, and its holders sign that separately: a *late binding*. The later of two neighbors always has
 the other's offer, so their edge exists at any delay. With that change alone, three instances had no omission and no retry. In one, three starved members still reported that they had
 given up, probably because they took their own neighbors for down. Such a report is no longer final.
+With all changes, three bursts of 5 sessions counted every honest member. Before the last changes to the deadline, and with other jobs on those cores, one of three lost a starved member to it.
 
 A late binding needs three signers per block. It survives any one silent holder of eight, but not every two, so the rounds still wait briefly.
 

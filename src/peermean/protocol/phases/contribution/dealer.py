@@ -3,6 +3,7 @@
 1. Send each mask user the encrypted seeds of its mask, and the issuer commitment.
 2. Add the offered masks to the input, commit, and send the challenge seed to their issuers.
 3. Deal, with a binding for each user whose challenge arrived. Gather the receipts; send the certificate.
+   A later challenge gets a late binding.
 4. Use each mask whose issuer sent a certificate with a correct binding, and disclose the seeds of the others.
    Gather the entry's receipts; send the certificate.
 

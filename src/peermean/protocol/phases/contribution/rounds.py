@@ -26,14 +26,6 @@ def require_dealer(context: Context, sender: int, allowed_members: Collection[in
         require_member(sender, allowed_members)
 
 
-def require_neighborhood(context: Context, vertex: int, sender: int) -> None:
-    """Raise unless `sender` and this member are each `vertex` or one of its neighbors."""
-    if not 0 <= vertex < context.roster.member_count:
-        raise ProtocolViolationError(f"vertex {vertex} is not a member")
-    if not {sender, context.own_index} <= {vertex, *context.roster.neighbors[vertex]}:
-        raise ProtocolViolationError(f"member {sender} shares no dealing of vertex {vertex} with this member")
-
-
 def is_isolated(context: Context, holders: Collection[int]) -> bool:
     return sum(not context.is_down(holder) for holder in holders) < RECEIPT_THRESHOLD
 
