@@ -150,10 +150,6 @@ class DealingStore:
         held = self.load_record(dealer, HeldRole)
         return Holding(dealing, held.role, held.get_block_keys()) if held else Holding(dealing, None, {})
 
-    def release_records(self) -> None:
-        """Free the records in memory. Later loads read them from the store."""
-        self._cache.clear()
-
     def _notify_listeners(self, dealer: int) -> None:
         for listener in self.holding_listeners:
             listener(dealer)
