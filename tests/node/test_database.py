@@ -93,6 +93,20 @@ def test_snapshot_of_an_interrupted_checkpoint_into_a_larger_log_is_erased(tmp_p
             assert b"secret" not in database.path.read_bytes()
 
 
+def test_logs_are_zero_beyond_the_snapshot_after_every_checkpoint(tmp_path, monkeypatch):
+    monkeypatch.setattr(database_module, "MIN_FREE_LOG_BYTES", 3000)
+    generator = random.Random(1)
+    with closing(Database(tmp_path)) as database:
+        for _ in range(40):
+            size = generator.choice((1, 500, 5000))
+            commit_values(database, {str(index): generator.randbytes(size) for index in range(50)})
+            commit_values(database, {}, is_checkpoint=True)
+            content, header = database.path.read_bytes(), database._header
+            for log, used_size in ((header.log, header.durable_log_size), (header.spare_log, 0)):
+                for offset, copy_size in log.split_copies():
+                    assert not any(content[offset + used_size : offset + copy_size])
+
+
 def test_pages_of_deleted_values_are_reused(tmp_path):
     with closing(Database(tmp_path)) as database:
         for index in range(100):

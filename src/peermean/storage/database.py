@@ -51,7 +51,7 @@ DATABASE_FILE_NAME = "store.db"
 QUARANTINE_DIRECTORY_NAME = "corrupt"
 MIN_FREE_LOG_BYTES = 200_000
 MAX_LOG_SLACK = 3
-"""A checkpoint writes the whole log, so it replaces one that is this many times too large."""
+"""Opening reads the whole log, so a checkpoint replaces one that is this many times too large."""
 MAX_WRITE_BUFFER_BYTES = 2**20
 """Adjacent values share a write up to this size. Only one write's ciphertext is in memory."""
 
@@ -128,6 +128,8 @@ class Database:
         self._allocator = _PageAllocator([HEADER_EXTENT, *logs, *extents])
         self._used_log_size = self._header.log.size // COPY_COUNT
         """The log counts as full, so the first transaction replaces it, with any torn record."""
+        self._is_spare_log_zeroed = False
+        """Each checkpoint leaves it so. Before the first, it may hold a log that a crash has left."""
         self._write_groups: list[list[_Write]] = []
         """Each group must be durable before the next is written."""
 
@@ -248,16 +250,17 @@ class Database:
             self._replace_spare_log(COPY_COUNT * round_to_pages(required_size + len(snapshot) // 2))
         old_log, new_log = self._header.log, self._header.spare_log
         self._header = Header(marker, new_log, old_log, copy_count=COPY_COUNT)
+        padded_size = 0 if self._is_spare_log_zeroed else new_log.size // COPY_COUNT
         self._write_groups += [
-            [*writes, *_list_log_writes(new_log, 0, snapshot.ljust(new_log.size // COPY_COUNT, b"\0"))],
+            [*writes, *_list_log_writes(new_log, 0, snapshot.ljust(padded_size, b"\0"))],
             [(0, encode_header(self._header))],
             _list_log_writes(old_log, 0, bytes(self._used_log_size)),
         ]
-        self._used_log_size = len(snapshot)
+        self._used_log_size, self._is_spare_log_zeroed = len(snapshot), True
 
     def _replace_spare_log(self, size: int) -> None:
         """Record a new extent in the header before it gets a snapshot, so that a restart can erase it."""
-        old_extent = self._header.spare_log
+        old_extent, self._is_spare_log_zeroed = self._header.spare_log, False
         self._header = msgspec.structs.replace(self._header, spare_log=self._allocator.allocate_extent(size))
         self._allocator.free_extent(old_extent)
         # A crash may have interrupted the previous checkpoint before it overwrote `old_extent`.
