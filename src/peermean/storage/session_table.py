@@ -12,7 +12,10 @@ CREATE TABLE IF NOT EXISTS sessions (
 );
 CREATE UNIQUE INDEX IF NOT EXISTS sessions_by_id ON sessions (id, announced_at);
 CREATE INDEX IF NOT EXISTS sessions_by_position ON sessions (roster_version, announced_at, id, search_text);
-CREATE INDEX IF NOT EXISTS sessions_by_topic ON sessions (topic, roster_version, announced_at, id);
+-- A covering index, because each comparison reads all rows of its topic.
+CREATE INDEX IF NOT EXISTS sessions_by_topic ON sessions (
+    topic, roster_version, announced_at, id, period, status, finished_at, normalized_name
+);
 CREATE INDEX IF NOT EXISTS sessions_by_period ON sessions (period);
 CREATE INDEX IF NOT EXISTS sessions_by_name ON sessions (normalized_name);
 CREATE INDEX IF NOT EXISTS sessions_by_finish ON sessions (finished_at);
