@@ -57,7 +57,11 @@ class ConsentStore:
         prefix = _get_topic_prefix(spec)
         latest_id = self._store.read(prefix + _LATEST_SESSION_NAME)
         is_first = not self._store.list_keys(prefix) and not self._store.list_lost_keys(prefix)
-        if is_first or self._store.read(_get_terms_key(spec)) is not None:
+        # The approval of a session with the default grace period of 0.2.0 covers today's default.
+        equivalent = msgspec.structs.replace(
+            spec, grace_seconds=spec.grace_seconds or UNENCODED_GRACE_SECONDS
+        )
+        if is_first or any(self._store.read(_get_terms_key(item)) for item in (spec, equivalent)):
             if latest_id is None:
                 self.approve_terms(session_id, spec)
             return spec
@@ -80,9 +84,5 @@ def _get_topic_prefix(spec: SessionSpec) -> str:
 
 
 def _get_terms_key(spec: SessionSpec) -> str:
-    # The approval of a session with the default grace period of 0.2.0 covers today's default.
-    grace_seconds = spec.grace_seconds or UNENCODED_GRACE_SECONDS
-    terms = encode_spec(
-        msgspec.structs.replace(spec, topic="", period="", closes_at=None, grace_seconds=grace_seconds)
-    )
+    terms = encode_spec(msgspec.structs.replace(spec, topic="", period="", closes_at=None))
     return _get_topic_prefix(spec) + compute_digest("terms", terms)[:16].hex()
