@@ -48,10 +48,38 @@ Its own history, which takes 2.8 ms, counts as the topic's newest at once, but i
 | Peak memory, MB | 127, 136, 131 | 132, 137, 132 |
 | Peak memory in the first run, MB | 152, 145, 158 | 164, 181, 169 |
 
-The first run has several slots, and a waiting history probably keeps its layout alive during the next one. That was not examined.
+The guess was that a waiting history keeps its layout alive. On later code that explains 2 MB, and the first run's higher peak no longer occurs.
+First runs, alternating:
+
+| History | Peak of 32 nodes, MB | Peak of 100 nodes, MB | CPU after the close on 32 nodes, ms |
+|---|---|---|---|
+| Deferred, which stays | 124.8, 125.0 | 113.6, 115.2 | 21.3, 26.4 |
+| Computed at once | 123.0, 123.3 | 109.6, 116.8 | 25.9, 25.2 |
 
 Archiving took 3.2 to 4.8 ms per session against a goal of 1 ms. It waits until no instance runs, so the bursts do not include it. In its profile, SQL statements take 27%,
 compression 21% and decompressing dictionaries 9%. Archiving a log of 16,000 small sessions took 48 CPU-seconds, with one stall of 1.3 s for the plan.
+
+## Reads and writes at 150,000 sessions
+
+| Cost | Profile, in CPU time | Verdict |
+|---|---|---|
+| Listing a topic's 3,750 sessions, in every comparison | 22 ms, half of it table lookups | A covering index: 10 ms |
+| A result that is not cached | 13 ms to derive, 1 ms to read | Unchanged. Stored figures would exceed the goal for bytes |
+| A search without a match | 31 ms; 24 with `GLOB`; 20 on an index of the text alone | Unchanged. Only FTS5's trigrams would avoid the scan, and they need SQLite 3.34 |
+| A checkpoint | Wrote at least 400 KB of zeros into a log that was already zeroed | Skipped after a process's first checkpoint |
+| A submission of 900 lanes, and its summary | 4.8 and 5.7 KB per copy | Unchanged. zstd level 3 gives 5.2 and 5.9, and transposed bytes 4.2 and 6.6 |
+
+## Outcomes that are fetched while the totals are in transit
+
+A member requests an outcome two round trips after a neighbor has finished it. Waiting longer saves bytes but no time, and delays the members whose
+own mixing is stuck, so the wait stays. Seconds from the manifest to the last result, and KB sent per member, in the simulator with 80 members and 125,000 elements:
+
+| Added wait, as a share of the time since the manifest | 20 Mbit/s | 20 Mbit/s, 2 replicas pause | 100 Mbit/s, 10% pause |
+|---|---|---|---|
+| None | 5.88; 4,356 | 7.09; 4,123 | 4.98; 5,492 |
+| 0.4 | 5.88; 4,004 | 11.79; 3,899 | 6.59; 5,451 |
+| None, with one wait per outcome and 64 concurrent requests instead of 8 | 5.88; 4,579 | 6.62; 4,453 | 4.79; 5,510 |
+| 0.1, likewise | 5.88; 4,228 | 7.24; 4,145 | 5.29; 5,451 |
 
 ## An empty disk
 
@@ -81,7 +109,6 @@ The test of archived sessions failed once after SIGKILL. Two differences were th
   hides the real one until forks have spread. Both windows also exist without skipping.
 - Sessions that finished before the upgrade are in no checkpoint, so an empty disk still fetches them in order.
 - The first exact submission after a start loads every summary into the repeat filter, at 0.24 ms each. It yields to the event loop, and the filter's memory is linear.
-- A topic's history derives each result that is not cached, at 15 to 30 ms each. A search that matches nothing scans an index of all sessions.
 - The first run at 150,000 sessions showed 70 MB of memory and 100 MB per checkpoint. Its generator had put two keys per session under a prefix that is never archived.
   A new kind of per-session key needs its prefix in `node/archiver.py`. The published run reused that store, with those keys moved.
 - Linux's `write_bytes` counted 5 MB for a small session whose write calls had 0.85 MB, probably because it counts each dirtied large folio whole. The benchmark counts the calls' bytes.

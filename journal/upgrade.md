@@ -30,3 +30,22 @@ A protected outcome holds sums relative to bands, and the bands follow from its 
 |---|---|
 | Certify the rendered result as well | Not built. It would detect the change, but could not serve the old figures |
 | Pin stored outcomes in a test | Chosen: 16 outcomes of five kinds, with one to three passes. Changing the half-width from 29% to 30% fails it |
+
+## Releases that are killed in a burst
+
+`tests/upgrade/check_live_upgrade.py` runs 12 nodes of each installed release, kills them during a burst, and compares every export after the upgrade,
+the archiving, a restored backup and a lost disk. A kill rarely hits the few milliseconds in which only one node has an outcome. So each release's simulator also
+saved all disks at each new lock or outcome, and the current one started from them, with the organizer and the members that had finished 25 s late.
+
+| Found | Fix |
+|---|---|
+| One member of 0.2.0 had stored a cancellation, and the others gave the session a result. A lock on a refusal had counted as no lock | It counts for the sessions that the refusal cancels |
+| Approvals of a topic with `grace_seconds` 0 had another key, so its standing submissions stopped | The key is that of 0.2.0 again |
+
+- A locked session without an outcome stays `delayed`. Refusing it was not built: a member that has not upgraded, or has lost its disk, may have announced its result.
+- A session of 0.2.0 between two passes runs again, with new noise, and can be cancelled.
+- A member of 0.2.0 could lock on a manifest for another composition than its own. The flag then covers its own sessions instead. This was read from the code, not reproduced.
+- 5,399 random specifications that the two releases accepted and encoded still verify.
+
+The tests of the released clusters had timed out twice, which looked like a race under load. Both runs had an unfinished encoder that wrote `"noise": 0.0`,
+so no released announcement was canonical, and the member with an empty disk rejected every reply. That commit fails each time.
