@@ -14,7 +14,12 @@ from peermean.crypto.hashing import compute_digest
 from peermean.membership.roster import Roster
 from peermean.node.earlier_result_store import OUTCOME_PREFIX, SESSION_PREFIX, SPEC_PREFIX
 from peermean.node.host import get_key_prefix
-from peermean.node.session_index import create_row, read_recent_earlier_rows, read_recent_records
+from peermean.node.session_index import (
+    count_recent_results,
+    create_row,
+    read_recent_earlier_rows,
+    read_recent_records,
+)
 from peermean.protocol.core.host import LOCK_PREFIX
 from peermean.protocol.sessions.history import HISTORY_PREFIX
 from peermean.protocol.sessions.outcome_store import COMPACT_MARKER
@@ -92,9 +97,10 @@ class Archiver:
 
     def _plan_moves(self, rosters: Sequence[Roster], retained_count: int) -> list[_Move]:
         """Sessions move in the order of their results, so that neighbors in a series are similar."""
-        store, sessions = self._store, self._plan_sessions(rosters)
-        if retained_count and len(sessions) < retained_count + MIN_BATCH_SESSION_COUNT:
+        store = self._store
+        if retained_count and count_recent_results(store, rosters) < retained_count + MIN_BATCH_SESSION_COUNT:
             return []
+        sessions = self._plan_sessions(rosters)
         rows = sorted(sessions, key=lambda row: row.finished_at)[: len(sessions) - retained_count]
         moves_by_id = {row.id.hex(): moves for row, moves in sessions.items()}
         topics = {row.id.hex(): row.topic for row in sessions}

@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from collections.abc import Iterable
 
 import msgspec
 
@@ -19,8 +20,17 @@ _record_decoder = msgspec.msgpack.Decoder(SessionRecord)
 
 def read_recent_records(store: Store, roster: Roster, state: str) -> list[SessionRecord]:
     """`state` is `finished` or `unfinished`."""
-    keys = store.list_recent_keys(f"{get_key_prefix(roster)}{state}/")
-    return [_record_decoder.decode(store.read(key) or b"") for key in keys]
+    return [_record_decoder.decode(store.read(key) or b"") for key in _list_record_keys(store, roster, state)]
+
+
+def count_recent_results(store: Store, rosters: Iterable[Roster]) -> int:
+    """Return how many finished sessions are in the log, without decoding them."""
+    finished_count = sum(len(_list_record_keys(store, roster, "finished")) for roster in rosters)
+    return finished_count + len(store.list_recent_keys(SESSION_PREFIX))
+
+
+def _list_record_keys(store: Store, roster: Roster, state: str) -> list[str]:
+    return store.list_recent_keys(f"{get_key_prefix(roster)}{state}/")
 
 
 def create_row(roster: Roster, record: SessionRecord, status: str | None = None) -> SessionRow:
