@@ -3,6 +3,7 @@
 import time
 from collections import Counter
 from collections.abc import Iterator, Mapping
+from functools import lru_cache
 
 import psutil
 from prometheus_client import generate_latest
@@ -10,6 +11,8 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from peermean.node.node import Node
+
+PSS_INTERVAL_SECONDS = 60
 
 
 def render_metrics(node: Node) -> bytes:
@@ -59,13 +62,22 @@ class _NodeCollector(Collector):
 
 def _collect_process_metrics() -> Iterator[Metric]:
     process = psutil.Process()
-    memory = process.memory_full_info()
+    proportional_bytes = _read_proportional_bytes(time.monotonic() // PSS_INTERVAL_SECONDS)
     yield CounterMetricFamily("process_cpu_seconds", "User and system CPU time.", time.process_time())
     yield GaugeMetricFamily("process_open_fds", "Open file descriptors.", process.num_fds())
-    yield GaugeMetricFamily("process_resident_memory_bytes", "Resident set size.", memory.rss)
+    yield GaugeMetricFamily("process_resident_memory_bytes", "Resident set size.", process.memory_info().rss)
     yield GaugeMetricFamily(
-        "process_proportional_memory_bytes", "Proportional set size.", getattr(memory, "pss", memory.uss)
+        "process_proportional_memory_bytes",
+        "Proportional set size, at most a minute old.",
+        proportional_bytes,
     )
+
+
+@lru_cache(maxsize=1)
+def _read_proportional_bytes(interval_number: float) -> int:
+    """Cached by `interval_number`, because the kernel visits every page, which blocks the event loop."""
+    memory = psutil.Process().memory_full_info()
+    return int(getattr(memory, "pss", memory.uss))
 
 
 def _collect_progress_metrics(node: Node) -> Iterator[Metric]:
