@@ -44,6 +44,10 @@ class LaneNames:
         self.names = _names_decoder.decode(encoded_names)
 
     @cached_property
+    def canonical_encoding(self) -> bytes:
+        return msgspec.msgpack.encode(self.names)
+
+    @cached_property
     def indexes(self) -> dict[str, int]:
         """It has fewer entries than `names` if a name is repeated."""
         return dict(zip(self.names, range(len(self.names)), strict=True))

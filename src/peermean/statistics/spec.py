@@ -206,7 +206,7 @@ def encode_spec(spec: SessionSpec) -> bytes:
     )
     parameters = msgspec.msgpack.decode(_encoder.encode(parameters), type=_EncodedParameters)
     bound_type: Literal["<i4", "<i8"] = "<i4" if (np.abs(spec.bounds) < 2**31).all() else "<i8"
-    encoded_names = memoryview(_encoder.encode(spec.lane_names))
+    encoded_names = memoryview(spec.catalog.shared_names.canonical_encoding)
     bounds = memoryview(spec.bounds.astype(bound_type).tobytes())
     # The fields of `_EncodedSpec`. Empty ones at the end are absent, as in the releases before them.
     columns = [spec.catalog.encode_attributes(), spec.catalog.encode_default_prices()]

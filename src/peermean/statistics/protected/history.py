@@ -14,6 +14,7 @@ from blake3 import blake3
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
+from peermean.statistics.catalog import LaneNames
 from peermean.statistics.protected.bands import Bands, WeightName
 from peermean.statistics.spec import BooleanArray, SessionSpec
 from peermean.statistics.version2 import history as version2_history
@@ -109,8 +110,13 @@ class History:
 def _compute_keys(spec: SessionSpec) -> NDArray[np.uint64]:
     ranges = np.ascontiguousarray((spec.bounds / spec.scale).T, "<f8").tobytes()
     range_hashes = np.frombuffer(_RANGE_CIPHER.encryptor().update(ranges), "<u8")[::2]
-    keys: NDArray[np.uint64] = range_hashes ^ np.frombuffer(b"".join(map(_hash_name, spec.lane_names)), "<u8")
+    keys: NDArray[np.uint64] = range_hashes ^ _hash_names(spec.catalog.shared_names)
     return keys
+
+
+@lru_cache(maxsize=1)
+def _hash_names(lane_names: LaneNames) -> NDArray[np.uint64]:
+    return np.frombuffer(b"".join(map(_hash_name, lane_names.names)), "<u8")
 
 
 @lru_cache(maxsize=_CACHED_NAME_COUNT)
