@@ -20,10 +20,12 @@ Figures are medians (95th percentiles) in percent on lanes with 10 to 30 carrier
 | Several passes, per pass | 2,683 |
 | Every field sized for 1,000 contributors; steps 1, 1, 31, 3, 1 | 4,683 (computed) |
 | Lanes with a peak count up to 32 sized for 48; steps 1, 1, 7, 1, 1 in one element | 3,204, but unsound |
-| **The same with a second public counter, of all contributors; a peak count up to 96 sized for 129** | **3,460** |
+| The same with a second public counter, of all contributors; a peak count up to 96 sized for 129 | 3,460 |
+| **Also 15 core steps for a peak count from 33 to 80, sized for 106** | **3,480** |
 
 Seven core steps round with a standard deviation of 3.4%, about what the fresh factor had to add anyway, so rounding replaces it. The calm error is 1.26 with 7 steps and 1.25 with 31.
-The proof has 8 bits on such a lane instead of 11. The price is a lane withheld once if its count jumps past 129, and an error of 0.75 instead of 0.6 with 33 to 96 carriers.
+The proof has 8 bits on such a lane instead of 11. The price is a lane withheld once if its count jumps past its capacity.
+With 33 to 96 carriers, 7 steps gave an error of 0.75 instead of 0.6, and monthly changes correlated with the true ones by only 0.89.
 The peak count is scaled to full turnout and decays by 5% per session.
 
 With one public counter, more than 48 members at one outermost knot overflowed a field. Fuzzing published 2,320 for 1,347 that way, on a lane that grew from 24 to 58 members and fell by 60%.

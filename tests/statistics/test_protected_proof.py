@@ -108,16 +108,19 @@ def test_totals_that_no_inputs_give_are_withheld(lane_count, has_history):
     assert np.mean([lane.withheld_reason == "invalid_totals" for lane in plan.decode_lanes(totals, 2)]) > 0.99
 
 
-@pytest.mark.parametrize("member_count", [60, 129, 130, 1000, 1261, 1262, 16_384])
+@pytest.mark.parametrize("member_count", [60, 106, 107, 129, 130, 1000, 1261, 1262, 16_384])
 @pytest.mark.parametrize("fields", [{}, {"statistics": ("weighted_mean",), "max_volume": 99}])
-def test_any_mix_of_inputs_on_a_compact_lane_is_decoded_exactly_or_withheld(member_count, fields):
+@pytest.mark.parametrize(("carrier_count", "level_count", "capacity"), [(24, 12, 129), (50, 20, 106)])
+def test_any_mix_of_inputs_on_a_compact_lane_is_decoded_exactly_or_withheld(
+    member_count, fields, carrier_count, level_count, capacity
+):
     generator, lane_count = np.random.default_rng(member_count), 5000
-    plan = create_plan(member_count, lane_count, True, 24, **fields)
+    plan = create_plan(member_count, lane_count, True, carrier_count, **fields)
     layout = plan.layout
     (levels,) = layout.create_levels(0)
     counts = np.minimum(np.rint((2 * member_count) ** generator.random(lane_count)), member_count).astype(int)
-    # Most members of a lane share a few of its 12 levels.
-    histograms = generator.multinomial(counts, generator.dirichlet(np.full(12, 0.15), lane_count)).T
+    # Most members of a lane share a few of its levels.
+    histograms = generator.multinomial(counts, generator.dirichlet(np.full(level_count, 0.15), lane_count)).T
     total, cost_sums = np.zeros(layout.length, np.int64), np.zeros(lane_count)
     for level, level_counts in enumerate(histograms):
         uniform = replace(levels, costs=np.full(lane_count, level))
@@ -127,11 +130,11 @@ def test_any_mix_of_inputs_on_a_compact_lane_is_decoded_exactly_or_withheld(memb
             total += layout.circuit.compute_output(witness).astype(np.int64) << bit
     totals, _ = open_groups(layout, (total % MODULUS).astype(np.uint32))
     expected_reasons = np.select(
-        [histograms[1:-1].sum(axis=0) < 5, counts > 129, histograms[[0, -1]].max(axis=0) > 0.6 * counts],
+        [histograms[1:-1].sum(axis=0) < 5, counts > capacity, histograms[[0, -1]].max(axis=0) > 0.6 * counts],
         ["contributors_lost", "too_many_contributors", "outside_band"],
         None,
     )
-    assert len(set(expected_reasons)) == 3 + (member_count > 129)
+    assert len(set(expected_reasons)) == 3 + (member_count > capacity)
     assert [lane.withheld_reason for lane in plan.decode_lanes(totals, 2)] == expected_reasons.tolist()
     (item,) = layout.open_classes(totals.total, totals.opened_groups)
     assert np.array_equal(item.counts[totals.opened_groups], counts[totals.opened_groups])

@@ -307,7 +307,7 @@ def test_the_owner_sees_which_values_are_limited():
     ("lane_count", "fields", "expected"),
     [
         (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "02155900811e7c9f"),
-        (600, {"objective": Objective("quadratic")}, "fb48616557160c44"),
+        (600, {"objective": Objective("quadratic")}, "97039ad4dcd91767"),
     ],
 )
 def test_results_and_history_are_bit_identical_on_every_machine(lane_count, fields, expected):

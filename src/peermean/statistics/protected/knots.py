@@ -29,8 +29,8 @@ _SMALL_LANE_COUNT = 500
 _SHORT_RATIOS = (1.3, 1.85)
 _MEDIUM_RATIOS = (1.14, 1.3, 1.55, 1.85)
 _LONG_RATIOS = (*_MEDIUM_RATIOS, 2.4, 3.4)
-# The fields of this many contributors fit in one element if the core has 7 steps and the count is public.
-_COMPACT_CAPACITY, _MAX_COMPACT_PEAK_COUNT = 129, 96
+# The largest peak count of each compact format, its core's steps, and how many contributors fit one element.
+_COMPACT_FORMATS = ((32, 7, 129), (80, 15, 106))
 _PRICE_SEGMENT_COUNT = 6
 _RANGE_TOLERANCE = 0.08
 
@@ -135,14 +135,14 @@ def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands) -> list[L
     band_extras = tuple((name, 1) for name in ranges), spec.needs_curves
     grid_extras = tuple((name, count_tiers(ends)) for name, ends in ranges.items()), spec.needs_curves
     classes = []
-    for is_selected, ratios, steps, is_compact in _list_band_formats(spec, bands):
+    for is_selected, ratios, steps, limit in _list_band_formats(spec, bands):
         if len(lanes := np.flatnonzero(is_selected & bands.has_band)):
             core = range(len(ratios), len(steps) - len(ratios))
             centers, is_signed = bands.centers[lanes], _find_signed_ranges(bounds)[lanes]
             offsets = _compute_band_offsets(bands.counts[lanes], ratios, len(core), is_signed)
             prices = centers + offsets * np.maximum(np.abs(centers), min_magnitudes[lanes])
-            capacity = min(member_count, _COMPACT_CAPACITY) if is_compact else member_count
-            lane_format = LaneFormat(steps, core, capacity, *band_extras, has_public_count=is_compact)
+            capacity = min(member_count, limit or member_count)
+            lane_format = LaneFormat(steps, core, capacity, *band_extras, has_public_count=limit is not None)
             classes.append(
                 LaneClass(lane_format, lanes, prices, bounds.take(lanes, 1), min_magnitudes[lanes])
             )
@@ -158,8 +158,8 @@ def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands) -> list[L
 
 def _list_band_formats(
     spec: SessionSpec, bands: Bands
-) -> Iterator[tuple[BooleanArray | bool, tuple[float, ...], tuple[int, ...], bool]]:
-    """Yield the lanes, the outer ratios and the steps of each format, and whether it is compact."""
+) -> Iterator[tuple[BooleanArray | bool, tuple[float, ...], tuple[int, ...], int | None]]:
+    """Yield the lanes, the outer ratios and the steps of each format, and its capacity if it is compact."""
     has_table = spec.objective is not None and spec.objective.is_tabulated
     if spec.needs_buckets or has_table or spec.lane_count <= _SMALL_LANE_COUNT:
         ratios = _LONG_RATIOS if spec.lane_count <= _SMALL_LANE_COUNT else _MEDIUM_RATIOS
@@ -168,11 +168,14 @@ def _list_band_formats(
             (1,) * spec.bucket_count if spec.needs_buckets else core_steps,
             (1,) * len(ratios),
         )
-        yield True, ratios, outer_steps + core_steps + outer_steps, False
+        yield True, ratios, outer_steps + core_steps + outer_steps, None
         return
-    is_compact = bands.peak_counts <= _MAX_COMPACT_PEAK_COUNT
-    yield is_compact, _SHORT_RATIOS, (1, 1, 7, 1, 1), True
-    yield ~is_compact, _SHORT_RATIOS, (1, 1, 31, 3, 1), False
+    is_remaining = np.ones(spec.lane_count, bool)
+    for max_peak_count, step_count, capacity in _COMPACT_FORMATS:
+        is_selected = is_remaining & (bands.peak_counts <= max_peak_count)
+        yield is_selected, _SHORT_RATIOS, (1, 1, step_count, 1, 1), capacity
+        is_remaining &= ~is_selected
+    yield is_remaining, _SHORT_RATIOS, (1, 1, 31, 3, 1), None
 
 
 def _find_signed_ranges(bounds: FloatArray) -> BooleanArray:

@@ -38,7 +38,7 @@ from peermean.statistics.spec import BooleanArray, IntegerArray
 
 SLOPE_STEPS = 15
 # Each public counter in an element takes a block of its own, and so its own rows of the proof.
-_MAX_COUNTERS_PER_ELEMENT, _LANES_PER_EXTRA_COUNTER = 3, 104
+_MAX_COUNTERS_PER_ELEMENT, _LANES_PER_EXTRA_COUNTER = 3, 88
 
 FieldName = tuple[str, int]
 """A kind of sum, and the index of its segment or knot."""
