@@ -7,7 +7,7 @@ from types import UnionType
 
 from benchmarks.fault_load import record
 from benchmarks.fault_load.parallel import ParallelHistory, map_sessions
-from benchmarks.fault_load.workload import PlannedSession, plan_sessions
+from benchmarks.fault_load.workload import LATE_VERSION, PlannedSession, plan_sessions
 from peermean.protocol.status import FINAL_STATUSES
 from peermean.statistics.submission import Submission
 from peermean.testing.history import Violation
@@ -90,7 +90,9 @@ class Replay:
                 self._last_answers[member, session_id] = reason
             case record.SubmissionRequest(member, session_id, version):
                 submission = Submission.from_bytes(self._encoded_files[session_id][member, version])
-                history.record_submission(member, session_id, submission)
+                attempt = history.record_submission(member, session_id, submission)
+                if version == LATE_VERSION:  # It must not count, even if its reply is lost.
+                    attempt.response = "rejected"
             case record.SubmissionReply(member, session_id, http_status, locking_id):
                 attempt = history.sessions[session_id].attempts[member][-1]
                 attempt.response = "accepted" if http_status == 200 else "rejected"

@@ -199,6 +199,12 @@ def test_acknowledged_correction_after_the_result_is_reported(records):
     assert list_failed_checks(records) == ["deadline", "exactness"]
 
 
+def test_unanswered_late_file_is_no_possible_input(records):
+    session_id = get_organizer_result(records).session_id
+    append_events(records, record.SubmissionRequest(0, session_id, LATE_VERSION))
+    assert Replay(records).history.sessions[session_id].attempts[0][-1].response == "rejected"
+
+
 def test_lock_of_a_refused_session_is_reported(records):
     statuses = select_events(records[0], record.Status)
     refused_id = next(event.session_id for event in statuses if event.status == "refused")
