@@ -223,3 +223,37 @@ honest members, without those of members that had a further fault of their own, 
 | B | A fifth killed, a one-way partition, and the cheating organizer | 0.17% | 99.8% | 70 |
 
 The goal of 15 s is missed in every wave, and that of 0.5% excluded in one.
+
+## The chain of slots and one-pass sessions
+
+A further model repeated the check for release 0.3.0.
+
+| The check could not see | Now |
+|---|---|
+| Periods in which lanes change, rise or are new | Each wave is one period of the burst benchmark's workload. 13 small probe sessions close 2 s later |
+| A cheating proposer or coordinator: at a random index among 1,000, it almost never leads | Such cheaters get the index that leads an early slot |
+| A stale input, unless a backup happened to precede a correction | After each backup, the owner corrects or withdraws 8 inputs |
+| `closes_at` without the organizer, and inputs after it | The `schedule` and `deadline` checks |
+| A long grace period | The `grace` check, with 30 s |
+| The exposure count, also across lost disks | The `exposure` check |
+| A member's own view of its exclusion | The `explanation` check |
+
+As a control, 24 processes ran with five planted bugs. Keeping stale inputs gave 6 `membership` and 3 `exactness` violations, closing 25 s late 6 `deadline` and 2 `schedule`,
+never deferring 7 `grace`, never charging 14 `exposure`, and omitting the reason 285 `explanation`.
+
+### Findings
+
+| Finding | Run | Outcome |
+|---|---|---|
+| After all nodes were killed 1 s into a dealing, no session finished in the remaining 240 s. The retry slot went through 16 views with live coordinators | 0fa5b60, 1,000 nodes | Not seen since 1568561. The cause is inferred: the coordinator's deadline grew with each awaited member, and exceeded the view timeout. Only the members whose own timer expires double that timeout, so it hardly grew |
+| Up to a quarter of the healthy members were "online, but had no certified contribution" in retry slots, also within their grace period | 0fa5b60, 48 nodes on an overloaded host. 2.4%, and one `grace` violation, on 1,000 | Attributed to members that became guests on a mere suspicion, which 1568561 ended |
+| The coordinator of a retry waited 7.6 s after 90% had their entries | 1568561, 1,000 nodes | Shortened in ee8af4c |
+| A session with exactly 5 inputs was refused after 106 s, because each of its five attempts lacked a submitter | 46da9cb, 48 nodes | As documented, but the `refusal` check is stricter. Neither was changed |
+| About 2% of the fresh files for exact sessions of 100 lanes count as repeated data, mostly of a protected session's file | All | Unchanged. The report counts them |
+
+### Wrong guesses
+
+- One `exactness` violation was the check's own. With all nodes down at `closes_at`, 23 unanswered late uploads gave 2^23 possible sets of inputs, beyond its search. A late upload is now never a possible input, and the same record passes.
+- With waves 60 s apart, the next wave's uploads saturated the processors during a recovery. So did clients that read every result again after a restart.
+- The simulator did not reproduce the stall, on 120 or 1,000 members. It ran without processing costs.
+- A power loss ended the command that collected the second run on 1,000 nodes, so only its first two waves have a record.
