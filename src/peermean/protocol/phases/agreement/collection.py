@@ -53,7 +53,7 @@ from peermean.protocol.phases.agreement.messages import (
 MAX_ISOLATED_SHARE = 0.03
 """That many are isolated if about 18% of the members are absent."""
 
-EARLY_POLL_SHARE = 0.05
+EARLY_POLL_SHARE = 0.03
 """In a large roster, resuming members keep reports arriving, so idleness alone would start the polls late."""
 
 MAX_EARLY_REQUEST_COUNT = 16
@@ -262,6 +262,7 @@ class ReportCollector(Step):
             attempt.fetch_round_trips += 1
         elif self._reports.has_quorum:
             self._reports.idle_round_trips += 1
+            self._query_awaited_members(attempt, self._list_awaited_members())
         elif self._is_dealing_over():
             self._reports.idle_round_trips += 1
             self._reports.poll_if_stalled()
@@ -317,8 +318,6 @@ class ReportCollector(Step):
         if attempt.fetch_round_trips is None:
             if not attempt.deadline.is_expired and (awaited_members := self._list_awaited_members()):
                 attempt.deadline.update_deadline(len(awaited_members), self._grace_end_seconds)
-                if attempt.deadline.are_reports_late():
-                    self._query_awaited_members(attempt, awaited_members)
                 return
             attempt.fetch_round_trips = 0
         self._unverified.resolve_certificates()

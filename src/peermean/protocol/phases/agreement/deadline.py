@@ -43,10 +43,6 @@ class ReportDeadline:
             self._deadline_seconds = deadline_seconds
             context.call_later(deadline_seconds - elapsed_seconds, self._handle_expiry)
 
-    def are_reports_late(self) -> bool:
-        timer = self._timer
-        return timer.get_elapsed_seconds() - self._quorum_seconds >= timer.get_min_hedge_seconds()
-
     def _handle_expiry(self) -> None:
         self.is_expired = True
         self._on_expiry()
