@@ -52,6 +52,7 @@ class Run:
         self._memory_samples: list[float] = []
         self._rejections: Counter[int] = Counter()
         self._download_slots = asyncio.Semaphore(CONCURRENT_DOWNLOADS)
+        self._announcement_locks = [asyncio.Lock() for _ in range(plan.organizer_count)]
 
     async def measure(self, checker: ResultChecker) -> dict[str, Any]:
         """Return this host's raw figures."""
@@ -118,9 +119,11 @@ class Run:
 
     async def _announce(self, session: BenchmarkSession) -> None:
         if session.organizer in self._requests.nodes:
-            created = await self._requests.request_json(
-                session.organizer, "POST", "/v1/sessions", session.document
-            )
+            # The ID depends on the order of an organizer's announcements.
+            async with self._announcement_locks[session.organizer]:
+                created = await self._requests.request_json(
+                    session.organizer, "POST", "/v1/sessions", session.document
+                )
             if created["id"] != session.session_id:
                 raise RuntimeError(f"session {session.session_id} was announced as {created['id']}")
 
