@@ -50,6 +50,15 @@ were the hard part. The workload was: with one session per organizer, or with hi
 
 Two of the three involve a correction, so owners now also correct their inputs during other faults.
 
+Sweeps of `f8e8847`, all without a violation:
+
+| Options | Runs | Virtual seconds to the last answer: median, 99th percentile, maximum |
+|---|---|---|
+| `--first-seed 22000` | 2,000 | 0.2, 11.1, 67.1 |
+| `--first-seed 360000 --organizers 1` | 1,000 | 0.2, 6.0, 64.9 |
+| `--first-seed 350000 --members 40 --absent 0.18`; 1.0% of the inputs of members without faults were excluded | 100 | 0.6, 62.1, 65.7 |
+| `--first-seed 341000 --excess-disks 3`, safety only | 200 | Some stayed delayed |
+
 ## Cost
 
 The profile is flat: no function has 4%, BLS has 4%, layouts 5%, and the recorders and the polling client about 15%. Sharing layouts or faking signatures was therefore
