@@ -1,0 +1,58 @@
+# CPU of a lone session
+
+On 1,000 nodes, a lone session cost 238 ms per node: 72 in the 7 s before the close, and 166 after it. The limit is 200, and the goal 120.
+The figures below are from a busy 32-core virtual machine. They have not been repeated on 1,000 processes.
+
+## Where the time goes
+
+The wrong guess was that work which grows with the roster dominates. 32 real nodes already cost 176 to 196 ms. A sampled simulation of 1,000 members
+took 48 ms per member, with 6 lanes and shared caches. Of that, adding vote keys had 3.7 ms, the manifest 0.6, the mixing graph 0.5 and distances 0.4.
+Only 24 members check the privacy rule. No certificate is verified twice.
+
+One of 64 real nodes, on Python 3.14, without `/metrics`:
+
+| Part | ms of 161 |
+|---|---|
+| About 340 socket writes and 300 reads, up to the engine | 33 |
+| 185 Ed25519 verifications | 11 |
+| 15 commits | 9 |
+| 3 pairings | 7 |
+| Timers, maintenance and the event loop | 19 |
+| Announcement, submission and witness | 9 |
+| Other protocol work, of which no function has over 4 ms | 73 |
+
+An idle node costs about 3 ms per second. `perf` puts 52% of all samples in the interpreter (Python 3.11) and 15% in the kernel.
+
+## Changes
+
+| Change | Gain alone | Method |
+|---|---|---|
+| Trim the heap only after 8 MB of growth | 3, 6 and 8 ms; 500 page faults fall to 30. It keeps about 2 MB | A third of 48 nodes, three sessions. Groups differ by up to 5 ms without a change |
+| Proof parameters from cached linear cost models | 1.52 to 0.03 ms per batch | Microbenchmark |
+| Vote keys in groups of four, with all subset sums | 0.8 ms for each of 3 certificates with 626 of 1,000 signers. It costs about 1 MB, and 10 ms at the start | Microbenchmark |
+| A catalog's names are encoded and hashed once | At most 0.7 ms per session, and less if its lanes change | Their share of a burst's profile |
+| The archiver counts sessions before it decodes them | Not separated | |
+| `/metrics` reads the proportional set size once a minute | 5 to 10 ms per request | Profile. The benchmark's requests are outside its CPU window, so its figure is unchanged |
+
+Together, in two concurrent clusters (`python -m benchmarks.burst --nodes 32 --seed 5 --cheater-share 0 --paused-share 0 --workload calm --runs 40,1,1,1,1,1,1`, Python 3.14, scheduler CPU time):
+
+| | Lone sessions, ms per node | Mean |
+|---|---|---|
+| Before | 180, 181, 170, 178, 179, 169 | 176 |
+| After | 176, 169, 159, 168, 154, 175 | 167 |
+
+The first lone session after a burst gains least, because the heap is still trimmed before it. The 238 ms were measured in that position.
+
+## What failed
+
+- **Cycles for a single instance** (see [speed.md](speed.md)). With a cycle of 30 ms under contention, in alternate sessions of 48 nodes, CPU after the close was
+  119, 108, 116, 108, 105 and 101 ms against 113, 123, 125, 101 and 129. The median latency rose from 0.9 to 1.2 s. That gains only where nodes share cores, and delays
+  the result there, so it was not adopted. Cycles of 8 and 10 ms gained nothing.
+- **One timer for all callbacks without a delay**, of which a session has 86: no measurable gain.
+- **Other sums of 374 vote keys** took 0.79 ms with blst, which first needs 0.1 ms to decode each key, and 1.68 ms as a multi-scalar multiplication, against 0.97.
+- **OpenSSL's Ed25519** verifies in 147 microseconds, and libsodium's in 76.
+
+## Not tried
+
+A frame costs its two ends about 0.1 ms. Dropping the 45 `ViewNotice`, `Finished` and `GossipOffer` frames would save at most 5 ms, and they are the recovery paths around paused members.
+In a calm burst, the 14 ms per session before the close are mainly the submission (7), the store's and the archive's threads (up to 4), the witness (1.5) and the announcement (1.2).
