@@ -117,3 +117,14 @@ def test_member_that_answers_probes_but_never_deals_is_reported_instead_of_await
     session.close()
     (reason,) = session.wait_for_result([0]).excluded.values()
     assert "its neighbors reported it" in reason
+
+
+def test_member_that_returns_last_from_a_restart_of_everybody_is_counted():
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    session = FreightSession(simulation, grace_seconds=LONG_GRACE_SECONDS)
+    for member in EVERYONE:
+        simulation.crash(member)
+    for member in EVERYONE:
+        simulation.call_later(20 if member == MEMBER else 0, lambda member=member: simulation.restart(member))
+    simulation.run_for(3)
+    assert run_session(session, EVERYONE)[0] == EVERYONE

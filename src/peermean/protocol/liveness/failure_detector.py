@@ -34,7 +34,7 @@ class PeerState:
     is_suspected: bool = False
     is_down: bool = False
     down_at_seconds: float = -math.inf
-    """The host's time at which it was last marked down after it had answered probes of this process."""
+    """The host's time at which it was last marked down. This process knows no earlier absence."""
     incarnation: bytes = b""
     heard_at_seconds: float = -math.inf
     watched_at_seconds: float = -math.inf
@@ -122,7 +122,7 @@ class FailureDetector:
         round_trip_seconds = self._clock.get_peer_round_trip_seconds(peer)
         round_trip_count = (silent_seconds + TOLERATED_LATENESS_SECONDS) / round_trip_seconds
         state.is_down = round_trip_count >= DOWN_ROUND_TRIPS
-        if state.is_down and state.incarnation:
+        if state.is_down:
             state.down_at_seconds = self._host.get_monotonic_seconds()
         if state.is_down or (round_trip_count >= 1 and not state.is_suspected):
             state.is_suspected = True
