@@ -2,7 +2,7 @@
 
 A session every few minutes is 150,000 a year. At 16,000 sessions, release 0.2.0 stored 280 KB for each, wrote 201 MB at each checkpoint,
 took 191 ms for the session list and 110 MB more memory, and needed 66 s before an empty disk could contribute. All but the first were linear.
-The current figures are in [Performance](../docs/performance.md#a-year-of-sessions). The host's 32 cores had a load of 50 to 170 throughout.
+The current figures are in [Performance](../docs/performance.md#a-year-of-sessions). The host's 32 cores mostly had a load of 50 to 170.
 
 ## A second tier behind the same keys
 
@@ -66,7 +66,7 @@ compression 21% and decompressing dictionaries 9%. Archiving a log of 16,000 sma
 | Listing a topic's 3,750 sessions, in every comparison | 22 ms, half of it table lookups | A covering index: 10 ms |
 | A result that is not cached | 13 ms to derive, 1 ms to read | Unchanged. Stored figures would exceed the goal for bytes |
 | A search without a match | 31 ms; 24 with `GLOB`; 20 on an index of the text alone | Unchanged. Only FTS5's trigrams would avoid the scan, and they need SQLite 3.34 |
-| A checkpoint | Wrote at least 400 KB of zeros into a log that was already zeroed | Skipped after a process's first checkpoint |
+| A checkpoint | Wrote at least 400 KB of zeros into a log that was already zeroed | Skipped after a process's first one. A small session writes 1.39 and 1.43 MB instead of 2.09 and 2.03, with 800 stored |
 | A submission of 900 lanes, and its summary | 4.8 and 5.7 KB per copy | Unchanged. zstd level 3 gives 5.2 and 5.9, and transposed bytes 4.2 and 6.6 |
 
 ## Outcomes that are fetched while the totals are in transit
@@ -112,3 +112,5 @@ The test of archived sessions failed once after SIGKILL. Two differences were th
 - The first run at 150,000 sessions showed 70 MB of memory and 100 MB per checkpoint. Its generator had put two keys per session under a prefix that is never archived.
   A new kind of per-session key needs its prefix in `node/archiver.py`. The published run reused that store, with those keys moved.
 - Linux's `write_bytes` counted 5 MB for a small session whose write calls had 0.85 MB, probably because it counts each dirtied large folio whole. The benchmark counts the calls' bytes.
+  At first it included its own health checks, up to 0.7 MB per session. They rose as the host's load fell, which hid the gain from the checkpoints.
+- A stall of 130 ms in the first run did not recur at a load of 9 to 50, where the longest was 20 ms. Its cause is unknown.

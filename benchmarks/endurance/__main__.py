@@ -86,10 +86,18 @@ def measure_requests(node):
             print_figure(f"{name}, ms", [round(first, 1), round(statistics.median(others), 1)])
 
 
+def measure_health_response_size(node):
+    with open_http_client(node) as http:
+        response = http.get("/health")
+    lines = b"HTTP/1.1 200 OK", *map(b": ".join, response.headers.raw), b"", response.content
+    return len(b"\r\n".join(lines))
+
+
 def measure_small_sessions(cluster, node):
     """Each session gets its own checkpoint, as at one session in a few minutes.
 
-    The bytes are those of all write calls, to sockets too. `write_bytes` counts each dirtied folio whole.
+    The bytes are those of all write calls, to sockets too, except the answers to the health checks.
+    `write_bytes` counts each dirtied folio whole.
     """
     process, has_ended = psutil.Process(node.get_running_pid()), threading.Event()
 
@@ -107,7 +115,8 @@ def measure_small_sessions(cluster, node):
                 time.sleep(CHECKPOINT_DELAY_SECONDS + 1)
         finally:
             has_ended.set()
-    written_bytes = process.io_counters().write_chars - start_bytes
+    health_bytes = len(latencies.result()) * measure_health_response_size(node)
+    written_bytes = process.io_counters().write_chars - start_bytes - health_bytes
     print_figure("written per small session, MB", round(written_bytes / MIN_BATCH_SESSION_COUNT / 1e6, 2))
     print_figure(
         "longest health checks, ms", [round(1000 * item) for item in sorted(latencies.result())[-5:]]
