@@ -249,7 +249,47 @@ never deferring 7 `grace`, never charging 14 `exposure`, and omitting the reason
 | Up to a quarter of the healthy members were "online, but had no certified contribution" in retry slots, also within their grace period | 0fa5b60, 48 nodes on an overloaded host. 2.4%, and one `grace` violation, on 1,000 | Attributed to members that became guests on a mere suspicion, which 1568561 ended |
 | The coordinator of a retry waited 7.6 s after 90% had their entries | 1568561, 1,000 nodes | Shortened in ee8af4c |
 | A session with exactly 5 inputs was refused after 106 s, because each of its five attempts lacked a submitter | 46da9cb, 48 nodes | As documented, but the `refusal` check is stricter. Neither was changed |
-| About 2% of the fresh files for exact sessions of 100 lanes count as repeated data, mostly of a protected session's file | All | Unchanged. The report counts them |
+| After a mass restart, a grace period of 30 s ended after 14 s: a member that had never answered its neighbors' new processes counted as down forever | 40 nodes | Changed in ddb46fa, after the last run |
+| 2 to 5% of the fresh files for exact sessions of 100 lanes count as repeated data, mostly of a protected session's file | All | Unchanged. The report counts them |
+
+### The run of commit d6f1724
+
+It used 32 virtual machines of 8 cores, which also ran the clients. Their speed varies, and the nodes logged consensus events. The options were `--nodes 1000 --seed 41 --wave-seconds 72
+--mass-faults none,none,pause-half,kill-all,none,none,pause-quarter --cheating-waves 1 --organizer-strategy forking-organizer
+--leader-strategies equivocating-proposer,stalling-proposer,forging-coordinator,isolating-coordinator`. It had 25 cheaters and, besides the mass faults, 1,394 pauses, 119 kills, 57 old disks and 59 empty ones.
+
+| Promise | Verdict | Evidence |
+|---|---|---|
+| 1. Each input is fully counted or excluded | Held | All 359 results follow from one whole submission per counted member, of 360,050 accepted uploads |
+| 2. Results are within their bounds | Held | 568,347 means, 57,810 prices and 700 medians; 3,353 lanes withheld |
+| 3. One result, which never changes | Held | 1,113,875 reads, 413,832 of them after a restart, and 29,072 certificates |
+| 4. An eavesdropper learns nothing | Not checked | A client's record cannot show it |
+| 5. Delayed or refused, never wrong | Held | Every `delayed` had a reason. The 16 refusals were for too few inputs by design, or cancellations |
+| Every session ends | Held | All 375, on every honest node |
+| Acknowledged inputs are durable, and no backup revives an earlier one | Held | 116 corrections and 173 withdrawals between a backup and its restore |
+| No period or exact data counts twice | Held | 12,967 repeats rejected |
+| `closes_at` needs no organizer, and no later input is accepted | Held | 7 sessions |
+| A member sees whether it was counted, and why not | Held | Every final status |
+| A member that is back within the grace period is counted | **Violated** | 15 of 6,667 inputs. It is excluded if it is late, or gets no certified entry, in the last attempt. Of the 10 that the check printed, 8 were on one machine |
+| The exposure count survives a lost disk | **Violated** | 3 replies of one member. Lost uses are charged to the topic's next upload. That was a wrong file, and its correction started at 1 instead of 3 |
+
+The check also reported one `error`: at the timeout, a node that was still answering had 7 results left to read for the second time.
+
+Seconds are until a member has the last result of the burst, for the members without a later fault. The last two columns are shares of acknowledged inputs.
+
+| Mass fault | Seconds from | Median | p99 | Maximum | Excluded, of the members without a fault | Of those hit only by the mass fault |
+|---|---|---|---|---|---|---|
+| None; new topics, cheating leaders and organizer | The close | 17.5 | 17.9 | 18.5 | 0.27% | |
+| None | The close | 9.0 | 9.7 | 10.8 | 0.12% | |
+| Half paused for 12 s | Its end | 13.9 | 14.8 | 16.1 | 0.74% | 0.52% |
+| All killed | Nine tenths of the processes exist | 16.9 | 17.5 | 20.8 | | 2.6% |
+| A 50:50 partition for 12 s | Its end | 16.1 | 17.7 | 19.2 | | 0.63% |
+| Power loss on all machines | Nine tenths of the processes exist | 18.2 | 21.4 | 22.9 | | 5.5% |
+| A quarter paused throughout | The close | 15.6 | 16.0 | 18.3 | 4.5% | All |
+
+- The target of a normal burst plus 6 s is met only for the pause. After the pause, the kill and the power loss, a failed slot was followed by a whole retry with ring masks.
+- The target of 0.5% excluded is missed after every mass fault. After the power loss, over half of the members that were too late were on two machines. The default grace period is 0, so nobody waits for a slow restart.
+- With a quarter paused, 33 healthy members on many machines were "online, but had no certified contribution", where the simulator loses 0.1%. A small session 24 s later lost 4. The cause is not established.
 
 ### Wrong guesses
 
