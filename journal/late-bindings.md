@@ -100,3 +100,15 @@ A coordinator ends a first attempt once 3% of the members report too few neighbo
 
 Neither change was run alone; on graphs, a single ring counts 80% at 30% absent. With obstructing cheaters and fresh pauses on top, simulations of 400 members counted 94 to 96%: a fifth of the
 live members then have exactly five live neighbors, and need all of them.
+
+### Start skew on real processes
+
+On 1,000 processes with 30% absent, retries counted only 92% of the live members, and once three in a row missed `Q`. A trace of one retry, with 693 live members, showed:
+
+- Members started it over 1.1 s (5th to 95th percentile), but the rounds of the parent selection timed out after 0.3 to 0.5 s. Simulated members start almost together.
+- 27 of 122 guests got no mask offer, all because their parent had already sent its guest list. The coordinator waited for such members until 3.4 s after the 95th percentile of the entries.
+- About 12 members with under five live neighbors did not become guests, the guest rule rejected 9 entries, and the privacy rule one.
+
+Those timeouts now begin after `START_SKEW_SECONDS`. A round still ends once every neighbor has answered or is down, but a cheater can delay a retry by that much more.
+A mere suspicion no longer ends a round; that is a precaution, which the trace did not isolate.
+The gain is shown only in the simulator. Not built: offers to a guest that is announced late, and waits that grow with consecutive retries.

@@ -21,6 +21,7 @@ from peermean.protocol.phases.contribution.messages import (
     MaskOffer,
     ParentChoice,
 )
+from peermean.protocol.phases.contribution.parent_selection import ParentSelection
 from peermean.testing.cheaters import get_engine_class
 from peermean.testing.cheaters.trials import get_first_leader
 from peermean.testing.instance_recorder import InstanceRecorder
@@ -34,6 +35,7 @@ from tests.protocol.absence_support import (
     LIVE,
     MEMBER_COUNT,
     ROSTER,
+    RetryContext,
     create_retry_engine,
     create_session,
 )
@@ -93,6 +95,24 @@ def test_maximal_silent_coalition_excludes_nobody():
     session = FreightSession(simulation, submitters=honest_members, grace_seconds=0)
     session.close()
     assert session.list_counted(session.wait_for_result(honest_members[::20])) == honest_members
+
+
+@pytest.mark.parametrize("is_suspected", [False, True])
+def test_guest_that_starts_one_second_after_its_parent_is_counted(monkeypatch, is_suspected):
+    start_selection = ParentSelection.start
+
+    def delay_start(selection, *arguments):
+        delay_seconds = 1.0 if selection.context.own_index == GUEST else 0.0
+        selection.context.call_later(delay_seconds, lambda: start_selection(selection, *arguments))
+
+    monkeypatch.setattr(ParentSelection, "start", delay_start)
+    if is_suspected:
+        monkeypatch.setattr(
+            RetryContext, "is_suspected", lambda context, peer: peer == GUEST or context.is_down(peer)
+        )
+    session = create_session()
+    session.close()
+    assert session.list_counted(session.wait_for_result([0])) == LIVE
 
 
 def test_guest_that_crashes_after_its_entry_is_opened_by_its_holders():

@@ -14,7 +14,7 @@ from functools import partial
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.dealers import create_guest_id, get_holders, get_member, get_vertex, is_guest
 from peermean.protocol.core.step import Callback, Context, Handlers, ProtocolViolationError, Step
-from peermean.protocol.core.timeouts import PARENT_SELECTION_ROUND_TRIPS
+from peermean.protocol.core.timeouts import PARENT_SELECTION_ROUND_TRIPS, START_SKEW_SECONDS
 from peermean.protocol.phases.contribution.messages import Abstention, GuestList, LiveNeighbors, ParentChoice
 from peermean.protocol.phases.contribution.rounds import is_isolated, require_member
 
@@ -57,19 +57,21 @@ class ParentSelection(Step):
         live_neighbors = tuple(peer for peer in context.neighbors if not context.is_suspected(peer))
         context.multicast(context.neighbors, LiveNeighbors(live_neighbors))
         self._begin_round(self._live_neighbors, partial(self._choose_parent, may_be_guest))
+        context.call_later(START_SKEW_SECONDS, self._start_timers)
+
+    def _start_timers(self) -> None:
         # A neighbor that has waited out one round is in time for the next.
         for round_count in range(1, ROUND_COUNT + 1):
             round_trip_count = PARENT_SELECTION_ROUND_TRIPS - ROUND_COUNT + round_count
-            context.call_after_round_trips(round_trip_count, partial(self._end_round, round_count))
+            self.context.call_after_round_trips(round_trip_count, partial(self._end_round, round_count))
 
     def stop(self) -> None:
         self._round = None
 
     def handle_peer_change(self) -> None:
-        # The manifest must omit a guest that has enough neighbors, so a suspicion does not make one.
-        has_neighbors = len(self._live_neighbors) >= RECEIPT_THRESHOLD
-        is_absent = self.context.is_suspected if has_neighbors else self.context.is_down
-        if self._round is not None and all(map(is_absent, self._awaited - self._round[0].keys())):
+        # A neighbor that is busy starting the slot is often suspected, so a suspicion ends no round.
+        is_down = self.context.is_down
+        if self._round is not None and all(map(is_down, self._awaited - self._round[0].keys())):
             self._end_round(self._round_count)
 
     def _begin_round(self, answers: dict[int, tuple[int, ...]], on_end: Callback) -> None:
