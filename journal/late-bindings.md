@@ -111,4 +111,13 @@ On 1,000 processes with 30% absent, retries counted only 92% of the live members
 
 Those timeouts now begin after `START_SKEW_SECONDS`. A round still ends once every neighbor has answered or is down, but a cheater can delay a retry by that much more.
 A mere suspicion no longer ends a round; that is a precaution, which the trace did not isolate.
-The gain is shown only in the simulator. Not built: offers to a guest that is announced late, and waits that grow with consecutive retries.
+
+Each cell is the p99 and the share of live members counted in one burst of 40 sessions. The seeds differ, and so does other code.
+
+| Outage | Before | After |
+|---|---|---|
+| 30% stop 3 s before the close | 15.1 s, 92.3% | 10.6 s, 98.8% |
+| A quarter stops 0.8 s after the close, and 5% are paused | 14.5 s, 92.0% (the traced run); another finished only after their return | 16.1 s, 92.2% |
+
+So the case that was traced did not improve, and its cause is open. It was not traced again. There, members also pause and resume during the retry: two of the 27 guests started 4 and 7 s late.
+Not built: offers to a guest that is announced late, and waits that grow with consecutive retries.
