@@ -74,7 +74,7 @@ A superseded entry names its replacement in its first line.
 | [speed-large-frames](speed-large-frames.md) | Streamed frames and an untrimmed heap avoid page faults | |
 | [speed-lone-session](speed-lone-session.md) | A lone session has little work that grows with the roster; caches and fewer trims saved 5% | |
 | [speed-memory](speed-memory.md) | Freeing states early lowered the peak by a tenth | In part |
-| [speed-realistic-burst](speed-realistic-burst.md) | One pass and fewer waits cut the realistic burst to a sixth; the roofline and the rejected designs | |
+| [speed-realistic-burst](speed-realistic-burst.md) | One pass and fewer waits cut the realistic burst to a fifth; the roofline and the rejected designs | |
 | [speed-runtime](speed-runtime.md) | Small gains in the frame path, the store and the garbage collector | |
 | [speed-startup](speed-startup.md) | Six processes compile the kernels at a first start | |
 | [speed-store](speed-store.md) | A log with reused extents replaced SQLite | In part |

@@ -24,6 +24,29 @@ The changes were measured in the order of the table, with one or two runs each. 
 - A wrong guess: that fewer hops and bytes would show at once in the realistic burst. They did not (9.6 to 10.7 s), as long as the coordinator's deadline
   and the work after the certificate stayed. Only a timeline of phases from separate machines showed that.
 
+## Against release 0.2.0
+
+Three groups of 32 machines ran at the same time. Each ran commit bd215dd and then the release, with seeds 81, 82 and 83.
+
+| p99, s | bd215dd | Release 0.2.0 |
+|---|---|---|
+| Realistic burst | 5.0, 7.3, 6.8 | 53.7, 36.2, 36.0 |
+| New topics | 15.1, 14.9, 15.6 | 37.2, 52.4, 34.0 |
+
+These are slower than the last row above, as are the calm burst (4.8 s) and the lone session (2.2 s). In between, the overflow fix made the vectors 8% longer and the deadlines changed for outages.
+The machines were also more, and their speed varied: the fastest burst took 34 ms of CPU, the others 41. The causes were not separated.
+
+## What failed, and what is left
+
+- **Earlier polls** (16eabdd, reverted). The coordinator polls late members once per round trip, which is 0.6 s after the peak. Polling as soon as 5% were missing sent the polls 0.6 s earlier, relative to the reports.
+  With the same seed, p99 went from 7.6 to 9.8 s (calm: 4.8 to 5.5 s), and the calm burst counted 99.0% instead of 100%. Answers over the 60 new connections took 0.35 to 0.7 s in the median.
+  One machine had retransmitted 4,716 SYNs, so lost handshakes are a suspect. Polls over standing links are untried.
+- **Three sessions a second** overload 256 cores. A run of 50 s had a p99 of 22 s, with 63 ms of CPU per node and session, since slots of about 12 sessions pay much fixed cost.
+  Over 10 minutes, the median per 100 sessions grew from 11 to 95 s. That run was not profiled. Sessions of one topic then overlap, which may lengthen their vectors.
+- **Counting 99.8% in every run** needs guests in a first attempt; see [late-bindings](late-bindings.md). Runs without an outage counted as few as 99.57%.
+- **A lone session** costs 234 ms, or 202 ms without cheaters; see [speed-lone-session](speed-lone-session.md).
+- **New topics** take two slots, and the first mixes for 4.5 s while the second deals. Shorter grids are untried.
+
 ## Roofline
 
 The realistic burst adds one vector of about 155,000 field elements, or 0.62 MB. In the runs of the last row:
