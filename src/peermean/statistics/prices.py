@@ -5,6 +5,7 @@ from an agreed Solution.
 """
 
 from abc import ABC, abstractmethod
+from dataclasses import replace
 from functools import cached_property
 from typing import Protocol
 
@@ -205,3 +206,24 @@ class TabulatedCost(SummedCost):
         is_consistent = lower <= upper
         lower, upper = np.clip(lower, minimums, maximums), np.clip(upper, minimums, maximums)
         return np.where(is_consistent, lower, minimums), np.where(is_consistent, upper, maximums)
+
+
+class BoundedSlopeCost(TabulatedCost):
+    """A liar's slopes are bounded at each price, so its effect follows from the same interpolation."""
+
+    def _bound_minimizers(self, liar_counts: IntegerArray) -> Interval:
+        if not liar_counts.any():
+            return super()._bound_minimizers(liar_counts)
+        table = self._table
+        lower, upper = (
+            replace(table, slopes=np.maximum.accumulate(table.slopes - liar_counts * slopes))
+            for slopes in (table.min_member_slopes, table.max_member_slopes)
+        )
+        return lower.estimate_minimizers(), upper.estimate_minimizers()
+
+    def _estimate_minimizers(self) -> FloatArray:
+        return self._table.estimate_minimizers()
+
+    @cached_property
+    def _root_bounds(self) -> Interval:
+        return self._table.prices[0], self._table.prices[-1]

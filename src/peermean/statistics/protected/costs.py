@@ -1,7 +1,6 @@
 """The summed cost of a protected session's objective, assembled from the classes of its lanes."""
 
 from collections.abc import Sequence
-from dataclasses import replace
 from functools import cached_property
 
 import numpy as np
@@ -9,7 +8,7 @@ import numpy as np
 from peermean.statistics.columns import Interval
 from peermean.statistics.component import Totals
 from peermean.statistics.constraints import PriceConstraints
-from peermean.statistics.prices import QuadraticCost, SummedCost, TabulatedCost
+from peermean.statistics.prices import BoundedSlopeCost, QuadraticCost, SummedCost
 from peermean.statistics.protected.bands import WeightName
 from peermean.statistics.protected.opening import OpenedClass, merge_columns
 from peermean.statistics.protected.sums import ClassSums
@@ -26,7 +25,7 @@ def build_cost(
 ) -> SummedCost:
     """Without `has_bounds`, the cost gives only prices, and takes half the time to build."""
     if spec.objective is not None and spec.objective.is_tabulated:
-        return _WinsorizedCost(spec, constraints, totals, _build_table(spec.objective, classes, has_bounds))
+        return BoundedSlopeCost(spec, constraints, totals, _build_table(spec.objective, classes, has_bounds))
     return QuadraticCost(spec, constraints, totals, _WinsorizedAverage(spec, classes))
 
 
@@ -64,27 +63,6 @@ class _WinsorizedAverage:
             merge_columns(self._classes, lambda item: item.sums.remove_members(1, True).weighted_means),
             merge_columns(self._classes, lambda item: item.sums.remove_members(1, False).weighted_means),
         )
-
-
-class _WinsorizedCost(TabulatedCost):
-    """A liar's slopes are bounded at each knot, so its effect follows from the same interpolation."""
-
-    def _bound_minimizers(self, liar_counts: IntegerArray) -> Interval:
-        if not liar_counts.any():
-            return super()._bound_minimizers(liar_counts)
-        table = self._table
-        lower, upper = (
-            replace(table, slopes=np.maximum.accumulate(table.slopes - liar_counts * slopes))
-            for slopes in (table.min_member_slopes, table.max_member_slopes)
-        )
-        return lower.estimate_minimizers(), upper.estimate_minimizers()
-
-    def _estimate_minimizers(self) -> FloatArray:
-        return self._table.estimate_minimizers()
-
-    @cached_property
-    def _root_bounds(self) -> Interval:
-        return self._table.prices[0], self._table.prices[-1]
 
 
 def _build_table(objective: Objective, classes: Sequence[OpenedClass], has_bounds: bool) -> SlopeTable:

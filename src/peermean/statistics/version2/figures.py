@@ -14,7 +14,7 @@ import numpy as np
 from peermean.statistics.columns import Columns, Interval
 from peermean.statistics.component import Totals
 from peermean.statistics.constraints import PriceConstraints
-from peermean.statistics.prices import QuadraticCost, SummedCost, TabulatedCost
+from peermean.statistics.prices import BoundedSlopeCost, QuadraticCost, SummedCost
 from peermean.statistics.ranks import describe_ranks
 from peermean.statistics.slope_table import SlopeTable
 from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
@@ -64,27 +64,6 @@ class BandAverage:
         values = self.compute_values()
         lower, upper = self.compute_interval(np.ones(len(values), np.int64))
         return np.maximum(values - lower, upper - values)
-
-
-class _BandTabulatedCost(TabulatedCost):
-    """A liar's slopes are bounded at each grid price, so its effect follows from the same interpolation."""
-
-    def _bound_minimizers(self, liar_counts: IntegerArray) -> Interval:
-        if not liar_counts.any():
-            return super()._bound_minimizers(liar_counts)
-        table = self._table
-        lower, upper = (
-            replace(table, slopes=np.maximum.accumulate(table.slopes - liar_counts * slopes))
-            for slopes in (table.min_member_slopes, table.max_member_slopes)
-        )
-        return lower.estimate_minimizers(), upper.estimate_minimizers()
-
-    def _estimate_minimizers(self) -> FloatArray:
-        return self._table.estimate_minimizers()
-
-    @cached_property
-    def _root_bounds(self) -> Interval:
-        return self._table.prices[0], self._table.prices[-1]
 
 
 class BandSums:
@@ -147,7 +126,7 @@ class BandSums:
 
     def read_cost(self, constraints: PriceConstraints) -> SummedCost:
         if self._encoding.has_slopes:
-            return _BandTabulatedCost(self._spec, constraints, self.totals, self._read_slope_table())
+            return BoundedSlopeCost(self._spec, constraints, self.totals, self._read_slope_table())
         return QuadraticCost(self._spec, constraints, self.totals, self.weighted_mean)
 
     def _bound_true_means(self, byzantine_bound: int) -> Interval:
