@@ -1,4 +1,4 @@
-"""The checks of `peermean.testing.history`, and those that need real processes or real time.
+"""The checks of `peermean.testing.history_checks`, and those that need real processes or real time.
 
 | Check | Violation |
 |---|---|
@@ -19,8 +19,10 @@ from collections.abc import Iterator
 from benchmarks.fault_load import record
 from benchmarks.fault_load.availability import RESTART_SECONDS, Availability
 from benchmarks.fault_load.faults import ORGANIZER_OUTAGE
+from benchmarks.fault_load.parallel import map_sessions
 from benchmarks.fault_load.replay import Replay
 from benchmarks.fault_load.workload import LATE_VERSION
+from peermean.testing import history_checks
 from peermean.testing.history import Violation
 from peermean.testing.protection_checks import is_usable_history
 
@@ -33,7 +35,11 @@ CLOCK_MARGIN_SECONDS = 0.2
 def find_violations(replay: Replay, availability: Availability) -> list[Violation]:
     members = {member for host in replay.finished_hosts for member in replay.plan.get_indexes(host)}
     violations = [
-        *replay.history.find_violations(sorted(members.difference(replay.plan.strategies))),
+        *history_checks.find_violations(
+            replay.history,
+            sorted(members.difference(replay.plan.strategies)),
+            lambda function, session_ids: map_sessions(function, session_ids, replay.process_count).values(),
+        ),
         *replay.violations,
         *_check_coverage(replay),
         *_check_history_age(replay),

@@ -6,11 +6,11 @@ from collections.abc import Collection, Iterator
 from types import UnionType
 
 from benchmarks.fault_load import record
-from benchmarks.fault_load.parallel import ParallelHistory, map_sessions
+from benchmarks.fault_load.parallel import map_sessions
 from benchmarks.fault_load.workload import LATE_VERSION, PlannedSession, plan_sessions
 from peermean.protocol.status import FINAL_STATUSES
 from peermean.statistics.submission import Submission
-from peermean.testing.history import Violation
+from peermean.testing.history import History, Violation
 
 Interval = tuple[float, float]
 
@@ -26,8 +26,8 @@ class Replay:
         self.settings = self.events[0].settings
         self.plan = self.settings.plan
         identities = [self.plan.get_identity(member) for member in range(self.plan.node_count)]
-        self.history = ParallelHistory(self.plan.roster, self.plan.strategies, identities)
-        self.history.process_count = process_count
+        self.history = History(self.plan.roster, self.plan.strategies, identities)
+        self.process_count = process_count
         self.sessions: dict[str, PlannedSession] = {}
         self.finished_hosts = {host for host, events in records.items() if isinstance(events[-1], record.End)}
         self.planned_sessions = plan_sessions(self.settings)

@@ -8,6 +8,7 @@ from peermean.protocol.phases.composition.messages import CompositionProposal
 from peermean.testing.cheaters import CHAIN_STRATEGIES, get_engine_class
 from peermean.testing.engine_adapter import DecisionRecorder, get_slot_leader
 from peermean.testing.history import History
+from peermean.testing.history_checks import find_violations
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation, create_members
 from tests.protocol.chain_support import (
@@ -49,7 +50,7 @@ def run_leader_attack(strategy, seed=0):
         session.close()
     assert_all_counted(sessions)
     assert {simulation.get_status(member, open_session.id) for member in MEMBERS} == {"open"}
-    assert history.find_violations() == []
+    assert find_violations(history) == []
     return sessions, proposal_times
 
 
@@ -90,4 +91,4 @@ def test_both_sessions_of_a_forking_organizer_end_once(seed):
     session.close()
     assert_all_counted([session])
     simulation.wait_until_final(fork_id, MEMBERS)
-    assert history.find_violations() == []
+    assert find_violations(history) == []

@@ -12,6 +12,7 @@ from peermean.statistics.curves import tabulate_curves
 from peermean.statistics.protected.layout import ProtectedLayout
 from peermean.testing.freight import MAX_VOLUME, generate_market
 from peermean.testing.history import History
+from peermean.testing.history_checks import find_violations
 from peermean.testing.simulated_client import SimulatedClient, create_spec
 from peermean.testing.simulator import Simulation
 
@@ -79,7 +80,7 @@ def copy_history(kind):
 
 
 def list_failed_checks(history):
-    return sorted({violation.check for violation in history.find_violations(history.honest_members)})
+    return sorted({violation.check for violation in find_violations(history, history.honest_members)})
 
 
 def change_first_lane(session, **fields):
@@ -89,7 +90,7 @@ def change_first_lane(session, **fields):
 
 @pytest.mark.parametrize("kind", SESSION_FIELDS)
 def test_correct_sessions_pass(kind):
-    assert get_history(kind).find_violations(range(MEMBER_COUNT)) == []
+    assert find_violations(get_history(kind), range(MEMBER_COUNT)) == []
 
 
 @pytest.mark.parametrize(
@@ -141,13 +142,13 @@ def test_encoder_that_distorts_inputs_is_reported_although_the_sums_match(monkey
     market = generate_market(MEMBER_COUNT, 400, seed=1, dense=True)
     assert list_failed_checks(run_periods("protected means", 2, market)) == []
     monkeypatch.setattr(ProtectedLayout, "_compute_levels", distort_levels)
-    violations = run_periods("protected means", 2, market).find_violations(range(MEMBER_COUNT))
+    violations = find_violations(run_periods("protected means", 2, market), range(MEMBER_COUNT))
     assert any(f"{field} are biased" in violation.description for violation in violations)
 
 
 def test_session_without_its_outcome_does_not_pass():
     history, session = copy_history("protected")
-    assert OpenedSession(history._roster, session.outcome).layout.persistent_noise
+    assert OpenedSession(history.roster, session.outcome).layout.persistent_noise
     session.outcome = None
     assert list_failed_checks(history) == ["exactness"]
 

@@ -8,6 +8,7 @@ import pytest
 
 from peermean.testing.freight import MAX_VOLUME, generate_market
 from peermean.testing.history import History
+from peermean.testing.history_checks import find_violations
 from peermean.testing.simulated_client import create_spec
 from peermean.testing.simulator import create_members
 from tests.statistics.support import aggregate_submissions
@@ -61,7 +62,7 @@ def check_result(history, result, members=MEMBERS, session_id=SESSION_ID):
 
 
 def list_failed_checks(history):
-    return sorted({violation.check for violation in history.find_violations(history.honest_members)})
+    return sorted({violation.check for violation in find_violations(history, history.honest_members)})
 
 
 def test_correct_results_pass():

@@ -21,6 +21,7 @@ from peermean.testing.engine_adapter import DecisionRecorder
 from peermean.testing.fault_run import FaultRun
 from peermean.testing.frame_recorder import FrameRecorder
 from peermean.testing.history import History
+from peermean.testing.history_checks import find_violations
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulated_client import SimulatedClient
 from peermean.testing.simulator import Simulation
@@ -68,7 +69,7 @@ def test_double_vote_is_detected(monkeypatch, has_bug):
     session.close()
     simulation.wait_until_final(session.id, history.honest_members)
     assert len(proposal_frames) == 2
-    descriptions = {violation.description.partition(" sent ")[2] for violation in history.find_violations()}
+    descriptions = {violation.description.partition(" sent ")[2] for violation in find_violations(history)}
     assert descriptions == (
         {"two values as its prepare vote on the manifest in view 0"} if has_bug else set()
     )
@@ -92,7 +93,7 @@ def test_second_dealing_after_a_rollback_is_detected(monkeypatch, has_bug):
     node.disk = old_disk
     simulation.restart(node.index)
     simulation.wait_until_final(session.id, simulation.list_live_members())
-    descriptions = [violation.description for violation in history.find_violations()]
+    descriptions = [violation.description for violation in find_violations(history)]
     assert descriptions == (["member 5 sent two values as its dealing"] if has_bug else [])
 
 
@@ -114,7 +115,7 @@ def test_second_opening_is_detected_although_no_owner_reads_the_first(has_bug):
     for item in (other_session, session) if has_bug else (other_session,):
         item.close()
         simulation.wait_until_final(item.id, simulation.list_live_members())
-    violations = [item for item in history.find_violations() if item.session_id == session.id]
+    violations = [item for item in find_violations(history) if item.session_id == session.id]
     subjects = [item.description.partition(" is certified twice")[0] for item in violations]
     assert subjects == (["the opening", "the result"] if has_bug else [])
 
@@ -143,13 +144,13 @@ def test_result_that_changes_with_a_restart_is_detected():
         session.close()
         session.wait_for_result(history.honest_members)
     client.poll()
-    assert "agreement" not in {violation.check for violation in history.find_violations()}
+    assert "agreement" not in {violation.check for violation in find_violations(history)}
     simulation.run_for(1)
     disk = simulation.nodes[5].disk
     disk[f"outcome/{sessions[0].id}"] = simulation.nodes[5].engine.owner.get_outcome(sessions[1].id)
     simulation.restart(5)
     client.poll()
-    assert "agreement" in {violation.check for violation in history.find_violations()}
+    assert "agreement" in {violation.check for violation in find_violations(history)}
 
 
 def test_missing_catch_up_is_detected(monkeypatch):

@@ -11,7 +11,8 @@ from peermean.statistics.layout import ExactLayout
 from peermean.testing.cheaters import get_engine_class
 from peermean.testing.instance_recorder import InstanceRecorder
 from peermean.testing.scenario import FreightSession
-from peermean.testing.simulator import UNIX_EPOCH_SECONDS, Simulation
+from peermean.testing.simulated_node import UNIX_EPOCH_SECONDS
+from peermean.testing.simulator import Simulation
 from tests.protocol.absence_support import ABSENT, LIVE, MEMBER_COUNT
 from tests.protocol.chain_support import (
     MEMBERS,

@@ -7,7 +7,8 @@ from peermean.protocol.core.frames import HistoryReply, decode_frame
 from peermean.protocol.engine.lifecycle import HISTORY_DELAY_SECONDS
 from peermean.protocol.sessions.outcome import decode_outcome
 from peermean.testing.scenario import FreightSession
-from peermean.testing.simulator import DAMAGED_VALUE, Simulation
+from peermean.testing.simulated_node import DAMAGED_VALUE
+from peermean.testing.simulator import Simulation
 from tests.protocol.test_repair import MEMBER, MEMBERS, finish_session, restart_with_damage
 
 

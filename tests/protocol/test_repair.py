@@ -6,8 +6,10 @@ from peermean.errors import ConflictError, UnavailableError
 from peermean.protocol.core.frames import OutcomeReply, decode_frame, encode
 from peermean.testing.frame_recorder import FrameRecorder
 from peermean.testing.history import History
+from peermean.testing.history_checks import find_violations
 from peermean.testing.scenario import FreightSession
-from peermean.testing.simulator import DAMAGED_VALUE, Simulation
+from peermean.testing.simulated_node import DAMAGED_VALUE
+from peermean.testing.simulator import Simulation
 
 MEMBER_COUNT = 12
 MEMBER = 5
@@ -101,4 +103,4 @@ def test_damage_during_a_session_causes_abstention_and_no_second_dealing(simulat
         simulation.run_until(lambda: "abstains" in (get_status(session).reason or ""), step_seconds=0.001)
     session.wait_for_result(MEMBERS)
     assert (MEMBER in open_session.list_counted(finish_session(open_session))) == (prefix == "scratch/")
-    assert history.find_violations() == []
+    assert find_violations(history) == []

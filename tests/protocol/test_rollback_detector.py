@@ -13,8 +13,10 @@ from peermean.testing.cheaters.trials import get_first_leader, get_roster
 from peermean.testing.engine_adapter import describe_frame
 from peermean.testing.frame_recorder import FrameRecorder
 from peermean.testing.history import History
+from peermean.testing.history_checks import find_violations
 from peermean.testing.scenario import FreightSession
-from peermean.testing.simulator import DAMAGED_VALUE, Simulation
+from peermean.testing.simulated_node import DAMAGED_VALUE
+from peermean.testing.simulator import Simulation
 
 MEMBER_COUNT = 12
 MEMBER = 5
@@ -55,7 +57,7 @@ def test_old_disk_with_unwitnessed_starts_causes_no_second_dealing(start_count):
     simulation.pause(get_first_leader(simulation.roster, "manifest"))
     restore_disk(simulation, abandoned_disk)
     simulation.wait_until_final(session.id, simulation.list_live_members())
-    assert history.find_violations() == []
+    assert find_violations(history) == []
     assert not node.engine.owner.is_storage_intact
 
 

@@ -6,7 +6,8 @@ import pytest
 
 from peermean.protocol.core.frames import WitnessAcknowledgement, WitnessStore, decode_frame, encode
 from peermean.protocol.liveness.witness import list_witness_groups
-from peermean.testing.simulator import DAMAGED_VALUE, Simulation, create_members
+from peermean.testing.simulated_node import DAMAGED_VALUE
+from peermean.testing.simulator import Simulation, create_members
 from tests.protocol.chain_support import filter_frames
 
 MEMBER_COUNT = 100

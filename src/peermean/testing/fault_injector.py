@@ -9,7 +9,8 @@ from peermean.testing.engine_adapter import FRAME_TYPE_NAMES, describe_frame, li
 from peermean.testing.fault_schedule import Fault, Incident, draw_log_uniform
 from peermean.testing.history import History
 from peermean.testing.scenario import FreightSession
-from peermean.testing.simulator import Callback, FrameFilter, Simulation
+from peermean.testing.simulated_node import Callback
+from peermean.testing.simulator import FrameFilter, Simulation
 
 MAX_COMMITS_UNTIL_CRASH = 16
 """More than a member makes in one session, so that every commit is reached."""

@@ -38,10 +38,12 @@ from peermean.testing.fault_schedule import (
 from peermean.testing.frame_recorder import FrameRecorder
 from peermean.testing.freight import Market, generate_market
 from peermean.testing.history import History, Violation
+from peermean.testing.history_checks import find_violations
 from peermean.testing.lane_checks import find_published_lanes
 from peermean.testing.placement import place_cheaters
 from peermean.testing.simulated_client import SimulatedClient, create_spec
-from peermean.testing.simulator import UNIX_EPOCH_SECONDS, Simulation, create_members
+from peermean.testing.simulated_node import UNIX_EPOCH_SECONDS
+from peermean.testing.simulator import Simulation, create_members
 
 MEMBER_COUNTS = (9, 10, 10, 10, 11, 12, 12, 12, 14, 16)
 PERIOD_MODES: tuple[tuple[str | None, str], ...] = (
@@ -204,7 +206,7 @@ class FaultRun:
             start_session = partial(self._start_session, number, close_seconds - start_seconds)
             simulation.call_later(start_seconds, start_session)
         self._wait_for_recovery()
-        violations = self.history.find_violations(self._list_remaining_members())
+        violations = find_violations(self.history, self._list_remaining_members())
         if self._is_announcement_pending():
             violations.append(Violation("progress", "", "the organizer did not accept an announcement"))
         counters = self._count_events()

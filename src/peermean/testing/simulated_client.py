@@ -13,7 +13,8 @@ from peermean.statistics.submission import Submission
 from peermean.testing.freight import Market
 from peermean.testing.history import History, compute_report_digest
 from peermean.testing.lane_checks import is_exact_session
-from peermean.testing.simulator import SimulatedHost, Simulation
+from peermean.testing.simulated_node import SimulatedHost
+from peermean.testing.simulator import Simulation
 
 
 def create_spec(market: Market, period: str, **extra_fields: Any) -> SessionSpec:

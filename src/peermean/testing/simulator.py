@@ -1,16 +1,14 @@
 """A seeded simulation of a whole network, running the production engine on a virtual clock, network and disk.
 
 One seed gives one trace. A link delivers in order, like TCP: a partition holds frames back, and a reset or a
-crash loses them and is reported to both ends. Delays differ per frame, so links overtake each other. A write
-is lost in a crash unless its commit had completed. `resources` has optional limits on processors and uplinks.
+crash loses them and is reported to both ends. Delays differ per frame, so links overtake each other.
+`resources` has optional limits on processors and uplinks.
 """
 
-import gc
 import heapq
 import itertools
 import random
-import time
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field
 from functools import lru_cache, partial
@@ -19,20 +17,15 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import Policy, Roster, create_local_roster
 from peermean.network.limits import TransportLimits
 from peermean.protocol.engine.engine import Engine
-from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
 from peermean.protocol.sessions.outcome import compute_result
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 from peermean.testing.resources import UNLIMITED_RESOURCES, Machine, Resources, Uplink
+from peermean.testing.simulated_node import Callback, SimulatedNode
 
-Callback = Callable[[], object]
 FrameFilter = Callable[[int, int, bytes], bool]
 """Selects frames by source, destination and content."""
-UNIX_EPOCH_SECONDS = 1_800_000_000.0
-
-DAMAGED_VALUE = b"damaged value"
-"""On a `SimulatedNode.disk`, a value that fails its integrity check at the next start."""
 
 
 class SimulationTimeoutError(Exception):
@@ -52,213 +45,6 @@ def create_members(
     ]
     policy = Policy(degree=degree, organizers=tuple(names[:organizer_count]))
     return identities, create_local_roster(identities, addresses, policy, generator.randbytes(32))
-
-
-class SimulatedHost:
-    """Implements `Host` for one run of one member. It stops acting when the member crashes."""
-
-    def __init__(self, simulation: "Simulation", node: "SimulatedNode") -> None:
-        self.pending_events: deque[tuple[Callback, bytes | None]] = deque()
-        """Those that wait for a processor, each with the frame that it delivers."""
-        self.unsent_frames: list[tuple[int, bytes]] = []
-        """They leave once the processor time of the running step has passed."""
-        self._simulation = simulation
-        self._node = node
-        self._records = {key: value for key, value in node.disk.items() if value != DAMAGED_VALUE}
-        self._lost_keys = node.disk.keys() - self._records.keys()
-        self._changes: dict[str, bytes | None] = {}
-        self._waiters: list[Callback] = []
-        self._is_committing = False
-
-    def send_frame(self, peer: int, frame: bytes) -> None:
-        if self._node.machine is None:
-            self._simulation.transmit(self._node.index, peer, frame)
-        else:
-            self.unsent_frames.append((peer, frame))
-
-    def write(self, key: str, value: bytes) -> None:
-        self._lost_keys.discard(key)
-        self._records[key] = self._changes[key] = bytes(value)
-        for listener in self._simulation.write_listeners:
-            listener(self._node.index, key)
-        self._schedule_commit()
-
-    def delete_prefix(self, prefix: str) -> None:
-        for key in self.list_keys(prefix) + self.list_lost_keys(prefix):
-            self._records.pop(key, None)
-            self._lost_keys.discard(key)
-            self._changes[key] = None
-        self._schedule_commit()
-
-    def read(self, key: str) -> bytes | None:
-        return self._records.get(key)
-
-    def list_keys(self, prefix: str) -> list[str]:
-        return sorted(key for key in self._records if key.startswith(prefix))
-
-    def list_lost_keys(self, prefix: str) -> list[str]:
-        return sorted(key for key in self._lost_keys if key.startswith(prefix))
-
-    def call_when_durable(self, callback: Callback) -> None:
-        self._waiters.append(callback)
-        self._schedule_commit()
-
-    def call_later(self, delay_seconds: float, callback: Callback) -> None:
-        self._simulation.call_later(delay_seconds, partial(self._node.execute, self, callback))
-
-    def get_monotonic_seconds(self) -> float:
-        return self._simulation.now_seconds
-
-    def get_unix_seconds(self) -> float:
-        return UNIX_EPOCH_SECONDS + self._simulation.now_seconds + self._node.clock_skew_seconds
-
-    def generate_random_bytes(self, size: int) -> bytes:
-        return self._simulation.random.randbytes(size)
-
-    def _schedule_commit(self) -> None:
-        if not self._is_committing:
-            self._is_committing = True
-            self.call_later(self._simulation.random.uniform(0, self._node.max_commit_seconds), self._commit)
-
-    def _commit(self) -> None:
-        node = self._node
-        if self._changes and node.consume_commit():
-            return
-        for key, value in self._changes.items():
-            if value is None:
-                node.disk.pop(key, None)
-            else:
-                node.disk[key] = value
-        written_keys = [key for key, value in self._changes.items() if value is not None]
-        waiters, self._waiters, self._changes = self._waiters, [], {}
-        self._is_committing = False
-        for listener in self._simulation.commit_listeners:
-            listener(node.index, written_keys)
-        if node.host is self:
-            for waiter in waiters:
-                waiter()
-
-
-class SimulatedNode:
-    """One member. Tests may replace `disk` while it is crashed, to simulate an old or empty disk."""
-
-    def __init__(
-        self, simulation: "Simulation", index: int, engine_class: type[Engine], machine: Machine | None
-    ) -> None:
-        self.index = index
-        self.engine_class = engine_class
-        self.disk = dict(GENESIS_RECORDS)
-        self.clock_skew_seconds = 0.0
-        self.max_commit_seconds = 0.002
-        self.max_job_seconds = 0.0
-        """If positive, jobs take time, so frames, timers and commits interleave with them."""
-        self.commits_until_crash: int | None = None
-        """If set, the member crashes during that many commits from now, and loses the commit."""
-        self.machine = machine
-        self.processor_seconds = 0.0
-        """Counted only with `Resources.costs`."""
-        self.sent_bytes = 0
-        self.is_paused = False
-        self.host: SimulatedHost | None = None
-        self.engine: Engine
-        self._simulation = simulation
-        self._backlog: list[tuple[SimulatedHost, Callback]] = []
-        self._is_busy = False
-
-    def start(self) -> None:
-        simulation = self._simulation
-        self.is_paused, self._backlog, self._is_busy = False, [], False
-        self.host = SimulatedHost(simulation, self)
-        self.engine = self.engine_class(simulation.roster, simulation.identities[self.index], self.host)
-        self.execute(self.host, self.engine.start)
-
-    def execute(self, host: SimulatedHost | None, action: Callback, frame: bytes | None = None) -> None:
-        """Run `action` and the jobs that it queues, unless `host` belongs to an earlier run.
-
-        On a `Machine`, it first waits for a core, and is charged for the `frame` that it delivers.
-        """
-        if host is None or host is not self.host:
-            return
-        if self.machine is not None:
-            host.pending_events.append((action, frame))
-            self.machine.wake_member(self._run_step)
-            return
-        if self.is_paused:
-            self._backlog.append((host, action))
-            return
-        action()
-        self._notify_listeners()
-        while host is self.host and not self._is_busy and self.engine.run_job():
-            self._notify_listeners()
-            if self.max_job_seconds > 0:
-                self._is_busy = True
-                host.call_later(self._simulation.random.uniform(0, self.max_job_seconds), self._finish_job)
-
-    def _run_step(self) -> float | None:
-        host, costs = self.host, self._simulation.resources.costs
-        if (
-            host is None
-            or costs is None
-            or self.is_paused
-            or not (host.pending_events or self.engine.has_jobs())
-        ):
-            return None
-        action, received_frame = (
-            host.pending_events.popleft() if host.pending_events else (self.engine.run_job, None)
-        )
-        cost_seconds = costs.step_seconds + costs.measured_factor * _measure_processor_seconds(action)
-        self._notify_listeners()
-        sent_frames, host.unsent_frames = host.unsent_frames, []
-        for frame in filter(None, (received_frame, *(frame for _, frame in sent_frames))):
-            cost_seconds += costs.frame_seconds + costs.byte_seconds * len(frame)
-        if sent_frames:
-            self._simulation.call_later(cost_seconds, partial(self._transmit_frames, host, sent_frames))
-        self.processor_seconds += cost_seconds
-        return cost_seconds
-
-    def _transmit_frames(self, host: SimulatedHost, frames: list[tuple[int, bytes]]) -> None:
-        if host is self.host:
-            for peer, frame in frames:
-                self._simulation.transmit(self.index, peer, frame)
-
-    def _notify_listeners(self) -> None:
-        for listener in self._simulation.engine_listeners:
-            listener(self.engine)
-
-    def _finish_job(self) -> None:
-        self._is_busy = False
-
-    def resume(self) -> None:
-        self.is_paused = False
-        if self.machine is not None:
-            self.machine.wake_member(self._run_step)
-        backlog, self._backlog = self._backlog, []
-        for host, action in backlog:
-            self.execute(host, action)
-
-    def consume_commit(self) -> bool:
-        """Return whether the member crashes in this commit."""
-        if self.commits_until_crash is None:
-            return False
-        self.commits_until_crash -= 1
-        if self.commits_until_crash > 0:
-            return False
-        self.commits_until_crash = None
-        self._simulation.crash(self.index)
-        return True
-
-
-def _measure_processor_seconds(action: Callable[[], object]) -> float:
-    """Run `action` without garbage collections, which would traverse the objects of all members."""
-    was_enabled = gc.isenabled()
-    gc.disable()
-    started_at = time.thread_time()
-    try:
-        action()
-        return time.thread_time() - started_at
-    finally:
-        if was_enabled:
-            gc.enable()
 
 
 @dataclass
