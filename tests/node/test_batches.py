@@ -6,6 +6,7 @@ from peermean.decoding import ProtocolViolationError
 from peermean.network.limits import MAX_FRAME_SIZE
 from peermean.node import batches
 from peermean.protocol.core.frames import encode
+from peermean.protocol.core.host import DeferrableFrame
 from peermean.testing.simulator import create_members
 
 _, ROSTER = create_members(9, 8, 0)
@@ -41,6 +42,26 @@ def test_frames_keep_their_order_and_split_at_the_limits(sizes, expected_counts)
     groups = asyncio.run(collect_batches(frames))
     assert list(map(len, groups)) == expected_counts
     assert [frame for group in groups for frame in group] == frames
+
+
+def test_deferrable_frame_leaves_with_the_next_frame_to_its_peer_or_after_a_timeout():
+    async def send_frames():
+        writes = asyncio.Queue()
+        batcher = batches.Batcher(
+            ROSTER, lambda _, payloads: writes.put_nowait(batches.decode_batch(*payloads).frames)
+        )
+        for _ in range(2):
+            batcher.send_frame(1, DeferrableFrame(b"first"))
+            batcher.send_frame(2, DeferrableFrame(b"alone"))
+            batcher.flush()
+            assert writes.empty()
+            batcher.send_frame(1, b"second")
+            batcher.send_frame(1, DeferrableFrame(b"third"))
+            batcher.flush()
+            assert (writes.get_nowait(), writes.empty()) == ([b"first", b"second", b"third"], True)
+            assert await asyncio.wait_for(writes.get(), 60) == [b"alone"]
+
+    asyncio.run(send_frames())
 
 
 def test_oversized_frame_is_refused():

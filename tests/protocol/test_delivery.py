@@ -7,6 +7,7 @@ from blake3 import blake3
 from msgspec import Raw
 from msgspec.structs import replace
 
+from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.frames import (
     Direct,
     Gossip,
@@ -17,11 +18,14 @@ from peermean.protocol.core.frames import (
     decode_frame,
     encode,
 )
+from peermean.protocol.core.host import DeferrableFrame
+from peermean.protocol.core.quorum import QuorumCertificate
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.delivery import gossip
 from peermean.protocol.delivery.outbox import Outbox
 from peermean.protocol.delivery.relay import MAX_HOPS, MAX_RELAYED_BYTES, RETENTION_ROUND_TRIPS, Relay
 from peermean.protocol.liveness.failure_detector import PeerState
+from peermean.protocol.phases.certification.messages import ResultAnnouncement, ResultCertificate
 from peermean.testing.simulator import create_members
 
 MEMBER_COUNT = 200
@@ -205,6 +209,26 @@ def test_each_member_is_sent_one_copy_of_a_large_message_in_half_the_hops(down_d
         copies = [(peer, frame) for peer, frame in member.pop_frames() if isinstance(frame, Gossip)]
         deliveries.extend((hop_count + 1, peer, index, frame) for peer, frame in copies)
     assert sorted(index for _, index, _, _ in deliveries) == list(range(MEMBER_COUNT))
+
+
+@pytest.mark.parametrize("silent_distance", [None, 1, 2])
+def test_largest_result_certificate_passes_a_silent_member_without_deferrable_frames(silent_distance):
+    quorum = QuorumCertificate(bytes(4000 // 8), bytes(96))
+    message = ResultAnnouncement(0, ResultCertificate(SESSION_ID, (bytes(32),) * MAX_SESSION_COUNT, quorum))
+    reached_members = {ROSTER.get_distances(0).tolist().index(silent_distance)} if silent_distance else set()
+    deliveries = [(0, None, None)]
+    for index, sender, frame in deliveries:
+        if index not in reached_members:
+            reached_members.add(index)
+            member = RecordingMember(index)
+            assert frame is None or member.broadcaster.accept_gossip(sender, decode_frame(frame))
+            member.broadcaster.broadcast(message, origin=0)
+            assert {sender, *dict(member.sent)} >= set(member.neighbors)
+            deliveries += [
+                (peer, index, data) for peer, data in member.sent if not isinstance(data, DeferrableFrame)
+            ]
+    assert len(reached_members) == MEMBER_COUNT
+    assert len(deliveries) < 2.5 * MEMBER_COUNT
 
 
 def test_withheld_message_is_requested_from_each_offerer_until_it_arrives(member):

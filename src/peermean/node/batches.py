@@ -2,6 +2,9 @@
 
 One batch is one frame of the transport. It names its roster version by a tag. A large frame travels alone,
 and is copied neither into its batch nor out of it.
+
+A write costs its two ends far more than a small frame does. So a `DeferrableFrame` waits for the next other
+frame to its peer, or for `MIN_ROUND_TRIP_SECONDS` (journal/speed-lone-session.md).
 """
 
 import asyncio
@@ -17,6 +20,8 @@ from peermean.membership.roster import Roster
 from peermean.network.framing import Payload
 from peermean.network.limits import MAX_FRAME_SIZE
 from peermean.protocol.core.frames import encode
+from peermean.protocol.core.host import DeferrableFrame
+from peermean.protocol.core.timeouts import MIN_ROUND_TRIP_SECONDS
 
 ROSTER_TAG_SIZE = 4
 MAX_BATCH_FRAME_COUNT = 1024
@@ -60,22 +65,42 @@ class Batcher:
         self._members = roster.members
         self._roster_tag = get_roster_tag(roster)
         self._send_batches = send_batches
-        self._frames_by_peer: defaultdict[int, list[bytes]] = defaultdict(list)
+        self._frames_by_peer: dict[int, list[bytes]] = {}
+        self._deferred_frames: defaultdict[int, list[bytes]] = defaultdict(list)
+        self._deferral_timer: asyncio.TimerHandle | None = None
         self._loop = asyncio.get_running_loop()
 
     def send_frame(self, peer: int, frame: bytes) -> None:
         if len(frame) > MAX_ENGINE_FRAME_SIZE:
             raise ValueError(f"the frame has {len(frame)} bytes, more than MAX_ENGINE_FRAME_SIZE")
-        if not self._frames_by_peer:
-            self._loop.call_soon(self.flush)
-        self._frames_by_peer[peer].append(frame)
         self.sent_byte_counts[peer] += len(frame)
+        if peer in self._frames_by_peer:
+            self._frames_by_peer[peer].append(frame[:])  # A slice has the exact type that the encoder needs.
+        elif type(frame) is not DeferrableFrame:
+            self._open_batch(peer).append(frame)
+        else:
+            self._deferred_frames[peer].append(frame[:])
+            if self._deferral_timer is None:
+                self._deferral_timer = self._loop.call_later(MIN_ROUND_TRIP_SECONDS, self._release_frames)
 
     def flush(self) -> None:
         if self._frames_by_peer:
-            frames_by_peer, self._frames_by_peer = self._frames_by_peer, defaultdict(list)
+            frames_by_peer, self._frames_by_peer = self._frames_by_peer, {}
             for peer, frames in frames_by_peer.items():
                 self._send_batches(self._members[peer].name, self._encode_batches(frames))
+
+    def _open_batch(self, peer: int) -> list[bytes]:
+        if not self._frames_by_peer:
+            self._loop.call_soon(self.flush)
+        frames = self._frames_by_peer[peer] = self._deferred_frames.pop(peer, [])
+        if self._deferral_timer is not None and not self._deferred_frames:
+            self._deferral_timer.cancel()
+            self._deferral_timer = None
+        return frames
+
+    def _release_frames(self) -> None:
+        for peer in list(self._deferred_frames):
+            self._open_batch(peer)
 
     def _encode_batches(self, frames: list[bytes]) -> Iterator[Payload]:
         start = size = 0

@@ -43,6 +43,10 @@ class ViewNotice(Message, tag=41, frozen=True):
     view: int
     is_ready: bool
 
+    @property
+    def is_deferrable(self) -> bool:
+        return self.view == 0
+
 
 class SkipNotice(Message, tag=42, frozen=True):
     """The leader of `view` skips it, or one of its neighbors reports it as faulty."""

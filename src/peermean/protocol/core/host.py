@@ -7,6 +7,15 @@ LOCK_PREFIX = "lock/"
 """Keys with this prefix are shared by all roster versions of a member. Other keys belong to one version."""
 
 
+class DeferrableFrame(bytes):
+    """A frame that nobody normally waits for. A host may hold it briefly, to share the next write."""
+
+    __slots__ = ()
+
+    def __bytes__(self) -> bytes:
+        return self
+
+
 class Host(Protocol):
     """Network, disk, time and randomness of one member under one roster. No method blocks on a peer."""
 

@@ -19,6 +19,11 @@ Handlers = Mapping[type["Message"], Callable[[int, Any], None]]
 class Message(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """Base class of peer messages. Each subclass declares a unique integer `tag`."""
 
+    @property
+    def is_deferrable(self) -> bool:
+        """Whether `Context.send` may use a `DeferrableFrame`."""
+        return False
+
 
 class Context(Protocol):
     """One member's view of one running session.

@@ -4,7 +4,8 @@ A message follows the shortest-path tree from its origin, two levels per hop: a 
 children and grandchildren, and only the latter continue. A child stands in for a failed grandchild.
 
 All other neighbors get the message if it is small, and otherwise its digest. A member whose copy is late
-requests one from a neighbor that offered it, so no member can withhold it.
+requests one from a neighbor that offered it, so no member can withhold it. These redundant frames are
+deferrable, except that of each member's *backup parent*, its second nearest neighbor to the origin.
 """
 
 from collections import Counter, defaultdict
@@ -20,11 +21,13 @@ from peermean.protocol.core.frames import (
     encode,
     encode_gossip_prefix,
 )
+from peermean.protocol.core.host import DeferrableFrame
 from peermean.protocol.core.step import Context, ProtocolViolationError
 from peermean.protocol.core.timeouts import SOURCE_ROUND_TRIPS
 from peermean.protocol.delivery.outbox import Outbox
 
-MAX_FLOODED_BYTES = 1024
+MAX_FLOODED_BYTES = 6144
+"""Covers the result certificate of the largest batch, for which a request would add to the tail latency."""
 MAX_SHORTCUT_BYTES = 2**20
 """Sending more than this to the grandchildren together takes longer than the hop that it saves."""
 MAX_DIGESTS_PER_PEER = 8192
@@ -38,7 +41,6 @@ class Broadcaster:
         self._holders: defaultdict[bytes, set[int]] = defaultdict(set)
         self._seen_digests: set[bytes] = set()
         self._digests_served_to_children: set[bytes] = set()
-        self._subtrees: dict[int, dict[int, list[int]]] = {}
         self._forwarded_frames: dict[bytes, LazyFrame] = {}
         self._served_requests: set[tuple[int, bytes]] = set()
         self._missing: dict[bytes, tuple[int, list[int]]] = {}
@@ -54,11 +56,11 @@ class Broadcaster:
         self._mark_seen(digest)
         prefix = encode_gossip_prefix(context.instance_id, origin, are_children_served=False)
         self._forwarded_frames[digest] = LazyFrame(prefix, message)
-        subtrees, is_small = self._get_subtrees(origin), len(body) <= MAX_FLOODED_BYTES
+        children, is_small = self._list_children(context.own_index, origin), len(body) <= MAX_FLOODED_BYTES
         are_children_served = digest in self._digests_served_to_children
         if are_children_served:
-            subtrees = {child: members for child, members in subtrees.items() if context.is_suspected(child)}
-        grandchildren = [member for members in subtrees.values() for member in members]
+            children = list(filter(context.is_suspected, children))
+        grandchildren = [member for child in children for member in self._list_children(child, origin)]
         if len(grandchildren) * len(body) <= MAX_SHORTCUT_BYTES and (grandchildren or is_small):
             frame = prefix + body
             for member in grandchildren:
@@ -66,14 +68,17 @@ class Broadcaster:
             prefix = encode_gossip_prefix(context.instance_id, origin, are_children_served=True)
         offer, holders = encode(GossipOffer(context.instance_id, origin, digest)), self._holders[digest]
         receivers = []
+        redundant_frame = prefix + body if is_small else offer
         for neighbor in context.neighbors:
             if neighbor in holders:
                 # The neighbor has the message, but needs the offer again if it restarts.
                 self._outbox.retain(neighbor, Gossip, offer)
-            elif is_small or (neighbor in subtrees and not are_children_served):
+            elif neighbor in children and not are_children_served:
                 receivers.append(neighbor)
+            elif self._sort_parents(neighbor, origin)[1] == context.own_index:
+                self._outbox.send(neighbor, Gossip, redundant_frame)
             else:
-                self._outbox.send(neighbor, Gossip, offer)
+                self._outbox.send(neighbor, Gossip, DeferrableFrame(redundant_frame))
         if receivers:
             self._outbox.multicast(tuple(receivers), Gossip, LazyFrame(prefix, message))
 
@@ -100,7 +105,7 @@ class Broadcaster:
             if peer not in offerers:
                 offerers.append(peer)
             return
-        parent = self._find_parent(self._context.own_index, frame.origin)
+        parent = self._sort_parents(self._context.own_index, frame.origin)[0]
         self._missing[frame.digest] = (parent, [peer])
         if self._context.is_suspected(parent):
             self._request_message(frame.digest)
@@ -117,25 +122,18 @@ class Broadcaster:
             if self._context.is_suspected(expected_sender):
                 self._request_message(digest)
 
-    def _get_subtrees(self, origin: int) -> dict[int, list[int]]:
-        """Return this member's children in the tree of `origin`, each with its own children."""
-        if origin not in self._subtrees:
-            children = self._list_children(self._context.own_index, origin)
-            self._subtrees[origin] = {child: self._list_children(child, origin) for child in children}
-        return self._subtrees[origin]
-
     def _list_children(self, member: int, origin: int) -> list[int]:
         distances = self._context.roster.get_distances(origin).data
         return [
             other
             for other in self._context.roster.neighbors[member]
-            if distances[other] > distances[member] and self._find_parent(other, origin) == member
+            if distances[other] > distances[member] and self._sort_parents(other, origin)[0] == member
         ]
 
-    def _find_parent(self, member: int, origin: int) -> int:
+    def _sort_parents(self, member: int, origin: int) -> list[int]:
         roster = self._context.roster
         distances = roster.get_distances(origin).data
-        return min(roster.neighbors[member], key=lambda other: (distances[other], other ^ member))
+        return sorted(roster.neighbors[member], key=lambda other: (distances[other], other ^ member))
 
     def _record_holder(self, peer: int, digest: bytes) -> None:
         if digest not in self._holders:

@@ -19,7 +19,7 @@ from peermean.crypto.hashing import compute_digest
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import Relayed, RouteUpdate, encode
-from peermean.protocol.core.host import Host
+from peermean.protocol.core.host import DeferrableFrame, Host
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS
 from peermean.protocol.liveness.clock import Clock
@@ -98,7 +98,7 @@ class Relay:
         self._apply_route_update(peer, update)
 
     def send_route_update(self, neighbor: int) -> None:
-        self._host.send_frame(neighbor, encode(self._route_updates[self._own_index]))
+        self._host.send_frame(neighbor, DeferrableFrame(encode(self._route_updates[self._own_index])))
 
     def handle_round(self) -> None:
         frames = self._recent_frames

@@ -10,7 +10,7 @@ from peermean.membership.roster import Roster
 from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.dealers import get_member, is_guest
 from peermean.protocol.core.frames import LazyFrame, Poll, encode, encode_direct_prefix
-from peermean.protocol.core.host import Host
+from peermean.protocol.core.host import DeferrableFrame, Host
 from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, compute_rotation_seed
 from peermean.protocol.core.step import Callback, Message
@@ -122,7 +122,10 @@ class InstanceContext:
             self.call_soon(partial(self._dispatch, self.own_index, message))
             peers = tuple(peer for peer in peers if peer != self.own_index)
         if peers:
-            size = self.outbox.multicast(peers, type(message), LazyFrame(self._direct_prefix, message))
+            frame = LazyFrame(self._direct_prefix, message)
+            size = self.outbox.multicast(
+                peers, type(message), DeferrableFrame(frame) if message.is_deferrable else frame
+            )
             self._services.counters[f"bytes_{type(message).__name__}"] += size * len(peers)
 
     def withdraw(self, message_type: type[Message], peer: int | None = None) -> None:
