@@ -21,13 +21,14 @@ from pathlib import Path
 import httpx
 import psutil
 
-from benchmarks.endurance.past import archive_all_sessions, write_past
+from benchmarks.endurance.past import archive_all_sessions, store_latest_figures, write_past
 from peermean.cluster.plan import create_plan
 from peermean.cluster.processes import create_cluster
 from peermean.node.archiver import INTERVAL_SECONDS, MIN_BATCH_SESSION_COUNT, RETAINED_SESSION_COUNT
 from peermean.storage.database import DATABASE_FILE_NAME
 from peermean.storage.store import CHECKPOINT_DELAY_SECONDS
 from peermean.storage.store_format import ARCHIVE_FILE_NAMES
+from peermean.storage.topic_cache import CACHE_FILE_NAME
 from peermean.testing.freight import generate_market
 
 MEASURED_INDEX = 1
@@ -43,7 +44,7 @@ def open_http_client(node):
 
 
 def wait_until_idle(process):
-    """Wait for the end of the archive's verification."""
+    """Wait for the end of the archiver's first pass."""
     time.sleep(INTERVAL_SECONDS + 1)
     while process.cpu_percent(interval=2) > 5:
         pass
@@ -64,19 +65,23 @@ def run_small_session(cluster, number):
     assert len(result.counted) == len(clients), result.excluded
 
 
-def measure_requests(node):
+def measure_requests(node, lane):
     """Print the first duration of each request, and the median of the next five."""
     with open_http_client(node) as http:
         old_id = http.get("/v1/sessions?period=2020-01-20&limit=1").json()["sessions"][0]["id"]
-        lane = http.get(f"/v1/sessions/{old_id}/result").json()["lanes"][0]["lane"]
+        latest_id = http.get("/v1/sessions?limit=1").json()["sessions"][0]["id"]
         paths = {
             "page": "/v1/sessions?limit=50",
             "old page": f"/v1/sessions?limit=50&cursor={old_id}",
             "search without a match": "/v1/sessions?limit=50&search=nothing",
+            "search for an old period": "/v1/sessions?limit=50&search=2020-01-20",
+            "search for words of two topics": "/v1/sessions?limit=50&search=topic-1+topic-2",
             "ID prefix": f"/v1/sessions?limit=2&id_prefix={old_id[:12]}",
             "metrics": "/metrics",
-            "comparison": f"/v1/sessions/{old_id}/comparison",
+            "comparison of an old result": f"/v1/sessions/{old_id}/comparison",
+            "comparison of the latest result": f"/v1/sessions/{latest_id}/comparison",
             "history of a lane": f"/v1/history?topic=topic-3&periods=12&lane={lane}",
+            "history without stored figures": f"/v1/history?topic=topic-0&periods=12&lane={lane}",
             "outcome": f"/v1/sessions/{old_id}/outcome",
         }
         for name, path in paths.items():
@@ -141,11 +146,14 @@ def measure_empty_disk(cluster, node):
 
 
 def measure_store(plan, directory, options):
+    """Return a lane of the latest period."""
     archived_count = options.sessions - RETAINED_SESSION_COUNT
-    seconds = write_past(plan, directory, options.sessions, options.lanes)
+    write_past(plan, directory, options.sessions, options.lanes, options.submitted_lanes)
+    lane = store_latest_figures(plan, directory)
     size = sum((directory / name).stat().st_size for name in ARCHIVE_FILE_NAMES)
     print_figure("stored per session, KB", round(size / archived_count / 1000, 1))
-    print_figure("archiving CPU per session, ms", round(1000 * seconds / archived_count, 2))
+    print_figure("cached figures, MB", round((directory / CACHE_FILE_NAME).stat().st_size / 1e6, 1))
+    return lane
 
 
 def measure_empty_node_memory(plan, directory):
@@ -162,7 +170,7 @@ def measure_cluster(plan, directory, options):
     empty_memory = measure_empty_node_memory(plan, directory / "empty")
     cluster = create_cluster(directory / "cluster", plan)
     node = cluster.nodes[MEASURED_INDEX]
-    measure_store(plan, Path(node.state_directory), options)
+    lane = measure_store(plan, Path(node.state_directory), options)
     shared_directory = shutil.copytree(node.state_directory, directory / "shared")
     archive_all_sessions(plan, shared_directory)
     for other_directory in (Path(item.state_directory) for item in cluster.nodes if item is not node):
@@ -174,11 +182,11 @@ def measure_cluster(plan, directory, options):
         cluster.start()
         print_figure("start of the cluster, s", round(time.monotonic() - start_seconds, 1))
         wait_until_idle(process := psutil.Process(node.get_running_pid()))
-        print_figure("CPU until the archive is verified, s", round(sum(process.cpu_times()[:2]), 1))
+        print_figure("CPU from the start until idle, s", round(sum(process.cpu_times()[:2]), 1))
         print_figure(
             "memory above an empty node's, MB", round((process.memory_info().rss - empty_memory) / 1e6, 1)
         )
-        measure_requests(node)
+        measure_requests(node, lane)
         measure_small_sessions(cluster, node)
         measure_empty_disk(cluster, node)
     finally:
@@ -189,6 +197,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--sessions", type=int, default=16_000, help="A multiple of 40, and at least 800.")
     parser.add_argument("--lanes", type=int, default=2000)
+    parser.add_argument("--submitted-lanes", type=int, default=900, help="The median member has about 60.")
     parser.add_argument("--members", type=int, default=10)
     parser.add_argument("--size-only", action="store_true", help="Write one store, and start no cluster.")
     options = parser.parse_args()

@@ -1,24 +1,25 @@
 """Writes the store of a member that has finished many protected sessions, with valid certificates.
 
-The statistics run for one cycle of periods, in which the costs drift and 1% of the lanes are replaced per
-period. All topics repeat that cycle. It is as long as a series of the archive, so repeating it saves nothing.
+The statistics run for one cycle of periods, in which costs and volumes drift and 1% of the lanes are replaced
+per period. All topics repeat that cycle. It is as long as a series of the archive, so that saves nothing.
 """
 
 import asyncio
 import dataclasses
 import json
 import random
-import time
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
-from peermean.crypto.field import encode_vector
 from peermean.crypto.multisignatures import aggregate_signatures
 from peermean.node.archiver import Archiver
 from peermean.node.host import NodeHost
+from peermean.node.node import SOFTWARE_VERSION
+from peermean.node.result_figures import STORED_PERIOD_COUNT, extract_figures
+from peermean.node.session_index import create_row, read_recent_records
 from peermean.protocol.chain.checkpoint import ChainRecord, Checkpoint, SequenceRange
 from peermean.protocol.chain.replica import NumberedDecision
 from peermean.protocol.consensus.decision import Decision, compute_value_digest, compute_vote_statement
@@ -35,7 +36,7 @@ from peermean.protocol.phases.certification.messages import ResultCertificate, c
 from peermean.protocol.phases.composition.messages import Composition
 from peermean.protocol.sessions.announcement import sign_announcement, sign_close
 from peermean.protocol.sessions.history import HistoryRecord, HistoryStore
-from peermean.protocol.sessions.outcome import Outcome, describe_outcome
+from peermean.protocol.sessions.outcome import Outcome, compute_result, describe_outcome, read_announcement
 from peermean.protocol.sessions.outcome_store import OutcomeStore
 from peermean.protocol.sessions.registry import Registry
 from peermean.protocol.sessions.submissions import SubmissionStore
@@ -43,13 +44,13 @@ from peermean.statistics.differencing import summarize_submission
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec, decode_spec, encode_spec
 from peermean.storage.archive_file import SERIES_LENGTH
 from peermean.storage.migrations import open_database
+from peermean.storage.session_table import SessionFilter
 from peermean.storage.store import Store
+from peermean.storage.topic_cache import TopicCache
 from peermean.testing.freight import generate_market
 from peermean.testing.topic import Topic
 
 TOPIC_COUNT = 40
-SUBMITTED_LANE_COUNT = 60
-"""About what the median one of 1,000 members serves."""
 ABSENT_SHARE = 0.05
 REPLACED_LANE_SHARE = 0.01
 
@@ -63,12 +64,12 @@ class Period(NamedTuple):
     summary: bytes
 
 
-def run_cycle(roster, lane_count, period_count):
+def run_cycle(roster, lane_count, submitted_lane_count, period_count):
     member_count, generator = roster.member_count, random.Random(1)
     market = generate_market(member_count, lane_count, 1)
     member = max(range(member_count), key=lambda item: market.get_submission(item).present.sum())
     is_served = market.get_submission(member).present
-    is_served &= is_served.cumsum() <= SUBMITTED_LANE_COUNT
+    is_served &= is_served.cumsum() <= submitted_lane_count
     topic, names, periods = Topic(member_count), list(market.lane_names), []
     for index in range(period_count):
         market = market.advance_period()
@@ -83,14 +84,17 @@ def run_cycle(roster, lane_count, period_count):
         submissions = [
             None if item in absent else market.get_submission(item) for item in range(member_count)
         ]
-        previous_history, totals = topic.history, topic.run_session(spec, submissions).totals
+        previous_history, session = topic.history, topic.run_session(spec, submissions)
         opening = SessionOpening(
             generator.randbytes(32),
             encode_bitmap(np.array([item is not None for item in submissions])),
             tuple((member, "absent: the coordinator received no entry in time") for member in absent),
-            *(encode_vector(totals.total), np.packbits(totals.opened_groups).tobytes(), b"", 0),
+            session.totals.encode_total(session.plan.layout.position_groups),
+            *(np.packbits(session.totals.opened_groups).tobytes(), b"", 0),
         )
-        submission = dataclasses.replace(market.get_submission(member), present=is_served)
+        submission = market.get_submission(member)
+        volumes = 1 + np.random.default_rng(index).poisson(submission.volumes)
+        submission = dataclasses.replace(submission, present=is_served, volumes=volumes)
         periods.append(
             Period(
                 spec,
@@ -111,7 +115,7 @@ class PastWriter:
         self._identities = [plan.get_identity(index) for index in range(plan.node_count)]
         host = self._host = NodeHost(roster, store, scheduler=None, send_frame=None)
         self._registry, self._histories = Registry(roster, host), HistoryStore(host, (), lambda: None)
-        self._outcomes = OutcomeStore(roster, host, self._registry, self._histories)
+        self.outcomes = OutcomeStore(roster, host, self._registry, self._histories)
         self._submissions = SubmissionStore(host, roster)
         self._submissions.migrate_locks(self._registry)
 
@@ -138,7 +142,7 @@ class PastWriter:
                 number,
             )
             self._registry.finish_session(record, refusal=None)
-            self._outcomes.add_outcome(record, verified)
+            self.outcomes.add_outcome(record, verified)
             self._histories.add_history(
                 record.topic, HistoryRecord(verified.find_history_rank(roster), period.history)
             )
@@ -178,26 +182,22 @@ class PastWriter:
         return QuorumCertificate(encode_bitmap(np.ones(len(self._identities), bool)), signature)
 
 
-def write_past(plan, directory: Path, session_count, lane_count):
-    """Return the CPU seconds that archiving took."""
+def write_past(plan, directory: Path, session_count, lane_count, submitted_lane_count):
     slot_count = session_count // TOPIC_COUNT
-    periods = run_cycle(plan.roster, lane_count, min(slot_count, SERIES_LENGTH))
+    periods = run_cycle(plan.roster, lane_count, submitted_lane_count, min(slot_count, SERIES_LENGTH))
 
     async def write_slots():
-        store, archiving_seconds = Store(open_database(directory), on_corruption=print), 0.0
+        store = Store(open_database(directory), on_corruption=print)
         writer, archiver = PastWriter(plan, store), Archiver(store)
         for number in range(slot_count):
             writer.write_slot(number, periods[number % len(periods)])
             store.call_when_durable((is_durable := asyncio.Event()).set)
             await is_durable.wait()
-            start_seconds = time.process_time()
             await archiver.archive_sessions([plan.roster])
-            archiving_seconds += time.process_time() - start_seconds
         writer.write_decision(slot_count)
         await store.close()
-        return archiving_seconds
 
-    return asyncio.run(write_slots())
+    asyncio.run(write_slots())
 
 
 def archive_all_sessions(plan, directory: Path):
@@ -207,3 +207,27 @@ def archive_all_sessions(plan, directory: Path):
         await store.close()
 
     asyncio.run(run_archiver())
+
+
+def store_latest_figures(plan, directory: Path):
+    """Fill the cache as a running node does, except for topic 0. Return the last session's first lane."""
+
+    async def derive_figures():
+        store, cache = (
+            Store(open_database(directory), on_corruption=print),
+            TopicCache(directory, SOFTWARE_VERSION),
+        )
+        outcomes = PastWriter(plan, store).outcomes
+        rows = [
+            create_row(plan.roster, record) for record in read_recent_records(store, plan.roster, "finished")
+        ]
+        rows += store.archive.select_sessions(SessionFilter(TOPIC_COUNT * STORED_PERIOD_COUNT - len(rows)))
+        for row in sorted(rows):
+            result = compute_result(plan.roster, outcome := outcomes.read_outcome(row.id))
+            if row.topic != "topic-0":
+                figures = extract_figures(result, decode_encoded_spec(read_announcement(outcome)[1]))
+                cache.write_value(row.topic, row.id, figures.encode_tables())
+        await store.close()
+        return result.lanes[0].lane
+
+    return asyncio.run(derive_figures())

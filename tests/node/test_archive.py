@@ -10,12 +10,14 @@ from unittest import mock
 
 import pytest
 
-from peermean.storage import migrations
+from peermean.node import archiver
+from peermean.storage import migrations, search_blocks
 from peermean.storage.archive_file import SERIES_LENGTH, ArchivedValue, ArchiveFile
 from peermean.storage.backup import back_up_store
+from peermean.storage.compression import Codec
 from peermean.storage.database import DATABASE_FILE_NAME, QUARANTINE_DIRECTORY_NAME
 from peermean.storage.migrations import open_database
-from peermean.storage.session_table import SessionFilter, SessionRow
+from peermean.storage.session_table import PeriodRange, SessionFilter, SessionRow
 from peermean.storage.store import Store
 from peermean.storage.store_format import (
     ARCHIVE_FILE_NAMES,
@@ -85,10 +87,10 @@ def test_store_equals_a_dictionary_despite_concurrent_moves_failures_and_crashes
     keys = [f"k/{group}/{index}" for group in "abc" for index in range(3)]
     commit_changes, failures = ArchiveFile.commit_changes, []
 
-    def commit_or_fail(file, changes, generation):
+    def commit_or_fail(file, *arguments):
         if failures.pop() if failures else False:
             raise StorageError("injected")
-        commit_changes(file, changes, generation)
+        commit_changes(file, *arguments)
 
     def change_store(store):
         key = generator.choice(keys)
@@ -148,7 +150,7 @@ def test_one_damaged_bit_or_page_loses_only_replaceable_values_and_names_them(tm
     write_archived_values(tmp_path / "intact", values)
     content, lost_count = (tmp_path / "intact" / name).read_bytes(), 0
     offsets = generator.sample([offset for offset, byte in enumerate(content) if byte], 60)
-    page_header_offsets = [page + offset for page in (4096, 8192) for offset in range(12)]
+    page_header_offsets = [page + offset for page in (1024, 2048) for offset in range(12)]
     damages = [
         (offset, bytes([content[offset] ^ 1 << generator.randrange(8)]))
         for offset in (*range(14, 64), *page_header_offsets, *offsets)
@@ -243,7 +245,8 @@ def test_log_and_file_shrink_after_their_keys_are_archived(tmp_path, monkeypatch
     assert path.stat().st_size < 2_000_000
 
 
-def test_sql_selects_what_the_filter_matches(tmp_path):
+def test_sql_selects_what_the_filter_matches(tmp_path, monkeypatch):
+    monkeypatch.setattr(search_blocks, "BLOCK_SIZE", 4)
     generator = random.Random(3)
     choose = generator.choice
     rows = [
@@ -260,15 +263,76 @@ def test_sql_selects_what_the_filter_matches(tmp_path):
         "topic": ["Van", "van"],
         "period": ["Q1"],
         "normalized_name": ["a"],
-        "words": [("%",), ("é'", "q2"), ("refu",), ("_",)],
+        "words": [("%",), ("é'", "q2"), ("refu",), ("_",), ("q",), ("van", "50"), ("van", "q1", "done")],
         "finished_since": [0.0, 0.5],
         "roster_versions": [(), (2,), (1, 2)],
     }
     with contextlib.closing(ArchiveFile.create_file(tmp_path / PRIMARY_NAME, is_mirror=False)) as file:
-        file.commit_changes({row.id.hex(): ArchivedValue(b"", session=row) for row in rows}, 1)
-        file.commit_changes({rows.pop().id.hex(): None}, 2)
+        file.commit_changes({row.id.hex(): ArchivedValue(b"", session=row) for row in rows}, 1, Codec())
+        file.commit_changes({rows.pop().id.hex(): None}, 2, Codec())
         assert file.count_sessions()["done"] == sum(row.status == "done" for row in rows)
-        for _ in range(500):
-            query = SessionFilter(**{name: choose(options[name]) for name in generator.sample([*options], 2)})
+        for _ in range(2000):
+            query = SessionFilter(
+                **{name: choose(options[name]) for name in generator.sample([*options], choose([2, 3]))}
+            )
             expected = query.sort_and_limit(list(filter(query.is_match, rows)))
             assert file.select_sessions(query)[::-1] == expected, query
+
+
+@pytest.mark.parametrize("other_periods", [[], ["2027"], ["Jan"], ["Q1 2027"]])
+def test_period_range_equals_a_slice_of_the_whole_topic(tmp_path, other_periods):
+    generator = random.Random(4)
+    periods = [f"{year}-{month}" for year in (2026, 2027) for month in range(1, 13)] * 2
+    names = [
+        (generator.choice(["van", "van", "reefer"]), period, generator.choice(["done", "done", "refused"]))
+        for period in periods
+    ]
+    names += [("van", "undated", "refused"), *(("van", period, "done") for period in other_periods)]
+    rows = [
+        SessionRow(
+            generator.choice([1, 2]), float(generator.randrange(9)), generator.randbytes(32), *name, 1.0, ""
+        )
+        for name in names
+    ]
+    history = PeriodRange("van", len(rows)).sort_and_limit(rows)
+    assert (history == sorted(history)) == bool(other_periods)
+    recent_rows, archived_rows = rows[:6], rows[3:]
+    with contextlib.closing(ArchiveFile.create_file(tmp_path / PRIMARY_NAME, is_mirror=False)) as file:
+        file.commit_changes(
+            {row.id.hex(): ArchivedValue(b"", session=row) for row in archived_rows}, 1, Codec()
+        )
+        for stop, last in enumerate([*history, None], 1):
+            query = PeriodRange("van", 3, last)
+            assert query.sort_and_limit(file.select_periods(query) + recent_rows) == history[:stop][-3:]
+
+
+@pytest.mark.parametrize(
+    "statement", ["UPDATE search_blocks SET topics = 'vam'", "UPDATE sessions SET period_key = x'01'"]
+)
+def test_verification_finds_damage_to_a_derived_column(tmp_path, statement):
+    row = SessionRow(1, 0.0, bytes(32), "van", "2027-01", "done", 1.0, "")
+    with contextlib.closing(ArchiveFile.create_file(tmp_path / PRIMARY_NAME, is_mirror=False)) as file:
+        file.commit_changes({"k": ArchivedValue(b"", session=row)}, 1, Codec())
+        file.verify_content()
+        file._connection.execute(statement)
+        with pytest.raises(CorruptionError, match="lacks the row"):
+            file.verify_content()
+
+
+def test_large_archive_is_verified_weekly_and_not_after_each_start(tmp_path, monkeypatch):
+    async def count_verifications(day, uptimes_seconds):
+        clock = mock.Mock(
+            monotonic=mock.Mock(side_effect=[0, *uptimes_seconds]), time=lambda: 1e9 + day * 86_400
+        )
+        monkeypatch.setattr(archiver, "time", clock)
+        async with open_store(tmp_path) as store:
+            store.archive.verify_files, node_archiver = mock.Mock(), archiver.Archiver(store)
+            for _ in uptimes_seconds:
+                await node_archiver._repair_archive()
+            return store.archive.verify_files.call_count
+
+    write_archived_values(tmp_path, generate_values())
+    assert asyncio.run(count_verifications(0, [5, 10])) == 1
+    monkeypatch.setattr(archiver, "SMALL_ARCHIVE_BYTES", 1000)
+    runs = [(0, [5, 500]), (0, [5, 700, 800]), (6, [5, 700]), (8, [5]), (8, [700])]
+    assert [asyncio.run(count_verifications(*run)) for run in runs] == [0, 1, 0, 0, 1]

@@ -2,9 +2,9 @@
 
 import re
 from collections.abc import Sequence
-from functools import lru_cache
+from hashlib import blake2s
 
-_MAX_CACHED_PERIODS = 2**14
+_FORMAT_DIGEST_SIZE = 8
 _MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
 _COMPONENT_PATTERN = re.compile(
     r"[0-9]+|(?<![a-z])(?:jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?"
@@ -18,18 +18,21 @@ def sort_period_indexes(periods: Sequence[str]) -> list[int]:
     They are sorted by date only if all have one unambiguous format with a year. `Dec` can precede or follow
     `Jan`, so any other periods stay in announcement order.
     """
-    formats, dates = set(map(_extract_format, periods)), list(map(_parse_date, periods))
-    if len(formats) > 1 or not all(dates):
+    keys = list(map(compute_period_key, periods))
+    if len({key[:_FORMAT_DIGEST_SIZE] for key in keys}) > 1:
         return list(range(len(periods)))
-    return sorted(range(len(periods)), key=dates.__getitem__)
+    return sorted(range(len(periods)), key=keys.__getitem__)
 
 
-@lru_cache(maxsize=_MAX_CACHED_PERIODS)
-def _extract_format(period: str) -> str:
-    return _COMPONENT_PATTERN.sub("#", period.casefold().strip())
+def compute_period_key(period: str) -> bytes:
+    """Return a key that sorts by format and then by date, or is empty without a date. Archives store it."""
+    if not (date := _parse_date(period)):
+        return b""
+    period_format = _COMPONENT_PATTERN.sub("#", period.casefold().strip())
+    digest = blake2s(period_format.encode(), digest_size=_FORMAT_DIGEST_SIZE).digest()
+    return digest + "".join(chr(len(digits)) + digits for digits in map(str, date)).encode()
 
 
-@lru_cache(maxsize=_MAX_CACHED_PERIODS)
 def _parse_date(period: str) -> tuple[int, ...]:
     """Return the year and the smaller units of `period`, or an empty tuple if their order is unknown."""
     components = _COMPONENT_PATTERN.findall(period.casefold())

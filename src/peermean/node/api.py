@@ -75,7 +75,7 @@ class _Handlers:
         self._node = node
         self._is_stopping = is_stopping
         self._sessions = node.sessions
-        self._comparisons = ComparisonService(node.sessions)
+        self._comparisons = ComparisonService(node.sessions, node.figures)
         self._exporter = Exporter()
         self._request_numbers = itertools.count(1)
         self._large_upload_semaphore = asyncio.Semaphore(MAX_LARGE_UPLOAD_COUNT)

@@ -7,11 +7,13 @@ of an earlier release is its migration.
 import asyncio
 import logging
 import re
+import time
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from peermean.crypto.hashing import compute_digest
 from peermean.membership.roster import Roster
+from peermean.node import archive_tables
 from peermean.node.earlier_result_store import OUTCOME_PREFIX, SESSION_PREFIX, SPEC_PREFIX
 from peermean.node.host import get_key_prefix
 from peermean.node.session_index import (
@@ -22,7 +24,6 @@ from peermean.node.session_index import (
 )
 from peermean.protocol.core.host import LOCK_PREFIX
 from peermean.protocol.sessions.history import HISTORY_PREFIX
-from peermean.protocol.sessions.outcome_store import COMPACT_MARKER
 from peermean.protocol.sessions.registry import get_announcement_key
 from peermean.storage.archive_file import ArchivedValue
 from peermean.storage.session_table import SessionRow
@@ -32,12 +33,19 @@ from peermean.storage.store_format import CorruptionError, StorageError
 RETAINED_SESSION_COUNT = 40
 """The newest finished sessions stay in the log, because the next ones read their histories."""
 MIN_BATCH_SESSION_COUNT = 8
+MAX_RETAINED_SESSION_COUNT = 120
+"""Up to this backlog, a pass moves only one batch, which barely delays sessions that start meanwhile."""
 MAX_DEFERRED_PASS_COUNT = 60
 """Running sessions go first, unless they leave no gap for this many intervals."""
 MAX_COMMIT_BYTES = 4_000_000
 MAX_COMMIT_KEY_COUNT = 500
 INTERVAL_SECONDS = 5.0
+SMALL_ARCHIVE_BYTES = 20_000_000
+"""Such an archive is also verified after each start, which takes 0.1 CPU-seconds."""
+VERIFICATION_INTERVAL_SECONDS = 7 * 86_400
+VERIFICATION_MIN_UPTIME_SECONDS = 600
 
+_VERIFICATION_TIME_KEY = "node/archive-verified-at"
 _SHARED_PREFIXES = (LOCK_PREFIX, "node/checked-files/", "node/approved-terms/", "webhook/")
 _ROSTER_PREFIXES = ("submission/", "announced-spec/", "period/", "result-count/")
 _SUMMARY_PREFIX = f"{LOCK_PREFIX}summary/"
@@ -49,6 +57,7 @@ logger = logging.getLogger(__name__)
 class _Move(NamedTuple):
     key: str
     series: int | None = None
+    list_arrays: archive_tables.ArrayLister | None = None
     session: SessionRow | None = None
 
 
@@ -58,19 +67,23 @@ class Archiver:
     def __init__(self, store: Store) -> None:
         self.error: str | None = None
         self._store = store
+        self._start_seconds = time.monotonic()
+        self._is_first_pass = True
 
     async def run(self, list_rosters: Callable[[], Sequence[Roster]], is_busy: Callable[[], bool]) -> None:
-        """Verify the archive once, and then repair and extend it until cancelled."""
-        is_verified = False
+        """Verify, repair and extend the archive until cancelled."""
         while True:
             for _ in range(MAX_DEFERRED_PASS_COUNT):
                 await asyncio.sleep(INTERVAL_SECONDS)
                 if not is_busy():
                     break
             try:
-                await self._store.repair_archive(verifies_files=not is_verified)
-                is_verified = True
-                await self.archive_sessions(list_rosters())
+                await self._repair_archive()
+                rosters = list_rosters()
+                remaining_count = count_recent_results(self._store, rosters) - MIN_BATCH_SESSION_COUNT
+                await self.archive_sessions(
+                    rosters, min(max(remaining_count, RETAINED_SESSION_COUNT), MAX_RETAINED_SESSION_COUNT)
+                )
                 self.error = None
             except CorruptionError:
                 raise
@@ -86,14 +99,26 @@ class Archiver:
         size = 0
         for move in self._plan_moves(rosters, retained_count):
             if (value := self._store.read(move.key)) is not None:
-                # What is left in a compact outcome resembles no earlier one.
-                series = None if value.startswith(COMPACT_MARKER) else move.series
-                values[move.key] = ArchivedValue(value, series, move.session)
+                tables = archive_tables.locate_tables(value, move.list_arrays) if move.list_arrays else ()
+                values[move.key] = ArchivedValue(value, move.series, move.session, tables)
                 size += len(value)
             if size > MAX_COMMIT_BYTES or len(values) >= MAX_COMMIT_KEY_COUNT:
                 await self._store.archive_values(values)
                 values, size = {}, 0
         await self._store.archive_values(values)
+
+    async def _repair_archive(self) -> None:
+        store, uptime_seconds = self._store, time.monotonic() - self._start_seconds
+        age_seconds = abs(time.time() - int(store.read(_VERIFICATION_TIME_KEY) or 0))
+        is_due = (
+            age_seconds > VERIFICATION_INTERVAL_SECONDS and uptime_seconds > VERIFICATION_MIN_UPTIME_SECONDS
+        )
+        await store.repair_archive(
+            is_due or (self._is_first_pass and store.archive.measure_size() <= SMALL_ARCHIVE_BYTES)
+        )
+        self._is_first_pass = False
+        if is_due:
+            store.write(_VERIFICATION_TIME_KEY, b"%d" % time.time())
 
     def _plan_moves(self, rosters: Sequence[Roster], retained_count: int) -> list[_Move]:
         """Sessions move in the order of their results, so that neighbors in a series are similar."""
@@ -111,34 +136,48 @@ class Archiver:
             moves_by_id |= {record.session_id.hex(): [] for record in unfinished}
         for key in (key for prefix in prefixes for key in store.list_recent_keys(prefix)):
             *_, session_id = "", *_DIGEST_PATTERN.findall(key)
-            series = None
-            if key.startswith(HISTORY_PREFIX):
-                series = _compute_series("history", key.split("/")[2])
-            elif key.startswith(_SUMMARY_PREFIX):  # Most of a summary is the hashes of its lanes.
-                series = _compute_series("summary", topics.get(session_id, ""))
-            moves_by_id.get(session_id, other_moves).append(_Move(key, series))
+            moves_by_id.get(session_id, other_moves).append(_plan_move(key, topics.get(session_id, "")))
         return [move for row in rows for move in sessions[row]] + other_moves
 
     def _plan_sessions(self, rosters: Sequence[Roster]) -> dict[SessionRow, list[_Move]]:
-        keys = {
-            row: [prefix + row.id.hex() for prefix in (SPEC_PREFIX, OUTCOME_PREFIX, SESSION_PREFIX)]
+        sessions = {
+            row: _plan_session(
+                row, [prefix + row.id.hex() for prefix in (SPEC_PREFIX, OUTCOME_PREFIX, SESSION_PREFIX)]
+            )
             for row in read_recent_earlier_rows(self._store)
         }
         for roster in rosters:
             for record in read_recent_records(self._store, roster, "finished"):
-                session_id = record.session_id.hex()
+                row, session_id = create_row(roster, record), record.session_id.hex()
                 names = get_announcement_key(record), f"outcome/{session_id}", f"finished/{session_id}"
-                keys[create_row(roster, record)] = [get_key_prefix(roster) + name for name in names]
-        # The record follows the other two, because only a record in the log leads a later pass to them.
-        return {
-            row: [
-                _Move(spec_key, _compute_series("announcement", row.topic)),
-                _Move(outcome_key, _compute_series("outcome", row.topic)),
-                _Move(record_key, session=row),
-            ]
-            for row, (spec_key, outcome_key, record_key) in keys.items()
-        }
+                keys = [get_key_prefix(roster) + name for name in names]
+                sessions[row] = _plan_session(row, keys, record.slot_number)
+        return sessions
 
 
-def _compute_series(kind: str, topic: str) -> int:
-    return int.from_bytes(compute_digest("series", kind, topic)[:7])
+def _plan_session(row: SessionRow, keys: Sequence[str], slot_number: int | None = None) -> list[_Move]:
+    spec_key, outcome_key, record_key = keys
+    # A compact outcome shares its certificate with its slot, and a whole one its catalog with its topic.
+    outcome_series = (
+        ("outcome", row.topic) if slot_number is None else ("slot", f"{row.roster_version}/{slot_number}")
+    )
+    # The record follows the other two, because only a record in the log leads a later pass to them.
+    return [
+        _Move(spec_key, _compute_series("announcement", row.topic)),
+        _Move(outcome_key, _compute_series(*outcome_series), archive_tables.list_outcome_arrays),
+        _Move(record_key, session=row),
+    ]
+
+
+def _plan_move(key: str, topic: str) -> _Move:
+    if key.startswith(HISTORY_PREFIX):
+        return _Move(key, _compute_series("history", key.split("/")[2]), archive_tables.list_history_arrays)
+    if key.startswith(_SUMMARY_PREFIX):
+        return _Move(key, _compute_series("summary", topic), archive_tables.list_summary_arrays)
+    if "/submission/" in key:
+        return _Move(key, _compute_series("submission", topic), archive_tables.list_submission_arrays)
+    return _Move(key)
+
+
+def _compute_series(kind: str, name: str) -> int:
+    return int.from_bytes(compute_digest("series", kind, name)[:7])

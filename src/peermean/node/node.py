@@ -16,6 +16,7 @@ from peermean.node.automation import Automation
 from peermean.node.earlier_results import EarlierResultExchange
 from peermean.node.engines import EngineGroup
 from peermean.node.memory import InstanceReclaimer
+from peermean.node.result_figures import FigureCache
 from peermean.node.roster_watcher import RosterWatcher
 from peermean.node.schedules import ScheduleStore
 from peermean.node.sessions import SessionService
@@ -27,6 +28,7 @@ from peermean.protocol.engine.engine import Engine
 from peermean.storage.database import Database
 from peermean.storage.store import Store
 from peermean.storage.store_format import CorruptionError
+from peermean.storage.topic_cache import TopicCache
 
 MAINTENANCE_INTERVAL_SECONDS = 2.0
 SOFTWARE_VERSION = version("peermean")
@@ -51,6 +53,8 @@ class Node:
         self.store = Store(database, on_corruption)
         self.engines = EngineGroup(identity, config.listen_address, self.store, engine_class)
         self.sessions = SessionService(self.engines, self.store)
+        self.figures = FigureCache(self.sessions, TopicCache(database.path.parent, SOFTWARE_VERSION))
+        self.engines.status_listeners.append(self.figures.handle_status_change)
         self.turnout = TurnoutPoll(self.engines, self.sessions, identity.name)
         self.schedules = ScheduleStore(self.store, self.sessions, identity.name)
         self.earlier_results = EarlierResultExchange(
@@ -83,11 +87,10 @@ class Node:
             await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
 
     async def run_archiver(self) -> None:
-        versions = self.engines.versions
-        await self._archiver.run(
-            lambda: [version.roster for version in versions],
-            lambda: any(version.engine.running_instance_count for version in versions),
-        )
+        await self._archiver.run(lambda: [version.roster for version in self.engines.versions], self._is_busy)
+
+    async def run_precomputation(self) -> None:
+        await self.figures.run_precomputation(self._is_busy)
 
     async def close(self) -> None:
         """Stop the engines, disconnect, and commit what is queued."""
@@ -150,6 +153,9 @@ class Node:
             duplicate_keys=duplicate_names,
             silent_links=self.engines.transport.list_silent_members(),
         )
+
+    def _is_busy(self) -> bool:
+        return any(version.engine.running_instance_count for version in self.engines.versions)
 
     def _reclaim_instances(self) -> None:
         engines = [version.engine for version in self.engines.versions]

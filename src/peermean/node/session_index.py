@@ -12,7 +12,7 @@ from peermean.node.engines import EngineGroup
 from peermean.node.host import get_key_prefix
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.statistics.names import normalize_session_name
-from peermean.storage.session_table import SessionFilter, SessionRow
+from peermean.storage.session_table import PeriodRange, SessionFilter, SessionRow
 from peermean.storage.store import Store
 
 _record_decoder = msgspec.msgpack.Decoder(SessionRecord)
@@ -68,6 +68,10 @@ class SessionIndex:
         rows = {row.id: row for row in self._store.archive.select_sessions(query)}
         rows |= {row.id: row for row in self._list_recent_rows() if query.is_match(row)}
         return query.sort_and_limit(list(rows.values()))
+
+    def find_periods(self, query: PeriodRange) -> list[SessionRow]:
+        """Return the matches from the earliest period to the latest."""
+        return query.sort_and_limit([*self._store.archive.select_periods(query), *self._list_recent_rows()])
 
     def count_by_status(self) -> Counter[str]:
         archive = self._store.archive

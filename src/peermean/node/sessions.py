@@ -43,7 +43,7 @@ from peermean.statistics.projection import find_unchanged_lanes, project_submiss
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec
 from peermean.statistics.submission import Submission, remove_limits, validate_submission
-from peermean.storage.session_table import SessionFilter, SessionRow
+from peermean.storage.session_table import PeriodRange, SessionFilter, SessionRow
 from peermean.storage.store import Store
 
 ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 120
@@ -213,6 +213,10 @@ class SessionService:
     def find_rows(self, query: SessionFilter) -> list[SessionRow]:
         self._check_loaded()
         return self._index.find_rows(query)
+
+    def find_periods(self, query: PeriodRange) -> list[SessionRow]:
+        self._check_loaded()
+        return self._index.find_periods(query)
 
     def find_finished_rows(self, since_seconds: float = 0.0, limit: int | None = None) -> list[SessionRow]:
         """Return the last finished sessions of the roster versions that list this member."""

@@ -4,9 +4,10 @@ from dataclasses import dataclass
 from typing import Protocol, Self
 
 import numpy as np
+from numpy.typing import NDArray
 
 from peermean.crypto.circuit import Witness
-from peermean.crypto.field import ELEMENT_SIZE, FieldVector, decode_vector
+from peermean.crypto.field import ELEMENT_SIZE, FieldVector, decode_vector, encode_vector
 from peermean.statistics.channels import Channel, read_channels
 from peermean.statistics.gadgets import LaneBlock
 from peermean.statistics.randomness import LaneRandomness
@@ -70,6 +71,11 @@ class PassTotals:
     def from_bytes(cls, total: bytes, opened_groups: bytes, group_count: int) -> Self:
         is_opened = np.unpackbits(np.frombuffer(opened_groups, np.uint8), count=group_count)
         return cls(decode_vector(total, len(total) // ELEMENT_SIZE), is_opened.view(np.bool_))
+
+    def encode_total(self, position_groups: NDArray[np.int32]) -> bytes:
+        """Zero the elements of unopened groups, because their masks would not compress in the archive."""
+        is_masked = (position_groups >= 0) & ~self.opened_groups.take(position_groups, mode="clip")
+        return encode_vector(np.where(is_masked, 0, self.total))
 
 
 class Component(Protocol):

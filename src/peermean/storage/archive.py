@@ -22,7 +22,8 @@ from peermean.storage.archive_file import (
     remove_journals,
     translate_sqlite_errors,
 )
-from peermean.storage.session_table import SessionFilter, SessionRow
+from peermean.storage.compression import Codec
+from peermean.storage.session_table import PeriodRange, SessionFilter, SessionRow
 from peermean.storage.store_format import (
     ARCHIVE_FILE_NAMES,
     LAST_CHARACTER,
@@ -80,9 +81,19 @@ class Archive:
         with self._reader_lock:
             return next(self._query_files(self._readers, lambda file: file.select_sessions(query)), [])
 
+    def select_periods(self, query: PeriodRange) -> list[SessionRow]:
+        with self._reader_lock:
+            return next(self._query_files(self._readers, lambda file: file.select_periods(query)), [])
+
     def count_sessions(self) -> dict[str, int]:
         with self._reader_lock:
             return next(self._query_files(self._readers, ArchiveFile.count_sessions), {})
+
+    def measure_size(self) -> int:
+        """Return the bytes of both files."""
+        paths = [self._directory / name for name in ARCHIVE_FILE_NAMES]
+        with translate_sqlite_errors():
+            return sum(path.stat().st_size for path in paths if path.exists())
 
     def commit_changes(self, changes: Mapping[str, ArchivedValue | None]) -> None:
         """Make `changes` durable in both files. After a failure, either file may have them."""
@@ -90,13 +101,14 @@ class Archive:
             if not self.generation and name not in self._writers:
                 self._rebuild_file(name)
         self.rebuild_files()
+        codec = Codec()
         for name in ARCHIVE_FILE_NAMES:
             try:
-                self._writers[name].commit_changes(changes, self.generation + 1)
+                self._writers[name].commit_changes(changes, self.generation + 1, codec)
             except CorruptionError as error:
                 self._mark_damaged(name, error)
                 self.rebuild_files()
-                self._writers[name].commit_changes(changes, self.generation + 1)
+                self._writers[name].commit_changes(changes, self.generation + 1, codec)
         self.generation += 1
 
     def verify_files(self) -> None:
@@ -171,11 +183,11 @@ class Archive:
         with translate_sqlite_errors():
             try:
                 with closing(ArchiveFile.create_file(temporary_path, _is_mirror(name))) as file:
-                    file.commit_changes({}, self.generation)
+                    file.commit_changes({}, self.generation, Codec())
                     for keys in self._list_key_batches():
                         items = {key: self._read_from(self._writers, key) for key in keys}
                         lost_keys += [key for key, item in items.items() if item and item.value is None]
-                        file.commit_changes(items, self.generation)
+                        file.commit_changes(items, self.generation, Codec())
                 with self._reader_lock:
                     self._close_file(name)
                     remove_journals(path)

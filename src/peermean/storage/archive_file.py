@@ -1,12 +1,13 @@
 """One SQLite file of the archive: checksummed records, with large values as compressed blobs.
 
 The values of a series, such as the announcements of one topic, resemble each other. Version `n` of a series
-is compressed with version `n & (n - 1)` as its dictionary, so a read decompresses at most 7 blobs, and 4 on
+is compressed with version `n & (n - 1)` as its base, so a read decompresses at most 7 blobs, and 4 on
 average. A blob of a series outlives its key, so a series must hold nothing that needs erasing.
 """
 
 import os
 import sqlite3
+import time
 import zlib
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
@@ -16,14 +17,18 @@ import msgspec
 import zstandard
 
 from peermean.storage import session_table
-from peermean.storage.session_table import SessionFilter, SessionRow
+from peermean.storage.compression import Codec, Table, TabularValue
+from peermean.storage.session_table import PeriodRange, SessionFilter, SessionRow
 from peermean.storage.store_format import CorruptionError, StorageError, get_copy_count
 
 SERIES_LENGTH = 64
 """Each value with a multiple of this version is compressed without a dictionary."""
 MAX_INLINE_SIZE = 128
+_PAGE_SIZE = 1024
+"""Each blob leaves about a sixth of a page unused."""
 _CACHE_KIBIBYTES = 512
-_COMPRESSION_LEVEL = 1
+VERIFICATION_CPU_SHARE = 0.1
+_THROTTLE_INSTRUCTION_COUNT = 20_000
 _ENVIRONMENT_ERROR_CODES = (
     *(sqlite3.SQLITE_BUSY, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_FULL, sqlite3.SQLITE_INTERRUPT),
     *(sqlite3.SQLITE_IOERR, sqlite3.SQLITE_NOMEM, sqlite3.SQLITE_PERM, sqlite3.SQLITE_PROTOCOL),
@@ -41,6 +46,7 @@ class ArchivedValue(msgspec.Struct, frozen=True):
     series: int | None = None
     session: SessionRow | None = None
     """The row that the session table has as long as this record exists."""
+    tables: tuple[Table, ...] = ()
 
 
 class _Entry(msgspec.Struct, array_like=True, frozen=True):
@@ -59,7 +65,15 @@ def translate_sqlite_errors() -> Iterator[None]:
     """Damage can surface as any error of SQLite or zstd, or as a column of the wrong type."""
     try:
         yield
-    except (sqlite3.Error, zstandard.ZstdError, OSError, TypeError, ValueError, MemoryError) as error:
+    except (
+        sqlite3.Error,
+        zstandard.ZstdError,
+        OSError,
+        TypeError,
+        ValueError,
+        IndexError,
+        MemoryError,
+    ) as error:
         code = getattr(error, "sqlite_errorcode", 0) & 0xFF
         is_damage = not isinstance(error, OSError) and code not in _ENVIRONMENT_ERROR_CODES
         raise (CorruptionError if is_damage else StorageError)(f"archive: {error}") from error
@@ -84,7 +98,6 @@ class ArchiveFile:
             except BaseException:
                 self._connection.close()
                 raise
-        self._compressor = zstandard.ZstdCompressor(_COMPRESSION_LEVEL)
 
     @classmethod
     def create_file(cls, path: Path, is_mirror: bool) -> "ArchiveFile":
@@ -93,6 +106,7 @@ class ArchiveFile:
             os.close(os.open(path, os.O_CREAT | os.O_EXCL, 0o600))
             file = cls(path, is_mirror)
             file._connection.executescript(
+                f"PRAGMA page_size = {_PAGE_SIZE}; "
                 f"BEGIN; {_SCHEMA} {session_table.SCHEMA} COMMIT; PRAGMA journal_mode = WAL;"
             )
         return file
@@ -113,12 +127,12 @@ class ArchiveFile:
         with translate_sqlite_errors():
             if (entry := self._read_entry(key)) is None:
                 return None
-            value = entry.content
+            value, tables = entry.content, tuple[Table, ...]()
             if isinstance(value, int):
-                value = self._read_blob("id = ?", value)
+                value, tables = self._read_blob(Codec(), "id = ?", value)
                 if zlib.crc32(value) != entry.value_checksum:
                     raise CorruptionError(f"the archived value of key {key!r} fails its integrity check")
-            return ArchivedValue(value, entry.series, entry.session)
+            return ArchivedValue(value, entry.series, entry.session, tables)
 
     def list_keys(self, first_key: str, stop_key: str, limit: int = -1) -> list[str]:
         with translate_sqlite_errors():
@@ -134,11 +148,17 @@ class ArchiveFile:
         with translate_sqlite_errors():
             return session_table.select_rows(self._connection, query)
 
+    def select_periods(self, query: PeriodRange) -> list[SessionRow]:
+        with translate_sqlite_errors():
+            return session_table.select_period_rows(self._connection, query)
+
     def count_sessions(self) -> dict[str, int]:
         with translate_sqlite_errors():
             return session_table.count_rows(self._connection)
 
-    def commit_changes(self, changes: Mapping[str, ArchivedValue | None], generation: int) -> None:
+    def commit_changes(
+        self, changes: Mapping[str, ArchivedValue | None], generation: int, codec: Codec
+    ) -> None:
         """None deletes a key. On return the changes are in the main file.
 
         That matters because damage to the write-ahead log would silently undo the commits in it.
@@ -149,14 +169,14 @@ class ArchiveFile:
                 for key, item in changes.items():
                     self._delete_record(key)
                     if item is not None:
-                        self._insert_record(key, item)
+                        self._insert_record(codec, key, item)
                 self._connection.execute(f"PRAGMA user_version = {generation}")
             if self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]:
                 raise StorageError("archive: a long read, such as a backup, delays the checkpoint")
 
     def verify_content(self) -> None:
         connection = self._connection
-        with translate_sqlite_errors():
+        with translate_sqlite_errors(), _throttle_queries(connection):
             if connection.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
                 raise CorruptionError("the archive fails SQLite's integrity check")
             for (data,) in connection.execute("SELECT data FROM blobs"):
@@ -193,13 +213,14 @@ class ArchiveFile:
             if entry.session is not None:
                 session_table.delete_row(self._connection, entry.session)
 
-    def _insert_record(self, key: str, item: ArchivedValue) -> None:
+    def _insert_record(self, codec: Codec, key: str, item: ArchivedValue) -> None:
         content: bytes | int | None = item.value
         value_checksum = 0
         if self._is_mirror and get_copy_count(key) == 1:
             content = None
         elif item.value is not None and len(item.value) > MAX_INLINE_SIZE:
-            content, value_checksum = self._insert_blob(item.value, item.series), zlib.crc32(item.value)
+            content = self._insert_blob(codec, TabularValue(item.value, item.tables), item.series)
+            value_checksum = zlib.crc32(item.value)
         entry = msgspec.msgpack.encode(_Entry(content, value_checksum, item.series, item.session))
         self._connection.execute(
             "INSERT INTO records VALUES (?, ?, ?)", (key, entry, zlib.crc32(key.encode() + entry))
@@ -207,31 +228,42 @@ class ArchiveFile:
         if item.session is not None:
             session_table.insert_row(self._connection, item.session)
 
-    def _insert_blob(self, value: bytes, series: int | None) -> int | None:
-        version, compressor = 0, self._compressor
-        if series is not None:
-            (version,) = self._connection.execute(
-                "SELECT coalesce(max(version) + 1, 0) FROM blobs WHERE series = ?", (series,)
-            ).fetchone()
-        if dictionary := self._read_dictionary(series, version):
-            compressor = zstandard.ZstdCompressor(_COMPRESSION_LEVEL, dictionary)
-        data = compressor.compress(value)
+    def _insert_blob(self, codec: Codec, value: TabularValue, series: int | None) -> int | None:
+        (version,) = self._connection.execute(
+            "SELECT coalesce(max(version) + 1, 0) FROM blobs WHERE series = ?", (series,)
+        ).fetchone()
+        data = codec.compress_value(value, self._read_base(codec, series, version))
         return self._connection.execute(
             "INSERT INTO blobs VALUES (NULL, ?, ?, ?)", (series, version, zlib.crc32(data).to_bytes(4) + data)
         ).lastrowid
 
-    def _read_blob(self, condition: str, *parameters: int | None) -> bytes:
+    def _read_blob(self, codec: Codec, condition: str, *parameters: int | None) -> TabularValue:
         series, version, data = self._connection.execute(
             f"SELECT series, version, data FROM blobs WHERE {condition}", parameters
         ).fetchone()
-        decompressor = zstandard.ZstdDecompressor(self._read_dictionary(series, version))
-        return decompressor.decompress(_verify_blob(data))
+        return codec.decompress_value(_verify_blob(data), self._read_base(codec, series, version))
 
-    def _read_dictionary(self, series: int | None, version: int) -> zstandard.ZstdCompressionDict | None:
+    def _read_base(self, codec: Codec, series: int | None, version: int) -> TabularValue:
         if version % SERIES_LENGTH == 0:
-            return None
-        base = self._read_blob("series = ? AND version = ?", series, version & (version - 1))
-        return zstandard.ZstdCompressionDict(base, zstandard.DICT_TYPE_RAWCONTENT)
+            return TabularValue(b"")
+        return self._read_blob(codec, "series = ? AND version = ?", series, version & (version - 1))
+
+
+@contextmanager
+def _throttle_queries(connection: sqlite3.Connection) -> Iterator[None]:
+    """Sleep during the queries of `connection`, so that this thread uses VERIFICATION_CPU_SHARE of a core."""
+    resumed_seconds = time.thread_time()
+
+    def pause_thread() -> None:
+        nonlocal resumed_seconds
+        time.sleep((time.thread_time() - resumed_seconds) * (1 / VERIFICATION_CPU_SHARE - 1))
+        resumed_seconds = time.thread_time()
+
+    connection.set_progress_handler(pause_thread, _THROTTLE_INSTRUCTION_COUNT)
+    try:
+        yield
+    finally:
+        connection.set_progress_handler(None, 0)
 
 
 def remove_file(path: Path) -> None:

@@ -5,25 +5,33 @@ import sqlite3
 from dataclasses import dataclass
 from typing import NamedTuple
 
-SCHEMA = """
+from peermean.files.periods import compute_period_key, sort_period_indexes
+from peermean.storage import search_blocks
+
+SCHEMA = (
+    search_blocks.SCHEMA
+    + """
 CREATE TABLE IF NOT EXISTS sessions (
     roster_version INTEGER, announced_at REAL, id BLOB, topic TEXT, period TEXT, status TEXT,
-    finished_at REAL, normalized_name TEXT, search_text TEXT
+    finished_at REAL, normalized_name TEXT, search_text TEXT, period_key BLOB
 );
 CREATE UNIQUE INDEX IF NOT EXISTS sessions_by_id ON sessions (id, announced_at);
-CREATE INDEX IF NOT EXISTS sessions_by_position ON sessions (roster_version, announced_at, id, search_text);
--- A covering index, because each comparison reads all rows of its topic.
-CREATE INDEX IF NOT EXISTS sessions_by_topic ON sessions (
-    topic, roster_version, announced_at, id, period, status, finished_at, normalized_name
-);
+CREATE INDEX IF NOT EXISTS sessions_by_position ON sessions (roster_version, announced_at, id);
+CREATE INDEX IF NOT EXISTS sessions_by_topic ON sessions (topic, roster_version, announced_at, id);
+CREATE INDEX IF NOT EXISTS sessions_by_date ON sessions (topic, period_key, roster_version, announced_at, id);
 CREATE INDEX IF NOT EXISTS sessions_by_period ON sessions (period);
 CREATE INDEX IF NOT EXISTS sessions_by_name ON sessions (normalized_name);
 CREATE INDEX IF NOT EXISTS sessions_by_finish ON sessions (finished_at);
 CREATE INDEX IF NOT EXISTS refused_sessions ON sessions (status) WHERE status = 'refused';
 """
+)
 
 Position = tuple[int, float, bytes]
+_Condition = tuple[str, tuple[object, ...]]
+"""An SQL expression and its parameters."""
 _ID_LENGTH = 64
+_POSITION_COLUMNS = "roster_version, announced_at, id"
+_POSITION_ORDER = "roster_version DESC, announced_at DESC, id DESC"
 
 
 class SessionRow(NamedTuple):
@@ -46,6 +54,29 @@ class SessionRow(NamedTuple):
     @property
     def search_text(self) -> str:
         return f"{self.topic} {self.period} {self.status}".casefold()
+
+    def list_columns(self) -> tuple[object, ...]:
+        return *self, self.search_text, compute_period_key(self.period)
+
+    def summarize_text(self) -> search_blocks.Summary:
+        return search_blocks.Summary.from_session(self[:2], self.topic, f"{self.period} {self.status}")
+
+
+class PeriodRange(NamedTuple):
+    """The `result_count` results of `topic` that end with `last`, or its latest ones."""
+
+    topic: str
+    result_count: int
+    last: SessionRow | None = None
+
+    def sort_and_limit(self, rows: list[SessionRow]) -> list[SessionRow]:
+        """`rows` may have repeated and other sessions."""
+        rows = sorted(
+            {row.id: row for row in rows if row.topic == self.topic and row.status == "done"}.values()
+        )
+        rows = [rows[index] for index in sort_period_indexes([row.period for row in rows])]
+        stop = [row.id for row in rows].index(self.last.id) + 1 if self.last else len(rows)
+        return rows[:stop][-self.result_count :]
 
 
 @dataclass(frozen=True)
@@ -81,7 +112,10 @@ class SessionFilter:
 
 
 def insert_row(connection: sqlite3.Connection, row: SessionRow) -> None:
-    connection.execute("REPLACE INTO sessions VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)", (*row, row.search_text))
+    cursor = connection.execute(
+        "REPLACE INTO sessions VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)", row.list_columns()
+    )
+    search_blocks.add_summary(connection, cursor.lastrowid or 0, row.summarize_text())
 
 
 def delete_row(connection: sqlite3.Connection, row: SessionRow) -> None:
@@ -89,13 +123,13 @@ def delete_row(connection: sqlite3.Connection, row: SessionRow) -> None:
 
 
 def select_rows(connection: sqlite3.Connection, query: SessionFilter) -> list[SessionRow]:
-    conditions: list[tuple[str, tuple[object, ...]]] = [("1", ())]
+    conditions: list[_Condition] = [("1", ())]
     conditions += [("instr(search_text, ?)", (word,)) for word in query.words]
     for column in ("topic", "period", "normalized_name"):
         if (value := getattr(query, column)) is not None:
             conditions.append((f"{column} = ?", (value,)))
     if query.before is not None:
-        conditions.append(("(roster_version, announced_at, id) < (?, ?, ?)", query.before))
+        conditions.append((f"({_POSITION_COLUMNS}) < (?, ?, ?)", query.before))
     if query.id_prefix.strip("0123456789abcdef"):
         return []
     if query.id_prefix:
@@ -106,12 +140,58 @@ def select_rows(connection: sqlite3.Connection, query: SessionFilter) -> list[Se
     if (versions := query.roster_versions) is not None:
         # The unary plus keeps the planner from choosing an index for this unselective condition.
         conditions.append((f"+roster_version IN ({', '.join('?' * len(versions))})", versions))
-    by_position = query.finished_since is None
-    order = "roster_version DESC, announced_at DESC, id DESC" if by_position else "finished_at DESC"
+    if query.finished_since is not None:
+        return _execute_selection(connection, conditions, "finished_at DESC", query.limit)
+    if query.words and not (query.topic or query.period or query.id_prefix):
+        return _search_rows(connection, conditions, query)
+    return _execute_selection(connection, conditions, _POSITION_ORDER, query.limit)
+
+
+def select_period_rows(connection: sqlite3.Connection, query: PeriodRange) -> list[SessionRow]:
+    """Return the rows of `query` in both orders of `sort_period_indexes`, and two that select the order.
+
+    All periods have one format if those with the lowest and the highest key do. Rows may be repeated.
+    """
+    results: list[_Condition] = [("topic = ? AND status = 'done'", (query.topic,))]
+    by_position, by_date = list(results), list(results)
+    if (last := query.last) is not None:
+        by_position.append((f"({_POSITION_COLUMNS}) <= (?, ?, ?)", last.position))
+        bound = compute_period_key(last.period), *last.position
+        by_date.append((f"(period_key, {_POSITION_COLUMNS}) <= (?, ?, ?, ?)", bound))
+    return [
+        *_execute_selection(connection, by_position, _POSITION_ORDER, query.result_count),
+        *_execute_selection(connection, by_date, f"period_key DESC, {_POSITION_ORDER}", query.result_count),
+        *_execute_selection(connection, results, "period_key", 1),
+        *_execute_selection(connection, results, "period_key DESC", 1),
+    ]
+
+
+def _search_rows(
+    connection: sqlite3.Connection, conditions: list[_Condition], query: SessionFilter
+) -> list[SessionRow]:
+    rows: list[SessionRow] = []
+    for row_id_bounds, summary in search_blocks.find_blocks(connection, query.words):
+        if query.limit and len(rows) >= query.limit:
+            rows = query.sort_and_limit(rows)
+            if summary.newest < rows[0][:2]:
+                break
+        if query.before is None or summary.oldest <= query.before[:2]:
+            in_block = [*conditions, ("rowid BETWEEN ? AND ?", row_id_bounds)]
+            rows += _execute_selection(connection, in_block, _POSITION_ORDER, query.limit, "NOT INDEXED")
+    return query.sort_and_limit(rows)[::-1]
+
+
+def _execute_selection(
+    connection: sqlite3.Connection,
+    conditions: list[_Condition],
+    order: str,
+    limit: int | None,
+    index_clause: str = "",
+) -> list[SessionRow]:
     rows = connection.execute(
-        f"SELECT {', '.join(SessionRow._fields)} FROM sessions "
+        f"SELECT {', '.join(SessionRow._fields)} FROM sessions {index_clause} "
         f"WHERE {' AND '.join(text for text, _ in conditions)} ORDER BY {order} LIMIT ?",
-        [*(value for _, values in conditions for value in values), query.limit or -1],
+        [*(value for _, values in conditions for value in values), limit or -1],
     )
     return list(map(SessionRow._make, rows))
 
@@ -126,6 +206,10 @@ def count_rows(connection: sqlite3.Connection) -> dict[str, int]:
 
 def has_row(connection: sqlite3.Connection, row: SessionRow) -> bool:
     stored = connection.execute(
-        "SELECT * FROM sessions WHERE (announced_at, id) = (?, ?)", row[1:3]
+        "SELECT rowid, * FROM sessions WHERE (announced_at, id) = (?, ?)", row[1:3]
     ).fetchone()
-    return bool(stored == (*row, row.search_text))
+    return (
+        stored is not None
+        and stored[1:] == row.list_columns()
+        and search_blocks.has_summary(connection, stored[0], row.summarize_text())
+    )

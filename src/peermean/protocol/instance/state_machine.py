@@ -6,7 +6,6 @@ from typing import Any
 
 import numpy as np
 
-from peermean.crypto.field import encode_vector
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.quorum import encode_bitmap
@@ -163,7 +162,7 @@ class Instance(Endpoint):
             self.context.instance_id,
             encode_bitmap(manifest.get_counted_mask(session_index)),
             tuple(manifest.get_exclusions(session_index).items()),
-            encode_vector(totals.total),
+            totals.encode_total(part.layout.position_groups),
             encode_bitmap(totals.opened_groups),
             b"" if self.price_decision is None else self.price_decision.value,
             session_index,

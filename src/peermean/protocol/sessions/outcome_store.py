@@ -28,6 +28,12 @@ class _CompactOutcome(msgspec.Struct, array_like=True):
 _decoder = msgspec.msgpack.Decoder(_CompactOutcome)
 
 
+def read_stored_total(stored: bytes) -> bytes:
+    """Return the encoded sum in a compact outcome. It is empty for a refusal and for a whole outcome."""
+    opening = _decoder.decode(stored[1:]).progress.opening if stored.startswith(COMPACT_MARKER) else None
+    return opening.total if opening else b""
+
+
 class OutcomeStore:
     def __init__(self, roster: Roster, host: Host, registry: Registry, histories: HistoryStore) -> None:
         self._roster = roster

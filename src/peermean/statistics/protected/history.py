@@ -26,7 +26,7 @@ _KEY_SIZE = 8
 _MAX_PEAK_COUNT = 255
 _MAX_COUNT = float(np.finfo(np.float16).max)
 # `center` is in units of cost, so an entry outlives a change of `decimals`.
-_ENTRY_TYPE = np.dtype(
+ENTRY_TYPE = np.dtype(
     [("key", "<u8"), ("center", "<f4"), ("count", "<f2"), ("peak_count", "u1"), ("age", "u1")]
 )
 _VERSION: Final = 2
@@ -35,7 +35,7 @@ _CACHED_NAME_COUNT = 4096
 _RANGE_CIPHER = Cipher(algorithms.AES(bytes(16)), modes.ECB())
 
 
-class _EncodedHistory(msgspec.Struct, array_like=True):
+class EncodedHistory(msgspec.Struct, array_like=True):
     """`caps` has a float32 per entry for each kind of weight, and `prices` a float64 unless it is empty."""
 
     version: Literal[1, 2]
@@ -46,7 +46,7 @@ class _EncodedHistory(msgspec.Struct, array_like=True):
     prices: bytes = b""
 
 
-_decoder = msgspec.msgpack.Decoder(_EncodedHistory)
+_decoder = msgspec.msgpack.Decoder(EncodedHistory)
 
 
 class History:
@@ -54,12 +54,12 @@ class History:
 
     def __init__(self, spec: SessionSpec, encoded: bytes) -> None:
         self._spec = spec
-        stored = _decoder.decode(encoded) if encoded else _EncodedHistory(_VERSION, b"", b"", {})
+        stored = _decoder.decode(encoded) if encoded else EncodedHistory(_VERSION, b"", b"", {})
         self._keys = _compute_keys(spec)
         if stored.version != _VERSION:
             stored = _decoder.decode(_convert_history(spec, encoded))
         # A blank entry at index -1 stands for the unknown lanes.
-        self._entries = np.frombuffer(stored.entries + bytes(_ENTRY_TYPE.itemsize), _ENTRY_TYPE)
+        self._entries = np.frombuffer(stored.entries + bytes(ENTRY_TYPE.itemsize), ENTRY_TYPE)
         self._prices = np.full(len(self._entries), np.nan)
         self._prices[: len(stored.prices) // 8] = np.frombuffer(stored.prices, "<f8")
         self._caps = {name: np.frombuffer(data + bytes(4), "<f4") for name, data in stored.caps.items()}
@@ -83,7 +83,7 @@ class History:
     def encode_update(self, bands: Bands, is_confirmed: BooleanArray) -> bytes:
         """Return the history after a session that ended with `bands` and opened the lanes `is_confirmed`."""
         ages = np.where(is_confirmed, 0, np.minimum(self._entries["age"][self._indexes] + 1, MAX_AGE))
-        entries = np.zeros(self._spec.lane_count, _ENTRY_TYPE)
+        entries = np.zeros(self._spec.lane_count, ENTRY_TYPE)
         entries["key"], entries["age"] = self._keys, ages
         entries["center"] = bands.centers / self._spec.scale
         entries["count"] = np.minimum(bands.counts, _MAX_COUNT) * (ages < MAX_AGE)
@@ -104,7 +104,7 @@ class History:
             b"" if is_unknown.all() else np.where(is_unknown, np.nan, prices).astype("<f8").tobytes()
         )
         encoded_entries = entries.tobytes() + retired.tobytes()
-        return msgspec.msgpack.encode(_EncodedHistory(_VERSION, b"", encoded_entries, caps, encoded_prices))
+        return msgspec.msgpack.encode(EncodedHistory(_VERSION, b"", encoded_entries, caps, encoded_prices))
 
 
 def _compute_keys(spec: SessionSpec) -> NDArray[np.uint64]:
