@@ -43,10 +43,13 @@ class NodeRequests:
             await asyncio.sleep(RETRY_SECONDS)
 
     async def request_json(self, index: int, method: str, path: str, body: bytes | None = None) -> Any:
+        return json.loads(await self.request_bytes(index, method, path, body))
+
+    async def request_bytes(self, index: int, method: str, path: str, body: bytes | None = None) -> bytes:
         status, content = await self.request(index, method, path, body)
         if status != 200:
             raise RuntimeError(f"{method} {path} on node {index} returned {status}: {content!r}")
-        return json.loads(content)
+        return content
 
     async def wait_until_final(self, index: int, session_id: str) -> dict[str, Any]:
         while True:

@@ -9,6 +9,8 @@ import numpy as np
 
 from peermean.cluster.checks import find_session_failures
 from peermean.cluster.plan import ClusterPlan
+from peermean.crypto.hashing import compute_digest
+from peermean.protocol.sessions.outcome import decode_outcome
 from peermean.statistics.results import SessionResult
 from peermean.testing.freight import Market
 
@@ -35,6 +37,12 @@ class ResultChecker(ProcessPoolExecutor):
         self, market: Market, result: SessionResult, outcome: bytes, strategies: dict[int, str]
     ) -> list[str]:
         return await asyncio.wrap_future(self.submit(_list_failures, market, result, outcome, strategies))
+
+
+def compute_outcome_digest(data: bytes) -> str:
+    """Hash everything from which the result derives. Honest nodes may hold different certificates."""
+    outcome = decode_outcome(data)
+    return compute_digest("compared outcome", outcome.announcement, outcome.progress).hex()
 
 
 def _set_plan(plan: ClusterPlan) -> None:

@@ -8,6 +8,7 @@ import numpy as np
 from benchmarks.burst.timeline import PERCENTILES, build_timeline, build_traffic
 
 NODE_FIGURES = ("megabytes_sent", "megabytes_received", "links", "cpu_seconds")
+GROUP_SIZE = 100
 MIN_SHOWN_SHARES = {"kilobytes": 0.003, "frames": 0.03}
 
 
@@ -21,9 +22,10 @@ def build_report(host_figures: list[dict[str, Any]], node_count: int) -> dict[st
     latencies, refusals, failures = [], [], []
     for number, parts in enumerate(sessions):
         reasons = {reason for part in parts for reason in part["refusals"]}
-        outcomes = reasons | {digest for part in parts for digest in part["result_digests"]}
-        if len(outcomes) != 1:
-            failures.append(f"session {number} has the outcomes {outcomes}")
+        for key in ("outcome_digests", "result_digests"):
+            outcomes = reasons | {digest for part in parts for digest in part[key]}
+            if len(outcomes) != 1:
+                failures.append(f"session {number} has the refusals or {key} {outcomes}")
         failures += [f"session {number}: {text}" for part in parts for text in part["failures"]]
         refusals += reasons
         latencies.append(np.concatenate([part["latencies"] for part in parts]) + (np.inf if reasons else 0))
@@ -64,6 +66,15 @@ def build_report(host_figures: list[dict[str, Any]], node_count: int) -> dict[st
             np.mean([max(figures["memory_samples"]) for figures in host_figures]) / 1e6, 1
         ),
         "job_failures": counters["peermean_job_failures_total"],
+        "p99_by_group": [
+            round(
+                float(
+                    np.percentile(np.concatenate(latencies[start : start + GROUP_SIZE]), 99, method="higher")
+                ),
+                1,
+            )
+            for start in range(0, len(latencies), GROUP_SIZE)
+        ],
         "session_medians": [round(float(np.median(values)), 1) for values in latencies],
         "busiest_node": {name: _describe_busiest(list_rows("nodes"), name) for name in NODE_FIGURES},
         "timeline": build_timeline(list_rows("phases")),
@@ -89,6 +100,8 @@ def format_report(report: dict[str, Any]) -> str:
         ),
         f"Times are the percentiles {PERCENTILES}, in seconds from the first close.",
     ]
+    if report["sessions"] > GROUP_SIZE:
+        lines.insert(1, f"== p99 of each {GROUP_SIZE} sessions: {' '.join(map(str, report['p99_by_group']))}")
     for instance, phases in report["timeline"].items():
         entries = (f"{phase} {_format_times(seconds)}" for phase, seconds in phases.items())
         lines += [f"{instance} enters", f"  {', '.join(entries)}"]

@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import contextlib
 import hashlib
+import math
 import time
 from collections import Counter
 from typing import Any
@@ -12,7 +13,7 @@ import msgspec
 import psutil
 
 from benchmarks.burst.api import NodeRequests
-from benchmarks.burst.checks import ResultChecker
+from benchmarks.burst.checks import ResultChecker, compute_outcome_digest
 from benchmarks.burst.faults import choose_failed_nodes, plan_faults
 from benchmarks.burst.pauses import Pause, apply_pauses, find_paused_nodes
 from benchmarks.burst.timeline import merge_traces
@@ -23,7 +24,11 @@ from peermean.cluster.plan import ClusterPlan
 from peermean.statistics.results import SessionResult
 
 SUBMISSION_LEAD_SECONDS = 15.0
-CONCURRENT_DOWNLOADS = 4
+ANNOUNCEMENT_LEAD_SECONDS = SUBMISSION_LEAD_SECONDS + 2
+"""A submission that precedes its announcement gets a 404 and is repeated, which would load the nodes."""
+CONCURRENT_DOWNLOADS = 8
+RENDERED_RESULTS_PER_NODE = 40
+"""In a longer run, each host's nodes take turns in rendering the results. Every outcome is still compared."""
 MIN_RESOLUTION_SECONDS = 0.05
 MAX_INTERVAL_COUNT = 200
 
@@ -106,7 +111,7 @@ class Run:
             for session in self._sessions:
                 await self._announce(session)
             await asyncio.gather(*map(self._submit, self._sessions))
-        lead_seconds = SUBMISSION_LEAD_SECONDS if options.rate else options.lead
+        lead_seconds = ANNOUNCEMENT_LEAD_SECONDS if options.rate else options.lead
         await self._rendezvous.gather()
         start = (await self._rendezvous.gather(time.time()))[0]
         for number, session in enumerate(self._sessions):
@@ -142,8 +147,9 @@ class Run:
 
     async def _drive_session(self, session: BenchmarkSession, tasks: asyncio.TaskGroup) -> None:
         if self._options.rate:
-            await asyncio.sleep(session.closed_at - SUBMISSION_LEAD_SECONDS - time.time())
+            await asyncio.sleep(session.closed_at - ANNOUNCEMENT_LEAD_SECONDS - time.time())
             await self._announce(session)
+            await asyncio.sleep(session.closed_at - SUBMISSION_LEAD_SECONDS - time.time())
             tasks.create_task(self._submit(session))
         await asyncio.sleep(session.closed_at - time.time())
         if session.organizer in self._requests.nodes:
@@ -216,9 +222,15 @@ class Run:
             self._memory_samples.append(await asyncio.to_thread(self._requests.sample_memory_bytes))
             await asyncio.sleep(2)
 
+    async def _download_bodies(self, session: BenchmarkSession, name: str, indexes: list[int]) -> set[bytes]:
+        path = f"/v1/sessions/{session.session_id}/{name}"
+        return set(
+            await asyncio.gather(*(self._requests.request_bytes(index, "GET", path) for index in indexes))
+        )
+
     async def _summarize(self, number: int, checker: ResultChecker) -> dict[str, Any]:
-        """Every host compares the results of its nodes, and one checks the figures."""
-        session, requests = self._sessions[number], self._requests
+        """Every host compares the outcomes and results of its nodes, and one checks the figures."""
+        session = self._sessions[number]
         statuses = {index: self._statuses[index, number] for index in self._honest_nodes}
         pauses = [pause for pause in self._pauses if pause.node in statuses]
         live_nodes = [
@@ -226,11 +238,13 @@ class Run:
             for index, status in statuses.items()
             if index not in find_paused_nodes(pauses, session.closed_at, status["finished_at"])
         ]
-        path = f"/v1/sessions/{session.session_id}"
         done_nodes = [index for index, status in statuses.items() if status["status"] == "done"]
+        stride = min(math.ceil(len(self._sessions) / RENDERED_RESULTS_PER_NODE), len(done_nodes) or 1)
         async with self._download_slots:
-            downloads = (requests.request(index, "GET", f"{path}/result") for index in done_nodes)
-            bodies = {body for _, body in await asyncio.gather(*downloads)}
+            outcomes, bodies = await asyncio.gather(
+                self._download_bodies(session, "outcome", done_nodes),
+                self._download_bodies(session, "result", done_nodes[number % stride :: stride]),
+            )
         counted: set[int] = set()
         exclusions: dict[str, str] = {}
         pass_count, failures = 0, []
@@ -239,13 +253,14 @@ class Run:
             counted.update(map(self._plan.roster.get_index, result.counted))
             exclusions = result.excluded
             if number % len(self._plan.hosts) == self._options.host_index:
-                _, outcome = await requests.request(done_nodes[0], "GET", f"{path}/outcome")
+                outcome = min(outcomes)
                 failures += await checker.list_failures(session.market, result, outcome, self._strategies)
                 pass_count = result.protections.pass_count
         submitters = session.submitters.intersection(statuses)
         live_submitters = submitters.intersection(live_nodes)
         return {
             "latencies": [statuses[index]["finished_at"] - session.closed_at for index in live_nodes],
+            "outcome_digests": list(set(map(compute_outcome_digest, outcomes))),
             "result_digests": [hashlib.sha256(body).hexdigest() for body in bodies],
             "refusals": Counter(
                 status["reason"] for status in statuses.values() if status["status"] != "done"

@@ -6,6 +6,7 @@ contribution with the submission, within the documented bounds of the noise.
 
 import math
 from collections.abc import Iterable, Iterator, Sequence
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
@@ -16,7 +17,7 @@ from peermean.protocol.sessions.contributions import OpenedSession
 from peermean.statistics.contribution import Contribution
 from peermean.statistics.protected.layout import ProtectedLayout
 from peermean.statistics.randomness import derive_persistent_offsets
-from peermean.statistics.spec import BooleanArray, FloatArray
+from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
 from peermean.statistics.submission import Submission
 from peermean.testing.contributions import LaneContributions, check_contributions, split_contributions
 from peermean.testing.lane_checks import Failure, find_published_lanes
@@ -41,7 +42,9 @@ def check_submission(
         errors = np.abs(costs := submission.unrounded_costs) * (
             (1 + amplitude) * (1 + _MAX_FRESH_AMPLITUDE) - 1
         )
-        cost_ends = _round_outward(layout, costs + signs * (errors + spec.noise_amplitudes + 1))
+        cost_ends = _round_outward(
+            layout, costs + signs * (errors + spec.noise_amplitudes + 1), submission.present
+        )
         if (caps := contribution.volume_caps) is not None:
             volume_ends = np.minimum(volumes * (1 + signs * amplitude), caps) + signs * caps / 7
             volume_ends = np.where(np.isnan(caps), 1, np.minimum(volume_ends, caps))
@@ -75,7 +78,7 @@ def check_bias(
         factors = 1 + layout.persistent_noise * math.sqrt(3) * (3 * common + math.sqrt(7) * by_lane) / 4
         costs = np.rint(submission.unrounded_costs * factors[0])
         ends = costs + signs * (np.abs(costs) * _MAX_FRESH_AMPLITUDE + spec.noise_amplitudes)
-        lower, upper = _round_outward(layout, ends)
+        lower, upper = _round_outward(layout, ends, submission.present)
         is_inside = (lower < ends[0]) & (ends[1] < upper) & (submission.costs != spec.bounds).all(axis=0)
         add_errors(
             "cost", contribution.costs - costs, np.maximum(upper - lower, 1), submission.present & is_inside
@@ -143,16 +146,28 @@ def _check_linked_prices(
         yield "exactness", f"price is not {expected[index]}, that of the contributions, in {lanes[index]}"
 
 
-def _round_outward(layout: ProtectedLayout, ends: FloatArray) -> FloatArray:
-    """Return the last level at or below the first row of `ends`, and the first at or above the second."""
-    rounded = np.empty_like(ends)
-    for lane_class in (encoding.lane_class for encoding in layout.encodings):
-        knots, lanes = lane_class.knots, lane_class.lanes
-        segments = zip(knots, knots[1:], lane_class.format.steps, strict=False)
-        levels = np.vstack([np.linspace(start, stop, steps + 1) for start, stop, steps in segments])
-        rounded[0, lanes] = np.where(levels <= ends[0, lanes], levels, knots[0]).max(axis=0)
-        rounded[1, lanes] = np.where(levels >= ends[1, lanes], levels, knots[-1]).min(axis=0)
+def _round_outward(layout: ProtectedLayout, ends: FloatArray, is_present: BooleanArray) -> FloatArray:
+    """Return the last level at or below the first row of `ends`, and the first at or above the second.
+
+    Only the lanes with `is_present` are rounded.
+    """
+    rounded = ends.copy()
+    for lanes, all_levels in _list_levels(layout):
+        levels, lanes = all_levels[:, is_present[lanes]], lanes[is_present[lanes]]
+        rounded[0, lanes] = np.where(levels <= ends[0, lanes], levels, levels[0]).max(axis=0)
+        rounded[1, lanes] = np.where(levels >= ends[1, lanes], levels, levels[-1]).min(axis=0)
     return rounded
+
+
+@lru_cache(maxsize=1)
+def _list_levels(layout: ProtectedLayout) -> list[tuple[IntegerArray, FloatArray]]:
+    """Return the lanes of each class, and the cost of each of their levels."""
+    tables = []
+    for lane_class in (encoding.lane_class for encoding in layout.encodings):
+        segments = zip(lane_class.knots, lane_class.knots[1:], lane_class.format.steps, strict=False)
+        levels = np.vstack([np.linspace(start, stop, steps + 1) for start, stop, steps in segments])
+        tables.append((lane_class.lanes, levels))
+    return tables
 
 
 def _is_outside(values: FloatArray, ends: FloatArray) -> BooleanArray:
