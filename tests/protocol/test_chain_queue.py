@@ -6,7 +6,7 @@ import pytest
 
 from peermean.errors import ConflictError
 from peermean.protocol.chain import parts, replica
-from peermean.protocol.core.timeouts import BATCH_WINDOW_SECONDS
+from peermean.protocol.core.timeouts import BATCH_IDLE_SECONDS, BATCH_WINDOW_SECONDS
 from peermean.statistics.layout import ExactLayout
 from peermean.testing.cheaters import get_engine_class
 from peermean.testing.instance_recorder import InstanceRecorder
@@ -36,6 +36,17 @@ def test_simultaneous_closes_of_three_organizers_share_one_slot(simulation):
         session.close()
     assert_all_counted(sessions)
     assert set(map(get_slot_number, sessions)) == {0}
+
+
+@pytest.mark.parametrize(("session_count", "expected_slots"), [(3, {0, 1}), (30, {0})])
+def test_only_a_large_batch_waits_for_a_delayed_close(simulation, session_count, expected_slots):
+    sessions = create_sessions(simulation, session_count)
+    for session in sessions[:-1]:
+        session.close()
+    simulation.run_for(2 * BATCH_IDLE_SECONDS)
+    sessions[-1].close()
+    assert_all_counted(sessions)
+    assert set(map(get_slot_number, sessions)) == expected_slots
 
 
 def test_steady_closes_get_one_slot_per_window(simulation):

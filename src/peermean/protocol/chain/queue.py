@@ -25,6 +25,8 @@ from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.phases.composition.messages import Composition, Participant
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 
+SESSIONS_PER_IDLE_PERIOD = 15
+"""A larger batch waits longer for further closes, because it would delay them more."""
 MAX_SKIPPED_SESSIONS = 8
 """A proposer builds the layouts of at most this many sessions that do not fit into its slot."""
 
@@ -114,7 +116,8 @@ class SessionQueue:
         if not records or not any(item.is_open and not eligibility.is_closed(item) for item in unfinished):
             return 0.0
         close_times = [self._close_times[record.session_id] for record in records]
-        due_seconds = min(max(close_times) + BATCH_IDLE_SECONDS, min(close_times) + BATCH_WINDOW_SECONDS)
+        idle_seconds = BATCH_IDLE_SECONDS * (1 + len(records) / SESSIONS_PER_IDLE_PERIOD)
+        due_seconds = min(max(close_times) + idle_seconds, min(close_times) + BATCH_WINDOW_SECONDS)
         return due_seconds - self._host.get_monotonic_seconds()
 
     def _list_waiting_records(self, eligibility: Eligibility) -> list[SessionRecord]:
