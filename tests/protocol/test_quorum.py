@@ -6,7 +6,6 @@ import pytest
 from peermean.protocol.core.quorum import (
     QuorumCertificate,
     Vote,
-    compute_coverage,
     decode_bitmap,
     encode_bitmap,
     find_uncovered_vertices,
@@ -15,6 +14,7 @@ from peermean.protocol.core.quorum import (
     verify_quorum,
 )
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.core.timeouts import STALL_ROUND_TRIPS
 from peermean.protocol.delivery.collector import VoteCollector
 from tests.protocol.agreement_harness import MemoryContext, Network, create_members
 
@@ -88,16 +88,19 @@ def test_only_valid_votes_of_the_role_count(network):
     assert not verify_quorum(network.roster, bytes([1]) * 32, certificate)
 
 
-def test_collector_polls_for_coverage(network):
+@pytest.mark.parametrize(
+    ("uncovered_count", "delay_round_trips", "is_awaited"),
+    [(1, 4, False), (1000, 4, True), (1000, 3 * STALL_ROUND_TRIPS, False)],
+)
+def test_collector_waits_in_proportion_to_the_uncovered_vertices(
+    network, uncovered_count, delay_round_trips, is_awaited
+):
     certificates = []
-
-    def find_uncovered(signers):
-        return np.flatnonzero(~compute_coverage(network.roster, signers)).tolist()
-
-    network.collector.collect_votes(DIGEST, certificates.append, find_uncovered)
-    lost_voters = [member for member in range(1, 24) if member not in network.roster.neighbors[0]][:8]
-    cast_votes(network, set(network.members) - set(lost_voters))
-    network.relay_loss = 1.0
-    cast_votes(network, lost_voters)
+    network.collector.collect_votes(
+        DIGEST, certificates.append, lambda signers: 0 if signers[23] else uncovered_count
+    )
+    cast_votes(network, range(23))
+    network.run_for(delay_round_trips)
+    cast_votes(network, [23])
     network.run_for(30)
-    assert find_uncovered(decode_bitmap(certificates[0].signers, 24)) == []
+    assert (23 in list_signers(certificates[0])) == is_awaited

@@ -58,9 +58,9 @@ class Proposer(Generic[Value]):
         digest = compute_value_digest(proposal.value)
         if proposal.justification is None:
             value = self.subject.decode_value(proposal.value)
-            find_awaited = partial(self.subject.find_awaited_vertices, value)
+            count_awaited = partial(self.subject.count_awaited_vertices, value)
             build_evidence = partial(self.subject.build_evidence, value)
-            self._collect_votes(proposal.view, Phase.PREPARE, digest, find_awaited, build_evidence)
+            self._collect_votes(proposal.view, Phase.PREPARE, digest, count_awaited, build_evidence)
         else:
             self._collect_votes(proposal.view, Phase.PREPARE_AGAIN, digest)
         self.publish(proposal)
@@ -98,7 +98,7 @@ class Proposer(Generic[Value]):
         view: int,
         phase: Phase,
         value_digest: bytes,
-        find_awaited: CoverageRule | None = None,
+        count_awaited: CoverageRule | None = None,
         build_evidence: Callable[[QuorumCertificate], bytes] | None = None,
     ) -> None:
         role = self.subject.role
@@ -108,4 +108,4 @@ class Proposer(Generic[Value]):
             self.send_certificate(Certificate(role, view, phase, value_digest, quorum, evidence))
 
         statement = compute_vote_statement(self.context.consensus_id, role, view, phase, value_digest)
-        self.collector.collect_votes(statement, certify, find_awaited)
+        self.collector.collect_votes(statement, certify, count_awaited)

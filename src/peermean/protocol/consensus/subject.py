@@ -35,9 +35,9 @@ class Subject(ABC, Generic[Value]):
         """React to a new view. Work on an earlier `build_proposal` or `validate_value` is now obsolete."""
         return
 
-    def find_awaited_vertices(self, value: Value, signers: MemberMask) -> list[int]:
-        """Return the vertices that `signers` leave uncovered and that further votes are likely to cover."""
-        return []
+    def count_awaited_vertices(self, value: Value, signers: MemberMask) -> int:
+        """Count the vertices that `signers` leave uncovered and that further votes are likely to cover."""
+        return 0
 
     def build_evidence(self, value: Value, certificate: QuorumCertificate) -> bytes:
         """As the leader, return what verifiers need for the vertices that `certificate` leaves uncovered."""

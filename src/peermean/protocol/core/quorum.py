@@ -19,8 +19,8 @@ from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.step import Context, Message, ProtocolViolationError
 
 MemberMask = NDArray[np.bool_]
-CoverageRule = Callable[[MemberMask], list[int]]
-"""Maps a mask of signers to the uncovered vertices that are worth waiting for."""
+CoverageRule = Callable[[MemberMask], int]
+"""Maps a mask of signers to the number of uncovered vertices that are worth waiting for."""
 
 LISTED_NAME_COUNT = 5
 

@@ -18,11 +18,11 @@ from peermean.protocol.core.quorum import (
     encode_bitmap,
 )
 from peermean.protocol.core.step import Callback, Context, Handlers, ProtocolViolationError, Step
-from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS, STALL_ROUND_TRIPS
+from peermean.protocol.core.timeouts import STALL_ROUND_TRIPS
 from peermean.protocol.delivery.early_messages import EarlyMessageBuffer
 
-TOLERATED_SHARE_PER_ROUND_TRIP = 0.002
-"""Every member receives and verifies the evidence, so a round trip of grace is worth only a few vertices."""
+TOLERATED_VERTICES_PER_ROUND_TRIP = 20
+"""Every member verifies the evidence for an uncovered vertex. This many are worth a wait of a round trip."""
 RETAINED_VOTES_PER_MEMBER = 4
 
 
@@ -104,13 +104,11 @@ class Collector:
 class _Tally:
     digest: bytes
     on_certificate: Callable[[QuorumCertificate], None]
-    find_uncovered: CoverageRule | None
+    count_uncovered: CoverageRule | None
     votes: Collector
-    uncovered_count: int
-    """When `grace_round_trips` was last reset."""
     signatures: dict[int, bytes] = field(default_factory=dict)
     invalid_voters: set[int] = field(default_factory=set)
-    grace_round_trips: int = 0
+    quorum_at_seconds: float = math.inf
 
 
 class VoteCollector(Step):
@@ -134,19 +132,16 @@ class VoteCollector(Step):
         self,
         digest: bytes,
         on_certificate: Callable[[QuorumCertificate], None],
-        find_uncovered: CoverageRule | None = None,
+        count_uncovered: CoverageRule | None = None,
     ) -> None:
         """Replace the current collection. `on_certificate` is called once, and never synchronously.
 
-        With `find_uncovered`, the collector waits a bounded time after the quorum for an empty list.
+        After the quorum, the collector waits in proportion to `count_uncovered`, for a bounded time.
         """
         self.cancel()
-        context = self.context
-        tally = self._tally = _Tally(
-            digest, on_certificate, find_uncovered, Collector(context), context.roster.member_count
-        )
+        tally = self._tally = _Tally(digest, on_certificate, count_uncovered, Collector(self.context))
         tally.votes.start(partial(self._check_progress, tally), partial(self._evaluate_tally, tally))
-        self._early_votes.replay_messages(context, self._handle_vote, "vote")
+        self._early_votes.replay_messages(self.context, self._handle_vote, "vote")
 
     def cancel(self) -> None:
         if self._tally is not None:
@@ -177,7 +172,6 @@ class VoteCollector(Step):
     def _check_progress(self, tally: _Tally) -> None:
         tally.votes.idle_round_trips += 1
         if tally.votes.has_quorum:
-            tally.grace_round_trips += 1
             self._evaluate_tally(tally)
         else:
             tally.votes.poll_if_stalled()
@@ -196,21 +190,11 @@ class VoteCollector(Step):
             tally.on_certificate(QuorumCertificate(encode_bitmap(signers), signature))
 
     def _is_complete(self, tally: _Tally) -> bool:
-        """Return whether to stop waiting. If votes stall short of coverage, poll for the useful ones."""
-        roster, votes = self.context.roster, tally.votes
-        if not votes.has_quorum:
-            return False
-        if tally.find_uncovered is None:
-            return True
-        uncovered_vertices = tally.find_uncovered(votes.has_answered)
-        if 2 * len(uncovered_vertices) <= tally.uncovered_count:
-            tally.uncovered_count, tally.grace_round_trips = len(uncovered_vertices), 0
-        tolerated_count = tally.grace_round_trips * math.ceil(
-            TOLERATED_SHARE_PER_ROUND_TRIP * roster.member_count
-        )
-        if len(uncovered_vertices) <= tolerated_count:
-            return True
-        if votes.idle_round_trips > REQUEST_ROUND_TRIPS:
-            neighbors = np.unique(roster.neighbor_array[uncovered_vertices])
-            votes.poll_members(neighbors[~votes.has_answered[neighbors]].tolist())
-        return tally.grace_round_trips > STALL_ROUND_TRIPS
+        if tally.count_uncovered is None or not tally.votes.has_quorum:
+            return tally.votes.has_quorum
+        now_seconds = self.context.get_monotonic_seconds()
+        tally.quorum_at_seconds = min(tally.quorum_at_seconds, now_seconds)
+        round_trip_count = (now_seconds - tally.quorum_at_seconds) / self.context.get_round_trip_seconds()
+        tolerated_count = round_trip_count * TOLERATED_VERTICES_PER_ROUND_TRIP
+        uncovered_count = tally.count_uncovered(tally.votes.has_answered)
+        return uncovered_count <= tolerated_count or round_trip_count > STALL_ROUND_TRIPS

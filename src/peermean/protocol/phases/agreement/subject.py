@@ -108,8 +108,8 @@ class SlotAgreement(Subject[Manifest]):
             self.validator.check_proposal(value)
         self._validate_record(value, on_valid)
 
-    def find_awaited_vertices(self, value: Manifest, signers: MemberMask) -> list[int]:
-        return self.validator.find_awaited_vertices(value, signers)
+    def count_awaited_vertices(self, value: Manifest, signers: MemberMask) -> int:
+        return self.validator.count_awaited_vertices(value, signers)
 
     def build_evidence(self, value: Manifest, certificate: QuorumCertificate) -> bytes:
         if value.is_retry or self.agreement is None:

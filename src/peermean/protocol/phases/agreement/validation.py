@@ -28,8 +28,8 @@ from peermean.protocol.phases.agreement.known_certificates import KnownCertifica
 from peermean.protocol.phases.agreement.messages import CertificateSet
 
 COMMITTEE_COUNT = 3
-UNAWAITED_VERTEX_SHARE = 0.003
-"""The evidence of a vertex is only a few signatures, so the leader does not wait for the last votes."""
+GLOBAL_CHECK_VERTEX_SHARE = 0.06
+"""Checking the privacy rule costs as much as the evidence for this share of the vertices."""
 
 _evidence_decoder = msgspec.msgpack.Decoder(CertificateSet)
 
@@ -69,19 +69,15 @@ class ManifestValidator:
         if is_in_committee and not self._verify_global_rules(manifest):
             raise ProtocolViolationError("the manifest breaks the privacy rule, or has a wrong accusation")
 
-    def find_awaited_vertices(self, manifest: Manifest, signers: MemberMask) -> list[int]:
-        """Return what `signers` leave uncovered, unless the members with an entry cannot cover it."""
+    def count_awaited_vertices(self, manifest: Manifest, signers: MemberMask) -> int:
+        """Count what `signers` leave uncovered, unless the members with an entry cannot cover it."""
         roster = self._context.roster
         coverage = compute_coverage(roster, signers)
         is_awaited = (
             manifest.dealer_mask & ~coverage & compute_coverage(roster, signers | manifest.entry_mask)
         )
-        vertices: list[int] = np.flatnonzero(is_awaited).tolist()
-        if len(vertices) <= UNAWAITED_VERTEX_SHARE * roster.member_count:
-            vertices = []
-        if not manifest.is_retry and not coverage[self._committee_centers].any():
-            vertices += self._committee_centers
-        return vertices
+        needs_global_check = not manifest.is_retry and not coverage[self._committee_centers].any()
+        return int(is_awaited.sum() + needs_global_check * GLOBAL_CHECK_VERTEX_SHARE * roster.member_count)
 
     def verify_evidence(self, manifest: Manifest, certificate: QuorumCertificate, data: bytes) -> bool:
         """Use no certificate from elsewhere, so that every member reaches the same verdict."""
