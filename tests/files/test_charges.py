@@ -170,3 +170,34 @@ def test_small_cost_before_a_distance_is_no_split_number(rows, maximum, expected
 
 def test_quoted_thousands_in_the_last_column():
     assert read_costs('lane,cost\nSEA-PDX,"1,412.50"\n') == {"SEA-PDX": 1412.5}
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "lane,cost,volume\nSEA-PDX,1412,50\nDEN-SLC,880,05\n",
+        "lane,cost,stops\nSEA-PDX,1412,5\nDEN-SLC,880\n",
+        "lane,cost,miles,weight\nSEA-PDX,1412,50,17\nDEN-SLC,880,5200\n",
+    ],
+)
+def test_unquoted_decimal_comma_before_a_numeric_column_is_an_error(text):
+    with pytest.raises(InvalidInputError, match=r"row 2: .* may be one cost with a decimal comma"):
+        read_costs(text)
+    assert read_costs(text, decimal_separator=".") == {"SEA-PDX": 1412, "DEN-SLC": 880}
+    assert read_costs(text.replace("880", "880.00")) == {"SEA-PDX": 1412, "DEN-SLC": 880}
+
+
+@pytest.mark.parametrize(("column", "value"), [("loads", "5"), ("loads", ""), ("month", "05")])
+def test_whole_costs_before_small_numbers_are_read(column, value):
+    assert read_costs(f"lane,cost,{column}\nSEA-PDX,1412,12\nDEN-SLC,880,{value}\n") == {
+        "SEA-PDX": 1412,
+        "DEN-SLC": 880,
+    }
+
+
+def test_surcharge_with_an_unknown_label_is_an_error():
+    text = "lane,charge code,cost\nSEA-PDX,FRT,1200\nSEA-PDX,BAF,500\nDEN-SLC,FRT,900\nDEN-SLC,BAF,400\n"
+    with pytest.raises(InvalidInputError, match=r"row 3, .* 500 may be a surcharge, since rows with 'BAF'"):
+        read_loads(text)
+    assert read_loads(text, outliers="keep") == [(850, 2), (650, 2)]
+    assert read_loads(text.replace("400", "800")) == [(850, 2), (850, 2)]

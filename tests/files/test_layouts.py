@@ -10,6 +10,7 @@ import pytest
 from peermean.errors import InvalidInputError
 from peermean.files.options import ReadOptions
 from peermean.files.submissions import parse_file
+from peermean.statistics.catalog import LaneSpec
 from tests.files.support import (
     SPEC,
     build_workbook,
@@ -225,3 +226,46 @@ def test_strict_open_xml_workbook():
 def test_markup_saved_as_xls_is_named(text):
     with pytest.raises(InvalidInputError, match="the file is HTML or XML"):
         read_costs(text)
+
+
+def create_formula_workbook(formula, result, calculation):
+    data = create_workbook([["Lane", "Base", "Fuel", "Cost"], ["SEA-PDX", 1200, 212.5, 7]])
+    data = replace_in_workbook(
+        data, "xl/worksheets/sheet1.xml", b"<v>7", f"<f>{formula}</f><v>{result}".encode()
+    )
+    return replace_in_workbook(data, "xl/workbook.xml", b'fullCalcOnLoad="1"', calculation)
+
+
+@pytest.mark.parametrize(
+    "calculation", [b'fullCalcOnLoad="1"', b'calcMode="manual" calcOnSave="0"', b'calcCompleted="0"']
+)
+@pytest.mark.parametrize("formula", ["B2+$C2", "SUM(B2:C2,E2)", "ROUND(B2*(1+C2/B2),2)"])
+def test_stale_formula_result_is_an_error(formula, calculation):
+    assert read_costs(create_formula_workbook(formula, 1412.5, calculation)) == {"SEA-PDX": 1412.5}
+    with pytest.raises(InvalidInputError, match=r"row 2, .* or with a stale one"):
+        read_costs(create_formula_workbook(formula, 1410, calculation))
+
+
+@pytest.mark.parametrize(
+    "formula", ["B2*C1", "Fuel!B2", "B2*10%", "MAX(B2,C2)", "A2+B2", "B2/0", "B2*rate", "SUM(B:C)", "B2^2"]
+)
+def test_result_of_another_formula_is_read_as_stored(formula):
+    assert read_costs(create_formula_workbook(formula, 1410, b'fullCalcOnLoad="1"')) == {"SEA-PDX": 1410}
+
+
+def test_untitled_matrix_of_distances_is_an_error():
+    symmetric = "Origin,SEA,PDX,DEN\nSEA,0,174,1316\nPDX,174,0,1242\nDEN,1316,1242,0\n"
+    with pytest.raises(InvalidInputError, match="may hold distances, because both directions"):
+        read_costs(symmetric, unknown_lanes="skip")
+    for text in (
+        "Costs\n" + symmetric,
+        symmetric.replace("1316", "$1316"),
+        symmetric.replace("PDX,174", "PDX,190"),
+    ):
+        assert read_costs(text, unknown_lanes="skip") == {"SEA-PDX": 174}
+    spec = create_spec(
+        lanes=[LaneSpec("SEA-PDX", 0, 9000, {"Miles": 170.0}), LaneSpec("DEN-SLC", 0, 9000, {"Miles": 520.0})]
+    )
+    with pytest.raises(InvalidInputError, match="about the Miles of the session's lanes"):
+        read_costs(",SEA,DEN\nPDX,174,\nSLC,,525\n", spec)
+    assert read_costs(",SEA,DEN\nPDX,474,\nSLC,,525\n", spec) == {"SEA-PDX": 474, "DEN-SLC": 525}

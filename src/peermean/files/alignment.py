@@ -3,6 +3,7 @@
 A row with a value beyond the header is always shifted. One that ends in extra empty fields may be, or its
 exporter may end every row with a delimiter. That shows only at the end of the file. In a row of the
 header's length, `1,873` is taken for one number if that fits the lane's range and the file's other costs.
+`1873,25` is taken for one if no cost has decimals, and only such rows are full or a quantity would be `05`.
 """
 
 import re
@@ -17,6 +18,7 @@ from peermean.files.tables import Table
 
 _SPLIT_THOUSANDS = re.compile(r"\D{0,4}[1-9][0-9]{0,2},[0-9]{3}(?:\.[0-9]+)?\D{0,4}")
 _SPLIT_DECIMALS = re.compile(r"\D{0,4}[0-9][0-9. \u00a0]*,[0-9]{1,2}\D{0,4}")
+_QUANTITY_COLUMN = re.compile(r"\b(?:volume|loads|shipments|count|qty|quantity|miles|km|distance|weight)\b")
 _NON_NUMERIC = re.compile(r"[^0-9.]|\.(?![0-9])|(?<![0-9])\.")
 _MAX_SAMPLE_SIZE = 1000
 NOTE_COLUMN = re.compile(r"notes?|comments?|remarks?")
@@ -30,7 +32,9 @@ def describe_misaligned_row(row_number: int, cells: Sequence[Cell], width: int) 
 
 
 class AlignmentChecker:
-    def __init__(self, table: Table, findings: Findings, cost_indexes: Sequence[int]) -> None:
+    def __init__(
+        self, table: Table, findings: Findings, cost_indexes: Sequence[int], has_decimal_point: bool
+    ) -> None:
         self._table = table
         self._findings = findings
         self._width = len(table.names)
@@ -42,6 +46,11 @@ class AlignmentChecker:
             _TEXT_COLUMN.fullmatch(next_names[0])
         )
         self._is_next_column_note = self._is_next_column_text and bool(NOTE_COLUMN.fullmatch(next_names[0]))
+        self._is_next_column_quantity = any(map(_QUANTITY_COLUMN.search, next_names))
+        self._has_decimal_point = has_decimal_point
+        self._split_decimals: dict[int, Sequence[Cell]] = {}
+        self._has_zero_padded_quantity = False
+        self._max_unsplit_length = 0
         self._intact_costs: list[float] = []
         self._split_costs: list[tuple[int, Sequence[Cell], float, float]] = []
         self._lengths: set[int] = set()
@@ -68,8 +77,11 @@ class AlignmentChecker:
             self._suspects.append((row_number, cells))
         return True
 
-    def check_record(self, record: Record, cells: Sequence[Cell], max_cost: float) -> None:
+    def check_record(self, record: Record, cells: Sequence[Cell], row_length: int, max_cost: float) -> None:
         """Note whether a cost and the next field also read as one number of at most `max_cost`."""
+        self._has_decimal_point |= "." in str(record.cost)
+        if not self._has_decimal_point:
+            self._check_decimal_comma(record.row_number, cells, row_length)
         for index in self._cost_indexes:
             pair = cells[index : index + 2]
             if self._is_split_number(pair) and "," not in f"{pair[0]}{pair[1]}":
@@ -88,6 +100,13 @@ class AlignmentChecker:
             for row_number, pair, cost, joined_cost in self._split_costs
             if cost * joined_cost < typical_cost**2  # By ratio, joined_cost is the closer one.
         }
+        is_split_row_longer = 0 < self._max_unsplit_length < max(self._lengths, default=0)
+        if not self._has_decimal_point and (is_split_row_longer or self._has_zero_padded_quantity):
+            for row_number, pair in self._split_decimals.items():
+                errors[row_number] = (
+                    f"row {row_number}: fields {quote_cells(pair)} may be one {self._table.columns[0]} with "
+                    "a decimal comma; quote such values, or set decimal_separator to '.' if they are two"
+                )
         is_uniform = len(self._lengths) == 1
         for row_number, cells in self._suspects:
             if len(cells) > self._width and not (is_uniform and self._has_intact_long_row):
@@ -96,6 +115,17 @@ class AlignmentChecker:
                 errors[row_number] = self._describe_displaced_cost(row_number, self._get_cost_pair(cells))
         for row_number in sorted(errors):
             self._findings.add_error(errors[row_number])
+
+    def _check_decimal_comma(self, row_number: int, cells: Sequence[Cell], row_length: int) -> None:
+        pair = self._get_cost_pair(cells)
+        if len(pair) < 2 or not _SPLIT_DECIMALS.fullmatch(f"{pair[0]},{pair[1]}"):
+            self._max_unsplit_length = max(self._max_unsplit_length, row_length)
+            return
+        self._has_zero_padded_quantity |= self._is_next_column_quantity and bool(
+            re.match("0[0-9]", str(pair[1]))
+        )
+        if len(self._split_decimals) < MAX_REPORTED_ERRORS:
+            self._split_decimals[row_number] = pair
 
     def _is_cost_in_note(self, cells: Sequence[Cell]) -> bool:
         """Whether a split number in an earlier column may have shifted the cost into a column of notes."""

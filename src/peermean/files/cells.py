@@ -89,6 +89,8 @@ class Record(msgspec.Struct, gc=False):
     load_id: str
     distance: Decimal | None
     is_hidden: bool
+    charge_label: str
+    """The text in a column such as `Charge code`, or empty."""
 
 
 def format_row_number(row_number: int, sheet: str | None) -> str:

@@ -35,6 +35,7 @@ PARTIAL_COST_HINT = (
     "is a whole load"
 )
 
+_MIN_MINOR_COUNT, _MIN_MINOR_SHARE = 2, 0.8
 _ANY_CHARGE = "|".join(f"(?P<{name}>{pattern})" for name, pattern in CHARGE_PATTERNS.items())
 _CHARGE_CELL = re.compile(rf"\n(?![0-9\n])(?:{_ANY_CHARGE})(?=\n)")
 _DISTANCE_COLUMNS = {
@@ -42,6 +43,10 @@ _DISTANCE_COLUMNS = {
     "rate_per_kilometer": re.compile(r"(?:\w+ )?\(?(?:km|kilomet(?:er|re)s)\)?|distance"),
 }
 _LOAD_COLUMN = re.compile(r"(?:load|shipment|order|trip|pro|bol) ?(?:id|no\.?|nbr|num|number|#)?")
+_LABEL_COLUMN = re.compile(
+    r"(?:charge|cost|fee|line|item|accessorial)[ _]?(?:type|code|name|category|item|desc|description)"
+    r"|charge|fee|item|accessorial|description|type|kostenart"
+)
 _PERCENTAGE_COLUMN = re.compile(r"%|\b(?:pct|percent|percentage)\b")
 
 
@@ -67,6 +72,7 @@ class ChargeColumns:
             return [index for index in self._indexes if pattern.fullmatch(table.names[index])]
 
         self.load_index = next(iter(find_columns(options.load_column, _LOAD_COLUMN)), None)
+        self._label_indexes = find_columns(None, _LABEL_COLUMN)
         self._distance_indexes: dict[str | None, list[int]] = {
             name: find_columns(options.distance_column, pattern)
             for name, pattern in _DISTANCE_COLUMNS.items()
@@ -92,6 +98,9 @@ class ChargeColumns:
         if not types or (self._column_type and types == ["partial_charge"]):
             return self._column_type
         return next((name for name in types if name != "flat_rate"), "flat_rate")
+
+    def get_charge_label(self, texts: Sequence[str]) -> str:
+        return texts[self._label_indexes[0]] if self._label_indexes else ""
 
     def parse_distance(
         self, cells: Sequence[Cell], charge_type: str | None, parser: NumberParser
@@ -172,7 +181,31 @@ def _find_partial_costs(lanes: dict[int, list[Record]], adds_loads: bool) -> lis
                 (index, record, f"{describe_charge(record)}; {PARTIAL_COST_HINT}")
                 for index, record in small_items
             ]
-    return problems if problems or adds_loads else _find_split_loads(lanes)
+    return problems if problems or adds_loads else _find_split_loads(lanes) or _find_minor_labels(lanes)
+
+
+def _find_minor_labels(lanes: dict[int, list[Record]]) -> list[tuple[int, Record, str]]:
+    """A label of unknown meaning is suspect if nearly all of its rows are under half of another label's."""
+    comparisons: dict[str, list[tuple[int, Record, bool]]] = defaultdict(list)
+    for index, records in lanes.items():
+        costs: dict[str, list[Decimal]] = defaultdict(list)
+        for record in records:
+            costs[record.charge_label].append(record.cost)
+        main_cost = max(map(median_high, costs.values())) if len(costs) > 1 else 0
+        for record in records if main_cost else ():
+            comparisons[record.charge_label].append((index, record, 2 * record.cost < main_cost))
+    problems = []
+    for label, items in comparisons.items():
+        small_items = [(index, record) for index, record, is_small in items if is_small]
+        if label and len(small_items) >= max(_MIN_MINOR_COUNT, _MIN_MINOR_SHARE * len(items)):
+            problem = (
+                f"may be a surcharge, since rows with {label[:40]!r} have under half of their lane's cost"
+            )
+            problems += [
+                (index, record, f"{record.cost:f} {problem}; {PARTIAL_COST_HINT}")
+                for index, record in small_items
+            ]
+    return problems
 
 
 def _find_split_loads(lanes: dict[int, list[Record]]) -> list[tuple[int, Record, str]]:

@@ -1,6 +1,5 @@
 """Opens the tables of a member's file, and assigns their columns to costs, quantities and lanes."""
 
-import re
 from collections.abc import Container, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import islice
@@ -10,7 +9,7 @@ from peermean.files.cells import Cell, Grid, normalize_column_name
 from peermean.files.filters import list_filter_columns
 from peermean.files.grids import TableNotFoundError, open_grids
 from peermean.files.lanes import LaneMatcher
-from peermean.files.matrices import unpivot_matrix
+from peermean.files.matrices import COST_WORD, unpivot_matrix
 from peermean.files.numbers import is_number
 from peermean.files.options import ReadOptions
 from peermean.files.tables import Table, find_tables
@@ -18,7 +17,6 @@ from peermean.statistics.spec import SessionSpec
 
 PRICE_COLUMN = "price"
 
-_COST_WORD = re.compile(r"cost|rate|price|amount|charge|total|line ?haul")
 _MAX_SCANNED_ROW_COUNT = 200
 
 
@@ -76,7 +74,7 @@ class CostFile:
             if lane_index is None and not has_number and len(cells) > 1:
                 names = [normalize_column_name(str(cell)) for cell in cells]
                 has_lane_column = normalize_column_name(source.lane_columns[0]) in names
-                has_cost_column = any(map(_COST_WORD.search, names[not has_lane_column :]))
+                has_cost_column = any(map(COST_WORD.search, names[not has_lane_column :]))
             elif lane_index is not None and has_number:
                 is_explained = lane_index in named_lanes if has_cost_column else has_lane_column
                 if not is_explained:
@@ -101,7 +99,7 @@ def open_cost_file(data: bytes, spec: SessionSpec, options: ReadOptions) -> Cost
     except TableNotFoundError:
         lanes = LaneMatcher(spec, [1, 1], options.lane_separator)
         candidates = grids if ("cost", "origin", "destination") in layouts else []
-        matrices = [matrix for grid in candidates if (matrix := unpivot_matrix(grid, lanes))]
+        matrices = [matrix for grid in candidates if (matrix := unpivot_matrix(grid, lanes, spec.catalog))]
         if not matrices or len(matrices) < len(options.sheets):
             raise
         tables = find_tables(matrices, list(layouts), options)

@@ -1,5 +1,6 @@
 """Presents a matrix of origins by destinations as a grid with the columns origin, destination and cost."""
 
+import math
 import re
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
@@ -7,14 +8,20 @@ from itertools import islice, pairwise
 
 from peermean.errors import InvalidInputError
 from peermean.files.alignment import NOTE_COLUMN, describe_misaligned_row
-from peermean.files.cells import Cell, Grid, HiddenCells, Row, normalize_column_name
+from peermean.files.cells import Cell, Grid, HiddenCells, Number, Row, normalize_column_name
 from peermean.files.headers import MAX_HEADER_ROW
 from peermean.files.lanes import LaneMatcher
 from peermean.files.numbers import is_number, is_placeholder
+from peermean.statistics.catalog import DISTANCE_ATTRIBUTES, Catalog
+
+COST_WORD = re.compile(r"cost|rate|price|amount|charge|total|line ?haul")
 
 _ROW_AXIS = re.compile(r"(?P<origin>origins?|orig|from|o)\b|(?:destinations?|dest|to)\b")
 _OTHER_QUANTITY = re.compile(r"\b(?:miles?|mileage|km|distances?|transit|volumes?|rpm|cwt)\b", re.I)
 _MAX_SCANNED_COLUMN_COUNT = 50
+_MAX_SCANNED_CELL_COUNT = 5000
+_MIN_SYMMETRIC_CELL_COUNT = 6
+_DISTANCE_TOLERANCE = 0.05
 
 
 @dataclass(frozen=True)
@@ -65,7 +72,7 @@ class _Matrix:
         return HiddenCells(hidden.row_numbers, {2 for index in indexes if index in hidden.column_indexes})
 
 
-def unpivot_matrix(grid: Grid, lanes: LaneMatcher) -> Grid | None:
+def unpivot_matrix(grid: Grid, lanes: LaneMatcher, catalog: Catalog) -> Grid | None:
     """Return None unless the names in a row and the labels of the rows below it form a catalog lane."""
     rows = [(number, _strip_cells(cells)) for number, cells in islice(grid.scan_rows(), MAX_HEADER_ROW)]
     rows = [(number, texts) for number, texts in rows if any(texts)]
@@ -107,8 +114,43 @@ def unpivot_matrix(grid: Grid, lanes: LaneMatcher) -> Grid | None:
                 "'Destination' above their names"
             )
         matrix = _Matrix(grid, row_number, names, label_index, orientations.pop())
+        if not COST_WORD.search(" ".join(titles).lower()) and (
+            evidence := _find_distance_evidence(matrix, lanes, catalog)
+        ):
+            raise InvalidInputError(
+                f"row {row_number}: the matrix may hold distances, because {evidence}; if it holds costs, "
+                "write 'Cost' in its title or sheet name"
+            )
         return Grid(matrix.read_rows, matrix.read_rows, matrix.find_hidden_cells, grid.title)
     return None
+
+
+def _find_distance_evidence(matrix: _Matrix, lanes: LaneMatcher, catalog: Catalog) -> str | None:
+    values: dict[tuple[str, ...], float] = {}
+    for _, (*labels, cell) in islice(matrix.read_rows(), 1, _MAX_SCANNED_CELL_COUNT):
+        has_currency = isinstance(cell, Number) and cell.format.currency
+        if not has_currency and re.fullmatch(r"[0-9]{1,3}(,?[0-9]{3})?(\.[0-9])?", text := str(cell).strip()):
+            values[tuple(map(str, labels[:: 1 if matrix.has_origin_rows else -1]))] = float(
+                text.replace(",", "")
+            )
+        elif is_number(cell):
+            return None
+    for name, distances in catalog.attributes.items():
+        are_close = [
+            math.isclose(value, distance, rel_tol=_DISTANCE_TOLERANCE)
+            for ends, value in (values.items() if name.casefold() in DISTANCE_ATTRIBUTES else ())
+            if (index := lanes.find_lane(lanes.join_name(ends))) is not None
+            and isinstance(distance := distances[index], float)
+        ]
+        if 4 * sum(are_close) > 3 * len(are_close):
+            return f"its values are about the {name} of the session's lanes"
+    are_equal = [
+        value == values[ends[::-1]]
+        for ends, value in values.items()
+        if ends[0] != ends[1] and ends[::-1] in values
+    ]
+    is_symmetric = len(are_equal) >= _MIN_SYMMETRIC_CELL_COUNT and all(are_equal)
+    return "both directions of every lane have one value without a currency" if is_symmetric else None
 
 
 def _find_label_index(names: list[str], first_row: list[str]) -> int:

@@ -123,8 +123,8 @@ class NumberParser:
             value, currency = Decimal(cell), None
         elif cell == UNCALCULATED_FORMULA:
             raise NumberFormatError(
-                "is a formula without a calculated result; recalculate and save the workbook in a "
-                "spreadsheet program"
+                "is a formula without a calculated result, or with a stale one; recalculate and save the "
+                "workbook in a spreadsheet program"
             )
         else:
             readings, currency = _parse_readings(cell)

@@ -18,8 +18,9 @@ _PLAIN_OPTIONS = (DEFAULT_OPTIONS, ReadOptions(saved_options="ignore"))
 _MAX_DECIMALS = 7  # Keeps 11 digits times the scale within int64.
 # A lane is printable ASCII without quotes, commas or padding.
 _LANE_AND_COST = r"[!#-+\--~](?:[ !#-+\--~]*+(?<! )),[0-9]{1,9}+(?:\.[0-9]{1,2}+)?+"
+_VOLUME = "[1-9][0-9]{0,8}+"  # With a leading zero, it may be the cents after a decimal comma.
 _PLAIN_FILE = re.compile(
-    rf"lane,cost\n(?:{_LANE_AND_COST}\n)++|lane,cost,volume\n(?:{_LANE_AND_COST},[0-9]{{1,9}}+\n)++".encode()
+    rf"lane,cost\n(?:{_LANE_AND_COST}\n)++|lane,cost,volume\n(?:{_LANE_AND_COST},{_VOLUME}\n)++".encode()
 )
 
 

@@ -52,7 +52,9 @@ class RecordReader:
         self._cost_indexes = source.cost_indexes
         self._lane_indexes = source.lane_indexes
         self._lanes = source.lanes
-        self._alignment = AlignmentChecker(table, findings, source.cost_indexes)
+        self._alignment = AlignmentChecker(
+            table, findings, source.cost_indexes, options.decimal_separator == "."
+        )
         self._charges = ChargeColumns(source, options)
         self._hidden = HiddenCells() if options.hidden_cells == "keep" else table.grid.find_hidden_cells()
         self._label_indexes = [
@@ -115,7 +117,7 @@ class RecordReader:
         if row_number in self._hidden.row_numbers and self._options.hidden_cells == "skip":
             self._findings.skip_row(row_number, row, "a hidden row")
         elif lane_index is not None and (not _has_no_amount(cost_cell) or self._has_surcharge(cells)):
-            self._add_record(row_number, lane_index, cells, texts, label)
+            self._add_record(row_number, lane_index, cells, texts, label, len(row))
         elif cost_cell == "" and (lane_index is not None or not self._lanes.has_misplaced_lane(cells)):
             self._findings.counts["empty_row_count"] += 1
         elif is_placeholder(cost_cell):
@@ -232,7 +234,13 @@ class RecordReader:
         return any(_NONZERO_DIGIT.search(str(cells[index])) for index in self._cost_indexes[1:])
 
     def _add_record(
-        self, row_number: int, lane_index: int, cells: Sequence[Cell], texts: list[str], label: str | None
+        self,
+        row_number: int,
+        lane_index: int,
+        cells: Sequence[Cell],
+        texts: list[str],
+        label: str | None,
+        row_length: int,
     ) -> None:
         values = self._parse_values(row_number, lane_index, cells)
         if values is None:
@@ -252,11 +260,12 @@ class RecordReader:
             "" if self._charges.load_index is None else texts[self._charges.load_index],
             self._charges.parse_distance(cells, charge_type, self._parser),
             row_number in self._hidden.row_numbers,
+            self._charges.get_charge_label(texts),
         )
         self._cost_sum += record.cost
         self._records.setdefault(lane_index, []).append(record)
         if self._table.delimiter == ",":
-            self._alignment.check_record(record, cells, self._spec.lanes[lane_index].max)
+            self._alignment.check_record(record, cells, row_length, self._spec.lanes[lane_index].max)
 
     def _find_currency_column(self) -> int | None:
         """Of several currency columns, the nearest to the cost applies."""

@@ -36,6 +36,7 @@ from peermean.files.cells import (
     Row,
 )
 from peermean.files.currencies import find_currency_code
+from peermean.files.formulas import is_result_stale
 from peermean.files.workbooks import check_workbook_limits, convert_strict_workbook, translate_workbook_errors
 
 _TRUE_VALUES = ("1", "true")
@@ -60,7 +61,7 @@ def open_worksheets(data: bytes, titles: Sequence[str]) -> list[Grid]:
         loader.read()
         # Spreadsheet programs write calcPr. Export libraries omit it, or request a calculation on load.
         calculation = fromstring(loader.archive.read(loader.parser.workbook_part_name)).find("{*}calcPr")
-    is_calculated = calculation is not None and calculation.get("fullCalcOnLoad") not in _TRUE_VALUES
+    is_calculated = calculation is not None and _is_calculated(calculation)
     for title in titles:
         if title not in loader.wb.sheetnames:
             raise InvalidInputError(
@@ -71,6 +72,14 @@ def open_worksheets(data: bytes, titles: Sequence[str]) -> list[Grid]:
         for worksheet in loader.wb.worksheets
         if (worksheet.title in titles if titles else worksheet.sheet_state == "visible")
     ]
+
+
+def _is_calculated(calculation: Element) -> bool:
+    is_manual = (
+        calculation.get("calcMode") == "manual" and calculation.get("calcOnSave", "1") not in _TRUE_VALUES
+    )
+    is_complete = calculation.get("calcCompleted", "1") in _TRUE_VALUES
+    return is_complete and not is_manual and calculation.get("fullCalcOnLoad") not in _TRUE_VALUES
 
 
 @lru_cache(maxsize=1024)
@@ -101,13 +110,14 @@ class _CellParser(WorkSheetParser):
             element.remove(inline)
             return dict(super().parse_cell(element)) | {"value": inline[0].text or "", "is_formula": False}
         cell: dict[str, Any] = dict(super().parse_cell(element))
-        cell["is_formula"] = element.find(FORMULA_TAG) is not None
+        cell["formula"] = element.findtext(FORMULA_TAG)  # It is empty in the copies of a shared formula.
+        cell["is_formula"] = cell["formula"] is not None
         return cell
 
 
 class _WorksheetReader:
     def __init__(self, worksheet: Any, is_calculated: bool) -> None:
-        """Unless the workbook `is_calculated`, a formula's stored result of 0 is a placeholder."""
+        """Unless the workbook `is_calculated`, a formula's result may be stale, and 0 is a placeholder."""
         self._is_calculated = is_calculated
         self._worksheet = worksheet
         self._formats: dict[int, NumberFormat] = {}
@@ -128,6 +138,8 @@ class _WorksheetReader:
                 for stored in stored_cells:
                     if (cell := self._convert_cell(stored)) != "":
                         _set_cell(cells, stored["column"], cell)
+                if not self._is_calculated:
+                    _mark_stale_results(row_number, cells, stored_cells)
                 if row_number > MAX_ROW_COUNT:
                     raise LimitExceededError(f"the worksheet has more than {MAX_ROW_COUNT:,} rows")
                 yield row_number, cells
@@ -203,6 +215,21 @@ class _WorksheetReader:
         if style_id not in self._formats:
             self._formats[style_id] = parse_number_format(self._get_format_code(style_id))
         return self._formats[style_id]
+
+
+def _mark_stale_results(row_number: int, cells: list[Cell], stored_cells: list[dict[str, Any]]) -> None:
+    stale_indexes = [
+        index
+        for stored in stored_cells
+        if stored.get("formula")
+        and (index := stored["column"] - 1) < len(cells)
+        and isinstance(result := cells[index], Number)
+        and is_result_stale(stored["formula"], result, row_number, cells)
+    ]
+    # Any other formula of the row may depend on a stale one.
+    for index, cell in enumerate(cells if stale_indexes else ()):
+        if isinstance(cell, Number) and cell.is_formula:
+            cells[index] = UNCALCULATED_FORMULA
 
 
 def _fill_merged_cells(row_number: int, cells: list[Cell], merged: CellRange, value: Cell) -> None:
