@@ -10,6 +10,7 @@ with a lower number is an old copy, and counts as damaged.
 import logging
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import closing, suppress
+from functools import lru_cache
 from pathlib import Path
 from threading import Lock
 from typing import TypeVar
@@ -56,6 +57,8 @@ class Archive:
         """Keeps a read from using a file that a rebuild is replacing."""
         self._readers: _Files = {}
         self._writers: _Files = {}
+        # One request reads a session's record several times.
+        self._read_cached_value = lru_cache(maxsize=4)(self._read_value)
         for name in ARCHIVE_FILE_NAMES if generation else ():
             try:
                 self._open_file(name)
@@ -66,11 +69,7 @@ class Archive:
 
     def read_value(self, key: str) -> bytes | None:
         """Raise DamagedValueError if the key exists, or may exist, and has no intact value."""
-        with self._reader_lock:
-            item = self._read_from(self._readers, key)
-        if item is not None and item.value is None:
-            raise DamagedValueError(f"the archived value of key {key!r} is damaged", [key])
-        return item.value if item else None
+        return self._read_cached_value(key, self.generation)
 
     def list_keys(self, prefix: str) -> set[str]:
         with self._reader_lock:
@@ -132,6 +131,13 @@ class Archive:
     def close(self) -> None:
         for name in ARCHIVE_FILE_NAMES:
             self._close_file(name)
+
+    def _read_value(self, key: str, _generation: int) -> bytes | None:
+        with self._reader_lock:
+            item = self._read_from(self._readers, key)
+        if item is not None and item.value is None:
+            raise DamagedValueError(f"the archived value of key {key!r} is damaged", [key])
+        return item.value if item else None
 
     def _open_file(self, name: str) -> None:
         path = self._directory / name

@@ -27,6 +27,8 @@ MAX_INLINE_SIZE = 128
 _PAGE_SIZE = 1024
 """Each blob leaves about a sixth of a page unused."""
 _CACHE_KIBIBYTES = 512
+_CACHED_BLOB_COUNT = 24
+_MAX_CACHED_BLOB_SIZE = 2**17
 VERIFICATION_CPU_SHARE = 0.1
 _THROTTLE_INSTRUCTION_COUNT = 20_000
 _ENVIRONMENT_ERROR_CODES = (
@@ -87,6 +89,7 @@ class ArchiveFile:
 
     def __init__(self, path: Path, is_mirror: bool) -> None:
         self._is_mirror = is_mirror
+        self._read_codec = Codec(_CACHED_BLOB_COUNT)
         with translate_sqlite_errors():
             self._connection = sqlite3.connect(
                 f"{path.absolute().as_uri()}?mode=rw", uri=True, check_same_thread=False
@@ -129,7 +132,9 @@ class ArchiveFile:
                 return None
             value, tables = entry.content, tuple[Table, ...]()
             if isinstance(value, int):
-                value, tables = self._read_blob(Codec(), "id = ?", value)
+                value, tables = self._read_blob(self._read_codec, "id = ?", value)
+                if len(value) > _MAX_CACHED_BLOB_SIZE:
+                    self._read_codec.decompress_value.cache_clear()
                 if zlib.crc32(value) != entry.value_checksum:
                     raise CorruptionError(f"the archived value of key {key!r} fails its integrity check")
             return ArchivedValue(value, entry.series, entry.session, tables)

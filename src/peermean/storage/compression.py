@@ -7,7 +7,7 @@ The output describes its tables, so decompression needs no other format, and wro
 
 import io
 from enum import IntEnum
-from functools import cache
+from functools import lru_cache
 from typing import Any, NamedTuple
 
 import msgspec
@@ -49,7 +49,7 @@ class Table(NamedTuple):
 
     @property
     def row_type(self) -> np.dtype[Any]:
-        return np.dtype([("", name) for name in self.column_types])
+        return _create_row_type(self.column_types)
 
     def list_value_fields(self) -> list[str]:
         return [f"f{index}" for index in range(self.is_keyed, len(self.column_types))]
@@ -91,11 +91,11 @@ _decoder = msgspec.msgpack.Decoder(_CompressedValue)
 
 
 class Codec:
-    """Remembers its results. In one commit, both files get the same values, and values share their bases."""
+    """Caches its results, because both files get the same values, and values share their bases."""
 
-    def __init__(self) -> None:
-        self.compress_value = cache(compress_value)
-        self.decompress_value = cache(decompress_value)
+    def __init__(self, max_result_count: int | None = None) -> None:
+        self.compress_value = lru_cache(max_result_count)(compress_value)
+        self.decompress_value = lru_cache(max_result_count)(decompress_value)
 
 
 def compress_value(value: TabularValue, base: TabularValue) -> bytes:
@@ -187,6 +187,11 @@ def _compress_columns(value: TabularValue, base: TabularValue) -> bytes:
     return msgspec.msgpack.encode(
         _CompressedValue(value.tables, formats, bytes(plane_counts), memoryview(frame))
     )
+
+
+@lru_cache(maxsize=16)
+def _create_row_type(column_types: tuple[str, ...]) -> np.dtype[Any]:
+    return np.dtype([("", name) for name in column_types])
 
 
 def _create_dictionary(data: bytes) -> zstandard.ZstdCompressionDict | None:
