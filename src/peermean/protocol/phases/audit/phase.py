@@ -4,14 +4,13 @@ A receiver bypasses a source, and fetches the self-proving parts of its claim, i
 
 - The claim is invalid.
 - The notice is late, or an earlier claim of the source has failed.
-- The vector has arrived, and the certificate has not followed within a hedge.
-- Most other vectors of the vertex have arrived, and a hedge has passed.
+- Most vectors and certificates of the vertex have arrived, and a hedge has passed.
 - In stage 0, the vector could have crossed the slowest supported uplink. Later, three hedges have passed.
 
 A needless bypass costs only traffic, so nothing is remembered across instances.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import partial
 
 from peermean.crypto.field import FieldVector, encode_vector, sum_vectors
@@ -29,8 +28,8 @@ from peermean.protocol.phases.audit.claims import Claim, ClusterClaim
 from peermean.protocol.phases.audit.messages import (
     MESSAGE_TYPES,
     Attestation,
+    ClaimCertificate,
     ClaimMessage,
-    ClaimNotice,
     ClaimRequest,
     ClaimVector,
     ValueChallenge,
@@ -39,11 +38,13 @@ from peermean.protocol.phases.audit.transfer import ClaimReceiver, ClaimSender
 from peermean.protocol.phases.opening.phase import Opening
 from peermean.protocol.phases.opening.summing_step import SummingStep
 
+MAX_HEDGED_SHARE = 0.25
+"""A hedge starts when a vertex lacks only this share of its vectors and certificates, or only two."""
 
-def _bypass_sources(receivers: Sequence[ClaimReceiver], missing_type: type[ClaimMessage]) -> None:
+
+def _bypass_sources(receivers: Iterable[ClaimReceiver]) -> None:
     for receiver in receivers:
-        if missing_type not in receiver.received_types:
-            receiver.bypass_source()
+        receiver.bypass_source()
 
 
 class Audit(SummingStep):
@@ -57,7 +58,7 @@ class Audit(SummingStep):
         self._receivers: dict[tuple[int, int], ClaimReceiver] = {}
         """By stage and source."""
         self._siblings: dict[ClaimReceiver, Sequence[ClaimReceiver]] = {}
-        """Per receiver, all receivers of its vertex and stage."""
+        """Per receiver, all receivers of its vertex and stage, until their hedge starts."""
         self._sources: set[int] = set()
         self._challenged_dealers: set[int] = set()
 
@@ -139,9 +140,9 @@ class Audit(SummingStep):
                 receiver.bypass_source()
         self.replay_messages()
         context.call_after_round_trips(
-            SOURCE_ROUND_TRIPS + needs_requests, partial(_bypass_sources, receivers, ClaimNotice)
+            SOURCE_ROUND_TRIPS + needs_requests, partial(self._bypass_silent_sources, receivers)
         )
-        bypass_late_sources = partial(_bypass_sources, receivers, ClaimVector)
+        bypass_late_sources = partial(_bypass_sources, receivers)
         if stage > 0:
             self.call_after_hedge(CLAIM_ROUND_TRIPS, bypass_late_sources)
         else:
@@ -165,15 +166,24 @@ class Audit(SummingStep):
         return True
 
     def _handle_claim_message(self, receiver: ClaimReceiver, message: ClaimMessage) -> None:
-        if type(message) in receiver.received_types:
-            return
-        if isinstance(message, ClaimVector):
-            self.call_after_hedge(SOURCE_ROUND_TRIPS, receiver.bypass_source)
-            siblings = self._siblings[receiver]
-            earlier_count = sum(ClaimVector in item.received_types for item in siblings)
-            if 2 * (earlier_count + 1) >= sum(not item.has_failed for item in siblings):
-                self.call_after_hedge(SOURCE_ROUND_TRIPS, partial(_bypass_sources, siblings, ClaimVector))
-        receiver.add_message(message)
+        if type(message) not in receiver.received_types:
+            try:
+                receiver.add_message(message)
+            finally:
+                self._start_hedge_if_due(receiver)
+
+    def _bypass_silent_sources(self, receivers: Sequence[ClaimReceiver]) -> None:
+        _bypass_sources(item for item in receivers if not item.received_types)
+        self._start_hedge_if_due(receivers[0])
+
+    def _start_hedge_if_due(self, receiver: ClaimReceiver) -> None:
+        siblings, kinds = self._siblings.get(receiver, ()), {ClaimVector, ClaimCertificate}
+        missing_shares = [len(kinds - item.received_types) / 2 for item in siblings if not item.has_failed]
+        max_missing_count = max(MAX_HEDGED_SHARE * len(missing_shares), 1)
+        if min(missing_shares, default=1) < 1 and sum(missing_shares) <= max_missing_count:
+            for item in siblings:
+                del self._siblings[item]
+            self.call_after_hedge(SOURCE_ROUND_TRIPS, partial(_bypass_sources, siblings))
 
     def _create_cluster_claim(self, head: int) -> ClusterClaim:
         return ClusterClaim(self.context, self.manifest, self.graph, head)

@@ -63,9 +63,10 @@ class Opening(SummingStep):
     def fetch_value(self, dealer: int, term: Term) -> None:
         """Resolve `term` as the head of `dealer`, or in place of that head, which has then failed."""
         context, source_count = self.context, len(self._list_sources(dealer))
+        needs_connections = self.graph.get_head(dealer) != context.own_index
         fetcher: MessageFetcher = Fetcher(
             self.call_after_hedge,
-            SOURCE_ROUND_TRIPS,
+            SOURCE_ROUND_TRIPS + needs_connections,
             lambda attempt: self._choose_requests(dealer, attempt) if term.is_needed else (),
             partial(send_requests, context),
             attempt_count=source_count + 1,
