@@ -75,6 +75,18 @@ def test_honest_opening_needs_no_request_and_sends_no_vector():
         assert [dealing.difference for dealing in message.dealings] == [None]
 
 
+def test_prepared_values_send_nothing_and_need_no_second_read_of_a_difference():
+    network = create_network(omitted=(1,))
+    for member in network.members:
+        member.opening.prepare_values()
+    network.run_ticks()
+    assert network.sent_messages == []
+    for member in network.members:
+        member.contribution.records.load_difference = pytest.fail
+    mix_exactly(network)
+    assert list_blamed(network) == []
+
+
 def test_only_the_items_that_the_manifest_opens_are_sent():
     network = create_finalized_network(omitted=[0])
     issuer = next(

@@ -1,8 +1,6 @@
 """One running instance: the order of its phases, and the delivery of messages to them."""
 
-from collections import defaultdict
 from collections.abc import Callable, Sequence
-from typing import Any
 
 import numpy as np
 
@@ -10,7 +8,7 @@ from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.quorum import encode_bitmap
 from peermean.protocol.core.slots import compute_consensus_id
-from peermean.protocol.core.step import Message, Step
+from peermean.protocol.core.timeouts import SOURCE_ROUND_TRIPS
 from peermean.protocol.instance.context import InstanceContext, Services
 from peermean.protocol.instance.endpoint import Endpoint
 from peermean.protocol.instance.results import SessionOpening
@@ -75,8 +73,6 @@ class Instance(Endpoint):
         self.lane_opening = self.lane_opening_class(context, self.contribution.records, self.audit)
         self.mixing = self.mixing_class(context, self.audit, self.lane_opening, self._handle_totals)
         self.certification = self.certification_class(context, self._finish_if_certified)
-        self._steps: list[Step] = []
-        self._handlers: defaultdict[type[Message], list[Callable[[int, Any], None]]] = defaultdict(list)
         self._add_steps(*self.contribution.steps, *self.agreement.steps, self.opening, self.lane_opening)
         self._add_steps(self.audit, self.mixing)
         self._add_steps(*self.certification.steps)
@@ -127,7 +123,9 @@ class Instance(Endpoint):
         return True
 
     def _handle_report(self) -> None:
-        self._apply_event(Event.ENTRY_REPORTED)
+        if self._apply_event(Event.ENTRY_REPORTED):
+            # The neighbors' last requests go first.
+            self.context.call_after_round_trips(SOURCE_ROUND_TRIPS, self.opening.prepare_values)
         self.agreement.submit_report()
 
     def _handle_totals(self, totals: PassTotals) -> None:

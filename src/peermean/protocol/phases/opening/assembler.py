@@ -8,7 +8,7 @@ Over all dealers this adds up to the inputs of the entries minus the chosen lane
 without an entry, and the used masks of a dealing with one, are never opened.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from functools import cached_property
 
@@ -25,6 +25,7 @@ from peermean.protocol.dealing.records import Holding
 from peermean.protocol.dealing.scheme import PublicDealing, Scheme
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.opening.messages import DealingShares, Share, ValueShares
+from peermean.protocol.phases.opening.partial_values import PartialValue
 
 
 def is_entry_dealing(manifest: Manifest, dealer: int, digest: bytes) -> bool:
@@ -75,11 +76,13 @@ class _DealingAssembler:
 class ValueAssembler:
     """Keeps what was valid in a message, even if another part of it raises ProtocolViolationError.
 
-    It holds seeds only. A vector exists only in `compute_value`, unless a peer supplied the difference.
+    It holds seeds only, apart from `partial_value` and a difference that a peer supplied.
     """
 
     def __init__(self, scheme: Scheme, manifest: Manifest, dealer: int) -> None:
         self.dealer = dealer
+        self.partial_value: PartialValue | None = None
+        """The next `compute_value` consumes it."""
         self._scheme = scheme
         self._manifest = manifest
         self._digests = manifest.get_dealing_digests(dealer)
@@ -149,16 +152,13 @@ class ValueAssembler:
 
     def compute_value(self) -> FieldVector:
         """Return v. The assembler must be complete."""
-        length, difference = self._scheme.layout.length, self._get_difference()
-        if difference is None:
-            total = np.zeros(length, np.uint32)
-        else:
-            total = decode_vector(difference, length).copy()
+        total, pad_blocks = self._take_first_terms()
         added_seeds: list[bytes] = []
         subtracted_seeds = list(self._disclosed_seeds or ())
         for digest, assembler in self._dealings.items():
             seeds = added_seeds if digest == self._entry_digest else subtracted_seeds
-            seeds += (share.seed for share in assembler.shares.values())
+            shares = assembler.shares.values()
+            seeds += (item.seed for item in shares if item.item != PAD_ITEM or item.block not in pad_blocks)
         add_expansions(total, b"".join(added_seeds))
         subtract_expansions(total, b"".join(subtracted_seeds))
         return total
@@ -171,8 +171,14 @@ class ValueAssembler:
         )
         return ValueShares(self.dealer, dealings, self._disclosed_seeds or ())
 
-    def _get_difference(self) -> bytes | None:
-        return None if self._load_difference is None else self._load_difference()
+    def _take_first_terms(self) -> tuple[FieldVector, Collection[int]]:
+        """Return a writable sum of the difference, if any, and some blocks of the pad, and those blocks."""
+        prepared, self.partial_value, length = self.partial_value, None, self._scheme.layout.length
+        if prepared is not None and prepared.dealing_digest == self._entry_digest:
+            return prepared.vector, prepared.pad_blocks
+        if self._load_difference is not None and (difference := self._load_difference()):
+            return decode_vector(difference, length).copy(), ()
+        return np.zeros(length, np.uint32), ()
 
     def _add_dealing(self, dealing: PublicDealing) -> _DealingAssembler:
         assembler = _DealingAssembler(dealing, list_opened_items(self._manifest, dealing))

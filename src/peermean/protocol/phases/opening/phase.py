@@ -23,6 +23,7 @@ from peermean.protocol.manifest.mixing_graph import MixingGraph
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.opening.assembler import ValueAssembler, is_entry_dealing, list_opened_shares
 from peermean.protocol.phases.opening.messages import MESSAGE_TYPES, DealingShares, ShareRequest, ValueShares
+from peermean.protocol.phases.opening.partial_values import PartialValue, compute_partial_value
 from peermean.protocol.phases.opening.summing_step import SummingStep
 
 
@@ -38,6 +39,17 @@ class Opening(SummingStep):
         self._difference_sources: defaultdict[int, dict[int, None]] = defaultdict(dict)
         self._requesters: defaultdict[int, set[int]] = defaultdict(set)
         self._served_differences: dict[int, bytes | None] = {}
+        self._partial_values: dict[int, PartialValue | None] = {}
+
+    def prepare_values(self) -> None:
+        """Use the wait for the manifest to compute most of each value that this member will add or attest."""
+
+        def prepare_value(dealer: int) -> None:
+            if self._started_at_seconds is None:
+                self._partial_values[dealer] = compute_partial_value(self.records, dealer)
+
+        for dealer in (self.context.own_index, *self.context.neighbors):
+            self.context.call_soon(partial(prepare_value, dealer))
 
     def start(self, manifest: Manifest, graph: MixingGraph) -> None:
         super().start(manifest, graph)
@@ -50,6 +62,7 @@ class Opening(SummingStep):
     def get_assembler(self, dealer: int) -> ValueAssembler:
         if dealer not in self._assemblers:
             self._assemblers[dealer] = ValueAssembler(self.records.scheme, self.manifest, dealer)
+            self._assemblers[dealer].partial_value = self._partial_values.pop(dealer, None)
             self._add_holdings(dealer)
         return self._assemblers[dealer]
 
