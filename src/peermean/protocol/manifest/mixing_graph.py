@@ -28,6 +28,8 @@ REPLICA_COUNT = 3 * FAULT_BOUND + 1
 MEMBERS_PER_VERTEX = 64
 MAX_RADIX = 4
 MIN_RADICES = (2, 2)
+TWO_ROUND_MEMBER_COUNT = MEMBERS_PER_VERTEX * MAX_RADIX**2
+"""In larger rosters the vertices grow too, so that further rounds add no bytes per member."""
 
 _IDLE_WEIGHT, _REPLICA_WEIGHT, _OUTBOUND_ONLY_WEIGHT = 100, 60, 1
 """How suitable a member is for a further role."""
@@ -37,7 +39,8 @@ _Indexes = NDArray[np.intp]
 
 def choose_radices(member_count: int) -> list[int]:
     radices = list(MIN_RADICES)
-    while math.prod(radices) * MEMBERS_PER_VERTEX < member_count:
+    members_per_vertex = MEMBERS_PER_VERTEX * max(member_count / TWO_ROUND_MEMBER_COUNT, 1) ** 0.5
+    while math.prod(radices) * members_per_vertex < member_count:
         if min(radices) == MAX_RADIX:
             radices = [min(MIN_RADICES)] * (len(radices) + 1)
         else:
@@ -56,8 +59,9 @@ class MixingGraph:
         self.round_count = len(self.strides) - 1
         self.home_vertices = defaults.home_vertices
         """Per member, the vertex that gets its cluster sum and lane mask, and sends it the totals."""
-        ranks = defaults.head_ranks + roster.member_count * ~is_usable
-        self.heads = _select_heads(defaults.neighborhoods, ranks)
+        ranks = (defaults.head_ranks + roster.member_count * ~is_usable)[defaults.neighborhoods]
+        substitutes = defaults.neighborhoods[np.arange(roster.member_count), ranks.argmin(axis=1)]
+        self.heads = np.where(is_usable[defaults.heads], defaults.heads, substitutes)
         self.replicas: list[tuple[int, ...]] = []
         for vertex, center in enumerate(defaults.centers):
             if np.count_nonzero(is_usable[roster.neighbor_array[center]]) <= RECEIPT_THRESHOLD:
@@ -126,7 +130,7 @@ class _Defaults:
             np.minimum.at(weights, roster.neighbor_array[self.centers[-1]], _REPLICA_WEIGHT)
         heads = _find_dominating_set(self.neighborhoods, weights)
         self.head_ranks = np.argsort([*heads, *np.setdiff1d(range(member_count), heads)])
-        self.heads = _select_heads(self.neighborhoods, self.head_ranks)
+        self.heads = _assign_heads(self.neighborhoods, heads, self.has_address)
         self.home_vertices = self.head_ranks[self.heads] % vertex_count
         self.home_vertices[heads] = self.head_ranks[heads] % vertex_count
         self.home_offsets = self.home_vertices.argsort(kind="stable").argsort()
@@ -148,9 +152,17 @@ def _select_center(roster: Roster, vertex: int, vertex_count: int, weights: _Ind
     return vertex + vertex_count * int(scores.argmax())
 
 
-def _select_heads(neighborhoods: _Indexes, ranks: _Indexes) -> _Indexes:
-    heads: _Indexes = neighborhoods[np.arange(len(ranks)), ranks[neighborhoods].argmin(axis=1)]
-    return heads
+def _assign_heads(neighborhoods: _Indexes, heads: list[int], has_address: MemberMask) -> _Indexes:
+    """Give each member the adjacent head with the fewest members. The largest cluster finishes last."""
+    sizes = dict.fromkeys(heads, 0)
+    choices = [list(filter(sizes.__contains__, row)) for row in neighborhoods.tolist()]
+    assigned_heads = np.empty(len(choices), np.intp)
+    for member in sorted(range(len(choices)), key=lambda member: len(choices[member])):
+        head = assigned_heads[member] = min(
+            choices[member], key=lambda head: (not has_address[head], sizes[head])
+        )
+        sizes[head] += 1
+    return assigned_heads
 
 
 def _find_dominating_set(neighborhoods: _Indexes, weights: _Indexes) -> list[int]:
