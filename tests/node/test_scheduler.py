@@ -69,3 +69,17 @@ def test_only_a_contended_node_with_several_sessions_sleeps(
     scheduler = run_sources([source], lambda: events.append("flush"), contention)
     assert (events.count("job"), events[-1]) == (3, "flush")
     assert (len(sleeps), sum(sleeps)) == (sleep_count, scheduler.slept_seconds)
+
+
+def test_chain_of_callbacks_ends_before_the_job_after_a_long_one(monkeypatch):
+    for name in ("MIN_SLICE_SECONDS", "LONG_SLICE_SECONDS"):
+        monkeypatch.setattr(scheduler_module, name, 0)
+    events = []
+
+    async def dial_peer():
+        for _ in range(3):
+            await asyncio.sleep(0)
+        events.append("connected")
+
+    run_sources([JobList(lambda: asyncio.ensure_future(dial_peer()), lambda: events.append("job"))])
+    assert events == ["connected", "job"]

@@ -12,6 +12,9 @@ from collections.abc import Callable
 from typing import Protocol, TypeVarTuple
 
 MIN_SLICE_SECONDS = 0.004
+LONG_SLICE_SECONDS = 0.015
+IO_ITERATION_COUNT = 4
+"""Loop iterations after a long slice. A dial or accept takes several, each of which would run a job."""
 CYCLE_SECONDS_PER_SESSION = 0.005
 MAX_CYCLE_SECONDS = 0.06
 CONTENTION_WINDOW_SECONDS = 0.1
@@ -86,15 +89,22 @@ class Scheduler:
         has_run = is_interrupted = False
         while not is_interrupted and not self._is_stopped and self._run_round():
             has_run, is_interrupted = True, time.monotonic() >= deadline
+        elapsed_seconds = time.monotonic() - started_at
         if has_run:
-            self._record_contention(time.monotonic() - started_at, time.thread_time() - cpu_started_at)
+            self._record_contention(elapsed_seconds, time.thread_time() - cpu_started_at)
         if is_interrupted:
-            self._loop.call_soon(self._run_slice)
+            self._resume_after(IO_ITERATION_COUNT if elapsed_seconds >= LONG_SLICE_SECONDS else 1)
         elif has_run and cycle_seconds > MIN_SLICE_SECONDS:
             # One iteration of the loop performs the socket writes and starts the commit.
             self._loop.call_soon(self._loop.call_soon, self._finish_cycle, started_at + cycle_seconds)
         else:
             self._is_scheduled = False
+
+    def _resume_after(self, iteration_count: int) -> None:
+        if iteration_count:
+            self._loop.call_soon(self._resume_after, iteration_count - 1)
+        else:
+            self._run_slice()
 
     def _record_contention(self, elapsed_seconds: float, cpu_seconds: float) -> None:
         waited_seconds = min(elapsed_seconds - cpu_seconds, MAX_CYCLE_SECONDS)
