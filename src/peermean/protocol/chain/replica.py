@@ -17,6 +17,7 @@ from peermean.protocol.chain.queue import SessionQueue
 from peermean.protocol.chain.slot import FinishCallback, Slot, SlotDecision, SlotEnvironment
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.frames import Finished, encode
+from peermean.protocol.core.host import DeferrableFrame
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, compute_consensus_id, find_slot_number
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import LINGER_ROUND_TRIPS
@@ -245,7 +246,7 @@ class Chain:
         for session_id in slot.composition.session_ids:
             self._registry.mark_closed(session_id)
         for neighbor in services.neighbors:
-            services.host.send_frame(neighbor, encode(Finished(slot.context.consensus_id)))
+            services.host.send_frame(neighbor, DeferrableFrame(encode(Finished(slot.context.consensus_id))))
         self.queue_update()
 
     def _record_failures(self, decided: SlotDecision, dealt_ids: list[bytes]) -> None:

@@ -17,6 +17,7 @@ from peermean.protocol.core.frames import (
     PeriodRequest,
     encode,
 )
+from peermean.protocol.core.host import DeferrableFrame
 from peermean.protocol.core.slots import find_slot_number
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
@@ -282,7 +283,7 @@ class SessionLifecycle:
         record.finished_at = services.host.get_unix_seconds()  # Now it includes the commit.
         self.registry.save_record(record)
         services.host.call_when_durable(lambda: None)  # Otherwise the write waits for the next commit.
-        self._send_to_neighbors(encode(Finished(record.session_id)), None)
+        self._send_to_neighbors(DeferrableFrame(encode(Finished(record.session_id))), None)
         self.unreported_ids.discard(record.session_id)
         services.counters["refused_sessions" if record.refusal else "completed_sessions"] += 1
         self.catch_up.handle_session_finished(record.session_id, record.organizer)
