@@ -12,6 +12,7 @@ from peermean.protocol.manifest.encoding import decode_manifest
 from peermean.protocol.phases.agreement.messages import Report
 from peermean.protocol.phases.contribution.messages import DealingCertified
 from peermean.testing.cheaters import slow, trials
+from peermean.testing.engine_adapter import describe_frame
 from tests.cheaters.attack_log import AttackLog
 from tests.cheaters.support import (
     COORDINATOR,
@@ -68,6 +69,12 @@ def test_two_false_reports_neither_exclude_a_member_nor_replace_a_coordinator():
     cheaters = [peer for peer in ROSTER.neighbors[COORDINATOR] if peer != 0][:FAULT_BOUND]
     trial = trials.Trial(MEMBER_COUNT, dict.fromkeys(cheaters, "false-reports"), seed=0)
     reports = record_messages(trial, Report)
+
+    def is_honest_vote(source, _, data):
+        return source not in cheaters and describe_frame(data).type_name == "Vote"
+
+    # No vote after a quorum is checked. A longer delay would hold back the probes too.
+    trial.simulation.delay_frames(is_honest_vote, duration_seconds=0.3)
     report = run_exact_session(trial)
     assert (report.counted, report.has_bypass) == (EVERYONE, False)
     accusers = {source for source, _, message in reports if COORDINATOR in dict(message.complaints)}
