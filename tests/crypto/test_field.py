@@ -5,7 +5,14 @@ import pytest
 from blake3 import blake3
 
 from peermean.crypto import extension, field, merkle, polynomials
-from peermean.crypto.batch_hashing import decode_key, expand_keys, find_stream_block, hash_columns, hash_rows
+from peermean.crypto.batch_hashing import (
+    decode_key,
+    expand_keys,
+    find_stream_block,
+    hash_columns,
+    hash_names,
+    hash_rows,
+)
 from peermean.crypto.field import MODULUS
 from peermean.crypto.fingerprint import Challenge, derive_point
 
@@ -148,8 +155,27 @@ def test_transforms_match_horner_evaluation(coefficient_count):
     assert np.array_equal(interpolated, np.pad(coefficients, ((0, 0), (0, 1024 - coefficient_count))))
     samples = (16 * np.arange(48) + np.random.default_rng(0).integers(0, 16, 48)).astype(np.uint32)
     assert_congruent(polynomials.evaluate_samples(coefficients, 1024, samples, 4), expected[:, samples])
-    runs = expected.reshape(3, -1, 8)[:, samples // 8].reshape(3, -1)
-    assert_congruent(polynomials.evaluate_samples(coefficients, 1024, samples, 4, 3), runs)
+
+
+@pytest.mark.parametrize("second_size", [32, 256])
+def test_interpolation_on_two_cosets_recovers_the_coefficients(second_size):
+    coefficients = draw_elements(second_size, 3, 256 + second_size)
+    first = polynomials.evaluate_polynomials(coefficients, 1024, 256)
+    second = polynomials.evaluate_polynomials(coefficients, 1280, second_size)
+    assert np.array_equal(polynomials.interpolate_on_two_cosets(first, second, 1024), coefficients)
+
+
+def test_leaves_do_not_depend_on_the_division_into_parts():
+    columns = draw_elements(1, 300, 32)
+    leaves = merkle.hash_leaves_in_parts(np.split(columns, [16, 240, 288]), *columns.shape)
+    assert np.array_equal(leaves, merkle.hash_leaves(columns))
+
+
+def test_name_hashes_match_the_library():
+    names = ["é" * (length // 2) + "x" * (length % 2) for length in range(70)]
+    assert hash_names(names).tobytes() == b"".join(blake3(name.encode()).digest(8) for name in names)
+    with pytest.raises(ValueError, match="NUL"):
+        hash_names(["a\0b"])
 
 
 def test_points_are_distinct_and_start_with_subgroups():
@@ -191,7 +217,7 @@ def test_find_stream_block_matches_library(start, count):
 
 
 def test_merkle_paths_bind_index_and_height():
-    levels = merkle.build_levels(merkle.hash_leaves(draw_elements(1, 10, 256)), 0, 3)
+    levels = merkle.build_levels(merkle.hash_leaves(draw_elements(1, 10, 256)), 3)
     indexes = (8 * np.arange(32) + np.arange(32) % 8).astype(np.uint32)
     leaves, paths = levels[0].take(indexes, axis=1), np.concatenate(merkle.get_paths(levels[:-1], indexes))
     assert np.array_equal(merkle.compute_roots(leaves, indexes, paths), levels[-1])

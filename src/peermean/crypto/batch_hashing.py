@@ -7,13 +7,19 @@ The key of a message is its `domain`, as a little-endian integer. BLAKE3's tree 
 further 1,024 bytes are hashed under the 32-byte digest of the previous ones as the key.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
+from blake3 import blake3
 from numpy.typing import NDArray
 
 from peermean.crypto.modular import (
+    INPUT_BYTES,
+    INPUT_INDEXES,
     INPUT_MATRIX,
     INPUT_VECTOR,
     INTEGER,
+    MATRIX,
     allocate_matrix,
     compile_inline,
     compile_kernel,
@@ -38,10 +44,14 @@ DIGEST_WORD_COUNT = 7
 BLOCK_WORD_COUNT = 16
 
 _CHUNK_WORD_COUNT = 256
-_KEY_WORD_COUNT = 8
+_BLOCK_SIZE = 4 * BLOCK_WORD_COUNT
+KEY_WORD_COUNT = 8
 _WORD_TYPE = np.dtype("<u4")
 _CHUNK_START, _CHUNK_END, _ROOT, _KEYED_HASH = 1, 2, 8, 16
-_INITIALIZATION_VECTOR = (0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A)
+_INITIALIZATION_VECTOR = np.array(
+    [0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19],
+    np.uint32,
+)
 _COUNTER_OFFSETS = np.arange(PACK_SIZE, dtype=np.uint32)
 # The rows of a state that hold the message words of each round.
 _MESSAGE_SCHEDULE = BLOCK_WORD_COUNT + np.array(
@@ -59,8 +69,8 @@ _MESSAGE_SCHEDULE = BLOCK_WORD_COUNT + np.array(
 
 
 def decode_key(key: bytes) -> WordVector:
-    if len(key) != 4 * _KEY_WORD_COUNT:
-        raise ValueError(f"key has {len(key)} bytes, expected {4 * _KEY_WORD_COUNT}")
+    if len(key) != 4 * KEY_WORD_COUNT:
+        raise ValueError(f"key has {len(key)} bytes, expected {4 * KEY_WORD_COUNT}")
     return np.frombuffer(key, _WORD_TYPE)
 
 
@@ -92,11 +102,14 @@ def _load_four_rows(state: WordMatrix, row: int) -> tuple[Words, Words, Words, W
 
 
 @compile_inline
-def _compress_blocks(state: WordMatrix, counters: Words, byte_count: int, flags: int) -> None:
-    """Compute the output words of `state` from its chaining value and its `byte_count` message bytes."""
-    for word, value in enumerate((*_INITIALIZATION_VECTOR, 0, 0, byte_count, flags | _KEYED_HASH)):
-        store_pack(state, (8 + word, 0), value)
+def _compress_blocks(state: WordMatrix, counters: Words, byte_counts: Words, flags: Words) -> None:
+    """Compute the output words of `state` from its chaining value and its `byte_counts` message bytes."""
+    for word in range(4):
+        store_pack(state, (8 + word, 0), _INITIALIZATION_VECTOR[word])
     store_pack(state, (12, 0), counters)
+    store_pack(state, (13, 0), 0)
+    store_pack(state, (14, 0), byte_counts)
+    store_pack(state, (15, 0), flags)
     a0, a1, a2, a3 = _load_four_rows(state, 0)
     b0, b1, b2, b3 = _load_four_rows(state, 4)
     c0, c1, c2, c3 = _load_four_rows(state, 8)
@@ -117,32 +130,45 @@ def _compress_blocks(state: WordMatrix, counters: Words, byte_count: int, flags:
 
 
 @compile_inline
-def _hash_pack(state: WordMatrix, messages: WordMatrix, column: int, domain: int) -> None:
-    """Set the output words of `state` to the digests of `PACK_SIZE` columns, from `column` on."""
-    for word in range(_KEY_WORD_COUNT):
-        store_pack(state, (word, 0), 0 if word else domain)
-    for start in range(0, len(messages), BLOCK_WORD_COUNT):
-        end = min(start + BLOCK_WORD_COUNT, len(messages))
+def _absorb_pack(state: WordMatrix, words: WordMatrix, column: int, offset: int, message_length: int) -> None:
+    """Compress `PACK_SIZE` columns of `words`, from `column` on. They start at word `offset` of a message."""
+    for start in range(0, len(words), BLOCK_WORD_COUNT):
+        end = min(start + BLOCK_WORD_COUNT, len(words))
         for word in range(BLOCK_WORD_COUNT):
-            pack = load_pack(messages, (start + word, column)) if start + word < end else broadcast_word(0)
+            pack = load_pack(words, (start + word, column)) if start + word < end else broadcast_word(0)
             store_pack(state, (BLOCK_WORD_COUNT + word, 0), pack)
-        flags = 0 if start % _CHUNK_WORD_COUNT else _CHUNK_START
-        if end == len(messages) or end % _CHUNK_WORD_COUNT == 0:
+        flags = 0 if (offset + start) % _CHUNK_WORD_COUNT else _CHUNK_START
+        if offset + end == message_length or (offset + end) % _CHUNK_WORD_COUNT == 0:
             flags |= _CHUNK_END | _ROOT
-        _compress_blocks(state, 0, 4 * (end - start), flags)
+        _compress_blocks(state, 0, 4 * (end - start), flags | _KEYED_HASH)
+
+
+@compile_kernel(MATRIX, INPUT_MATRIX, INTEGER, INTEGER)
+def absorb_rows(chaining_values: WordMatrix, rows: WordMatrix, offset: int, message_length: int) -> None:
+    """Hash the columns of `rows` as the words from `offset` on of messages with `message_length` words.
+
+    Each column of `chaining_values` has the key before a message's first rows, and the digest after its last.
+    """
+    if rows.shape[1] % PACK_SIZE or not len(rows):
+        raise ValueError("messages must have at least one row and a multiple of 16 columns")
+    if chaining_values.shape != (KEY_WORD_COUNT, rows.shape[1]) or offset % BLOCK_WORD_COUNT:
+        raise ValueError("chaining_values must have 8 words per column, and offset must be a multiple of 16")
+    state = create_state()
+    for column in range(0, rows.shape[1], PACK_SIZE):
+        for word in range(KEY_WORD_COUNT):
+            store_pack(state, (word, 0), load_pack(chaining_values, (word, column)))
+        _absorb_pack(state, rows, column, offset, message_length)
+        for word in range(KEY_WORD_COUNT):
+            store_pack(chaining_values, (word, column), load_pack(state, (word, 0)))
 
 
 @compile_kernel(INPUT_MATRIX, INTEGER)
 def hash_columns(messages: WordMatrix, domain: int) -> WordMatrix:
     """Return a column with the digest of each column of `messages`."""
-    if messages.shape[1] % PACK_SIZE or not len(messages):
-        raise ValueError("messages must have at least one row and a multiple of 16 columns")
-    state, digests = create_state(), allocate_matrix(DIGEST_WORD_COUNT, messages.shape[1])
-    for column in range(0, messages.shape[1], PACK_SIZE):
-        _hash_pack(state, messages, column, domain)
-        for word in range(DIGEST_WORD_COUNT):
-            store_pack(digests, (word, column), load_pack(state, (word, 0)))
-    return digests
+    chaining_values = np.zeros((KEY_WORD_COUNT, messages.shape[1]), np.uint32)
+    chaining_values[0] = domain
+    absorb_rows(chaining_values, messages, 0, len(messages))
+    return chaining_values[:DIGEST_WORD_COUNT]
 
 
 @compile_kernel(INPUT_MATRIX, INPUT_MATRIX, INTEGER)
@@ -158,22 +184,57 @@ def hash_rows(prefixes: WordMatrix, suffixes: WordMatrix, domain: int) -> WordMa
             store_pack(columns, (word, 0), gather_pack(prefixes, first, word))
         for word in range(suffix_length):
             store_pack(columns, (prefix_length + word, 0), gather_pack(suffixes, first, word))
-        _hash_pack(state, columns, 0, domain)
+        for word in range(KEY_WORD_COUNT):
+            store_pack(state, (word, 0), 0 if word else domain)
+        _absorb_pack(state, columns, 0, 0, len(columns))
         for offset in range(PACK_SIZE):
             for word in range(DIGEST_WORD_COUNT):
                 digests[np.uint64(first + offset), word] = state[word, offset]
     return digests[:message_count]
 
 
+def hash_names(names: Sequence[str]) -> NDArray[np.uint64]:
+    """Return the first 8 bytes of the unkeyed BLAKE3 digest of each name. No name may contain NUL."""
+    text = np.frombuffer("\0".join([*names, ""]).encode(), np.uint8)
+    digests = _hash_short_strings(text, np.flatnonzero(text == 0))
+    if len(digests) != len(names):
+        raise ValueError("one of names contains NUL")
+    for index in np.flatnonzero(digests == 0).tolist():
+        digests[index] = int.from_bytes(blake3(names[index].encode()).digest(8), "little")
+    return digests
+
+
+@compile_kernel(INPUT_BYTES, INPUT_INDEXES)
+def _hash_short_strings(text: NDArray[np.uint8], ends: NDArray[np.intp]) -> NDArray[np.uint64]:
+    """Hash the strings in `text`, whose separators are at `ends`. One longer than a block gets 0."""
+    string_count = len(ends)
+    state, digests = create_state(), np.zeros(string_count, np.uint64)
+    lengths = np.zeros(PACK_SIZE, np.uint32)
+    for first in range(0, string_count, PACK_SIZE):
+        state[:] = 0
+        for word in range(KEY_WORD_COUNT):
+            store_pack(state, (word, 0), _INITIALIZATION_VECTOR[word])
+        for column in range(min(PACK_SIZE, string_count - first)):
+            start = ends[first + column - 1] + 1 if first + column else 0
+            lengths[column] = ends[first + column] - start
+            for index, byte in enumerate(text[start : start + min(lengths[column], _BLOCK_SIZE)]):
+                state[BLOCK_WORD_COUNT + (index >> 2), column] |= np.uint32(byte << 8 * (index & 3))
+        _compress_blocks(state, 0, load_pack(lengths, 0), _CHUNK_START | _CHUNK_END | _ROOT)
+        for column in range(min(PACK_SIZE, string_count - first)):
+            if lengths[column] <= _BLOCK_SIZE:
+                digests[first + column] = np.uint64(state[1, column]) << np.uint64(32) | state[0, column]
+    return digests
+
+
 @compile_inline
 def compute_stream_blocks(state: WordMatrix, key: WordVector, first_block: int) -> None:
     """Set output column i of `state` to block (`first_block` + i) mod 2^32 of `blake3(key=key)`."""
-    for word in range(_KEY_WORD_COUNT):
+    for word in range(KEY_WORD_COUNT):
         store_pack(state, (word, 0), key[word])
     for word in range(BLOCK_WORD_COUNT):
         store_pack(state, (BLOCK_WORD_COUNT + word, 0), 0)
     counters = add_words(load_pack(_COUNTER_OFFSETS, 0), first_block)
-    _compress_blocks(state, counters, 0, _CHUNK_START | _CHUNK_END | _ROOT)
+    _compress_blocks(state, counters, 0, _CHUNK_START | _CHUNK_END | _ROOT | _KEYED_HASH)
 
 
 @compile_kernel(INPUT_VECTOR, INTEGER, INTEGER, INTEGER)
@@ -191,7 +252,7 @@ def find_stream_block(key: WordVector, bound: int, start: int, stop: int) -> int
 @compile_kernel(INPUT_MATRIX)
 def expand_keys(keys: WordMatrix) -> WordMatrix:
     """Return a row with the first 16 stream blocks of each row of `keys`, in transposed order."""
-    if keys.shape[1] != _KEY_WORD_COUNT:
+    if keys.shape[1] != KEY_WORD_COUNT:
         raise ValueError("keys must have 8 columns")
     state, streams = create_state(), np.empty((len(keys), BLOCK_WORD_COUNT * PACK_SIZE), np.uint32)
     for index in range(len(keys)):

@@ -13,7 +13,7 @@ different offsets, keeps its own blocks.
 """
 
 from collections import defaultdict
-from collections.abc import Hashable, Iterable, Sequence
+from collections.abc import Hashable, Iterable, Mapping, Sequence
 from dataclasses import replace
 from itertools import accumulate, pairwise
 from typing import Any, NamedTuple
@@ -37,13 +37,13 @@ class _Component(NamedTuple):
     def lane_count(self) -> int:
         return max(block.lane_count for block in self.blocks.values())
 
-    def describe_structure(self) -> Hashable:
+    def describe_structure(self, constraint_keys: Mapping[int, int | None]) -> Hashable:
         """Return everything but the lane counts and the offsets."""
         offsets = list(self.regions)
         return tuple(
             (
                 block.variable_count,
-                tuple(tuple(constraint.terms.items()) for constraint in block.constraints),
+                constraint_keys[id(block.constraints)],
                 tuple((offsets.index(offset), *output.terms.items()) for offset, output in block.outputs),
                 tuple(block.derived_variables.items()),
             )
@@ -63,10 +63,11 @@ class MergedCircuit:
         self._position_ranges: list[list[tuple[slice, slice]]] = [[] for _ in sources]
         """Per source: ranges of its own vector, each with its range in the merged vector."""
         groups: defaultdict[Hashable, list[_Component]] = defaultdict(list)
+        constraint_keys = _number_constraint_lists(sources) if len(sources) > 1 else {}
         for index, source in enumerate(sources):
-            if len(sources) > 1 and _is_mergeable(source):
+            if len(sources) > 1 and _is_mergeable(source, constraint_keys):
                 for component in _find_components(index, source):
-                    groups[component.describe_structure()].append(component)
+                    groups[component.describe_structure(constraint_keys)].append(component)
             else:
                 self._append_source(index, source)
         for components in groups.values():
@@ -137,13 +138,25 @@ class MergedCircuit:
         self._position_ranges[source_index].append(ranges)
 
 
-def _is_mergeable(source: Circuit) -> bool:
+def _number_constraint_lists(sources: Sequence[Circuit]) -> dict[int, int | None]:
+    """Map the `id` of each block's constraints to a number that equal lists share.
+
+    A list with per-lane constants gets None. Most blocks share their list, so each is read only once.
+    """
+    lists = {id(block.constraints): block.constraints for source in sources for block in source.blocks}
+    numbers: dict[object, int] = {}
+    keys: dict[int, int | None] = dict.fromkeys(lists)
+    for list_id, constraints in lists.items():
+        terms = tuple(tuple(constraint.terms.items()) for constraint in constraints)
+        if all(isinstance(coefficient, int) for items in terms for _, coefficient in items):
+            keys[list_id] = numbers.setdefault(terms, len(numbers))
+    return keys
+
+
+def _is_mergeable(source: Circuit, constraint_keys: Mapping[int, int | None]) -> bool:
     regions = sorted(_list_regions(source.blocks).items())
     return all(start + length <= stop for (start, length), (stop, _) in pairwise(regions)) and all(
-        isinstance(coefficient, int)
-        for block in source.blocks
-        for constraint in block.constraints
-        for coefficient in constraint.terms.values()
+        constraint_keys[id(block.constraints)] is not None for block in source.blocks
     )
 
 

@@ -12,7 +12,7 @@ fingerprint coefficient of a position that belongs to another output.
 from collections.abc import Sequence
 from copy import copy
 from dataclasses import dataclass, field
-from itertools import chain
+from itertools import chain, pairwise
 
 import numpy as np
 from numpy.typing import NDArray
@@ -25,6 +25,7 @@ from peermean.crypto.field import (
     FieldVector,
     add_vectors,
     encode_vector,
+    multiply_matrices,
 )
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.modular import (
@@ -69,6 +70,22 @@ class _Chunk:
     block_index: int
     lanes: slice
     rows: slice
+
+
+@dataclass(frozen=True)
+class ConstraintTerms:
+    """Terms over the witness `rows` followed by the public rows. Sum i is part of constraint `indexes[i]`."""
+
+    rows: slice
+    indexes: NDArray[np.integer]
+    terms: FieldMatrix
+
+    def compute_weighted_sum(
+        self, weights: FieldMatrix, witness_values: FieldMatrix, public_values: FieldMatrix
+    ) -> FieldMatrix:
+        """Return an extension vector. `weights` has a column for each constraint of the system."""
+        sums = _evaluate_terms(self.terms, len(self.indexes), witness_values, public_values)
+        return multiply_matrices(weights[:, self.indexes], sums)
 
 
 class ConstraintSystem:
@@ -131,9 +148,27 @@ class ConstraintSystem:
         rows[self._derived_rows] = add_vectors(rows[self._derived_rows], residuals)
         return rows
 
-    def evaluate_constraints(self, witness_values: FieldMatrix, public_values: FieldMatrix) -> FieldMatrix:
-        """Return one row per constraint, given the values of all rows at the same points."""
-        return _evaluate_terms(self._constraint_terms, self.constraint_count, witness_values, public_values)
+    @property
+    def constraints(self) -> ConstraintTerms:
+        return ConstraintTerms(
+            slice(0, self.row_count), np.arange(self.constraint_count), self._constraint_terms
+        )
+
+    def split_constraints(self, min_row_count: int) -> list[ConstraintTerms]:
+        """Partition the terms of `constraints` by ranges of whole chunks, of about `min_row_count` rows."""
+        starts = [0]
+        for chunk in self._chunks:
+            if chunk.rows.start - starts[-1] >= min_row_count:
+                starts.append(chunk.rows.start)
+        # The left factor is a witness row, unless the term is constant. Those go to the first range.
+        first_rows = self._constraint_terms[:, 2] * (self._constraint_terms[:, 2] < self.row_count)
+        parts = []
+        for start, stop in pairwise([*starts, self.row_count]):
+            terms = self._constraint_terms[(start <= first_rows) & (first_rows < stop)]
+            indexes, terms[:, 0] = np.unique(terms[:, 0], return_inverse=True)
+            terms[:, 2:] = terms[:, 2:] - start - (self.row_count - stop) * (terms[:, 2:] >= self.row_count)
+            parts.append(ConstraintTerms(slice(start, stop), indexes, terms))
+        return parts
 
     def evaluate_residuals(self, rows: FieldMatrix) -> FieldMatrix:
         """Evaluate every constraint on every slot of the witness `rows`."""

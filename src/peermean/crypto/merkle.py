@@ -5,11 +5,18 @@ side by side, so nodes 2i and 2i + 1 of a level are the children of node i of th
 a multiple of `PACK_SIZE`. A node's height is the key of its hash, so a leaf cannot pose as an inner node.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 
-from peermean.crypto.batch_hashing import DIGEST_WORD_COUNT, WordMatrix, WordVector, hash_columns
+from peermean.crypto.batch_hashing import (
+    DIGEST_WORD_COUNT,
+    KEY_WORD_COUNT,
+    WordMatrix,
+    WordVector,
+    absorb_rows,
+    hash_columns,
+)
 from peermean.crypto.modular import INPUT_MATRIX, INPUT_VECTOR, allocate_matrix, compile_kernel
 from peermean.crypto.simd import PACK_SIZE, deinterleave_packs, load_pack, store_pack
 
@@ -19,10 +26,19 @@ def hash_leaves(columns: WordMatrix) -> WordMatrix:
     return hash_columns(columns, 0)
 
 
-def build_levels(nodes: WordMatrix, first_height: int, last_height: int) -> list[WordMatrix]:
-    """Return the levels from `nodes`, which have `first_height`, to `last_height` inclusive."""
-    levels = [nodes]
-    for height in range(first_height, last_height):
+def hash_leaves_in_parts(parts: Iterable[WordMatrix], row_count: int, column_count: int) -> WordMatrix:
+    """Like `hash_leaves` for the stacked `parts`. All but the last have a multiple of 16 rows."""
+    chaining_values, offset = np.zeros((KEY_WORD_COUNT, column_count), np.uint32), 0
+    for rows in parts:
+        absorb_rows(chaining_values, rows, offset, row_count)
+        offset += len(rows)
+    return chaining_values[:DIGEST_WORD_COUNT]
+
+
+def build_levels(leaves: WordMatrix, last_height: int) -> list[WordMatrix]:
+    """Return the levels from `leaves` to `last_height` inclusive."""
+    levels = [leaves]
+    for height in range(last_height):
         levels.append(hash_columns(_pair_siblings(levels[-1]), height + 1))
     return levels
 

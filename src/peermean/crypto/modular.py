@@ -40,6 +40,8 @@ VECTOR = numba.types.Array(numba.uint32, 1, "C")
 MATRIX = numba.types.Array(numba.uint32, 2, "C")
 INPUT_VECTOR = VECTOR.copy(readonly=True)
 INPUT_MATRIX = MATRIX.copy(readonly=True)
+INPUT_BYTES = INPUT_VECTOR.copy(dtype=numba.uint8)
+INPUT_INDEXES = INPUT_VECTOR.copy(dtype=numba.intp)
 INTEGER = numba.int64
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])

@@ -13,9 +13,8 @@ results. Every stage therefore works on whole packs. Sizes are at least 2 * `PAC
 from functools import lru_cache
 
 import numpy as np
-from numpy.typing import NDArray
 
-from peermean.crypto.field import FieldMatrix, FieldVector, combine_vectors
+from peermean.crypto.field import FieldMatrix, FieldVector, combine_vectors, subtract_vectors
 from peermean.crypto.modular import (
     INPUT_MATRIX,
     INPUT_VECTOR,
@@ -47,17 +46,17 @@ def evaluate_polynomials(coefficients: FieldMatrix, start: int, size: int) -> Fi
 
 
 def evaluate_samples(
-    coefficients: FieldMatrix, start: int, offsets: FieldVector, log_stratum_size: int, log_run_size: int = 0
+    coefficients: FieldMatrix, start: int, offsets: FieldVector, log_stratum_size: int
 ) -> FieldMatrix:
-    """Evaluate on the aligned run of 2^`log_run_size` points around each of the points `start` + `offsets`.
+    """Evaluate at the points `start` + `offsets`.
 
     Offset i lies in stratum i, the i-th range of 2^`log_stratum_size` points. Each `PACK_SIZE` strata must
-    form a coset. The transform is pruned: inside a stratum, it follows only the half that contains the run.
+    form a coset. The transform is pruned: inside a stratum, it follows only the half that has the point.
     """
     if len(offsets) % PACK_SIZE:
         raise ValueError(f"offsets has length {len(offsets)}, expected a multiple of {PACK_SIZE}")
     points = get_points(start + (len(offsets) << log_stratum_size))
-    return _evaluate_samples(coefficients, points, start, offsets, log_stratum_size, log_run_size)
+    return _evaluate_samples(coefficients, points, start, offsets, log_stratum_size)
 
 
 def interpolate_polynomials(values: FieldMatrix, start: int = 0) -> FieldMatrix:
@@ -65,6 +64,24 @@ def interpolate_polynomials(values: FieldMatrix, start: int = 0) -> FieldMatrix:
     size = values.shape[1]
     inverse_points = _compute_points((start + size - 1).bit_length(), _INVERSE_GENERATOR)
     return _interpolate_coset(values, inverse_points, start // size, _count_stages(size))
+
+
+def interpolate_on_two_cosets(
+    first_values: FieldMatrix, second_values: FieldMatrix, start: int
+) -> FieldMatrix:
+    """Interpolate on the coset that begins at `start` and on the one after it, which may be smaller.
+
+    The result is first + (X^size - c) * correction. That factor is zero on the first coset, and constant on
+    the second.
+    """
+    size, second_size = first_values.shape[1], second_values.shape[1]
+    first = interpolate_polynomials(first_values, start)
+    constant, next_constant = get_points(start + 2 * size)[start // size :][:2].tolist()
+    errors = subtract_vectors(second_values, evaluate_polynomials(first, start + size, second_size))
+    factor = pow(next_constant - constant, -1, MODULUS)
+    correction = combine_vectors([factor], [interpolate_polynomials(errors, start + size)])
+    first[:, :second_size] = combine_vectors([1, -constant], [first[:, :second_size], correction])
+    return np.concatenate((first, correction), axis=1)
 
 
 def _count_stages(size: int) -> int:
@@ -84,17 +101,16 @@ def _compute_points(log_count: int, generator: int) -> FieldVector:
 
 
 @compile_inline
-def _build_twiddles(points: FieldVector, cosets: NDArray[np.int64], stage_count: int) -> FieldMatrix:
-    """Return two rows for each stage that splits `cosets`: the twiddle factors and their Shoup quotients.
+def _build_twiddles(points: FieldVector, coset: int, stage_count: int) -> FieldMatrix:
+    """Return two rows for each stage that splits `coset`: the twiddle factors and their Shoup quotients.
 
     A stage has one factor for each coset that it splits. Fewer than `PACK_SIZE` are repeated to fill a pack.
     """
-    twiddles = allocate_matrix(2 * stage_count, max(len(cosets) << stage_count >> 1, PACK_SIZE))
+    twiddles = allocate_matrix(2 * stage_count, max(1 << stage_count >> 1, PACK_SIZE))
     for stage in range(stage_count):
-        count = max(len(cosets) << stage, PACK_SIZE)
+        count = max(1 << stage, PACK_SIZE)
         for index in range(count):
-            coset = (cosets[index >> stage & len(cosets) - 1] << stage) + (index & (1 << stage) - 1)
-            twiddles[2 * stage, index] = points[2 * coset]
+            twiddles[2 * stage, index] = points[2 * ((coset << stage) + (index & (1 << stage) - 1))]
         for index in range(0, count, PACK_SIZE):
             quotients = compute_shoup_quotient(load_pack(twiddles, (2 * stage, index)))
             store_pack(twiddles, (2 * stage + 1, index), quotients)
@@ -126,12 +142,11 @@ def _reduce_polynomial(buffers: FieldMatrix, coefficients: FieldMatrix, row: int
 
 
 @compile_inline
-def _split_cosets(
-    buffers: FieldMatrix, source: int, size: int, coset_count: int, twiddles: FieldMatrix
-) -> int:
-    """Apply the stages of `twiddles` to `size` elements of row `source`; return the row of the result."""
+def _split_cosets(buffers: FieldMatrix, twiddles: FieldMatrix) -> int:
+    """Apply the stages of `twiddles` to row 0 of `buffers`; return the row of the result."""
+    source, size = 0, buffers.shape[1]
     for stage in range(len(twiddles) // 2):
-        index_mask = (coset_count << stage) - 1
+        index_mask = (1 << stage) - 1
         for index in range(0, size // 2, PACK_SIZE):
             low, high = load_pack(buffers, (source, index)), load_pack(buffers, (source, size // 2 + index))
             product = _multiply_twiddles(high, twiddles, stage, index & index_mask)
@@ -148,45 +163,34 @@ def _evaluate_coset(
 ) -> FieldMatrix:
     size = 1 << stage_count
     values, buffers = allocate_matrix(len(coefficients), size), allocate_matrix(2, size)
-    twiddles = _build_twiddles(points, np.full(1, coset), stage_count)
+    twiddles = _build_twiddles(points, coset, stage_count)
     for row in range(len(coefficients)):
         _reduce_polynomial(buffers, coefficients, row, points[coset])
-        source = _split_cosets(buffers, 0, size, 1, twiddles)
+        source = _split_cosets(buffers, twiddles)
         for index in range(0, size, PACK_SIZE):
             store_pack(values, (row, index), load_pack(buffers, (source, index)))
     return values
 
 
-@compile_kernel(INPUT_MATRIX, INPUT_VECTOR, INTEGER, INPUT_VECTOR, INTEGER, INTEGER)
+@compile_kernel(INPUT_MATRIX, INPUT_VECTOR, INTEGER, INPUT_VECTOR, INTEGER)
 def _evaluate_samples(
-    coefficients: FieldMatrix,
-    points: FieldVector,
-    start: int,
-    offsets: FieldVector,
-    log_stratum_size: int,
-    log_run_size: int,
+    coefficients: FieldMatrix, points: FieldVector, start: int, offsets: FieldVector, log_stratum_size: int
 ) -> FieldMatrix:
-    size, pruned_size = PACK_SIZE << log_stratum_size, PACK_SIZE << log_run_size
-    values, buffers = (
-        allocate_matrix(len(coefficients), len(offsets) << log_run_size),
-        allocate_matrix(2, size),
-    )
+    size = PACK_SIZE << log_stratum_size
+    values, buffers = allocate_matrix(len(coefficients), len(offsets)), allocate_matrix(2, size)
     # Row i holds the constants of the cosets of 2^i points that contain the samples.
     constants = allocate_matrix(log_stratum_size, PACK_SIZE)
-    runs = np.empty(PACK_SIZE, np.int64)
     for first in range(0, len(offsets), PACK_SIZE):
         for sample in range(PACK_SIZE):
             point_index = start + offsets[first + sample]
-            runs[sample] = point_index >> log_run_size
             for level in range(log_stratum_size):
                 constants[level, sample] = points[point_index >> level]
         coset = start // size + first // PACK_SIZE
-        stratum_twiddles = _build_twiddles(points, np.full(1, coset), _LOG_PACK_SIZE)
-        run_twiddles = _build_twiddles(points, runs, log_run_size)
+        stratum_twiddles = _build_twiddles(points, coset, _LOG_PACK_SIZE)
         for row in range(len(coefficients)):
             _reduce_polynomial(buffers, coefficients, row, points[coset])
-            source = _split_cosets(buffers, 0, size, 1, stratum_twiddles)
-            for level in range(log_stratum_size - 1, log_run_size - 1, -1):
+            source = _split_cosets(buffers, stratum_twiddles)
+            for level in range(log_stratum_size - 1, -1, -1):
                 half, factors = PACK_SIZE << level, load_pack(constants, (level, 0))
                 quotients = compute_shoup_quotient(factors)
                 for index in range(0, half, PACK_SIZE):
@@ -194,11 +198,7 @@ def _evaluate_samples(
                     store_pack(
                         buffers, (source, index), add_elements(load_pack(buffers, (source, index)), product)
                     )
-            source = _split_cosets(buffers, source, pruned_size, PACK_SIZE, run_twiddles)
-            for index in range(0, pruned_size, PACK_SIZE):
-                store_pack(
-                    values, (row, (first << log_run_size) + index), load_pack(buffers, (source, index))
-                )
+            store_pack(values, (row, first), load_pack(buffers, (source, 0)))
     return values
 
 
@@ -209,7 +209,7 @@ def _interpolate_coset(
     """Invert the stages of `_split_cosets`, each up to a factor of 2, and divide by the coset's size."""
     size = 1 << stage_count
     coefficients, buffers = allocate_matrix(len(values), size), allocate_matrix(2, size)
-    twiddles = _build_twiddles(inverse_points, np.full(1, coset), stage_count)
+    twiddles = _build_twiddles(inverse_points, coset, stage_count)
     inverse_size = MODULUS - (MODULUS - 1) // size
     shoup_quotient = compute_shoup_quotient(inverse_size)
     for row in range(len(values)):

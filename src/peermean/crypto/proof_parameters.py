@@ -18,8 +18,7 @@ MAX_OUTPUT_LENGTH = 2**22
 # The uniform elements of an unopened column have at least 154 bits of entropy, so its hash needs no salt.
 MIN_ROW_COUNT = 5
 # The elements of a temporary matrix. A larger one misses the cache, and causes page faults each time.
-MAX_SLICE_LENGTH = 2**18
-_MIN_SLICE_WIDTH = 128
+_MAX_SLICE_LENGTH = 2**17
 
 _ROW_LENGTHS = (128, 256, 512, 1024, 2048, 4096, 8192)
 _TREE_DEPTHS = range(3, 8)
@@ -69,9 +68,13 @@ class ProofParameters(NamedTuple):
 
     @property
     def slice_width(self) -> int:
-        """The number of columns that the prover evaluates at once: a power of two up to `batch_size`."""
-        width = max(MAX_SLICE_LENGTH // self.row_count, _MIN_SLICE_WIDTH)
-        return min(1 << width.bit_length() - 1, self.batch_size)
+        """The number of columns that the prover evaluates at once. Each coset takes a pass over every row."""
+        return max(self.row_length, self.batch_size)
+
+    @property
+    def slice_row_count(self) -> int:
+        """The number of rows that the prover evaluates at once: a multiple of a hash block's 16 words."""
+        return _MAX_SLICE_LENGTH // self.slice_width
 
     @property
     def domain_start(self) -> int:

@@ -44,21 +44,21 @@ from peermean.crypto.field import (
     multiply_matrices,
     multiply_vectors,
     subtract_vectors,
+    sum_vectors,
 )
 from peermean.crypto.hashing import compute_digest
-from peermean.crypto.merkle import build_levels, compute_roots, get_paths, hash_leaves
+from peermean.crypto.merkle import build_levels, compute_roots, get_paths, hash_leaves, hash_leaves_in_parts
 from peermean.crypto.polynomials import (
     evaluate_polynomials,
     evaluate_samples,
     get_points,
+    interpolate_on_two_cosets,
     interpolate_polynomials,
 )
 from peermean.crypto.proof_encoding import Proof, decode_proof, encode_proof
-from peermean.crypto.proof_parameters import MAX_SLICE_LENGTH, ProofParameters
+from peermean.crypto.proof_parameters import ProofParameters
 from peermean.crypto.proof_transcript import Transcript, compute_commitment
-
-# The prover keeps the Merkle levels from this height on, and recomputes lower ones around each query.
-_RETAINED_HEIGHT = 3
+from peermean.crypto.simd import PACK_SIZE
 
 
 class Prover:
@@ -66,7 +66,7 @@ class Prover:
 
     `random_seed` must be secret, and used for one witness only. An invalid witness raises no error; its
     proof is rejected. Between the commitment and the proof, the prover keeps the rows' polynomials and the
-    upper Merkle levels. The codeword is several times larger, and is evaluated again where needed.
+    Merkle leaves. The codeword is several times larger, and is evaluated again where needed.
     """
 
     def __init__(self, circuit: Circuit, witness: Witness, random_seed: bytes) -> None:
@@ -78,7 +78,8 @@ class Prover:
         self.output = circuit.constraint_system.compute_output(rows)
         self._polynomials = self._build_polynomials(rows)
         del rows
-        *self._upper_levels, roots = self._build_upper_levels(self._polynomials)
+        self._leaves = self._hash_codeword(self._polynomials)
+        roots = build_levels(self._leaves, self._parameters.tree_depth)[-1]
         self.commitment = compute_commitment(circuit, roots)
 
     def prove(self, challenge_seed: bytes) -> bytes:
@@ -105,7 +106,7 @@ class Prover:
         polynomials = np.zeros((row_count + EXTENSION_DEGREE, parameters.dimension), np.uint32)
         polynomials[row_count:] = self._draw_matrix("mask", EXTENSION_DEGREE, parameters.dimension)
         coefficients = polynomials[:row_count]
-        step = MAX_SLICE_LENGTH // row_length
+        step = parameters.slice_row_count
         for start in range(0, row_count, step):
             coefficients[start : start + step, :row_length] = interpolate_polynomials(
                 rows[start : start + step]
@@ -116,15 +117,17 @@ class Prover:
         coefficients[:, :cofactor_length] = subtract_vectors(coefficients[:, :cofactor_length], cofactors)
         return polynomials
 
-    def _build_upper_levels(self, polynomials: FieldMatrix) -> list[WordMatrix]:
-        """Return the levels from `_RETAINED_HEIGHT` on. Each slice of columns fits the processor's cache."""
-        parameters = self._parameters
-        batches = []
-        for start in range(0, parameters.column_count, parameters.slice_width):
-            start += parameters.domain_start
-            leaves = hash_leaves(evaluate_polynomials(polynomials, start, parameters.slice_width))
-            batches.append(build_levels(leaves, 0, _RETAINED_HEIGHT)[-1])
-        return build_levels(np.concatenate(batches, axis=1), _RETAINED_HEIGHT, parameters.tree_depth)
+    def _hash_codeword(self, polynomials: FieldMatrix) -> WordMatrix:
+        """Return the Merkle leaves. Each slice, a few rows on one coset, fits the processor's cache."""
+        parameters, row_count, step = self._parameters, len(polynomials), self._parameters.slice_row_count
+        start, end, leaves = parameters.domain_start, parameters.domain_start + parameters.column_count, []
+        while start < end:
+            size = min(1 << (end - start).bit_length() - 1, parameters.slice_width)
+            slices = (polynomials[row : row + step] for row in range(0, row_count, step))
+            parts = (evaluate_polynomials(rows, start, size) for rows in slices)
+            leaves.append(hash_leaves_in_parts(parts, row_count, size))
+            start += size
+        return np.concatenate(leaves, axis=1)
 
     def _compute_response(
         self, transcript: Transcript, polynomials: FieldMatrix
@@ -139,34 +142,34 @@ class Prover:
         return test_fingerprint, add_vectors(test, multiply_matrices(output_weights, rows))
 
     def _interpolate_quotient(self, transcript: Transcript, polynomials: FieldMatrix) -> FieldMatrix:
-        start, size = self._parameters.domain_start, self._parameters.interpolation_size
-        batch_size = min(self._parameters.slice_width, size)
-        public_polynomials = self._circuit.constraint_system.public_polynomials
-        batches = [
-            _evaluate_quotient(
-                self._circuit,
-                transcript,
-                np.arange(offset, offset + batch_size, dtype=np.uint32),
-                evaluate_polynomials(polynomials, start + offset, batch_size),
-                evaluate_polynomials(public_polynomials, start + offset, batch_size),
+        """The quotient is evaluated on two cosets, because its degree is just above a power of two."""
+        parameters, system = self._parameters, self._circuit.constraint_system
+        start, first_size = parameters.domain_start, parameters.interpolation_size // 2
+        second_size = max(1 << (parameters.dimension - first_size - 1).bit_length(), 2 * PACK_SIZE)
+        parts, quotients = system.split_constraints(parameters.slice_row_count), []
+        for offset, size in ((0, first_size), (first_size, second_size)):
+            public_values = evaluate_polynomials(system.public_polynomials, start + offset, size)
+            total = sum_vectors(
+                part.compute_weighted_sum(
+                    transcript.constraint_weights,
+                    evaluate_polynomials(polynomials[part.rows], start + offset, size),
+                    public_values,
+                )
+                for part in parts
             )
-            for offset in range(0, size, batch_size)
-        ]
-        return interpolate_polynomials(np.concatenate(batches, axis=1), start)[
-            :, : self._parameters.dimension
-        ]
+            quotients.append(
+                multiply_vectors(total, _invert_vanishing_polynomial(parameters)[offset:][:size])
+            )
+        return interpolate_on_two_cosets(quotients[0], quotients[1], start)[:, : parameters.dimension]
 
     def _find_nonce(self, transcript: Transcript) -> int:
         return transcript.find_nonce()
 
     def _open_columns(self, polynomials: FieldMatrix, queries: WordVector) -> tuple[FieldMatrix, WordMatrix]:
         """Return the witness rows of the columns `queries`, and their authentication paths."""
-        subtree_size = 1 << _RETAINED_HEIGHT
-        columns = _evaluate_at_queries(self._parameters, polynomials, queries, _RETAINED_HEIGHT)
-        indexes = np.arange(0, columns.shape[1], subtree_size, dtype=np.uint32) + queries % subtree_size
-        paths = get_paths(build_levels(hash_leaves(columns), 0, _RETAINED_HEIGHT - 1), indexes)
-        paths += get_paths(self._upper_levels, queries // subtree_size)
-        return columns[:-EXTENSION_DEGREE].take(indexes, axis=1), np.concatenate(paths)
+        columns = _evaluate_at_queries(self._parameters, polynomials[:-EXTENSION_DEGREE], queries)
+        levels = build_levels(self._leaves, self._parameters.tree_depth - 1)
+        return columns, np.concatenate(get_paths(levels, queries))
 
     def _draw_matrix(self, purpose: str, row_count: int, column_count: int) -> FieldMatrix:
         seed = compute_digest("range-proof/randomness", self._random_seed, purpose)
@@ -213,7 +216,12 @@ class Verifier:
         circuit, proof, transcript = self._circuit, self._proof, self.transcript
         public_polynomials = circuit.constraint_system.public_polynomials
         public_columns = _evaluate_at_queries(circuit.parameters, public_polynomials, self.queries)
-        quotient = _evaluate_quotient(circuit, transcript, self.queries, proof.columns, public_columns)
+        total = circuit.constraint_system.constraints.compute_weighted_sum(
+            transcript.constraint_weights, proof.columns, public_columns
+        )
+        quotient = multiply_vectors(
+            total, _invert_vanishing_polynomial(circuit.parameters).take(self.queries)
+        )
         output_weights = scale_extension_vector(transcript.output_weights, self._output_factor)
         weighted_rows = multiply_matrices(add_vectors(transcript.row_weights, output_weights), proof.columns)
         response = _evaluate_at_queries(circuit.parameters, proof.response, self.queries)
@@ -238,26 +246,10 @@ def verify_proof(
     return verifier.verify_nonce() and verifier.verify_fingerprint() and verifier.verify_columns()
 
 
-def _evaluate_quotient(
-    circuit: Circuit,
-    transcript: Transcript,
-    column_indexes: WordVector,
-    columns: FieldMatrix,
-    public_columns: FieldMatrix,
-) -> FieldMatrix:
-    """Return the weighted constraints divided by Z at `column_indexes`, as an extension vector."""
-    constraints = circuit.constraint_system.evaluate_constraints(columns, public_columns)
-    return multiply_vectors(
-        multiply_matrices(transcript.constraint_weights, constraints),
-        _invert_vanishing_polynomial(circuit.parameters).take(column_indexes),
-    )
-
-
 def _evaluate_at_queries(
-    parameters: ProofParameters, polynomials: FieldMatrix, queries: WordVector, height: int = 0
+    parameters: ProofParameters, polynomials: FieldMatrix, queries: WordVector
 ) -> FieldMatrix:
-    """Evaluate on the columns of each subtree of `height` that contains one of `queries`."""
-    return evaluate_samples(polynomials, parameters.domain_start, queries, parameters.tree_depth, height)
+    return evaluate_samples(polynomials, parameters.domain_start, queries, parameters.tree_depth)
 
 
 @lru_cache(maxsize=8)
