@@ -84,6 +84,7 @@ class Layout(ABC):
         """Do the work of the next `build_witness`, which uses it only if it has the same arguments."""
         witness = self.build_witness(submission, random_seed, member_secret)
         self._prepared_witness = ((submission.to_bytes(), random_seed, member_secret), witness)
+        self.spec.catalog.release_names()
 
     @abstractmethod
     def compute_contribution(

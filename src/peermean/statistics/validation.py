@@ -92,7 +92,7 @@ def _check_lane_names(spec: SessionSpec) -> None:
     if not shared.are_printable or shared.max_length > MAX_NAME_LENGTH:
         for name in shared.names:
             _check_name("lane", name)
-    if len(shared.indexes) < spec.lane_count:
+    if len(set(shared.names)) < spec.lane_count:
         name, count = Counter(spec.lane_names).most_common(1)[0]
         raise InvalidInputError(f"lane {name!r} is listed {count} times")
 

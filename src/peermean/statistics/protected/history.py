@@ -5,16 +5,14 @@ wider one. The first entries are the lanes of the session's catalog, in order. T
 catalogs.
 """
 
-from functools import lru_cache
 from typing import Final, Literal
 
 import msgspec
 import numpy as np
-from blake3 import blake3
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from numpy.typing import NDArray
 
-from peermean.statistics.catalog import LaneNames
+from peermean.crypto.batch_hashing import hash_names
 from peermean.statistics.protected.bands import Bands, WeightName
 from peermean.statistics.spec import BooleanArray, SessionSpec
 from peermean.statistics.version2 import history as version2_history
@@ -30,7 +28,6 @@ ENTRY_TYPE = np.dtype(
     [("key", "<u8"), ("center", "<f4"), ("count", "<f2"), ("peak_count", "u1"), ("age", "u1")]
 )
 _VERSION: Final = 2
-_CACHED_NAME_COUNT = 4096
 # Half of a fixed permutation's output hashes all ranges in one call.
 _RANGE_CIPHER = Cipher(algorithms.AES(bytes(16)), modes.ECB())
 
@@ -110,18 +107,8 @@ class History:
 def _compute_keys(spec: SessionSpec) -> NDArray[np.uint64]:
     ranges = np.ascontiguousarray((spec.bounds / spec.scale).T, "<f8").tobytes()
     range_hashes = np.frombuffer(_RANGE_CIPHER.encryptor().update(ranges), "<u8")[::2]
-    keys: NDArray[np.uint64] = range_hashes ^ _hash_names(spec.catalog.shared_names)
+    keys: NDArray[np.uint64] = range_hashes ^ hash_names(spec.lane_names)
     return keys
-
-
-@lru_cache(maxsize=1)
-def _hash_names(lane_names: LaneNames) -> NDArray[np.uint64]:
-    return np.frombuffer(b"".join(map(_hash_name, lane_names.names)), "<u8")
-
-
-@lru_cache(maxsize=_CACHED_NAME_COUNT)
-def _hash_name(name: str) -> bytes:
-    return blake3(name.encode()).digest(_KEY_SIZE)
 
 
 def _convert_history(spec: SessionSpec, encoded: bytes) -> bytes:
