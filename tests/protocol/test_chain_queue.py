@@ -7,6 +7,7 @@ import pytest
 from peermean.errors import ConflictError
 from peermean.protocol.chain import parts, replica
 from peermean.protocol.core.timeouts import BATCH_IDLE_SECONDS, BATCH_WINDOW_SECONDS
+from peermean.protocol.engine.lifecycle import HISTORY_DELAY_SECONDS
 from peermean.statistics.layout import ExactLayout
 from peermean.testing.cheaters import get_engine_class
 from peermean.testing.instance_recorder import InstanceRecorder
@@ -240,3 +241,14 @@ def test_prepared_witness_is_used_only_for_the_same_submission(
         session.close()
         assert_all_counted([session])
     assert encode_submission.call_count == (not is_correction_prepared)
+
+
+def test_witness_is_prepared_again_when_the_history_changes_before_the_close(simulation):
+    first, second = FreightSession(simulation, 0), FreightSession(simulation, 1)
+    first.close()
+    assert_all_counted([first])
+    simulation.run_for(2 * HISTORY_DELAY_SECONDS)
+    with patch.object(ExactLayout, "_encode_submission") as encode_submission:
+        second.close()
+        assert second.wait_for_result(MEMBERS).history_session == first.id
+    encode_submission.assert_not_called()

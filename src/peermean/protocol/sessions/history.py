@@ -40,6 +40,7 @@ class HistoryRecord(msgspec.Struct, array_like=True, frozen=True):
 
 
 class _DeferredHistory(NamedTuple):
+    topic: str
     topic_digest: bytes
     rank: HistoryRank
     summarize: Callable[[], bytes]
@@ -49,6 +50,8 @@ class HistoryStore:
     """Calls `on_fetched` after it has stored a record from the neighbors."""
 
     def __init__(self, host: Host, neighbors: tuple[int, ...], on_fetched: Callable[[], None]) -> None:
+        self.listeners: list[Callable[[str], None]] = []
+        """Each is called with the topic of a deferred record that has been written."""
         self._host = host
         self._neighbors = neighbors
         self._on_fetched = on_fetched
@@ -80,7 +83,9 @@ class HistoryStore:
 
         After a crash, the caller must add each record of `list_interrupted_ids` again.
         """
-        self._deferred[rank.session_id] = _DeferredHistory(compute_topic_digest(topic), rank, summarize)
+        self._deferred[rank.session_id] = _DeferredHistory(
+            topic, compute_topic_digest(topic), rank, summarize
+        )
         self._host.write(_DEFERRED_PREFIX + rank.session_id.hex(), b"1")
 
     def list_interrupted_ids(self) -> list[bytes]:
@@ -92,6 +97,8 @@ class HistoryStore:
         if item := self._deferred.pop(session_id, None):
             self._write_record(item.topic_digest, HistoryRecord(item.rank, item.summarize()))
             self._host.delete_prefix(_DEFERRED_PREFIX + session_id.hex())
+            for listener in self.listeners:
+                listener(item.topic)
 
     def request_history(self, topic: str, session_id: bytes) -> None:
         """Ask the neighbors for the record of `session_id`, or for their newest if that is empty."""
