@@ -79,7 +79,8 @@ class Node:
         while True:
             self._roster_watcher.refresh()
             await self.engines.install_rosters(self._roster_watcher.rosters)
-            self.engines.session_log.log_slow_sessions(self.engines.list_running_sessions())
+            for roster_version in self.engines.versions:
+                self.engines.session_log.log_slow_sessions(roster_version.engine.owner)
             self.engines.release_drained_versions()
             self._reclaim_instances()
             if self.get_health().status == "ready":

@@ -4,6 +4,7 @@ import logging
 from collections.abc import Iterable
 from dataclasses import dataclass
 
+from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.status import SessionStatus
 
 SLOW_SESSION_SECONDS = 10.0
@@ -36,12 +37,12 @@ class SessionLog:
         if status.is_final:
             del self._sessions[status.id]
 
-    def log_slow_sessions(self, running_sessions: Iterable[SessionStatus]) -> None:
-        for status in running_sessions:
-            logged = self._sessions.setdefault(status.id, _LoggedSession())
-            if status.age_seconds is not None and status.age_seconds >= logged.slow_at_seconds:
-                logged.slow_at_seconds = 2 * status.age_seconds
-                fields = _select_fields(status, _LOGGED_FIELDS + _PROGRESS_FIELDS)
+    def log_slow_sessions(self, owner: OwnerApi) -> None:
+        for session_id, age_seconds in owner.list_session_ages().items():
+            logged = self._sessions.setdefault(session_id, _LoggedSession())
+            if age_seconds >= logged.slow_at_seconds:
+                logged.slow_at_seconds = 2 * age_seconds
+                fields = _select_fields(owner.get_status(session_id), _LOGGED_FIELDS + _PROGRESS_FIELDS)
                 logger.warning("session is slow", extra=fields)
 
 

@@ -67,12 +67,14 @@ class PartLoader:
     def take_parts(self, composition: Composition) -> list[SessionPart] | None:
         """Return the parts for one instance, which consumes them, or None if they cannot share one."""
         parts: list[SessionPart] = []
+        element_count = 0
         for participant in composition.participants:
+            if element_count > MAX_SLOT_ELEMENTS or len(parts) == MAX_SESSION_COUNT:
+                return None
             parts.append(self._build_part(participant))
             self.discard_part(participant.session_id)
-            if not can_share_instance(parts):
-                return None
-        return parts
+            element_count += _count_elements(parts[-1])
+        return parts if not parts or can_share_instance(parts) else None
 
     def _build_part(self, participant: Participant) -> SessionPart:
         """The part is kept until a slot takes it, so that the work before the close is not repeated."""

@@ -6,6 +6,7 @@ during a slot's dealing share the next slot, so batches grow with the load.
 
 import itertools
 from collections import defaultdict
+from collections.abc import Iterator
 
 from peermean.membership.roster import Roster
 from peermean.protocol.chain.checkpoint import ChainRecord
@@ -68,11 +69,11 @@ class SessionQueue:
 
     def has_work(self, eligibility: Eligibility) -> bool:
         """Return whether a session or a cancellation waits for a slot. It also records new closes."""
-        return bool(self._list_waiting_records(eligibility) or eligibility.list_cancellations())
+        return any(self._iterate_waiting_records(eligibility)) or bool(eligibility.list_cancellations())
 
     def choose_composition(self, eligibility: Eligibility) -> Composition | None:
         """Return what to propose, or None while further closes may follow."""
-        records = self._list_waiting_records(eligibility)
+        records = list(self._iterate_waiting_records(eligibility))
         if (delay_seconds := self._compute_batching_delay(eligibility, records)) > 0:
             self._host.call_later(delay_seconds, self._on_timeout)
             return None
@@ -120,14 +121,14 @@ class SessionQueue:
         due_seconds = min(max(close_times) + idle_seconds, min(close_times) + BATCH_WINDOW_SECONDS)
         return due_seconds - self._host.get_monotonic_seconds()
 
-    def _list_waiting_records(self, eligibility: Eligibility) -> list[SessionRecord]:
+    def _iterate_waiting_records(self, eligibility: Eligibility) -> Iterator[SessionRecord]:
+        """New closes are recorded at once. The other checks are lazy, because a backlog makes them costly."""
         now_seconds, records = self._host.get_monotonic_seconds(), []
         for record in filter(eligibility.is_closed, self._registry.unfinished.values()):
             self._close_times.setdefault(record.session_id, now_seconds)
-            is_deferred = self._attempt_times.get(record.session_id, now_seconds) > now_seconds
-            if not is_deferred and eligibility.may_propose(record):
+            if self._attempt_times.get(record.session_id, now_seconds) <= now_seconds:
                 records.append(record)
-        return records
+        return filter(eligibility.may_propose, records)
 
     def _interleave_organizers(self, records: list[SessionRecord], slot_number: int) -> list[SessionRecord]:
         """Take one session of each organizer in turn. Each slot starts with another organizer."""

@@ -230,6 +230,10 @@ class OwnerApi:
         records = filter(self._chain.is_session_closed, self._registry.unfinished.values())
         return list(map(self._describe_record, records))
 
+    def list_session_ages(self) -> dict[str, float]:
+        """Return the seconds since the close of each unfinished session, without building its status."""
+        return {key.hex(): self._chain.queue.get_closed_seconds(key) for key in self._registry.unfinished}
+
     def list_unfinished_sessions(self) -> list[SessionStatus]:
         records = map(self._registry.read_required_record, self._lifecycle.unreported_ids)
         return list(map(self._describe_record, sorted(records, key=lambda record: record.announced_at)))
