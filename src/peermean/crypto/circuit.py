@@ -56,7 +56,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from peermean.crypto.constraint_system import BlockDefinition, ConstraintSystem
 from peermean.crypto.expression import Expression, Variable
-from peermean.crypto.field import FieldVector, reduce_integers
+from peermean.crypto.field import FieldMatrix, FieldVector, reduce_integers
 from peermean.crypto.fingerprint import Challenge
 from peermean.crypto.proof_parameters import MAX_OUTPUT_LENGTH, ProofParameters, select_parameters
 
@@ -196,8 +196,10 @@ class Circuit:
         """Return the output vector of `witness`, with zeros at the blinding positions."""
         return self.constraint_system.compute_output(self.build_rows(witness))
 
-    def build_rows(self, witness: Witness, blinding: FieldVector | None = None) -> FieldVector:
+    def build_rows(
+        self, witness: Witness, blinding: FieldVector | None = None, out: FieldMatrix | None = None
+    ) -> FieldMatrix:
         """Arrange `witness` and `blinding` (zero by default) as the rows that the prover commits to."""
         if blinding is None:
             blinding = np.zeros(BLINDING_LENGTH, np.uint32)
-        return self.constraint_system.build_rows([*witness.blocks, blinding[np.newaxis]])
+        return self.constraint_system.build_rows([*witness.blocks, blinding[np.newaxis]], out)

@@ -74,10 +74,12 @@ class Prover:
         self._parameters = circuit.parameters
         self._random_seed = random_seed
         self._challenge_seed: bytes | None = None
+        self._polynomials = np.empty(
+            (self._parameters.row_count + EXTENSION_DEGREE, self._parameters.dimension), np.uint32
+        )
         rows = self._build_rows(witness)
         self.output = circuit.constraint_system.compute_output(rows)
         self._polynomials = self._build_polynomials(rows)
-        del rows
         self._leaves = self._hash_codeword(self._polynomials)
         roots = build_levels(self._leaves, self._parameters.tree_depth)[-1]
         self.commitment = compute_commitment(circuit, roots)
@@ -97,16 +99,16 @@ class Prover:
         return encode_proof(Proof(test_fingerprint, response, *opening, np.array([nonce], np.uint32)))
 
     def _build_rows(self, witness: Witness) -> FieldMatrix:
-        return self._circuit.build_rows(witness, self._draw_matrix("blinding", 1, BLINDING_LENGTH)[0])
+        """The rows occupy the end of `_polynomials`, so polynomial i overwrites only rows up to i."""
+        row_count, row_length = self._parameters.row_count, self._parameters.row_length
+        rows = self._polynomials.ravel()[-row_count * row_length :].reshape(row_count, row_length)
+        return self._circuit.build_rows(witness, self._draw_matrix("blinding", 1, BLINDING_LENGTH)[0], rows)
 
     def _build_polynomials(self, rows: FieldMatrix) -> FieldMatrix:
         """Return the coefficients of the witness rows, followed by those of the coordinates of M."""
-        parameters = self._parameters
+        parameters, polynomials = self._parameters, self._polynomials
         (row_count, row_length), cofactor_length = rows.shape, parameters.cofactor_length
-        polynomials = np.zeros((row_count + EXTENSION_DEGREE, parameters.dimension), np.uint32)
-        polynomials[row_count:] = self._draw_matrix("mask", EXTENSION_DEGREE, parameters.dimension)
-        coefficients = polynomials[:row_count]
-        step = parameters.slice_row_count
+        coefficients, step = polynomials[:row_count], parameters.slice_row_count
         for start in range(0, row_count, step):
             coefficients[start : start + step, :row_length] = interpolate_polynomials(
                 rows[start : start + step]
@@ -114,7 +116,9 @@ class Prover:
         # Add cofactors * Z, where Z = X^row_length - 1.
         cofactors = self._draw_matrix("cofactors", row_count, cofactor_length)
         coefficients[:, row_length : row_length + cofactor_length] = cofactors
+        coefficients[:, row_length + cofactor_length :] = 0
         coefficients[:, :cofactor_length] = subtract_vectors(coefficients[:, :cofactor_length], cofactors)
+        polynomials[row_count:] = self._draw_matrix("mask", EXTENSION_DEGREE, parameters.dimension)
         return polynomials
 
     def _hash_codeword(self, polynomials: FieldMatrix) -> WordMatrix:

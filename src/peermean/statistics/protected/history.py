@@ -63,7 +63,9 @@ class History:
         stored_keys = self._entries["key"]
         self._indexes = np.minimum(np.arange(spec.lane_count), len(stored_keys) - 1)
         if len(moved := np.flatnonzero(stored_keys[self._indexes] != self._keys)):
-            order = np.argsort(stored_keys, kind="stable")
+            # The other stored entries belong to the lanes at their own indexes.
+            candidates = np.append(self._indexes[moved], np.arange(spec.lane_count, len(stored_keys)))
+            order = candidates[np.argsort(stored_keys[candidates], kind="stable")]
             indexes = order.take(np.searchsorted(stored_keys[order], self._keys[moved]), mode="clip")
             self._indexes[moved] = np.where(stored_keys[indexes] == self._keys[moved], indexes, -1)
 
