@@ -21,8 +21,14 @@ refused in another one. The fast path for `lane,cost,volume` had the split numbe
 All 46 carriers of the two public data sets give the same costs as before, with none refused. A first version crashed on a quoted `"1,900.00"` in the last
 column, which matched the split pattern as a pair of one. After that fix, 40,000 mutations of five samples raised only input errors.
 
-Still undetected: an unquoted decimal comma before a numeric column; a surcharge with an unknown label, no load number and an amount inside the range;
-a formula's stale result other than 0; a matrix of miles whose title does not say so.
+Four misreads were left at first. Each is now an error where the file has evidence:
+
+| Kind | Evidence | Still undetected |
+|---|---|---|
+| An unquoted decimal comma before a numeric column | No cost has decimals, and either only such rows have the full length, or a quantity would be `05` | Rows of equal length without cents below 10 |
+| A surcharge with an unknown label | In a column such as `Charge code`, two rows and 80% of a label's rows are under half of another label's median | Labels in other columns, where a cheap customer or service looks the same |
+| A formula's stale result | The workbook is marked as uncalculated, and arithmetic over the formula's own row gives another result | Lookups, other rows, and the copies of a shared formula. Refusing every such workbook would refuse correct exports |
+| An untitled matrix of miles | No cents, currency or word for a cost, and either 75% of the values within 5% of the catalog's miles, or three symmetric pairs and no other | A one-way matrix for a catalog without distances |
 
 174 generated variants of a matrix (CSV and xlsx) and of an export with mixed rates gave no misread. Four ordinary matrices were refused (a column of
 remarks, or the origins in the last column), and are now accepted. Fixing those exposed a misread that no variant had: a second matrix with an empty corner

@@ -16,6 +16,11 @@ from peermean.testing.topic import Topic
 
 NO_BASE = TabularValue(b"")
 SPECIAL_FLOATS = [np.nan, np.inf, -np.inf, -0.0, 1e30, 1e-30]
+SESSION_KINDS = [
+    {},
+    {"statistics": ["mean", "median"]},
+    {"objective": {"type": "quadratic"}, "max_volume": 50},
+]
 ARRAY_LISTERS = [
     archive_tables.list_history_arrays,
     archive_tables.list_submission_arrays,
@@ -92,9 +97,7 @@ def test_value_in_another_format_has_no_table(list_arrays, value):
 
 
 @pytest.mark.parametrize("mode", ["exact", "protected"])
-@pytest.mark.parametrize(
-    "fields", [{}, {"statistics": ["mean", "median"]}, {"objective": {"type": "quadratic"}, "max_volume": 50}]
-)
+@pytest.mark.parametrize("fields", SESSION_KINDS)
 def test_outcome_keeps_no_mask_of_a_withheld_lane_and_gives_the_same_result(mode, fields):
     topic, market = Topic(10), generate_market(10, 200, 1)
     for _ in range(2):

@@ -70,6 +70,7 @@ class FigureCache:
         self._cached_figures: dict[bytes, ResultFigures] = {}
         self._pending_topics: dict[str, None] = {}
         self._last_finish_seconds = 0.0
+        self._is_first_pass = True
         self._has_status_changed = True
 
     def handle_status_change(self, _session_id: str) -> None:
@@ -111,6 +112,10 @@ class FigureCache:
             rows = self._sessions.find_finished_rows(self._last_finish_seconds, _RECENT_SESSION_COUNT)
             self._pending_topics |= dict.fromkeys(row.topic for row in rows)
             self._last_finish_seconds, self._has_status_changed = rows[-1].finished_at if rows else 0.0, False
+            result_ids = [row.id for row in rows if row.status == "done"] if self._is_first_pass else []
+            self._is_first_pass = False
+            if result_ids:  # A process's first derivation also compiles layouts and hashes lane names.
+                await self._derive_figures(result_ids[-1].hex())
         for _ in range(min(len(self._pending_topics), _MAX_TOPICS_PER_INTERVAL)):
             topic = self._pending_topics.popitem()[0]
             if await self._store_missing_period(topic):
@@ -130,7 +135,7 @@ class FigureCache:
         return await asyncio.to_thread(self._disk_cache.write_value, topic, missing_ids[-1], value)
 
     async def _derive_figures(self, session_id: str) -> ResultFigures:
-        result = await self._sessions.compute_result(session_id)
+        result = await self._sessions.compute_result(session_id, has_bounds=False)
         return await asyncio.to_thread(extract_figures, result, self._sessions.get_spec(session_id))
 
 

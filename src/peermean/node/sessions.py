@@ -270,9 +270,9 @@ class SessionService:
         roster = self.get_roster(session_id)
         return await asyncio.to_thread(render_result, roster, self.get_outcome(session_id))
 
-    async def compute_result(self, session_id: str) -> SessionResult:
+    async def compute_result(self, session_id: str, has_bounds: bool = True) -> SessionResult:
         return await asyncio.to_thread(
-            compute_result, self.get_roster(session_id), self.get_outcome(session_id)
+            compute_result, self.get_roster(session_id), self.get_outcome(session_id), has_bounds
         )
 
     async def compute_contribution(self, session_id: str) -> ContributionReport:

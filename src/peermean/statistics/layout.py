@@ -113,6 +113,12 @@ class Layout(ABC):
         `prices` is the agreed proposal. Without one, the prices of linked lanes are withheld.
         """
 
+    def decode_statistics(
+        self, total: FieldVector, opened_groups: BooleanArray, prices: bytes = b""
+    ) -> list[LaneResult]:
+        """Like `decode_lanes`, but only the counts, statistics, margins and withheld reasons are valid."""
+        return self.decode_lanes(total, opened_groups, 0, prices)
+
     @abstractmethod
     def create_extreme_contribution(self) -> Contribution:
         """Return what `create_extreme_witness` encodes."""

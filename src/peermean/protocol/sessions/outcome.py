@@ -150,8 +150,8 @@ def list_counted(roster: Roster, opening: SessionOpening) -> list[int]:
     return counted
 
 
-def compute_result(roster: Roster, data: bytes) -> SessionResult:
-    """Derive the result from an outcome that has been verified."""
+def compute_result(roster: Roster, data: bytes, has_bounds: bool = True) -> SessionResult:
+    """Derive the result from a verified outcome. Without `has_bounds`, see `Layout.decode_statistics`."""
     outcome = decode_outcome(data)
     if outcome is None:
         return version1.compute_result(roster, data)
@@ -164,8 +164,12 @@ def compute_result(roster: Roster, data: bytes) -> SessionResult:
         )
     else:
         part, openings = outcome.create_part(roster), (opening,)
-        lanes = part.plan.decode_lanes(part.totals, roster.byzantine_bound, opening.prices)
-        protections = part.plan.describe_protections(part.totals, opening.prices)
+        totals = part.totals
+        if has_bounds:
+            lanes = part.plan.decode_lanes(totals, roster.byzantine_bound, opening.prices)
+        else:
+            lanes = part.layout.decode_statistics(totals.total, totals.opened_groups, opening.prices)
+        protections = part.plan.describe_protections(totals, opening.prices)
     spec, names = (
         decode_encoded_spec(outcome.announcement.encoded_spec),
         [member.name for member in roster.members],
