@@ -10,8 +10,6 @@ cosets, ordered by degree and then by coset, and each stage combines its two hal
 results. Every stage therefore works on whole packs. Sizes are at least 2 * `PACK_SIZE`.
 """
 
-from functools import lru_cache
-
 import numpy as np
 
 from peermean.crypto.field import FieldMatrix, FieldVector, combine_vectors, subtract_vectors
@@ -31,13 +29,27 @@ from peermean.crypto.modular import (
 from peermean.crypto.simd import PACK_SIZE, Words, deinterleave_packs, interleave_packs, load_pack, store_pack
 
 _GENERATOR = 31
-_INVERSE_GENERATOR = pow(_GENERATOR, -1, MODULUS)
+_LOG_POINT_COUNT = 16
 _LOG_PACK_SIZE = PACK_SIZE.bit_length() - 1
 
 
-def get_points(count: int) -> FieldVector:
-    """Return at least the first `count` points."""
-    return _compute_points((count - 1).bit_length(), _GENERATOR)
+def _compute_points(generator: int) -> FieldVector:
+    points = np.ones(1, np.uint32)
+    for log_order in range(1, _LOG_POINT_COUNT + 1):
+        root = pow(generator, (MODULUS - 1) >> log_order, MODULUS)
+        points = np.concatenate((points, combine_vectors([root], [points])))
+    points.flags.writeable = False
+    return points
+
+
+_POINTS, _INVERSE_POINTS = _compute_points(_GENERATOR), _compute_points(pow(_GENERATOR, -1, MODULUS))
+
+
+def get_points(count: int, is_inverse: bool = False) -> FieldVector:
+    """Return the first `count` points, or their inverses."""
+    if count > len(_POINTS):
+        raise ValueError(f"count is {count}, the maximum is {len(_POINTS)}")
+    return (_INVERSE_POINTS if is_inverse else _POINTS)[:count]
 
 
 def evaluate_polynomials(coefficients: FieldMatrix, start: int, size: int) -> FieldMatrix:
@@ -62,7 +74,7 @@ def evaluate_samples(
 def interpolate_polynomials(values: FieldMatrix, start: int = 0) -> FieldMatrix:
     """Return the coefficients of the polynomials with `values` on the coset that begins at `start`."""
     size = values.shape[1]
-    inverse_points = _compute_points((start + size - 1).bit_length(), _INVERSE_GENERATOR)
+    inverse_points = get_points(start + size, is_inverse=True)
     return _interpolate_coset(values, inverse_points, start // size, _count_stages(size))
 
 
@@ -88,16 +100,6 @@ def _count_stages(size: int) -> int:
     if size <= PACK_SIZE or size.bit_count() != 1:
         raise ValueError(f"size is {size}, expected a power of two above {PACK_SIZE}")
     return size.bit_length() - 1
-
-
-@lru_cache(maxsize=32)
-def _compute_points(log_count: int, generator: int) -> FieldVector:
-    points = np.ones(1, np.uint32)
-    for log_order in range(1, log_count + 1):
-        root = pow(generator, (MODULUS - 1) >> log_order, MODULUS)
-        points = np.concatenate((points, combine_vectors([root], [points])))
-    points.flags.writeable = False
-    return points
 
 
 @compile_inline
