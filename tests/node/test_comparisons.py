@@ -10,7 +10,7 @@ import pytest
 from peermean.api.documents import ComparisonQuery
 from peermean.files.comparisons import tabulate_comparison
 from peermean.node.comparisons import ComparisonService
-from peermean.node.result_figures import FigureCache, extract_figures, round_figures
+from peermean.node.result_figures import FigureCache, round_figures
 from peermean.node.sessions import SessionService
 from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.results import LaneResult, SessionResult
@@ -19,9 +19,6 @@ from peermean.storage import topic_cache
 from peermean.storage.compression import TabularValue
 from peermean.storage.session_table import SessionRow
 from peermean.storage.topic_cache import TopicCache
-from peermean.testing.freight import generate_market
-from peermean.testing.topic import Topic
-from tests.node.test_compression import SESSION_KINDS, run_period
 
 
 @pytest.mark.parametrize(("statistic", "expected_margins"), [("mean", [12.5, None]), ("median", None)])
@@ -115,17 +112,3 @@ def test_figures_are_rounded_as_by_the_builtin():
     values = np.concatenate([np.arange(-4000, 4000) / 800 + offset for offset in (0, 1873, 1e13)])
     expected = [round(value, 4) for value in values.tolist()]
     assert round_figures(values, 4).tolist() == expected != values.round(4).tolist()
-
-
-@pytest.mark.parametrize("mode", ["exact", "protected"])
-@pytest.mark.parametrize("fields", SESSION_KINDS)
-def test_figures_are_the_same_without_the_bounds(mode, fields):
-    topic, market = Topic(10), generate_market(10, 600, 1)
-    for _ in range(2):
-        session = run_period(topic, market, mode=mode, **fields)
-        lanes = session.plan.layout.decode_statistics(session.totals.total, session.totals.opened_groups)
-        figures, expected = (
-            extract_figures(SessionResult("", "van", "1", [], {}, item), session.plan.spec)
-            for item in (lanes, session.lanes)
-        )
-        assert figures == expected

@@ -5,9 +5,11 @@ import numpy as np
 import pytest
 
 from peermean.node import archive_tables
+from peermean.node.result_figures import extract_figures
 from peermean.protocol.sessions.history import HistoryRecord
 from peermean.statistics.differencing import summarize_submission
 from peermean.statistics.plan import PassTotals
+from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import decode_spec
 from peermean.storage import compression
 from peermean.storage.compression import Similarity, Table, TabularValue, compress_value, decompress_value
@@ -98,7 +100,7 @@ def test_value_in_another_format_has_no_table(list_arrays, value):
 
 @pytest.mark.parametrize("mode", ["exact", "protected"])
 @pytest.mark.parametrize("fields", SESSION_KINDS)
-def test_outcome_keeps_no_mask_of_a_withheld_lane_and_gives_the_same_result(mode, fields):
+def test_outcome_keeps_no_mask_of_a_withheld_lane_and_gives_the_same_result_and_figures(mode, fields):
     topic, market = Topic(10), generate_market(10, 200, 1)
     for _ in range(2):
         session = run_period(topic, market, mode=mode, **fields)
@@ -110,3 +112,10 @@ def test_outcome_keeps_no_mask_of_a_withheld_lane_and_gives_the_same_result(mode
         assert not total[is_masked].any()
         assert session.plan.decode_lanes(PassTotals(total, is_opened), topic.byzantine_bound) == session.lanes
         assert session.plan.summarize_history(PassTotals(total, is_opened), 10) == topic.history
+        results = [
+            SessionResult("", "van", "1", [], {}, lanes)
+            for lanes in (session.lanes, session.plan.layout.decode_statistics(total, is_opened))
+        ]
+        assert extract_figures(results[0], session.plan.spec) == extract_figures(
+            results[1], session.plan.spec
+        )
