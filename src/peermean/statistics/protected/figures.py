@@ -29,6 +29,13 @@ _DOUBLING_SPREAD = 0.33
 _LOWEST_EXCESS = 0.5
 
 
+def compute_mean_columns(encoding: ClassEncoding, sums: ClassSums, persistent_noise: float) -> Columns:
+    return {
+        "mean": np.clip(sums.means, *sums.lane_class.bounds),
+        "margin": compute_margins(encoding, sums, persistent_noise),
+    }
+
+
 def compute_columns(
     encoding: ClassEncoding, sums: ClassSums, persistent_noise: float, member_count: int, byzantine_bound: int
 ) -> Columns:
@@ -42,11 +49,9 @@ def compute_columns(
         distances: FloatArray = np.abs(np.array(alternatives) - values).max(axis=0)
         return distances
 
-    columns = {
-        "mean": np.clip(sums.means, *bounds),
+    columns = compute_mean_columns(encoding, sums, persistent_noise) | {
         "influence": compute_distances(sums.means, [item.means for item in without_one]),
         "liar_bound": compute_distances(sums.means, [item.plain_means for item in without_liars]),
-        "margin": _compute_margins(encoding, sums, persistent_noise),
     }
     # The fraction by which the noise can have changed a cost.
     amplitudes = (1 + MAX_PERSISTENT_DEVIATIONS * persistent_noise) * (1 + encoding.noise_amplitudes) - 1
@@ -71,7 +76,7 @@ def count_limited_members(sums: ClassSums) -> FloatArray:
     return counts
 
 
-def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise: float) -> FloatArray:
+def compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise: float) -> FloatArray:
     lane_class, counts, means = sums.lane_class, sums.counts, sums.means
     factor_variances = persistent_noise * persistent_noise + np.square(encoding.noise_amplitudes) / 3
     variances = (

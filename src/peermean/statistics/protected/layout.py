@@ -1,6 +1,6 @@
 """The vector of a protected session. One stage opens the lanes with a sufficient public count."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from operator import attrgetter
 
@@ -16,7 +16,7 @@ from peermean.statistics.prices import SummedCost
 from peermean.statistics.protected.bands import Bands, WeightName, list_weight_ranges
 from peermean.statistics.protected.costs import build_cost
 from peermean.statistics.protected.encoding import ClassEncoding
-from peermean.statistics.protected.figures import compute_columns, count_limited_members
+from peermean.statistics.protected.figures import compute_columns, compute_mean_columns, count_limited_members
 from peermean.statistics.protected.inputs import MemberInputs
 from peermean.statistics.protected.knots import classify_lanes
 from peermean.statistics.protected.opening import OpenedClass, compute_next_bands, merge_columns
@@ -151,17 +151,42 @@ class ProtectedLayout(Layout):
             is_unsolved = np.isnan(columns["price"])
             columns["price_lower"] = np.where(is_unsolved, np.nan, self._constraints.min_prices)
             columns["price_upper"] = np.where(is_unsolved, np.nan, self._constraints.max_prices)
+        arguments = self.persistent_noise, self._member_count, byzantine_bound
+        columns |= self._merge_figures(
+            classes, lambda item: compute_columns(item.encoding, item.sums, *arguments)
+        )
+        outside_counts = merge_columns(classes, lambda item: count_limited_members(item.sums).astype(int))
+        return self._build_results(classes, columns, outside_count=outside_counts)
+
+    def decode_statistics(
+        self, total: FieldVector, opened_groups: BooleanArray, prices: bytes = b""
+    ) -> list[LaneResult]:
+        if self.spec.objective is not None or self.spec.statistics != ("mean",):
+            return super().decode_statistics(total, opened_groups, prices)
+        classes, noise = self.open_classes(total, opened_groups), self.persistent_noise
+        figures = self._merge_figures(
+            classes, lambda item: compute_mean_columns(item.encoding, item.sums, noise)
+        )
+        return self._build_results(classes, figures)
+
+    def _merge_figures(
+        self, classes: list[OpenedClass], compute: Callable[[OpenedClass], Columns]
+    ) -> Columns:
+        columns: Columns = {}
+        for item in classes:
+            for name, column in compute(item).items():
+                columns.setdefault(name, np.empty(self.spec.lane_count))[item.lanes] = column
+        return columns
+
+    def _build_results(
+        self, classes: list[OpenedClass], figures: Columns, **columns: FloatArray
+    ) -> list[LaneResult]:
+        """`figures` are in fixed-point units."""
+        columns |= {name: column / self.spec.scale for name, column in figures.items()}
         reasons = np.full(self.spec.lane_count, None)
         for item in classes:
-            arguments = self.persistent_noise, self._member_count, byzantine_bound
-            for name, column in compute_columns(item.encoding, item.sums, *arguments).items():
-                columns.setdefault(name, np.empty(self.spec.lane_count))[item.lanes] = column
             for reason, is_withheld in reversed(item.withheld.items()):
                 reasons[item.lanes[is_withheld]] = reason
-        columns = {name: column / self.spec.scale for name, column in columns.items()}
-        columns["outside_count"] = merge_columns(
-            classes, lambda item: count_limited_members(item.sums).astype(int)
-        )
         counts, is_published = (
             merge_columns(classes, attrgetter(name)) for name in ("counts", "is_published")
         )
