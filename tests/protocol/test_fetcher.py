@@ -6,7 +6,6 @@ import msgspec
 import pytest
 
 from peermean.decoding import ProtocolViolationError, decode_peer_data
-from peermean.protocol.delivery.early_messages import EarlyMessageBuffer
 from peermean.protocol.delivery.fetcher import Fetcher
 
 
@@ -39,14 +38,6 @@ def test_requests_are_repeated_until_the_fetcher_stops():
     fetcher.stop()
     timers.pop()()
     assert (requests, timers) == ([[7], [7]], [])
-
-
-def test_buffer_ignores_duplicates_and_evicts_only_the_senders_oldest_message():
-    buffer = EarlyMessageBuffer(2, evicts_oldest=True)
-    for sender, message in [(2, "a"), (1, "a"), (1, "b"), (1, "c"), (1, "c")]:
-        buffer.add_message(sender, message)
-    assert buffer.pop_messages(1) == [(1, "b"), (1, "c")]
-    assert buffer.pop_messages() == [(2, "a")]
 
 
 @pytest.mark.parametrize(

@@ -4,11 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.protocol.core import frames
-from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.delivery.early_messages import MAX_BYTES_PER_SENDER, EarlyMessageBuffer
 from peermean.protocol.liveness.rollback_detector import Progress
 from peermean.protocol.liveness.witness import MAX_RECORD_BYTES
-from peermean.protocol.phases.mixing.messages import MixingState, StateKey
 from peermean.protocol.sessions.announcement import sign_announcement, sign_close
 from peermean.protocol.sessions.catch_up import MAX_LISTED_SESSIONS, MAX_REQUESTS_PER_ROUND
 from peermean.protocol.sessions.registry import MAX_FORKED_SESSIONS
@@ -55,22 +52,6 @@ def test_gossip_offer_needs_a_digest_of_the_right_size():
     assert not injector.inject_frame(NEIGHBOR, frames.GossipOffer(injector.instance_id, 0, bytes(32)))
     assert injector.inject_frame(NEIGHBOR, frames.GossipOffer(injector.instance_id, 0, bytes(33)))
     injector.assert_exact_result()
-
-
-def test_early_messages_have_a_byte_quota_per_sender():
-    backlog, payload = EarlyMessageBuffer(max_bytes=MAX_BYTES_PER_SENDER), bytes(MAX_BYTES_PER_SENDER // 2)
-    backlog.add_message(NEIGHBOR, MixingState(StateKey(0, 1, 0), payload))
-    backlog.add_message(NON_NEIGHBOR, MixingState(StateKey(0, 1, 0), payload))
-    with pytest.raises(ProtocolViolationError, match="too many early messages"):
-        backlog.add_message(NEIGHBOR, MixingState(StateKey(0, 2, 0), payload))
-
-
-def test_early_messages_have_a_count_quota_per_sender():
-    buffer = EarlyMessageBuffer(max_count=1)
-    buffer.add_message(NEIGHBOR, b"first")
-    with pytest.raises(ProtocolViolationError, match="too many early messages"):
-        buffer.add_message(NEIGHBOR, b"second")
-    assert buffer.pop_messages() == [(NEIGHBOR, b"first")]
 
 
 def test_catch_up_requests_have_a_quota():

@@ -29,7 +29,7 @@ from peermean.protocol.phases.mixing.messages import (
 )
 from peermean.protocol.phases.mixing.state_filter import hash_state
 from peermean.protocol.phases.opening.messages import ShareRequest
-from peermean.protocol.phases.opening.summing_step import MAX_ANSWERS
+from peermean.protocol.phases.opening.summing_step import MAX_ANSWERS, MAX_EARLY_BYTES
 from tests.protocol.mixing_harness import (
     create_network,
     deliver_message,
@@ -207,6 +207,13 @@ def test_states_and_claims_of_members_without_that_role_are_not_buffered(network
     network.members[0].start_mixing()
     assert "is no replica" in deliver_message(network, sender, 0, MixingState(StateKey(9, 0, 0), b""))
     assert "is no head or issuer" in deliver_message(network, sender, 0, ClaimVector(9, b""))
+
+
+def test_distinct_early_messages_have_a_byte_quota_per_sender():
+    network, payload = create_network(), bytes(MAX_EARLY_BYTES // 2)
+    for sender in (1, 2, 1):
+        assert not deliver_message(network, sender, 0, MixingState(StateKey(0, 1, 0), payload))
+    assert "too many early" in deliver_message(network, 1, 0, MixingState(StateKey(0, 2, 0), payload))
 
 
 def test_each_request_is_answered_a_bounded_number_of_times(network):

@@ -15,7 +15,7 @@ from peermean.protocol.core.quorum import (
 )
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import STALL_ROUND_TRIPS
-from peermean.protocol.delivery.collector import VoteCollector
+from peermean.protocol.delivery.collector import MAX_EARLY_VOTES, VoteCollector
 from tests.protocol.agreement_harness import MemoryContext, Network, create_members
 
 DIGEST = bytes(32)
@@ -65,6 +65,21 @@ def test_uncovered_vertices_match_a_direct_count():
     assert (
         find_uncovered_vertices(roster, QuorumCertificate(encode_bitmap(signers), b""), vertex_mask)
         == expected
+    )
+
+
+@pytest.mark.parametrize("later_count", [MAX_EARLY_VOTES - 1, MAX_EARLY_VOTES])
+def test_only_the_latest_distinct_early_votes_of_a_member_are_kept(network, later_count):
+    certificates = []
+    cast_votes(network, range(24))
+    network.run_for(1)
+    for index in [*range(later_count)] * 2:
+        network.contexts[1].send(0, Vote("audit", bytes([index]) * 32, b""))
+    network.run_for(1)
+    network.collector.collect_votes(DIGEST, certificates.append)
+    network.run_for(30)
+    assert set(range(24)) - set(list_signers(certificates[0])) == (
+        {1} if later_count == MAX_EARLY_VOTES else set()
     )
 
 

@@ -1,6 +1,7 @@
 """A leader's collection of one answer per member, and of votes in particular."""
 
 import math
+from collections import defaultdict, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -19,11 +20,11 @@ from peermean.protocol.core.quorum import (
 )
 from peermean.protocol.core.step import Callback, Context, Handlers, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import STALL_ROUND_TRIPS
-from peermean.protocol.delivery.early_messages import EarlyMessageBuffer
 
 TOLERATED_VERTICES_PER_ROUND_TRIP = 20
 """Every member verifies the evidence for an uncovered vertex. This many are worth a wait of a round trip."""
-RETAINED_VOTES_PER_MEMBER = 4
+MAX_EARLY_VOTES = 4
+"""Per member. A further one replaces its oldest."""
 
 
 class Collector:
@@ -121,9 +122,7 @@ class VoteCollector(Step):
         super().__init__(context)
         self.role = role
         self._tally: _Tally | None = None
-        self._early_votes: EarlyMessageBuffer[Vote] = EarlyMessageBuffer(
-            RETAINED_VOTES_PER_MEMBER, evicts_oldest=True
-        )
+        self._early_votes: defaultdict[int, deque[Vote]] = defaultdict(lambda: deque(maxlen=MAX_EARLY_VOTES))
 
     def get_handlers(self) -> Handlers:
         return {Vote: self._handle_vote}
@@ -141,7 +140,9 @@ class VoteCollector(Step):
         self.cancel()
         tally = self._tally = _Tally(digest, on_certificate, count_uncovered, Collector(self.context))
         tally.votes.start(partial(self._check_progress, tally), partial(self._evaluate_tally, tally))
-        self._early_votes.replay_messages(self.context, self._handle_vote, "vote")
+        for sender in list(self._early_votes):
+            for vote in self._early_votes.pop(sender):
+                self._handle_vote(sender, vote)
 
     def cancel(self) -> None:
         if self._tally is not None:
@@ -164,7 +165,8 @@ class VoteCollector(Step):
             raise ProtocolViolationError("a vote has a field of the wrong size")
         tally = self._tally
         if tally is None or vote.digest != tally.digest:
-            self._early_votes.add_message(sender, vote)
+            if vote not in self._early_votes[sender]:
+                self._early_votes[sender].append(vote)
         elif sender not in tally.invalid_voters and tally.votes.record_answer(sender):
             tally.signatures[sender] = vote.signature
             tally.votes.queue_evaluation()

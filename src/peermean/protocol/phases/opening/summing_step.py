@@ -1,17 +1,18 @@
 """The base class of the steps that turn a manifest into totals."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from functools import partial
 
 from peermean.crypto.field import ELEMENT_SIZE
+from peermean.protocol.core.frames import encode
 from peermean.protocol.core.step import Callback, Context, Handlers, Message, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import MIN_UPLINK_BYTES_PER_SECOND, SOURCE_HEDGE_SHARE
-from peermean.protocol.delivery.early_messages import MAX_BYTES_PER_SENDER, EarlyMessageBuffer
 from peermean.protocol.manifest.mixing_graph import REPLICA_COUNT, MixingGraph
 from peermean.protocol.manifest.model import Manifest
 
 MAX_EARLY_MESSAGES = 128
 """Per sender. An honest one sends a few per dealer or stage."""
+MAX_EARLY_BYTES = 16 * 2**20
 MAX_ANSWERS = 4
 """Per requester and request. A requester asks again after a restart, which an idle link does not report."""
 
@@ -31,9 +32,8 @@ class SummingStep(Step):
         )
         """How long the slowest supported uplink takes to send one vector to every replica."""
         self._request_counts: Counter[tuple[int, Message]] = Counter()
-        self._early_messages: EarlyMessageBuffer[Message] = EarlyMessageBuffer(
-            MAX_EARLY_MESSAGES, MAX_BYTES_PER_SENDER
-        )
+        self._early_messages: defaultdict[int, list[tuple[Message, int]]] = defaultdict(list)
+        """Per sender, each with its encoded size."""
 
     def get_handlers(self) -> Handlers:
         return dict.fromkeys(self.message_types, self._receive_message)
@@ -53,7 +53,7 @@ class SummingStep(Step):
         return self._request_counts[sender, request] <= MAX_ANSWERS
 
     def replay_messages(self) -> None:
-        self.context.call_soon(partial(self._early_messages.remove_messages, self._replay_message))
+        self.context.call_soon(self._retry_messages)
 
     def call_after_hedge(self, hedge_count: float, callback: Callback) -> None:
         """A hedge is a round trip plus a share of the time since `start`, so it follows size and load."""
@@ -67,7 +67,11 @@ class SummingStep(Step):
         wait_for_uploads = partial(self.context.call_later, upload_count * self._upload_seconds, callback)
         self.context.call_after_round_trips(round_trip_count, wait_for_uploads)
 
-    def _replay_message(self, sender: int, message: Message) -> bool:
+    def _retry_messages(self) -> None:
+        for sender, items in self._early_messages.items():
+            items[:] = [item for item in items if not self._retry_message(sender, item[0])]
+
+    def _retry_message(self, sender: int, message: Message) -> bool:
         try:
             return self.handle_message(sender, message)
         except ProtocolViolationError as error:
@@ -75,5 +79,10 @@ class SummingStep(Step):
             return True
 
     def _receive_message(self, sender: int, message: Message) -> None:
-        if self._started_at_seconds is None or not self.handle_message(sender, message):
-            self._early_messages.add_message(sender, message)
+        if self._started_at_seconds is not None and self.handle_message(sender, message):
+            return
+        items, size = self._early_messages[sender], len(encode(message))
+        if (message, size) not in items:
+            if len(items) >= MAX_EARLY_MESSAGES or size + sum(item[1] for item in items) > MAX_EARLY_BYTES:
+                raise ProtocolViolationError(f"member {sender} sent too many early messages")
+            items.append((message, size))
