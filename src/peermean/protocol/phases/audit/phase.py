@@ -105,9 +105,9 @@ class Audit(SummingStep):
             if context.own_index in signers:
                 signers.remove(context.own_index)
                 context.send(context.own_index, sender.claim.sign_table(seed, dealer, table, None))
-            context.multicast(
-                signers, ValueChallenge(seed, self._opening.get_assembler(dealer).export_seeds())
-            )
+            signers = [peer for peer in signers if self._opening.has_difference[dealer].get(peer, True)]
+            shares = self._opening.get_assembler(dealer).export_shares()
+            context.multicast(signers, ValueChallenge(seed, shares))
         sender.send_vector(encoded_total, seed, tables)
         self.replay_messages()  # After a restart, the resent attestations arrive first.
 

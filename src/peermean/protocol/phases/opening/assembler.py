@@ -10,7 +10,7 @@ without an entry, and the used masks of a dealing with one, are never opened.
 
 from collections.abc import Callable, Collection
 from contextlib import suppress
-from functools import cached_property
+from functools import cached_property, partial
 
 import numpy as np
 
@@ -20,11 +20,11 @@ from peermean.protocol.core.dealers import is_guest
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.dealing.entries import compute_seeds_fingerprint
 from peermean.protocol.dealing.headers import decode_block_fingerprints
-from peermean.protocol.dealing.items import BLOCK_COUNT, FIRST_MASK_ITEM, PAD_ITEM, derive_seeds
-from peermean.protocol.dealing.records import Holding
+from peermean.protocol.dealing.items import BLOCK_COUNT, FIRST_MASK_ITEM, PAD_ITEM
+from peermean.protocol.dealing.records import DealingStore, SignedEntry
 from peermean.protocol.dealing.scheme import PublicDealing, Scheme
 from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.phases.opening.messages import DealingShares, Share, ValueShares
+from peermean.protocol.phases.opening.messages import DealingShares, Share, ShareRequest, ValueShares
 from peermean.protocol.phases.opening.partial_values import PartialValue
 
 
@@ -45,14 +45,6 @@ def list_opened_items(manifest: Manifest, dealing: PublicDealing) -> list[int]:
         return masks
     opens_lane_mask = dealing.has_lane_mask and dealer not in manifest.lane_mask_issuers
     return [PAD_ITEM, *masks, *([dealing.lane_item] if opens_lane_mask else [])]
-
-
-def list_opened_shares(manifest: Manifest, holding: Holding) -> tuple[Share, ...]:
-    """Return the seeds in `holding` of only those items that `manifest` opens."""
-    items = list_opened_items(manifest, holding.dealing)
-    item_count = max(items, default=0) + 1
-    block_seeds = {block: derive_seeds(key, item_count) for block, key in holding.block_keys.items()}
-    return tuple(Share(item, block, seeds[item]) for item in items for block, seeds in block_seeds.items())
 
 
 class _DealingAssembler:
@@ -120,18 +112,22 @@ class ValueAssembler:
     def add_shares(self, message: ValueShares) -> None:
         for dealing_shares in message.dealings:
             self._add_dealing_shares(dealing_shares)
-        self.add_disclosed_seeds(message.disclosed_seeds)
+        self._add_disclosed_seeds(message.disclosed_seeds)
 
-    def add_holding(self, holding: Holding, load_difference: Callable[[], bytes | None] | None) -> None:
-        """Add a `holding` of a dealing in the manifest, and its verified difference if that is stored."""
-        dealing = holding.dealing
-        assembler = self._dealings.get(dealing.digest) or self._add_dealing(dealing)
-        for share in list_opened_shares(self._manifest, holding):
-            assembler.shares[share.item, share.block] = share
-        if dealing.digest == self._entry_digest and load_difference is not None:
-            self._load_difference = load_difference
+    def add_records(self, records: DealingStore) -> None:
+        """Add what this member holds. Of its seeds, only those of the opened items are kept."""
+        for digest in self._digests:
+            if holding := records.load_holding(self.dealer, digest):
+                assembler = self._dealings.get(digest) or self._add_dealing(holding.dealing)
+                for item in assembler.items:
+                    for block, seed in holding.get_seeds(item).items():
+                        assembler.shares[item, block] = Share(item, block, seed)
+        if self._entry_digest and records.has_difference(self.dealer, self._entry_digest):
+            self._load_difference = partial(records.load_difference, self.dealer)
+        signed_entry = records.load_record(self.dealer, SignedEntry)
+        self._add_disclosed_seeds(signed_entry.disclosed_seeds if signed_entry else ())
 
-    def add_disclosed_seeds(self, seeds: tuple[bytes, ...]) -> None:
+    def _add_disclosed_seeds(self, seeds: tuple[bytes, ...]) -> None:
         if self._disclosed_seeds is not None or self._entry_digest not in self._dealings:
             return
         dealing = self._dealings[self._entry_digest].dealing
@@ -163,13 +159,22 @@ class ValueAssembler:
         subtract_expansions(total, b"".join(subtracted_seeds))
         return total
 
-    def export_seeds(self) -> ValueShares:
-        """Return what a holder of the header and the difference needs to compute v."""
+    def export_shares(self, request: ShareRequest | None = None) -> ValueShares:
+        """Return the answer to `request`, or else what a holder of the header and the difference needs."""
+        difference = None
+        if request and request.needs_difference and self._load_difference:
+            difference = self._load_difference()
+            self._load_difference = lambda: difference  # The outbox retains each answer, so all share it.
         dealings = tuple(
-            DealingShares(digest, None, None, tuple(assembler.shares.values()))
+            DealingShares(
+                digest,
+                assembler.dealing.header if request else None,
+                difference if digest == self._entry_digest else None,
+                tuple(assembler.shares.values()),
+            )
             for digest, assembler in self._dealings.items()
         )
-        return ValueShares(self.dealer, dealings, self._disclosed_seeds or ())
+        return ValueShares(self.dealer, dealings, self._disclosed_seeds or (), bool(self._load_difference))
 
     def _take_first_terms(self) -> tuple[FieldVector, Collection[int]]:
         """Return a writable sum of the difference, if any, and some blocks of the pad, and those blocks."""

@@ -7,22 +7,20 @@ restore after a disk loss, answers again. A guest's dealing is opened in the sam
 """
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from functools import partial
-
-from msgspec.structs import replace
 
 from peermean.protocol.core.dealers import get_holders, get_member, get_vertex
 from peermean.protocol.core.quorum import format_member_names
 from peermean.protocol.core.step import Context, Message, ProtocolViolationError
 from peermean.protocol.core.terms import Term
 from peermean.protocol.core.timeouts import SOURCE_ROUND_TRIPS
-from peermean.protocol.dealing.records import DealingStore, Holding, SignedEntry
+from peermean.protocol.dealing.records import DealingStore
 from peermean.protocol.delivery.fetcher import Fetcher, MessageFetcher, send_requests
 from peermean.protocol.manifest.mixing_graph import MixingGraph
 from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.phases.opening.assembler import ValueAssembler, is_entry_dealing, list_opened_shares
-from peermean.protocol.phases.opening.messages import MESSAGE_TYPES, DealingShares, ShareRequest, ValueShares
+from peermean.protocol.phases.opening.assembler import ValueAssembler
+from peermean.protocol.phases.opening.messages import MESSAGE_TYPES, ShareRequest, ValueShares
 from peermean.protocol.phases.opening.partial_values import PartialValue, compute_partial_value
 from peermean.protocol.phases.opening.summing_step import SummingStep
 
@@ -36,9 +34,9 @@ class Opening(SummingStep):
         self._assemblers: dict[int, ValueAssembler] = {}
         """By dealer ID, like the other dictionaries."""
         self._fetches: defaultdict[int, list[tuple[Term, MessageFetcher]]] = defaultdict(list)
-        self._difference_sources: defaultdict[int, dict[int, None]] = defaultdict(dict)
+        self.has_difference: defaultdict[int, dict[int, bool]] = defaultdict(dict)
+        """What each source has reported, in the order of their answers."""
         self._requesters: defaultdict[int, set[int]] = defaultdict(set)
-        self._served_differences: dict[int, bytes | None] = {}
         self._partial_values: dict[int, PartialValue | None] = {}
 
     def prepare_values(self) -> None:
@@ -63,7 +61,7 @@ class Opening(SummingStep):
         if dealer not in self._assemblers:
             self._assemblers[dealer] = ValueAssembler(self.records.scheme, self.manifest, dealer)
             self._assemblers[dealer].partial_value = self._partial_values.pop(dealer, None)
-            self._add_holdings(dealer)
+            self._assemblers[dealer].add_records(self.records)
         return self._assemblers[dealer]
 
     def require_source(self, dealer: int, member: int) -> None:
@@ -98,8 +96,7 @@ class Opening(SummingStep):
         match message:
             case ValueShares(dealer):
                 self.require_source(dealer, sender)
-                if message.has_difference:
-                    self._difference_sources[dealer][sender] = None
+                self.has_difference[dealer][sender] = message.has_difference
                 try:
                     self.get_assembler(dealer).add_shares(message)
                 finally:
@@ -110,7 +107,7 @@ class Opening(SummingStep):
                 self.require_source(dealer, self.context.own_index)
                 self._requesters[dealer].add(sender)
                 if self.admit_request(sender, message):
-                    self.send_shares((sender,), self._create_response(dealer, message.needs_difference))
+                    self.send_shares((sender,), self.get_assembler(dealer).export_shares(message))
         return True
 
     def describe_delay(self) -> str | None:
@@ -139,7 +136,8 @@ class Opening(SummingStep):
             return [(sources[0], ShareRequest(dealer, True))]
         if attempt == 0 and self.graph.get_head(dealer) == own_index:
             return []
-        difference_sources = list(self._difference_sources[dealer])[: attempt * needs_difference]
+        reports = self.has_difference[dealer]
+        difference_sources = list(filter(reports.get, reports))[: attempt * needs_difference]
         return [
             *((peer, ShareRequest(dealer, False)) for peer in sources if peer != own_index),
             *((peer, ShareRequest(dealer, True)) for peer in difference_sources),
@@ -152,52 +150,16 @@ class Opening(SummingStep):
             if term.is_needed:
                 term.set_value(assembler.compute_value())
 
-    def _list_holdings(self, dealer: int) -> list[Holding]:
-        digests = self.manifest.get_dealing_digests(dealer)
-        return list(filter(None, (self.records.load_holding(dealer, digest) for digest in digests)))
-
-    def _find_difference_loader(self, holding: Holding) -> Callable[[], bytes | None] | None:
-        """Return None unless `holding` is the dealing of an entry and its difference is stored."""
-        dealer, digest = holding.dealing.dealer, holding.dealing.digest
-        if not (
-            self.records.has_difference(dealer, digest) and is_entry_dealing(self.manifest, dealer, digest)
-        ):
-            return None
-        return partial(self.records.load_difference, dealer)
-
-    def _load_disclosed_seeds(self, dealer: int) -> tuple[bytes, ...]:
-        has_entry = self.manifest.has_entry(dealer)
-        signed_entry = self.records.load_record(dealer, SignedEntry) if has_entry else None
-        return () if signed_entry is None else signed_entry.disclosed_seeds
-
-    def _create_response(self, dealer: int, includes_difference: bool) -> ValueShares:
-        dealings, has_difference = [], False
-        for holding in self._list_holdings(dealer):
-            load_difference, difference = self._find_difference_loader(holding), None
-            has_difference |= load_difference is not None
-            if includes_difference and load_difference is not None:
-                # The outbox retains each response, so all share one copy.
-                difference = self._served_differences.get(dealer) or load_difference()
-                self._served_differences[dealer] = difference
-            shares = list_opened_shares(self.manifest, holding)
-            dealings.append(DealingShares(holding.dealing.digest, holding.dealing.header, difference, shares))
-        return ValueShares(dealer, tuple(dealings), self._load_disclosed_seeds(dealer), has_difference)
-
     def _send_seeds_to_head(self, dealer: int) -> None:
         head = self.graph.get_head(dealer)
-        if head != self.context.own_index and (response := self._create_response(dealer, False)).dealings:
-            dealings = tuple(replace(dealing, header=None) for dealing in response.dealings)
-            self.send_shares((head,), replace(response, dealings=dealings))
-
-    def _add_holdings(self, dealer: int) -> None:
-        assembler = self._assemblers[dealer]
-        for holding in self._list_holdings(dealer):
-            assembler.add_holding(holding, self._find_difference_loader(holding))
-        assembler.add_disclosed_seeds(self._load_disclosed_seeds(dealer))
+        if head != self.context.own_index and (shares := self.get_assembler(dealer).export_shares()).dealings:
+            self.send_shares((head,), shares)
 
     def _handle_holding(self, dealer: int) -> None:
         if dealer in self._assemblers:
-            self._add_holdings(dealer)
+            self._assemblers[dealer].add_records(self.records)
             self._check_value(dealer)
         if requesters := self._requesters.get(dealer):
-            self.send_shares(sorted(requesters), self._create_response(dealer, False))
+            self.send_shares(
+                sorted(requesters), self.get_assembler(dealer).export_shares(ShareRequest(dealer, False))
+            )
