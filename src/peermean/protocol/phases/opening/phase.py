@@ -74,20 +74,29 @@ class Opening(SummingStep):
     def fetch_value(self, dealer: int, term: Term) -> None:
         """Resolve `term` as the head of `dealer`, or in place of that head, which has then failed."""
         context, source_count = self.context, len(self._list_sources(dealer))
-        needs_connections = self.graph.get_head(dealer) != context.own_index
+        # Any other member than the head needs new connections.
+        round_trip_count = SOURCE_ROUND_TRIPS + (self.graph.get_head(dealer) != context.own_index)
         fetcher: MessageFetcher = Fetcher(
             self.call_after_hedge,
-            SOURCE_ROUND_TRIPS + needs_connections,
+            round_trip_count,
             lambda attempt: self._choose_requests(dealer, attempt) if term.is_needed else (),
             partial(send_requests, context),
             attempt_count=source_count + 1,
         )
         self._fetches[dealer].append((term, fetcher))
         self._check_value(dealer)
-        if get_member(context.roster, dealer) in (context.own_index, self.graph.get_head(dealer)):
+        member = get_member(context.roster, dealer)
+
+        def skip_silent_dealer() -> None:
+            if fetcher.attempt == 0 and member not in self.has_difference[dealer]:
+                fetcher.start_next_attempt()
+
+        if member in (context.own_index, self.graph.get_head(dealer)):
             fetcher.start_next_attempt()
         else:
             fetcher.start()
+        if fetcher.asked_sources:
+            context.call_after_round_trips(round_trip_count, skip_silent_dealer)
 
     def send_shares(self, peers: Iterable[int], message: ValueShares) -> None:
         self.context.multicast(peers, message)
@@ -133,7 +142,7 @@ class Opening(SummingStep):
         own_index, sources = self.context.own_index, self._list_sources(dealer)
         needs_difference = self.get_assembler(dealer).needs_difference
         if attempt == 0 and needs_difference:
-            return [(sources[0], ShareRequest(dealer, True))]
+            return [(sources[0], ShareRequest(dealer, is_long)) for is_long in (False, True)]
         if attempt == 0 and self.graph.get_head(dealer) == own_index:
             return []
         reports = self.has_difference[dealer]
