@@ -18,10 +18,12 @@ def join_parts(payload):
 
 async def collect_batches(frames):
     encoded_batches = []
-    batcher = batches.Batcher(ROSTER, lambda _, payloads: encoded_batches.extend(map(join_parts, payloads)))
+    batcher = batches.Batcher(
+        ROSTER, lambda _, payloads: encoded_batches.extend(map(join_parts, payloads)), lambda: None
+    )
     for frame in frames:
         batcher.send_frame(1, frame)
-    await asyncio.sleep(0)
+    batcher.flush()
     assert max(map(len, encoded_batches)) <= MAX_FRAME_SIZE
     decoded = [batches.decode_batch(data) for data in encoded_batches]
     assert list(map(encode, decoded)) == encoded_batches
@@ -48,7 +50,9 @@ def test_deferrable_frame_leaves_with_the_next_frame_to_its_peer_or_after_a_time
     async def send_frames():
         writes = asyncio.Queue()
         batcher = batches.Batcher(
-            ROSTER, lambda _, payloads: writes.put_nowait(batches.decode_batch(*payloads).frames)
+            ROSTER,
+            lambda _, payloads: writes.put_nowait(batches.decode_batch(*payloads).frames),
+            lambda: asyncio.get_running_loop().call_soon(batcher.flush),
         )
         for _ in range(2):
             batcher.send_frame(1, DeferrableFrame(b"first"))

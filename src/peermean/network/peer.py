@@ -86,6 +86,8 @@ class Peer:
         self.links: list[Link] = []
         """The established links, oldest first. Frames are sent on the first."""
         self.last_error: str | None = None
+        self.uncharged_frame_count = self.uncharged_byte_count = 0
+        """Work that is charged at the end of the current read."""
         self._name = member.name
         self._environment = environment
         self._limits = environment.limits
@@ -268,7 +270,8 @@ class Peer:
         self._environment.on_frame(self._name, frame)
 
     def handle_read(self, frame_count: int, byte_count: int, is_progress_only: bool) -> None:
-        self.charge_work(frame_count, byte_count)
+        self.charge_work(frame_count + self.uncharged_frame_count, byte_count + self.uncharged_byte_count)
+        self.uncharged_frame_count = self.uncharged_byte_count = 0
         if is_progress_only:
             self._environment.on_progress(self._name)
 

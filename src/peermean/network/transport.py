@@ -171,9 +171,10 @@ class Transport:
             await asyncio.sleep(_FLUSH_POLL_SECONDS)
 
     def charge_work(self, name: str, frame_count: int, byte_count: int) -> None:
-        """Add to the rate of `name` the work that its frames caused beyond their receipt."""
+        """Add to the rate of `name` the work that the current call of `on_frame` has caused."""
         if peer := self._peers.get(name):
-            peer.charge_work(frame_count, byte_count)
+            peer.uncharged_frame_count += frame_count
+            peer.uncharged_byte_count += byte_count
 
     def _create_peer(self, name: str) -> Peer | None:
         if name not in self._members or name == self._name:

@@ -57,14 +57,20 @@ def get_roster_tag(roster: Roster) -> bytes:
 
 
 class Batcher:
-    """Collects the frames of one roster version until the end of the loop iteration or `flush`."""
+    """Collects the frames of one roster version until `flush`, which must follow each `request_flush`."""
 
-    def __init__(self, roster: Roster, send_batches: Callable[[str, Iterable[Payload]], None]) -> None:
+    def __init__(
+        self,
+        roster: Roster,
+        send_batches: Callable[[str, Iterable[Payload]], None],
+        request_flush: Callable[[], object],
+    ) -> None:
         self.sent_byte_counts: Counter[int] = Counter()
         """Per peer, the size of all frames so far."""
         self._members = roster.members
         self._roster_tag = get_roster_tag(roster)
         self._send_batches = send_batches
+        self._request_flush = request_flush
         self._frames_by_peer: dict[int, list[bytes]] = {}
         self._deferred_frames: defaultdict[int, list[bytes]] = defaultdict(list)
         self._deferral_timer: asyncio.TimerHandle | None = None
@@ -91,7 +97,7 @@ class Batcher:
 
     def _open_batch(self, peer: int) -> list[bytes]:
         if not self._frames_by_peer:
-            self._loop.call_soon(self.flush)
+            self._request_flush()
         frames = self._frames_by_peer[peer] = self._deferred_frames.pop(peer, [])
         if self._deferral_timer is not None and not self._deferred_frames:
             self._deferral_timer.cancel()

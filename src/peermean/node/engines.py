@@ -147,7 +147,9 @@ class EngineGroup:
         return None if index is None else self._identity.find_identity(roster.members[index].signing_key)
 
     def _create_host(self, roster: Roster) -> NodeHost:
-        batcher = self._batchers.setdefault(roster.roster_id, Batcher(roster, self.transport.send_frames))
+        batcher = self._batchers.setdefault(
+            roster.roster_id, Batcher(roster, self.transport.send_frames, self.scheduler.wake)
+        )
         return NodeHost(roster, self._store, self.scheduler, batcher.send_frame)
 
     def _flush_batches(self) -> None:

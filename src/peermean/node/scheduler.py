@@ -112,6 +112,7 @@ class Scheduler:
         self.contention = weighted_wait_seconds / (CONTENTION_WINDOW_SECONDS + cpu_seconds)
 
     def _finish_cycle(self, end_time: float) -> None:
+        self._on_slice_end()
         # The sleep blocks the loop on purpose: otherwise each arriving segment would wake the process.
         sleep_seconds = max(end_time - time.monotonic(), 0)
         time.sleep(sleep_seconds)
