@@ -25,7 +25,8 @@ A superseded entry names its replacement in its first line.
 | [verified-mixing](verified-mixing.md) | Attested sums mix on a Hamming graph of replicated vertices, exactly and in two rounds | |
 | [dissemination](dissemination.md) | Broadcasts and votes use standing links instead of direct ones | In part |
 | [clock](clock.md) | Timeouts follow measured round trips, instead of a clock that load suspends | |
-| [rollback](rollback.md) | A counter at 5 neighbors exposes an old or empty disk | |
+| [rollback](rollback.md) | A counter at 5 neighbors exposes an old or empty disk | In part |
+| [fencing](fencing.md) | The disk check fences earlier processes; a start of everybody keeps its limit of 15% absent | |
 | [stale-inputs](stale-inputs.md) | Every change of an input raises that counter | |
 | [substitute-witnesses](substitute-witnesses.md) | Two other neighborhoods may witness a vote, which tolerates 33% absent instead of 26% | |
 | [range-proof](range-proof.md) | A Ligero variant with one response and stratified queries | |

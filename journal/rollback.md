@@ -1,5 +1,7 @@
 # Detecting a lost or old disk
 
+**Superseded in part:** the epochs of [fencing.md](fencing.md) replaced the step of the counter at each start.
+
 ## Problem
 
 A member that forgets a vote can vote twice, and one that forgets its entry can disclose other seeds in a second one.

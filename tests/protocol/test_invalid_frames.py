@@ -31,7 +31,8 @@ INVENTORY = frames.Inventory(
     [
         (frames.HistoryRequest(UNKNOWN_ID, b""), {"session_id": UNKNOWN_ID + b"\0"}),
         (frames.RouteUpdate(()), {"unusable_members": tuple(range(ROSTER.member_count))}),
-        (frames.WitnessStore(0, b""), {"record": bytes(MAX_RECORD_BYTES + 1)}),
+        (frames.WitnessQuery(bytes(32)), {"epoch": bytes(33)}),
+        (frames.WitnessStore(0, b"", epoch=bytes(32)), {"record": bytes(MAX_RECORD_BYTES + 1)}),
         (INVENTORY, {"announcement_counts": {NEIGHBOR: 1}}),
         (INVENTORY, {"open_ids": (UNKNOWN_ID,) * (MAX_LISTED_SESSIONS + 1)}),
         (INVENTORY, {"forked_ids": (UNKNOWN_ID,) * (MAX_FORKED_SESSIONS + 1)}),
@@ -87,7 +88,7 @@ def test_only_a_valid_announcement_of_an_organizer_is_stored(forgery):
 
 def test_progress_record_of_a_non_neighbor_is_not_stored():
     injector = Injector()
-    injector.inject_frame(NON_NEIGHBOR, frames.WitnessStore(1, b"foreign record"))
+    injector.inject_frame(NON_NEIGHBOR, frames.WitnessStore(1, b"foreign record", epoch=bytes(32)))
     injector.simulation.run_for(0.1)
     assert not any(b"foreign record" in value for value in injector.node.disk.values())
 
@@ -98,19 +99,19 @@ def test_progress_record_of_a_non_neighbor_is_not_stored():
     ids=["malformed", "unsigned"],
 )
 def test_forged_progress_record_does_not_make_a_restarted_member_abstain(record):
-    injector, nonces = Injector(), []
+    injector, epochs = Injector(), []
     simulation = injector.simulation
 
-    def record_nonce(source, destination, data):
+    def record_epoch(source, destination, data):
         frame = frames.decode_frame(data)
         if source == RECEIVER and isinstance(frame, frames.WitnessQuery):
-            nonces.append(frame.nonce)
+            epochs.append(frame.epoch)
 
-    simulation.frame_listeners.append(record_nonce)
+    simulation.frame_listeners.append(record_epoch)
     simulation.partition([NEIGHBOR], [RECEIVER], one_way=True)
     simulation.restart(RECEIVER)
-    simulation.run_until(lambda: nonces, step_seconds=STEP_SECONDS)
-    assert injector.inject_frame(NEIGHBOR, frames.WitnessAnswer(nonces[0], record))
+    simulation.run_until(lambda: epochs, step_seconds=STEP_SECONDS)
+    assert injector.inject_frame(NEIGHBOR, frames.WitnessAnswer(epochs[0], record))
     simulation.run_until(lambda: injector.node.engine.owner.is_ready)
     simulation.heal()
     assert injector.node.engine.owner.is_storage_intact

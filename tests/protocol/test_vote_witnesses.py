@@ -8,7 +8,6 @@ from peermean.protocol.core.frames import WitnessAcknowledgement, WitnessStore, 
 from peermean.protocol.liveness.witness import list_witness_groups
 from peermean.testing.simulated_node import DAMAGED_VALUE
 from peermean.testing.simulator import Simulation, create_members
-from tests.protocol.chain_support import filter_frames
 
 MEMBER_COUNT = 100
 ROSTER = create_members(MEMBER_COUNT, 8, 0)[1]
@@ -79,25 +78,10 @@ def test_disk_that_lacks_a_vote_abstains_although_no_neighbor_knows_of_it(simula
 
 
 @pytest.mark.parametrize(
-    "frame", [WitnessAcknowledgement(1, 3), WitnessAcknowledgement(1, -1), WitnessStore(1, b"", True, 1)]
+    "frame",
+    [WitnessAcknowledgement(1, 3), WitnessAcknowledgement(1, -1), WitnessStore(1, b"", True, 1, bytes(32))],
 )
 def test_frame_for_another_group_is_a_violation(simulation, frame):
     engine = simulation.nodes[MEMBER].engine
     engine.receive_frames(GROUPS[0][0], [encode(frame)])
     assert engine.counters["protocol_violations"] == 1
-
-
-@pytest.mark.parametrize("group_index", [0, 1])
-def test_new_process_votes_only_once_an_earlier_one_can_use_no_group(simulation, monkeypatch, group_index):
-    """With F cheaters, the three witnesses without the new record would still serve the earlier process."""
-    bypassed = GROUPS[group_index][:3]
-    filter_frames(
-        simulation,
-        monkeypatch,
-        lambda source, peer, name, _: (source, name) == (MEMBER, "WitnessStore") and peer in bypassed,
-    )
-    simulation.restart(MEMBER)
-    assert not request_vote(simulation).called
-    assert all(
-        detector.is_ready for detector in simulation.nodes[MEMBER].engine.services.vote_witnesses.detectors
-    )

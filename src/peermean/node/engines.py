@@ -96,8 +96,7 @@ class EngineGroup:
     @property
     def is_superseded(self) -> bool:
         """Whether a copy of this member has run since the engines started, so that they must start again."""
-        groups = (version.engine.services.vote_witnesses.detectors for version in self.versions)
-        return any(detector.is_superseded for detectors in groups for detector in detectors)
+        return any(version.engine.services.vote_witnesses.is_superseded for version in self.versions)
 
     async def install_rosters(self, rosters: Sequence[Roster]) -> None:
         """Start the versions in `rosters`, oldest first, that are newer than the installed ones."""

@@ -170,29 +170,34 @@ class WitnessStore(_Frame, tag=16, frozen=True):
     needs_acknowledgement: bool = True
     """If false, the record causes no commit of its own at the witness."""
     group_index: int = 0
+    epoch: bytes = b""
 
 
 class WitnessAcknowledgement(_Frame, tag=17, frozen=True):
     counter: int
     group_index: int = 0
+    epoch: bytes = b""
 
 
 class WitnessConflict(_Frame, tag=26, frozen=True):
-    """Refuses a `WitnessStore`, and carries the stored record with a higher counter."""
+    """Refuses a `WitnessQuery` or `WitnessStore`, because the witness has a later `epoch` or `record`."""
 
+    epoch: bytes
     record: bytes
     group_index: int = 0
 
 
 class WitnessQuery(_Frame, tag=18, frozen=True):
-    nonce: bytes
+    """Asks a witness for the sender's progress record, and to refuse lower epochs from now on."""
+
+    epoch: bytes
     group_index: int = 0
 
 
 class WitnessAnswer(_Frame, tag=19, frozen=True):
     """The stored progress record, `b""` if there never was one, or None if it may have been lost."""
 
-    nonce: bytes
+    epoch: bytes
     record: bytes | None
     group_index: int = 0
 

@@ -18,6 +18,7 @@ from peermean.protocol.engine.repair import reset_unrepairable_store
 from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.liveness.clock import Clock
+from peermean.protocol.liveness.epoch import Epoch
 from peermean.protocol.liveness.failure_detector import FailureDetector
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.liveness.vote_witnesses import VoteWitnesses
@@ -45,12 +46,14 @@ class Engine:
             host, clock, self._neighbors, self._handle_peer_change
         )
         relay = self._relay = Relay(roster, identity, host, clock, detector)
-        witness = Witness(roster, own_index, host)
+        witness, epoch = Witness(roster, own_index, host), Epoch(roster, identity, host)
         rollback_detectors = [
-            RollbackDetector(roster, identity, host, job_queue, witness, index, self._handle_storage_checked)
+            RollbackDetector(
+                roster, identity, host, job_queue, witness, epoch, index, self._handle_storage_checked
+            )
             for index in range(len(list_witness_groups(roster, own_index)))
         ]
-        vote_witnesses = self._vote_witnesses = VoteWitnesses(host, detector, rollback_detectors)
+        vote_witnesses = self._vote_witnesses = VoteWitnesses(host, detector, epoch, rollback_detectors)
         self.services = Services(
             roster,
             identity,
@@ -165,7 +168,7 @@ class Engine:
     def _handle_round(self) -> None:
         lifecycle, has_settled = self.lifecycle, self._clock.round_count > STORAGE_CHECK_ROUNDS
         for detector in self._vote_witnesses.detectors:
-            if not detector.is_ready and has_settled and lifecycle.is_caught_up():
+            if not detector.is_checked and has_settled and lifecycle.is_caught_up():
                 # Nobody acts in a slot before a session or a proposal has reached it.
                 detector.abandon_check(self.chain.head.number - (not self.chain.is_head_active))
         self._vote_witnesses.handle_round()

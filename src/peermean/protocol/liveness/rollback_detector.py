@@ -13,12 +13,16 @@ A neighbor that has itself lost data says so. If too few others remain, the memb
 abstains in every slot that has begun by the time it has caught up. Abstention is permanent, so the member
 first waits for unreachable neighbors whose answers could still complete the check.
 
-If a copy of the member has started since this process did, neighbors refuse this one's records, and show the
-copy's. This process then acts no more, and its node restarts it: the check treats its disk as an old one.
+A copy of the member may run at the same time. As in Paxos, the check therefore carries an `Epoch`, and a
+witness that answers refuses all lower ones from then on. Any record of a lower epoch that is ever witnessed
+thus precedes an honest answer. A process that is refused repeats its check in a higher epoch. Once it sees a
+record of a copy, it acts no more, and its node restarts it: the next check treats its disk as an old one.
+A witness that loses its disk forgets the epoch, so while copies run it counts as one of the F cheaters.
 """
 
 from collections import deque
 from functools import partial
+from typing import cast
 
 import msgspec
 
@@ -39,9 +43,9 @@ from peermean.protocol.core.frames import (
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.core.step import Callback, ProtocolViolationError
+from peermean.protocol.liveness.epoch import Epoch
 from peermean.protocol.liveness.witness import (
     COMPLETE_KEY,
-    NONCE_SIZE,
     Witness,
     get_group_suffix,
     list_witness_groups,
@@ -49,8 +53,6 @@ from peermean.protocol.liveness.witness import (
 from peermean.protocol.status import LossCause
 
 _OWN_KEY = "witness/own"
-RESTART_COUNTER_STEP = 1_000_000
-"""Exceeds any counter that was sent to only a few neighbors before the restart."""
 RECORD_PRIORITY = -1
 UNREACHABLE_WITNESS_TIMEOUT_SECONDS = 120.0
 LAST_ANSWER_SECONDS = 3.0
@@ -62,10 +64,12 @@ class Progress(msgspec.Struct, array_like=True):
     unused_2: object = None
     """The records of protocol versions 1 and 2 have sequence numbers here."""
     action_counter: int = 0
-    """`counter` at the last action. Unwitnessed starts can raise `counter` on a disk that lacks actions."""
+    """Those versions had no epochs, and raised this only for actions."""
     joined_slot_number: int = -1
     lost_slot_number: int = -1
     """The disk may lack an action in any slot up to this one."""
+    epoch: bytes = b""
+    """That of the last complete check. Records are ordered by it, and then by `counter`."""
 
 
 class _SignedProgress(msgspec.Struct, array_like=True):
@@ -80,7 +84,7 @@ GENESIS_RECORDS = {COMPLETE_KEY: b"1", _OWN_KEY: encode(Progress())}
 class RollbackDetector:
     """Uses one group of witnesses. Group 0 is the neighbors; `vote_witnesses` describes the others.
 
-    `on_ready` is called when `is_ready` becomes true, and again when `has_displaced_copies` does.
+    `on_ready` is called after each check that lets this process act.
     """
 
     def __init__(
@@ -90,12 +94,13 @@ class RollbackDetector:
         host: Host,
         job_queue: JobQueue,
         witness: Witness,
+        epoch: Epoch,
         group_index: int,
         on_ready: Callback,
     ) -> None:
         self.is_ready = False
         self.is_superseded = False
-        """Whether a neighbor has shown a later record than this process has written."""
+        """Whether a witness has shown a later record than this process has written."""
         self.loss_cause: LossCause | None = None
         """Set by the check if the disk may lack something that this member has done."""
         self.check_listeners: list[Callback] = []
@@ -107,6 +112,7 @@ class RollbackDetector:
         self._group_index = group_index
         self._own_key = _OWN_KEY + get_group_suffix(group_index)
         self._witness = witness
+        self._epoch = epoch
         self._host = host
         self._job_queue = job_queue
         self._on_ready = on_ready
@@ -114,13 +120,13 @@ class RollbackDetector:
         self._has_own_record = stored is not None
         self._progress = msgspec.msgpack.decode(stored, type=Progress) if stored else Progress()
         self._started_at_seconds = host.get_monotonic_seconds()
-        self._nonce = host.generate_random_bytes(NONCE_SIZE)
+        epoch.advance_past(self._progress.epoch)
         self._answers: dict[int, Progress | None] = {}
         self._store_frame: bytes | None = None
-        self._durable_counter = self._sent_counter = 0
+        self._unsent_progress: Progress | None = None
         self._acknowledged_counters = dict.fromkeys(self.witnesses, 0)
-        self._startup_actions: list[Callback | None] | None = []
-        """They wait until a record of this process is witnessed, which exposes every earlier disk as old."""
+        self._startup_actions: list[Callback | None] = []
+        """They wait for the first check, because a higher counter would hide a rollback."""
         self._recorded_actions: deque[tuple[int, Callback]] = deque()
 
     @property
@@ -140,9 +146,9 @@ class RollbackDetector:
         return elapsed_seconds > LAST_ANSWER_SECONDS and is_nearly_complete and not self._is_behind(reported)
 
     @property
-    def has_displaced_copies(self) -> bool:
-        """Whether the witnesses have a record of this process, after which they serve no earlier one."""
-        return self._startup_actions is None and not self.is_superseded
+    def is_checked(self) -> bool:
+        """Whether the check of the current epoch is complete. `is_ready` stays true during a later one."""
+        return self._progress.epoch == self._epoch.value
 
     @property
     def lost_slot_number(self) -> int:
@@ -168,38 +174,37 @@ class RollbackDetector:
 
     def record_action(self, on_witnessed: Callback | None) -> None:
         """Expose every disk without the writes so far as old. That is certain once `on_witnessed` runs."""
-        if self._startup_actions is None:
-            self._progress.action_counter = self._progress.counter + 1
+        if self.is_ready:
             self._advance_counter(on_witnessed)
         else:
             self._startup_actions.append(on_witnessed)
 
     def handle_link_restored(self, peer: int) -> None:
-        if not self.is_ready:
-            self._host.send_frame(peer, encode(WitnessQuery(self._nonce, self._group_index)))
+        if not self.is_checked:
+            self._host.send_frame(peer, encode(WitnessQuery(self._epoch.value, self._group_index)))
         elif self._store_frame is not None:
             self._host.send_frame(peer, self._store_frame)
 
-    def handle_conflict(self, peer: int, frame: WitnessConflict) -> None:
-        if self.is_ready and self._decode_own_record(frame.record).counter > self._progress.counter:
-            self.is_superseded = True
+    def repeat_check(self) -> None:
+        """Call it whenever the epoch has advanced."""
+        self._answers.clear()
+        self._store_frame, self._started_at_seconds = None, self._host.get_monotonic_seconds()
+        for peer in self.witnesses:
+            self.handle_link_restored(peer)
+
+    def handle_conflict(self, frame: WitnessConflict) -> None:
+        self.is_superseded |= self.is_ready and self._is_behind([self._decode_own_record(frame.record)])
 
     def handle_acknowledgement(self, peer: int, frame: WitnessAcknowledgement) -> None:
         counters = self._acknowledged_counters
-        if (
-            not self.is_superseded
-            and peer in counters
-            and counters[peer] < frame.counter <= self._sent_counter
-        ):
-            counters[peer] = frame.counter
-            # The first record must displace a running copy of this member at F + 1 of any 2F + 1 witnesses.
-            threshold = RECEIPT_THRESHOLD if self.has_displaced_copies else self._get_required_answer_count()
-            witnessed_counter = sorted(counters.values())[-threshold]
+        if peer in counters and frame.epoch == self._progress.epoch and not self.is_superseded:
+            counters[peer] = max(counters[peer], frame.counter)
+            witnessed_counter = sorted(counters.values())[-RECEIPT_THRESHOLD]
             while self._recorded_actions and self._recorded_actions[0][0] <= witnessed_counter:
                 self._recorded_actions.popleft()[1]()
 
     def handle_answer(self, peer: int, frame: WitnessAnswer) -> None:
-        if self.is_ready or peer not in self.witnesses or frame.nonce != self._nonce:
+        if self.is_checked or peer not in self.witnesses or frame.epoch != self._epoch.value:
             return
         self._answers[peer] = None if frame.record is None else self._decode_own_record(frame.record)
         if len(self._list_reported_progress()) >= self._get_required_answer_count():
@@ -207,7 +212,7 @@ class RollbackDetector:
 
     def abandon_check(self, begun_slot_number: int) -> None:
         """Become ready if enough neighbors have answered but too many of them have lost their records."""
-        if self.is_ready or len(self._answers) < self._get_required_answer_count():
+        if self.is_checked or len(self._answers) < self._get_required_answer_count():
             return
         lost_count = sum(answer is None for answer in self._answers.values())
         elapsed_seconds = self._host.get_monotonic_seconds() - self._started_at_seconds
@@ -222,7 +227,8 @@ class RollbackDetector:
 
     def _is_behind(self, reported: list[Progress]) -> bool:
         return not self._has_own_record or any(
-            answer.counter > self._progress.counter or answer.action_counter > self._progress.action_counter
+            (answer.epoch, answer.counter) > (self._progress.epoch, self._progress.counter)
+            or (not self._progress.epoch and answer.action_counter > self._progress.action_counter)
             for answer in reported
         )
 
@@ -242,11 +248,13 @@ class RollbackDetector:
     def _finish_check(self, unverified_slot_number: int | None) -> None:
         progress = self._progress
         reported = self._list_reported_progress()
-        highest_counter = max((answer.counter for answer in reported), default=0)
-        highest_action_counter = max((answer.action_counter for answer in reported), default=0)
         is_behind = self._is_behind(reported)
+        if self.is_ready and (is_behind or unverified_slot_number is not None):
+            self.is_superseded = True
+        if self.is_superseded:
+            return
         # A roster version that the member has never run also lacks an own record, and has lost nothing.
-        if is_behind and highest_counter:
+        if is_behind and any(answer.counter for answer in reported):
             self.loss_cause = "old-disk" if self._has_own_record else "empty-disk"
         elif unverified_slot_number is not None:
             self.loss_cause = "unverified-disk"
@@ -256,20 +264,16 @@ class RollbackDetector:
                 slot_numbers.append(unverified_slot_number)
             progress.lost_slot_number = max(slot_numbers)
             progress.joined_slot_number = max(progress.joined_slot_number, progress.lost_slot_number)
-        progress.counter = max(progress.counter, highest_counter) + RESTART_COUNTER_STEP
-        progress.action_counter = max(progress.action_counter, highest_action_counter)
         if is_behind and self._has_own_record:
             self._witness.discard_records()
-        self.is_ready = True
-        self._advance_counter(self._record_startup_actions)
-        for listener in self.check_listeners:
+        is_first_check, self.is_ready, self._has_own_record = not self.is_ready, True, True
+        progress.epoch = self._epoch.value
+        self._acknowledged_counters = dict.fromkeys(self.witnesses, 0)  # Only those of one epoch add up.
+        actions, self._startup_actions = self._startup_actions, []
+        for action in (None, *actions):
+            self._advance_counter(action)
+        for listener in self.check_listeners if is_first_check else ():
             listener()
-        self._on_ready()
-
-    def _record_startup_actions(self) -> None:
-        actions, self._startup_actions = self._startup_actions, None
-        for action in actions or ():
-            self.record_action(action)
         self._on_ready()
 
     def _advance_counter(self, on_witnessed: Callback | None) -> None:
@@ -278,21 +282,22 @@ class RollbackDetector:
         if on_witnessed is not None:
             self._recorded_actions.append((progress.counter, on_witnessed))
         self._host.write(self._own_key, encode(progress))
-        self._host.call_when_durable(partial(self._handle_durable_counter, progress.counter))
+        self._host.call_when_durable(
+            partial(self._handle_durable_progress, msgspec.structs.replace(progress))
+        )
 
-    def _handle_durable_counter(self, counter: int) -> None:
-        if self._durable_counter == self._sent_counter:
+    def _handle_durable_progress(self, progress: Progress) -> None:
+        if self._unsent_progress is None:
             self._job_queue.add_job(RECORD_PRIORITY, self._send_record)
-        self._durable_counter = counter
+        self._unsent_progress = progress
 
     def _send_record(self) -> None:
-        counter = self._sent_counter = self._durable_counter
-        action_counter = min(counter, self._progress.action_counter)
-        progress = msgspec.structs.replace(self._progress, counter=counter, action_counter=action_counter)
+        progress, self._unsent_progress = cast(Progress, self._unsent_progress), None
         encoded = msgspec.Raw(encode(progress))
-        signed = _SignedProgress(encoded, self._identity.sign(self._compute_statement(encoded)))
+        record = encode(_SignedProgress(encoded, self._identity.sign(self._compute_statement(encoded))))
+        is_awaited = bool(self._recorded_actions)
         frame = self._store_frame = encode(
-            WitnessStore(counter, encode(signed), bool(self._recorded_actions), self._group_index)
+            WitnessStore(progress.counter, record, is_awaited, self._group_index, progress.epoch)
         )
-        for neighbor in self.witnesses:
-            self._host.send_frame(neighbor, frame)
+        for peer in self.witnesses:
+            self._host.send_frame(peer, frame)

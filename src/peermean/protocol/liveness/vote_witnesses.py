@@ -2,8 +2,9 @@
 
 Each group of witnesses has its own `RollbackDetector` and counter. A vote leaves once *any* group has
 witnessed it, and only if the disk has passed the check of *every* group. A disk that lacks a vote therefore
-fails the check of the group that witnessed it. Every group must also hold a record of this process,
-so that an earlier one that still runs can use none. Only the neighbors witness dealings and inputs.
+fails the check of the group that witnessed it. All groups must have been checked in one epoch, or
+two running copies could each fence the other in a different group.
+Only the neighbors witness dealings and inputs.
 """
 
 from dataclasses import dataclass
@@ -13,6 +14,7 @@ from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.frames import WitnessAcknowledgement, WitnessAnswer, WitnessConflict
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.step import Callback, ProtocolViolationError
+from peermean.protocol.liveness.epoch import Epoch
 from peermean.protocol.liveness.failure_detector import FailureDetector
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
 
@@ -34,10 +36,11 @@ class VoteWitnesses:
     """`detectors` has one per group of `list_witness_groups`."""
 
     def __init__(
-        self, host: Host, failure_detector: FailureDetector, detectors: list[RollbackDetector]
+        self, host: Host, failure_detector: FailureDetector, epoch: Epoch, detectors: list[RollbackDetector]
     ) -> None:
         self.detectors = detectors
         self._host = host
+        self._epoch = epoch
         self._failure_detector = failure_detector
         self._pending_votes: list[_PendingVote] = []
         self._substitutes = {peer: detector for detector in detectors[1:] for peer in detector.witnesses}
@@ -46,7 +49,11 @@ class VoteWitnesses:
 
     @property
     def can_vote(self) -> bool:
-        return all(detector.has_displaced_copies for detector in self.detectors)
+        return all(detector.is_checked for detector in self.detectors) and not self.is_superseded
+
+    @property
+    def is_superseded(self) -> bool:
+        return any(detector.is_superseded for detector in self.detectors)
 
     def call_when_witnessed(self, slot_number: int, send_vote: Callback) -> None:
         vote = _PendingVote(slot_number, send_vote)
@@ -66,7 +73,11 @@ class VoteWitnesses:
         elif isinstance(frame, WitnessAnswer):
             detector.handle_answer(peer, frame)
         else:
-            detector.handle_conflict(peer, frame)
+            detector.handle_conflict(frame)
+            if frame.epoch > self._epoch.value and not self.is_superseded:
+                self._epoch.advance_past(frame.epoch)
+                for detector in self.detectors:
+                    detector.repeat_check()
 
     def handle_link_loss(self, peer: int) -> None:
         if peer in self._substitutes:

@@ -13,13 +13,14 @@ from peermean.protocol.core.frames import (
 )
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.liveness.epoch import EPOCH_SIZE
 
 SUBSTITUTE_GROUP_COUNT = 2
 MAX_RECORD_BYTES = 65_536
-NONCE_SIZE = 16
 _PEERS_PREFIX = "witness/peers/"
 COMPLETE_KEY = _PEERS_PREFIX + "complete"
 """Present if this disk has every record that was ever acknowledged."""
+_NO_RECORD = WitnessStore(0, b"")
 
 
 def list_witness_groups(roster: Roster, member: int) -> list[tuple[int, ...]]:
@@ -48,50 +49,62 @@ class Witness:
         self._own_index = own_index
         self._host = host
         self._records: dict[str, WitnessStore] = {}
-        """Those that were written since the start, by key."""
+        """Those that were used since the start, by key."""
 
     @property
     def is_complete(self) -> bool:
         return self._host.read(COMPLETE_KEY) is not None
 
     def discard_records(self) -> None:
-        """The records are as old as the disk."""
+        """The records are as old as the disk. The epochs that this process has seen remain."""
         self._host.delete_prefix(_PEERS_PREFIX)
-        self._records.clear()
+        for key, stored in self._records.items():
+            self._records[key] = msgspec.structs.replace(stored, counter=0, record=b"")
+            self._host.write(key, encode(self._records[key]))
 
     def handle_store(self, peer: int, frame: WitnessStore) -> None:
-        key = _get_key(peer, frame.group_index)
-        if len(frame.record) > MAX_RECORD_BYTES or not (
-            key in self._records or self._is_witness(peer, frame)
-        ):
-            raise ProtocolViolationError("progress record for another group or past the size limit")
-        stored = self._read_record(key)
-        if stored is not None and frame.counter < stored.counter:
-            self._host.send_frame(peer, encode(WitnessConflict(stored.record, frame.group_index)))
-            return
-        if frame != stored:
-            self._records[key] = frame
-            self._host.write(key, encode(frame))
-        if frame.needs_acknowledgement:
-            acknowledgement = encode(WitnessAcknowledgement(frame.counter, frame.group_index))
-            self._host.call_when_durable(lambda: self._host.send_frame(peer, acknowledgement))
+        if len(frame.record) > MAX_RECORD_BYTES:
+            raise ProtocolViolationError(f"the progress record exceeds {MAX_RECORD_BYTES} bytes")
+        if stored := self._admit_request(peer, frame):
+            if frame != stored:
+                self._write_record(peer, frame)
+            if frame.needs_acknowledgement:
+                self._send_reply(peer, WitnessAcknowledgement(frame.counter, frame.group_index, frame.epoch))
 
     def handle_query(self, peer: int, frame: WitnessQuery) -> None:
-        stored = self._read_record(_get_key(peer, frame.group_index))
-        record = stored.record if stored else (b"" if self.is_complete else None)
-        self._host.send_frame(
-            peer, encode(WitnessAnswer(frame.nonce[:NONCE_SIZE], record, frame.group_index))
-        )
+        if stored := self._admit_request(peer, frame):
+            if frame.epoch > stored.epoch:
+                self._write_record(
+                    peer, WitnessStore(0, stored.record, False, frame.group_index, frame.epoch)
+                )
+            record = stored.record or (b"" if self.is_complete else None)
+            self._send_reply(peer, WitnessAnswer(frame.epoch, record, frame.group_index))
 
-    def _is_witness(self, peer: int, frame: WitnessStore) -> bool:
-        groups = dict(enumerate(list_witness_groups(self._roster, peer)))
-        return self._own_index in groups.get(frame.group_index, ())
+    def _admit_request(self, peer: int, frame: WitnessQuery | WitnessStore) -> WitnessStore | None:
+        """Return the stored record. If that has a higher epoch, refuse `frame` and return None."""
+        key = _get_key(peer, frame.group_index)
+        if key not in self._records:
+            groups = dict(enumerate(list_witness_groups(self._roster, peer)))
+            if self._own_index not in groups.get(frame.group_index, ()):
+                raise ProtocolViolationError(f"this member is not in witness group {frame.group_index}")
+            data = self._host.read(key)
+            self._records[key] = msgspec.msgpack.decode(data, type=WitnessStore) if data else _NO_RECORD
+        if len(frame.epoch) != EPOCH_SIZE:
+            raise ProtocolViolationError(f"the epoch has {len(frame.epoch)} bytes instead of {EPOCH_SIZE}")
+        stored = self._records[key]
+        counter = frame.counter if isinstance(frame, WitnessStore) else stored.counter
+        if (frame.epoch, counter) >= (stored.epoch, stored.counter):
+            return stored
+        self._host.send_frame(peer, encode(WitnessConflict(stored.epoch, stored.record, frame.group_index)))
+        return None
 
-    def _read_record(self, key: str) -> WitnessStore | None:
-        if key in self._records:
-            return self._records[key]
-        stored = self._host.read(key)
-        return msgspec.msgpack.decode(stored, type=WitnessStore) if stored else None
+    def _write_record(self, peer: int, record: WitnessStore) -> None:
+        key = _get_key(peer, record.group_index)
+        self._records[key] = record
+        self._host.write(key, encode(record))
+
+    def _send_reply(self, peer: int, reply: WitnessAcknowledgement | WitnessAnswer) -> None:
+        self._host.call_when_durable(lambda: self._host.send_frame(peer, encode(reply)))
 
 
 def _get_key(peer: int, group_index: int) -> str:
