@@ -4,10 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.errors import InvalidInputError
+from peermean.protocol.core.timeouts import MAX_DEFERRAL_SECONDS
 from peermean.statistics.spec import UNENCODED_GRACE_SECONDS, decode_encoded_spec, encode_spec
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.privacy.recording import decode_session_message
+from tests.protocol.chain_support import filter_frames
 
 MEMBER_COUNT = 24
 MEMBER = 5
@@ -95,6 +97,47 @@ def test_member_that_fails_in_any_phase_and_returns_in_time_is_counted(fault, ho
     simulation.call_later(hop_count * simulation.max_delay_seconds / 2, lambda: stop(MEMBER))
     simulation.call_later(6, lambda: start(MEMBER))
     assert run_session(session, EVERYONE)[0] == EVERYONE
+
+
+def fail_last_attempts(monkeypatch, choose_member):
+    """Return a session in whose attempt `index` after the period `choose_member(index)` gets no entry.
+
+    The last member stays away, so every attempt within the period is deferred.
+    """
+    simulation, instance_ids = Simulation(MEMBER_COUNT, seed=1), {}
+    session = FreightSession(simulation, grace_seconds=10)
+    simulation.pause(EVERYONE[-1])
+    end_seconds = simulation.now_seconds + session.spec.grace_seconds
+
+    def is_dropped(source, _, name, instance_id):
+        if name != "EntryRequest" or simulation.now_seconds < end_seconds:
+            return False
+        return source == choose_member(instance_ids.setdefault(instance_id, len(instance_ids)))
+
+    filter_frames(simulation, monkeypatch, is_dropped)
+    return session, instance_ids
+
+
+@pytest.mark.parametrize("failure_count", [1, 3])
+def test_live_member_that_fails_in_the_attempt_after_the_period_is_counted(monkeypatch, failure_count):
+    session, attempts = fail_last_attempts(
+        monkeypatch, lambda index: MEMBER + index if index < failure_count else None
+    )
+    assert run_session(session, EVERYONE[:-1])[0] == EVERYONE[:-1]
+    assert len(attempts) == failure_count + 1
+
+
+def test_member_that_always_fails_costs_one_further_attempt(monkeypatch):
+    session, attempts = fail_last_attempts(monkeypatch, lambda _: MEMBER)
+    assert set(run_session(session, EVERYONE[:-1])[0]) == set(EVERYONE[:-1]) - {MEMBER}
+    assert len(attempts) == 2
+
+
+def test_members_that_fail_in_turn_use_up_only_the_extension(monkeypatch):
+    session, attempts = fail_last_attempts(monkeypatch, lambda index: index)
+    counted, seconds = run_session(session, EVERYONE[:-1])
+    assert set(counted) == set(EVERYONE[:-1]) - {len(attempts) - 1}
+    assert MAX_DEFERRAL_SECONDS < seconds - session.spec.grace_seconds < 1.5 * MAX_DEFERRAL_SECONDS
 
 
 def test_default_of_stored_sessions_is_not_encoded_and_other_values_are_bounded():

@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from peermean.membership.roster import Roster
 from peermean.protocol.chain.checkpoint import ChainRecord
 from peermean.protocol.chain.eligibility import Eligibility
+from peermean.protocol.chain.grace import GracePeriod
 from peermean.protocol.chain.parts import PartLoader, can_share_instance
 from peermean.protocol.chain.rules import MAX_SHORTFALL_COUNT
 from peermean.protocol.core.host import Host
@@ -23,6 +24,7 @@ from peermean.protocol.core.timeouts import (
     RETRY_DELAY_SECONDS,
 )
 from peermean.protocol.instance.session_part import SessionPart
+from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.composition.messages import Composition, Participant
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 
@@ -48,8 +50,7 @@ class SessionQueue:
         self._registry = registry
         self.parts = parts
         self._on_timeout = on_timeout
-        self._close_times: dict[bytes, float] = {}
-        """When this process first saw each session closed."""
+        self._grace_periods: dict[bytes, GracePeriod] = {}
         self._attempt_times: dict[bytes, float] = {}
         """When each deferred session may return."""
         self._retry_time = 0.0
@@ -59,12 +60,18 @@ class SessionQueue:
         return self._host.get_monotonic_seconds() < self._retry_time
 
     def get_closed_seconds(self, session_id: bytes) -> float:
-        now_seconds = self._host.get_monotonic_seconds()
-        return now_seconds - self._close_times.get(session_id, now_seconds)
+        period = self._grace_periods.get(session_id)
+        return period.get_closed_seconds() if period else 0.0
+
+    def get_grace_period(self, session_id: bytes) -> GracePeriod:
+        """The session must be closed. The first call starts the period."""
+        if session_id not in self._grace_periods:
+            self._grace_periods[session_id] = GracePeriod(self._host, self._host.get_monotonic_seconds())
+        return self._grace_periods[session_id]
 
     def remove_session(self, session_id: bytes) -> None:
         self.parts.discard_part(session_id)
-        self._close_times.pop(session_id, None)
+        self._grace_periods.pop(session_id, None)
         self._attempt_times.pop(session_id, None)
 
     def has_work(self, eligibility: Eligibility) -> bool:
@@ -88,14 +95,14 @@ class SessionQueue:
         participants = tuple(sorted(parts, key=lambda item: ranks[item.session_id]))
         return Composition(participants, eligibility.needs_retry([item.session_id for item in participants]))
 
-    def delay_sessions(self, record: ChainRecord) -> None:
+    def delay_sessions(self, record: ChainRecord, manifest: Manifest) -> None:
         """Give absent members time to return, before what a slot has left unopened is proposed again."""
         if (retry_count := record.checkpoint.retry_count) > 1:
             self._retry_time = self._start_timer(_compute_retry_delay(retry_count - 1))
         shortfall_counts = dict(record.checkpoint.shortfall_counts)
         for session in filter(None, map(self._registry.unfinished.get, record.composition.session_ids)):
             if session.session_id in record.deferred_ids:
-                delay_seconds = self._compute_grace_delay(session)
+                delay_seconds = self.get_grace_period(session.session_id).record_deferral(manifest)
             elif count := shortfall_counts.get(session.session_id):
                 is_nearly_refused = count >= MAX_SHORTFALL_COUNT - 2
                 delay_seconds = MAX_DEFERRAL_SECONDS if is_nearly_refused else _compute_retry_delay(count)
@@ -107,16 +114,11 @@ class SessionQueue:
         self._host.call_later(delay_seconds, self._on_timeout)
         return self._host.get_monotonic_seconds() + delay_seconds
 
-    def _compute_grace_delay(self, record: SessionRecord) -> float:
-        closed_seconds = self.get_closed_seconds(record.session_id)
-        remaining_seconds = self._registry.get_spec(record).grace_seconds - closed_seconds
-        return max(min(closed_seconds / 2, remaining_seconds, MAX_DEFERRAL_SECONDS), RETRY_DELAY_SECONDS)
-
     def _compute_batching_delay(self, eligibility: Eligibility, records: list[SessionRecord]) -> float:
         unfinished = self._registry.unfinished.values()
         if not records or not any(item.is_open and not eligibility.is_closed(item) for item in unfinished):
             return 0.0
-        close_times = [self._close_times[record.session_id] for record in records]
+        close_times = [self._grace_periods[record.session_id].closed_at_seconds for record in records]
         idle_seconds = BATCH_IDLE_SECONDS * (1 + len(records) / SESSIONS_PER_IDLE_PERIOD)
         due_seconds = min(max(close_times) + idle_seconds, min(close_times) + BATCH_WINDOW_SECONDS)
         return due_seconds - self._host.get_monotonic_seconds()
@@ -125,7 +127,7 @@ class SessionQueue:
         """New closes are recorded at once. The other checks are lazy, because a backlog makes them costly."""
         now_seconds, records = self._host.get_monotonic_seconds(), []
         for record in filter(eligibility.is_closed, self._registry.unfinished.values()):
-            self._close_times.setdefault(record.session_id, now_seconds)
+            self.get_grace_period(record.session_id)
             if self._attempt_times.get(record.session_id, now_seconds) <= now_seconds:
                 records.append(record)
         return filter(eligibility.may_propose, records)
@@ -133,7 +135,8 @@ class SessionQueue:
     def _interleave_organizers(self, records: list[SessionRecord], slot_number: int) -> list[SessionRecord]:
         """Take one session of each organizer in turn. Each slot starts with another organizer."""
         queues: defaultdict[int, list[SessionRecord]] = defaultdict(list)
-        ready_times = self._close_times | self._attempt_times
+        close_times = {key: period.closed_at_seconds for key, period in self._grace_periods.items()}
+        ready_times = close_times | self._attempt_times
         for record in sorted(records, key=lambda item: ready_times[item.session_id]):
             queues[(self._organizers.index(record.organizer) - slot_number) % len(self._organizers)].append(
                 record

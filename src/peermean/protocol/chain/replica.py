@@ -241,7 +241,7 @@ class Chain:
                 self.slots.pop(self.head.number).stop()
             self.eligibility = self._create_eligibility(number + 1, decided.record.checkpoint)
             self._add_slot(number + 1)
-            self.queue.delay_sessions(decided.record)
+            self.queue.delay_sessions(decided.record, manifest)
             self._record_failures(decided, dealt_ids)
         for session_id in slot.composition.session_ids:
             self._registry.mark_closed(session_id)

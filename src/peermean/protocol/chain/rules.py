@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from peermean.decoding import decode_peer_data
 from peermean.protocol.chain.checkpoint import ChainRecord
 from peermean.protocol.chain.eligibility import Eligibility
+from peermean.protocol.chain.grace import MAX_IN_SLOT_GRACE_SECONDS, GracePeriod
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT, encode_sessions
 from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.core.step import Context
@@ -32,8 +33,6 @@ CANCELLATION_REASON = "cancelled by its organizer"
 MAX_SHORTFALL_COUNT = 5
 MIN_HISTORY_INPUT_RATIO = 0.5
 """A protected session with history needs this fraction of the inputs that any history has had."""
-MAX_IN_SLOT_GRACE_SECONDS = 2.0
-"""A session with a longer grace period is deferred to a later slot, so that it delays no other."""
 
 _record_decoder = msgspec.msgpack.Decoder(ChainRecord)
 
@@ -43,23 +42,23 @@ def decode_chain_record(manifest: Manifest) -> ChainRecord:
 
 
 class SlotRules:
-    """Implements `ChainRules`. `get_closed_seconds` returns the time since the close of a session."""
+    """Implements `ChainRules`."""
 
     def __init__(
         self,
         context: Context,
         registry: Registry,
         eligibility: Eligibility,
-        get_closed_seconds: Callable[[bytes], float],
+        get_grace_period: Callable[[bytes], GracePeriod],
     ) -> None:
         self._context = context
         self._registry = registry
         self._eligibility = eligibility
-        self._get_closed_seconds = get_closed_seconds
+        self._get_grace_period = get_grace_period
         self._composition = Composition()
         self._parts: dict[bytes, SessionPart] = {}
         self._are_histories_current = False
-        self._deferrable_ids: list[bytes] = []
+        self.grace_periods: dict[bytes, GracePeriod] = {}
         self._cancelled_ids: set[bytes] = set()
 
     def set_composition(self, composition: Composition, parts: Sequence[SessionPart]) -> None:
@@ -72,21 +71,17 @@ class SlotRules:
             )
             for item in composition.participants
         )
-        self._deferrable_ids = [
-            session_id
-            for session_id, part in self._parts.items()
-            if self._get_closed_seconds(session_id) < part.plan.spec.grace_seconds
-        ]
+        for session_id, part in self._parts.items():
+            self.grace_periods[session_id] = self._get_grace_period(session_id)
+            self.grace_periods[session_id].start_attempt(part.plan.spec.grace_seconds)
 
     def complete_manifest(self, manifest: Manifest, downtime_seconds: float, is_first_view: bool) -> Manifest:
         if not manifest.is_retry and not self._is_composition_allowed():
             manifest = create_retry(manifest.roster, manifest.coordinator, entry_count=None)
-        # A member that was down for longer than the grace period before the close is not awaited.
         deferred_ids = [
             session_id
-            for session_id in self._deferrable_ids
-            if downtime_seconds
-            < self._get_closed_seconds(session_id) + self._parts[session_id].plan.spec.grace_seconds
+            for session_id, period in self.grace_periods.items()
+            if not manifest.is_retry and period.should_defer(manifest, downtime_seconds)
         ]
         cancellations = self._eligibility.list_cancellations(self._parts)
         if not is_first_view:  # A session that the voters lack may have failed that view.

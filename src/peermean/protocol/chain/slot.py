@@ -10,9 +10,10 @@ from functools import partial
 
 from peermean.protocol.chain.checkpoint import ChainRecord
 from peermean.protocol.chain.eligibility import Eligibility
+from peermean.protocol.chain.grace import MAX_IN_SLOT_GRACE_SECONDS
 from peermean.protocol.chain.parts import PartLoader
 from peermean.protocol.chain.queue import SessionQueue
-from peermean.protocol.chain.rules import MAX_IN_SLOT_GRACE_SECONDS, SlotRules, decode_chain_record
+from peermean.protocol.chain.rules import SlotRules, decode_chain_record
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.slots import compute_consensus_id
 from peermean.protocol.core.timeouts import PROPOSAL_ROUND_TRIPS
@@ -83,7 +84,7 @@ class Slot(Endpoint):
         choose_composition = partial(environment.queue.choose_composition, eligibility)
         self.exchange = self.exchange_class(self.context, choose_composition, self.update_state)
         self.rules = SlotRules(
-            self.context, environment.registry, eligibility, environment.queue.get_closed_seconds
+            self.context, environment.registry, eligibility, environment.queue.get_grace_period
         )
         self.agreement = self.agreement_class(
             self.context, self.rules, partial(environment.on_decision, number)
@@ -200,10 +201,10 @@ class Slot(Endpoint):
         self.context.call_after_round_trips(PROPOSAL_ROUND_TRIPS, handle_timeout)
 
     def _start_grace_period(self, instance: Instance) -> None:
-        grace_seconds = min(
-            max(part.plan.spec.grace_seconds for part in instance.parts), MAX_IN_SLOT_GRACE_SECONDS
-        )
-        closed_seconds = min(map(self._environment.queue.get_closed_seconds, self.composition.session_ids))
+        periods = self.rules.grace_periods.values()
+        grace_seconds = min(max(period.duration_seconds for period in periods), MAX_IN_SLOT_GRACE_SECONDS)
+        # An attempt in the extension may be the last, so it also awaits slow members that appear down.
+        closed_seconds = min(0.0 if period.is_extended else period.attempt_seconds for period in periods)
         instance.agreement.collector.start_grace_period(grace_seconds, closed_seconds)
 
     def _contribute_once(self) -> None:

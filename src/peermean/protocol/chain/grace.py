@@ -1,0 +1,71 @@
+"""When a session with a long grace period is left for a later slot (journal/grace-period.md).
+
+| The attempt began         | It is deferred if an unaccused member lacks an entry, and that member      |
+|---------------------------|----------------------------------------------------------------------------|
+| Within the period         | Was up at some time from one period before the close                       |
+| Within its *extension*    | Is up, and has not been missed while up in an earlier such attempt         |
+
+So a member that is back in time is excluded only after two failures of its own, and cheaters can use up only
+the extension. Each coordinator applies this by its own clock, and voters accept any deferral.
+"""
+
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from peermean.protocol.core.host import Host
+from peermean.protocol.core.timeouts import MAX_DEFERRAL_SECONDS, RETRY_DELAY_SECONDS
+from peermean.protocol.manifest.model import AbsenceCause, Manifest
+
+MAX_IN_SLOT_GRACE_SECONDS = 2.0
+"""A session with a longer grace period is deferred to a later slot, so that it delays no other."""
+
+
+@dataclass
+class GracePeriod:
+    """That of one session. It counts from when this process first saw the session closed."""
+
+    host: Host
+    closed_at_seconds: float
+    duration_seconds: float = 0.0
+    attempt_seconds: float = 0.0
+    """From the close to the start of the latest attempt."""
+    missed_members: set[int] = field(default_factory=set)
+
+    @property
+    def is_extended(self) -> bool:
+        """Whether the latest attempt began within the extension."""
+        extension_seconds = self.attempt_seconds - self.duration_seconds
+        return (
+            self.duration_seconds > MAX_IN_SLOT_GRACE_SECONDS
+            and 0 <= extension_seconds < MAX_DEFERRAL_SECONDS
+        )
+
+    def get_closed_seconds(self) -> float:
+        return self.host.get_monotonic_seconds() - self.closed_at_seconds
+
+    def start_attempt(self, duration_seconds: float) -> None:
+        self.duration_seconds, self.attempt_seconds = duration_seconds, self.get_closed_seconds()
+
+    def should_defer(self, manifest: Manifest, downtime_seconds: float) -> bool:
+        """`downtime_seconds` is the shortest time for which a member without an entry has been down."""
+        if self.attempt_seconds < self.duration_seconds:
+            return downtime_seconds < self.get_closed_seconds() + self.duration_seconds
+        return self.is_extended and not _find_missed_members(manifest) <= self.missed_members
+
+    def record_deferral(self, manifest: Manifest) -> float:
+        """Return the seconds until the next attempt."""
+        if self.is_extended:
+            self.missed_members |= _find_missed_members(manifest)
+        closed_seconds = self.get_closed_seconds()
+        remaining_seconds = self.duration_seconds + RETRY_DELAY_SECONDS - closed_seconds  # Clocks differ.
+        return max(min(closed_seconds / 2, remaining_seconds, MAX_DEFERRAL_SECONDS), RETRY_DELAY_SECONDS)
+
+
+def _find_missed_members(manifest: Manifest) -> set[int]:
+    """Return the members that `manifest` lacks, although they are neither down nor accused."""
+    columns = manifest.columns
+    return set(np.flatnonzero(~manifest.input_mask).tolist()).difference(
+        (member for member, cause in columns.absences if cause is AbsenceCause.UNRESPONSIVE),
+        (accusation.accused for accusation in columns.accusations),
+    )
