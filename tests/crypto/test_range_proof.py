@@ -268,3 +268,16 @@ def test_prover_never_holds_the_whole_codeword():
     polynomial_bytes = 4 * parameters.row_count * parameters.dimension
     assert polynomial_bytes < retained_bytes < 1.25 * polynomial_bytes
     assert peak_bytes < 3 * polynomial_bytes < 4 * parameters.row_count * parameters.column_count
+
+
+@pytest.mark.parametrize("is_empty", [False, True])
+def test_proof_does_not_depend_on_uninitialized_memory(monkeypatch, is_empty):
+    """The empty circuit has rows that belong to no block."""
+    circuit, witness = build_statement(10)
+    if is_empty:
+        circuit, witness = circuit.empty_circuit, circuit.empty_circuit.create_witness()
+    proofs = set()
+    for garbage in (0, 12345):
+        monkeypatch.setattr(np, "empty", lambda shape, dtype, garbage=garbage: np.full(shape, garbage, dtype))
+        proofs.add(Prover(circuit, witness, RANDOM_SEED).prove(CHALLENGE_SEED))
+    assert len(proofs) == 1

@@ -141,10 +141,10 @@ class ConstraintSystem:
     def build_rows(self, block_values: Sequence[FieldMatrix], out: FieldMatrix | None = None) -> FieldMatrix:
         """Split the variables of each block into witness rows, and compute the derived variables."""
         rows = np.empty((self.row_count, self.row_length), np.uint32) if out is None else out
+        rows.fill(0)
         for chunk in self._chunks:
             values = block_values[chunk.block_index][:, chunk.lanes]
             rows[chunk.rows, : values.shape[1]] = values
-            rows[chunk.rows, values.shape[1] :] = 0
         residuals = self._evaluate_on_slots(self._derived_terms, len(self._derived_rows), rows)
         for row, residual in zip(self._derived_rows, residuals, strict=True):
             rows[row] = add_vectors(rows[row], residual)
