@@ -6,7 +6,7 @@ Times are virtual seconds from the first mask offer. Each job costs its measured
 30 ns. Members are paused at the rate of `benchmarks.burst`, and the cheaters are new to their neighbors.
 `lost` classifies the live honest members that are not counted by their last round. For a regional outage:
 
-    python -m benchmarks.dealing --members 1000 --sessions 1 --lanes 50 --cost-factor 12 --outage 0.25 --skew 1
+    python -m benchmarks.dealing --members 1000 --sessions 1 --lanes 50 --cost-factor 8 --outage 0.25 --skew 1
 """
 
 import argparse
@@ -24,7 +24,13 @@ from peermean.protocol.dealing.structures import EntryRequest
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.manifest.encoding import decode_manifest
-from peermean.protocol.phases.contribution.messages import Dealing, EntryCertified, GuestMessage, MaskChallenge, MaskOffer
+from peermean.protocol.phases.contribution.messages import (
+    Dealing,
+    EntryCertified,
+    GuestMessage,
+    MaskChallenge,
+    MaskOffer,
+)
 from peermean.testing.cheaters import get_engine_class
 from peermean.testing.placement import place_cheaters
 from peermean.testing.resources import CostModel, Resources

@@ -9,7 +9,7 @@ import msgspec
 
 from peermean.crypto.expansions import expand_shared_seed
 from peermean.crypto.field import decode_vector, sum_vectors
-from peermean.protocol.core.dealers import get_member
+from peermean.protocol.core.dealers import get_member, get_spare_user, is_guest
 from peermean.protocol.core.frames import Direct, Gossip, Relayed, decode_frame, encode_direct_prefix
 from peermean.protocol.dealing.items import (
     BLOCK_COUNT,
@@ -142,6 +142,9 @@ class Recording:
         return sharings
 
     def get_mask_item(self, issuer, user):
+        if is_guest(self.roster, user):
+            masks = self.dealings[user].header.commitment.received_masks
+            user = get_spare_user(masks[self.scheme.get_mask_issuers(user).index(issuer)].spare_index)
         return FIRST_MASK_ITEM + self.dealings[issuer].users.index(user)
 
     def list_input_terms(self, member):

@@ -10,6 +10,7 @@ import pytest
 
 from peermean.crypto.field import MODULUS, add_vectors, combine_vectors, subtract_vectors, sum_vectors
 from peermean.crypto.fingerprint import FINGERPRINT_LENGTH
+from peermean.protocol.core.dealers import get_spare_user
 from peermean.protocol.dealing.headers import decode_block_fingerprints
 from peermean.protocol.dealing.items import BLOCK_COUNT, PAD_ITEM, split_seeds
 from peermean.statistics.submission import Submission
@@ -147,7 +148,8 @@ def test_excluded_member_may_have_any_input_although_its_masks_are_opened(record
     member, spec = recording.excluded_member, recording.session.spec
     view = recording.create_view(recording.coalition)
     unknown = [key for key in recording.list_input_terms(member) if view.find_secret(*key) is None]
-    assert set(unknown) - {(member, recording.dealings[member].lane_item)} == {(member, PAD_ITEM)}
+    expected = {(member, PAD_ITEM), (member, recording.get_mask_item(member, get_spare_user(0)))}
+    assert set(unknown) - {(member, recording.dealings[member].lane_item)} == expected
     alternative = encode_submission(recording, np.ones(spec.lane_count, np.bool_), spec.maximums)
     difference = subtract_vectors(alternative, recording.get_input_vector(member))
     sharings = shift_secret(recording, view, member, PAD_ITEM, add_blinding(recording, difference, [member]))

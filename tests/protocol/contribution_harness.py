@@ -12,16 +12,19 @@ import numpy as np
 
 from peermean.crypto.field import sum_vectors
 from peermean.crypto.range_proof import Prover
+from peermean.decoding import decode_peer_data
 from peermean.membership.identity import Identity
 from peermean.membership.roster import create_local_roster
 from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.certificates import verify_entry_certificate
+from peermean.protocol.core.dealers import get_member, is_guest
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.instance.endpoint import MESSAGE_TYPES
+from peermean.protocol.manifest.guest_rule import find_guest_violation
 from peermean.protocol.manifest.mixing_graph import MixingGraph, list_preferred_holders
 from peermean.protocol.manifest.model import build_manifest, get_lane_mask_centers
 from peermean.protocol.phases.audit.phase import Audit
-from peermean.protocol.phases.contribution.messages import Dealing
+from peermean.protocol.phases.contribution.messages import Dealing, GuestMessage
 from peermean.protocol.phases.contribution.phase import Contribution
 from peermean.protocol.phases.lane_opening.phase import LaneOpening
 from peermean.protocol.phases.mixing.phase import Mixing
@@ -96,6 +99,11 @@ class Member(HarnessContext):
         for step in self.summing_steps:
             step.start(self.network.manifest, self.network.graph)
 
+    def send(self, peer, message):
+        if is_guest(self.roster, peer):
+            peer, message = get_member(self.roster, peer), GuestMessage(peer, msgspec.msgpack.encode(message))
+        super().send(peer, message)
+
     def withdraw(self, message_type, peer=None):
         pass
 
@@ -117,6 +125,8 @@ class Member(HarnessContext):
     def call_when_witnessed(self, callback):
         if self.is_witnessed:
             self.call_after_ticks(0.5, callback)
+
+    call_when_vote_witnessed = call_when_witnessed
 
     def _run_callback(self, callback):
         if self.network.members[self.own_index] is self and not self.is_down(self.own_index):
@@ -184,8 +194,8 @@ class Network:
     def deliver_frame(self, sender, peer, frame):
         if peer in self.down_members:
             return
-        message = DECODER.decode(frame)
         try:
+            message = decode_peer_data(frame, DECODER, "message")
             self.members[peer].handlers[type(message)](sender, message)
         except ProtocolViolationError as error:
             self.violations.append((sender, peer, str(error)))
@@ -248,6 +258,13 @@ class Network:
         entries = {member: entry for member, entry in self.get_entries().items() if member not in omitted}
         center = get_lane_mask_centers(self.roster, ROTATION_SEED)[0]
         issuers = [member for member in self.roster.neighbors[center] if member in entries][:3]
+        draft = build_manifest(self.roster, entries.values(), issuers)
+        for member in self.members:
+            for entry in (item.entry for item in member.contribution.list_guest_certificates()):
+                if (
+                    index := get_member(self.roster, entry.member)
+                ) not in omitted and not find_guest_violation(draft, entry):
+                    entries[index] = entry
         self.manifest = build_manifest(self.roster, entries.values(), issuers)
         self.graph = MixingGraph(self.roster, self.manifest.entry_mask)
         for member in self.members:

@@ -14,14 +14,12 @@ from peermean.protocol.dealing.structures import Excerpt
 from peermean.protocol.phases.agreement.phase import ManifestAgreement
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.messages import (
-    Abstention,
-    GuestList,
     GuestMessage,
-    LiveNeighbors,
+    HolderQuery,
     MaskOffer,
-    ParentChoice,
+    MaskRequest,
 )
-from peermean.protocol.phases.contribution.parent_selection import ParentSelection
+from peermean.protocol.phases.contribution.phase import Contribution
 from peermean.testing.cheaters import get_engine_class
 from peermean.testing.cheaters.trials import get_first_leader
 from peermean.testing.instance_recorder import InstanceRecorder
@@ -35,7 +33,6 @@ from tests.protocol.absence_support import (
     LIVE,
     MEMBER_COUNT,
     ROSTER,
-    RetryContext,
     create_retry_engine,
     create_session,
 )
@@ -49,7 +46,12 @@ def get_instance(simulation, member):
 
 
 def get_guest_id(simulation):
-    return get_instance(simulation, GUEST).contribution.guests.dealer.context.own_index
+    chain = simulation.nodes[GUEST].engine.chain
+    simulation.run_until(chain.list_instances, step_seconds=0.001)
+    dealers = get_instance(simulation, GUEST).contribution.search.dealers
+    simulation.run_until(lambda: dealers, step_seconds=0.001)
+    (guest_id,) = dealers
+    return guest_id
 
 
 def list_observations(session, members):
@@ -73,15 +75,14 @@ def test_retry_counts_every_live_member_when_a_quarter_stops_at_the_close():
     assert not list_observations(session, LIVE)
 
 
-@pytest.mark.parametrize(("extra_absent_count", "is_counted"), [(0, False), (3, True)])
-def test_isolated_member_causes_a_retry_only_if_many_are_missing(extra_absent_count, is_counted):
+def test_isolated_member_is_counted_without_a_retry():
     simulation, member = Simulation(MEMBER_COUNT, seed=1), 9
-    session = FreightSession(simulation)
-    distant_members = (ROSTER.get_distances(member) > 2).nonzero()[0].tolist()
-    for absentee in [*ROSTER.neighbors[member][-4:], *distant_members[::-1][:extra_absent_count]]:
+    session, recorder = FreightSession(simulation), InstanceRecorder(simulation)
+    for absentee in ROSTER.neighbors[member][-4:]:
         simulation.pause(absentee)
     session.close()
-    assert (member in session.list_counted(session.wait_for_result([0]))) == is_counted
+    assert session.list_counted(session.wait_for_result([0])) == simulation.list_live_members()
+    assert len(recorder.list_instances(session.id)) == 1
 
 
 def test_maximal_silent_coalition_excludes_nobody():
@@ -97,19 +98,16 @@ def test_maximal_silent_coalition_excludes_nobody():
     assert session.list_counted(session.wait_for_result(honest_members[::20])) == honest_members
 
 
-@pytest.mark.parametrize("is_suspected", [False, True])
-def test_guest_that_starts_one_second_after_its_parent_is_counted(monkeypatch, is_suspected):
-    start_selection = ParentSelection.start
+@pytest.mark.parametrize("is_guest_late", [False, True])
+def test_guest_that_starts_one_second_apart_from_its_holders_is_counted(monkeypatch, is_guest_late):
+    start_contribution = Contribution.start
 
-    def delay_start(selection, *arguments):
-        delay_seconds = 1.0 if selection.context.own_index == GUEST else 0.0
-        selection.context.call_later(delay_seconds, lambda: start_selection(selection, *arguments))
+    def delay_start(contribution, submissions):
+        context = contribution.dealer.context
+        delay_seconds = 1.0 if (context.own_index == GUEST) == is_guest_late else 0.0
+        context.call_later(delay_seconds, lambda: start_contribution(contribution, submissions))
 
-    monkeypatch.setattr(ParentSelection, "start", delay_start)
-    if is_suspected:
-        monkeypatch.setattr(
-            RetryContext, "is_suspected", lambda context, peer: peer == GUEST or context.is_down(peer)
-        )
+    monkeypatch.setattr(Contribution, "start", delay_start)
     session = create_session()
     session.close()
     assert session.list_counted(session.wait_for_result([0])) == LIVE
@@ -120,12 +118,11 @@ def test_guest_that_crashes_after_its_entry_is_opened_by_its_holders():
     simulation = session.simulation
     session.close()
     simulation.run_for(0.03)
-    guest_id, chains = get_guest_id(simulation), [node.engine.chain for node in simulation.nodes]
+    chains = [node.engine.chain for node in simulation.nodes]
     simulation.run_until(lambda: any(chain.head.number for chain in chains), step_seconds=0.0005)
     assert chains[GUEST].head.number == 0  # So the guest has opened nothing itself.
     simulation.crash(GUEST)
-    parent = get_vertex(ROSTER, guest_id)
-    assert session.list_counted(session.wait_for_result([parent])) == LIVE
+    assert session.list_counted(session.wait_for_result([0])) == LIVE
 
 
 def test_restarted_guest_takes_no_mask_of_its_earlier_process():
@@ -135,8 +132,10 @@ def test_restarted_guest_takes_no_mask_of_its_earlier_process():
     simulation.run_for(0.03)
     old_id, sent_messages = get_guest_id(simulation), []
     instance = get_instance(simulation, GUEST)
-    dealer = instance.contribution.guests.dealer
+    dealers = instance.contribution.search.dealers
+    dealer = dealers.pop(old_id)
     dealer.context.own_index = create_guest_id(ROSTER, GUEST, get_vertex(ROSTER, old_id), b"\1")
+    dealers[dealer.context.own_index] = dealer
     dealer.get_handlers = lambda: {MaskOffer: lambda *arguments: sent_messages.append(arguments)}
     issuer, offer = get_holders(ROSTER, old_id)[0], msgspec.msgpack.encode(MaskOffer(b"", b""))
     instance.dispatch(issuer, GuestMessage(old_id, offer))
@@ -213,13 +212,16 @@ def test_manifest_with_an_uncertified_guest_entry_is_not_decided():
     assert recorder.list_instances(session.id)[-1].manifest.coordinator != leader
 
 
-def test_excerpt_that_does_not_list_the_guest_has_no_binding():
+def test_excerpt_that_lists_the_guest_instead_of_a_spare_mask_has_no_binding():
     session = create_session()
     session.close()
-    session.simulation.run_for(0.1)
+    guest_id = get_guest_id(session.simulation)
     records = get_instance(session.simulation, GUEST).contribution.records
-    dealing = records.load_dealing(get_guest_id(session.simulation))
-    assert find_binding(dealing, 0, Excerpt(b"", dealing.challenge_seed * 9, bytes(16 * 9))) is None
+    session.simulation.run_until(lambda: records.load_dealing(guest_id), step_seconds=0.001)
+    dealing = records.load_dealing(guest_id)
+    assert (
+        find_binding(dealing, 0, Excerpt(b"", dealing.challenge_seed * 9, bytes(16 * 9), (guest_id,))) is None
+    )
 
 
 def test_invalid_guest_messages_are_rejected():
@@ -229,28 +231,23 @@ def test_invalid_guest_messages_are_rejected():
     simulation.run_for(0.03)
     guest_id = get_guest_id(simulation)
     parent = get_vertex(ROSTER, guest_id)
-    holder = next(peer for peer in get_holders(ROSTER, guest_id) if peer in LIVE)
-    stranger = next(peer for peer in LIVE if peer != parent and peer not in ROSTER.neighbors[parent])
-    abstention = msgspec.msgpack.encode(Abstention())
+    holder = next(peer for peer in get_holders(ROSTER, guest_id) if peer in LIVE and peer not in ISOLATED)
+    stranger = next(peer for peer in LIVE if ROSTER.get_distances(GUEST)[peer] > 2)
+    neighbor = next(peer for peer in ROSTER.neighbors[GUEST] if peer in LIVE)
+    request = msgspec.msgpack.encode(MaskRequest())
     for receiver, sender, message, violation in [
-        (parent, stranger, LiveNeighbors(()), "takes part"),
-        (parent, stranger, ParentChoice(None), "takes part"),
-        (parent, stranger, GuestList(()), "takes part"),
-        (parent, holder, ParentChoice(guest_id), "does not belong"),
-        (holder, parent, GuestList((guest_id, guest_id)), "not distinct neighbors"),
-        (holder, parent, GuestList((GUEST,)), "not distinct neighbors"),
-        (stranger, GUEST, GuestMessage(guest_id, abstention), "no part"),
-        (
-            parent,
-            stranger,
-            GuestMessage(create_guest_id(ROSTER, stranger, parent, b""), abstention),
-            "no part",
-        ),
-        (parent, GUEST, GuestMessage(GUEST, abstention), "no part"),
+        (stranger, GUEST, HolderQuery(), "no part"),
+        (neighbor, GUEST, MaskRequest(), "takes part"),
+        (neighbor, GUEST, GuestMessage(guest_id, request), "takes part"),
+        (stranger, GUEST, GuestMessage(guest_id, request), "no part"),
+        (holder, stranger, GuestMessage(create_guest_id(ROSTER, stranger, parent, b""), request), "no part"),
+        (holder, GUEST, GuestMessage(GUEST, request), "no part"),
     ]:
         with pytest.raises(ProtocolViolationError, match=violation):
             get_instance(simulation, receiver).dispatch(sender, message)
-    simulation.run_for(0.03)
     second_id, instance = create_guest_id(ROSTER, GUEST, parent, b"\1"), get_instance(simulation, holder)
-    instance.dispatch(GUEST, GuestMessage(second_id, abstention))
-    assert second_id not in instance.contribution.guests.finished_guests
+    for dealer_id in (guest_id, second_id):
+        instance.dispatch(GUEST, GuestMessage(dealer_id, request))
+    dealer = instance.contribution.dealer
+    assert dealer.has_spare_mask
+    assert dealer.masks.recipients.keys() & {guest_id, second_id} == {guest_id}

@@ -130,13 +130,11 @@ def test_reports_wait_only_briefly_for_neighbors_without_an_entry():
     assert len(network.start().run_to_decision(tick_limit=10).list_counted()) == 10
 
 
-def test_member_with_too_few_live_neighbors_is_not_awaited():
+def test_absent_member_is_not_awaited_although_too_few_live_neighbors_report_it():
     roster, leader = Network(100).roster, Network(100).get_leader(0)
     member = int(roster.get_distances(leader).argmax())
-    network = Network(100, absent=roster.neighbors[member][:4])
-    network.remove_entry(member)
-    network.report_ticks[member] = 10_000
-    assert len(network.start().run_to_decision(tick_limit=10).list_counted()) == 95
+    network = Network(100, absent=[member, *roster.neighbors[member][:6]])
+    assert len(network.start().run_to_decision(tick_limit=10).list_counted()) == 93
 
 
 def test_member_that_resumes_during_the_dealings_is_awaited():
@@ -208,8 +206,8 @@ def test_issuer_with_two_certified_dealings_excludes_no_user():
     manifest = network.start().run_to_decision()
     assert manifest.list_counted() == list(network.members)
     assert manifest.get_dealing_digests(issuer) == (get_dealing_digest(issuer), second_digest)
-    assert manifest.is_mask_used(issuer, second_digest, user)
-    assert not manifest.is_mask_used(issuer, get_dealing_digest(issuer), user)
+    assert manifest.count_mask_uses(issuer, second_digest, user)
+    assert not manifest.count_mask_uses(issuer, get_dealing_digest(issuer), user)
 
 
 def test_user_of_an_uncertified_dealing_is_dropped():

@@ -47,7 +47,9 @@ CHEATER = min(get_lane_mask_candidates(ROSTER, ROTATION_SEED))
 
 def create_network(**dealer_attributes):
     dealer = type("CheatingDealer", (Dealer,), dealer_attributes)
-    return Network(contribution_classes={CHEATER: create_contribution_class(dealer)})
+    network = Network(contribution_classes={CHEATER: create_contribution_class(dealer)})
+    network.members[CHEATER].contribution.search.start = lambda _: None  # It deals only at its own vertex.
+    return network
 
 
 def get_complainants(network, accused):
@@ -123,7 +125,7 @@ def test_holders_of_wrong_keys_complain_and_are_replaced():
 class WrongBindingBuilder(DealingBuilder):
     def create_header(self, commitment, user_seeds):
         header = super().create_header(commitment, [bytes(32)] * len(user_seeds))
-        return replace(header, binding_seeds=b"".join(user_seeds))
+        return replace(header, binding_seeds=b"".join(seed or bytes(32) for seed in user_seeds))
 
 
 class WrongBlockBuilder(DealingBuilder):
@@ -349,13 +351,13 @@ def test_restarted_member_reports_its_stored_entry():
     network.finish_session()
 
 
-def test_isolated_member_gives_up_without_dealing():
+def test_isolated_member_reports_without_dealing_at_its_own_vertex():
     network = Network()
     for neighbor in ROSTER.neighbors[0][:4]:
         network.crash_member(neighbor)
     network.run_contribution(tick_count=20)
-    assert len(network.members[0].report_ticks) == 1
-    assert 0 not in {sender for sender, _, _ in network.get_sent_messages(Dealing)}
+    assert network.members[0].report_ticks
+    assert 0 not in {sender for sender, _, _ in network.get_sent_messages(MaskOffer | Dealing)}
 
 
 def test_no_seed_or_share_is_sent_in_plaintext():

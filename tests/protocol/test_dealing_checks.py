@@ -75,7 +75,7 @@ def test_header_with_a_field_of_another_size_is_rejected(transcript):
         replace(header, difference_fingerprint=bytes(32)),
         replace(header, input_fingerprint=bytes(32)),
     ]:
-        with pytest.raises(ProtocolViolationError, match="does not fit 8 mask users"):
+        with pytest.raises(ProtocolViolationError, match="does not fit 9 mask users"):
             transcript.create_dealing(changed_header)
     with pytest.raises(ProtocolViolationError, match="not a bitmap"):
         transcript.create_dealing(change(empty_sessions=b"\0"))
@@ -192,11 +192,15 @@ def test_certificates_must_be_valid_and_of_their_sender(transcript):
 def test_every_message_of_a_member_that_takes_no_part_is_rejected(transcript):
     """Members at distance 2 exchange only backups, and those only about a common neighbor."""
     special_messages = [messages.Abstention(), messages.BackupRequest(0), messages.BackupReply(0, None, ())]
-    special_messages += [messages.BindingRequest(0, b"", b""), messages.BindingReceipt(0, b"")]
+    special_messages += [
+        messages.BindingRequest(0, b"", b""),
+        messages.BindingReceipt(0, b""),
+        messages.MaskRequest(),
+    ]
     examples = {type(message): message for message in special_messages}
     non_neighbor = min(set(range(16)) - {DEALER, *ROSTER.neighbors[DEALER]})
-    retry_types = {messages.LiveNeighbors, messages.ParentChoice, messages.GuestList, messages.GuestMessage}
-    for message_type in [kind for kind in messages.MESSAGE_TYPES if kind not in retry_types]:
+    guest_types = {messages.HolderQuery, messages.HolderReply, messages.GuestMessage}
+    for message_type in [kind for kind in messages.MESSAGE_TYPES if kind not in guest_types]:
         message = examples.get(message_type) or transcript.find_message(message_type)
         cases = [(OUTSIDER, message)]
         if hasattr(message, "dealer"):

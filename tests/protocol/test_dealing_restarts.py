@@ -1,4 +1,4 @@
-"""A member that restarts during the contribution abstains in that slot, and is counted in a later one."""
+"""A member that restarts during the contribution does not continue its dealing, but may be a guest."""
 
 import numpy as np
 import pytest
@@ -58,14 +58,18 @@ def test_restarted_member_sends_no_further_offer_role_difference_or_request(mess
     storage = network.members[MEMBER].storage
     storage = {key: value for key, value in storage.items() if "OwnStart" in key or not is_rolled_back}
     spec = network.session_layout.spec
-    member = restart_member(network, Submission(np.ones(spec.lane_count, np.bool_), spec.maximums), storage)
+    submission = Submission(np.ones(spec.lane_count, np.bool_), spec.maximums)
+    member = restart_member(network, submission, storage)
     network.run_ticks()
     assert list_sent(network, SECRET_MESSAGE_TYPES) == sent_messages
     assert list_sent(network, Abstention)
-    assert len(member.report_ticks) == 1
+    assert member.report_ticks
     has_entry = message_type is EntryCertified and not is_rolled_back
     assert len(network.get_entries()) == 15 + has_entry
+    if not has_entry:
+        network.submissions[MEMBER] = submission
     network.finish_session()
+    assert MEMBER in network.manifest.list_counted()
     assert network.violations == []
 
 

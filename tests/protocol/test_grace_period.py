@@ -110,7 +110,7 @@ def fail_last_attempts(monkeypatch, choose_member):
     end_seconds = simulation.now_seconds + session.spec.grace_seconds
 
     def is_dropped(source, _, name, instance_id):
-        if name != "EntryRequest" or simulation.now_seconds < end_seconds:
+        if name not in ("EntryRequest", "GuestMessage") or simulation.now_seconds < end_seconds:
             return False
         return source == choose_member(instance_ids.setdefault(instance_id, len(instance_ids)))
 

@@ -65,7 +65,8 @@ def test_decoded_manifest_reproduces_random_entries(roster, manifest, seed):
         for slot, issuer in enumerate(roster.mask_issuers[user]):
             for digest in (get_dealing_digest(issuer, variant) for variant in range(3)):
                 is_used = user in entries and entries[user].used_dealings[slot] == digest
-                assert decoded.is_mask_used(issuer, digest, user) == is_used
+                is_listed = digest in decoded.get_dealing_digests(issuer)
+                assert (is_listed and decoded.count_mask_uses(issuer, digest, user)) == is_used
 
 
 def test_dealers_are_the_entries_and_the_issuers_of_used_masks(manifest):

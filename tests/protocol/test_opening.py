@@ -95,8 +95,9 @@ def test_only_the_items_that_the_manifest_opens_are_sent():
     network.crash_member(0)
     network.crash_member(issuer)
     mix_exactly(network)
+    spare_item = 9
     assert get_opened_items(network, 0) == set(range(1, 9))
-    assert get_opened_items(network, issuer) == {0, network.roster.neighbors[issuer].index(0) + 1}
+    assert get_opened_items(network, issuer) == {0, network.roster.neighbors[issuer].index(0) + 1, spare_item}
 
 
 def test_requests_are_served_only_after_the_manifest_and_a_bounded_number_of_times():

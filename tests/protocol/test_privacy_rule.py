@@ -148,7 +148,11 @@ GUEST_ID = create_guest_id(ROSTER, GUEST, PARENT, b"\7")
 def create_guest_entry(mask_count=3):
     digests = [get_dealing_digest(issuer) for issuer in get_holders(ROSTER, GUEST_ID)]
     return Entry(
-        GUEST_ID, get_dealing_digest(GUEST_ID), b"", (*digests[:mask_count], *[b""] * (7 - mask_count))
+        GUEST_ID,
+        get_dealing_digest(GUEST_ID),
+        b"",
+        (*digests[:mask_count], *[b""] * (7 - mask_count)),
+        bytes(7),
     )
 
 
@@ -178,8 +182,6 @@ def test_guest_is_counted_at_the_vertex_of_its_parent(guest_manifest):
     ("absent", "mask_count", "violation"),
     [
         (OTHER_NEIGHBORS[:4], 3, "also has an entry"),
-        ([GUEST, PARENT, *OTHER_NEIGHBORS[:4]], 3, "parent of a guest has no entry"),
-        ([GUEST, *OTHER_NEIGHBORS[:3]], 3, "enough neighbors"),
         ([GUEST, *OTHER_NEIGHBORS[:4]], 2, "too few masks"),
         ([GUEST, get_holders(ROSTER, GUEST_ID)[0], *OTHER_NEIGHBORS[:4]], 3, "too few masks"),
     ],
@@ -200,6 +202,7 @@ def test_guest_that_breaks_the_rule_is_neither_planned_nor_accepted(absent, mask
         ({"guest_id": GUEST}, 1, "not its neighbor"),
         ({"guest_id": create_guest_id(ROSTER, GUEST, GUEST, b"")}, 1, "not its neighbor"),
         ({"used_masks": b"\1" * 8}, 1, "wrong length"),
+        ({"spare_indexes": bytes(6)}, 1, "wrong length"),
         ({"used_masks": b"\2" * 7}, 1, "used mask has no dealing"),
         ({"empty_sessions": b"\1\0"}, 1, "not a bitmap"),
     ],

@@ -38,6 +38,8 @@ class Entry(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """The bitmap of the sessions for which the member has no input; see `encode_sessions`."""
     used_dealings: tuple[bytes, ...]
     """Per mask issuer: the digest of the dealing whose mask is used, or `b""`."""
+    spare_indexes: bytes = b""
+    """Only for a guest, per mask issuer: which of its spare masks it gave."""
 
 
 class EntryCertificate(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -52,7 +54,9 @@ def compute_dealing_statement(instance_id: bytes, dealer: int, dealing_digest: b
 
 
 def compute_entry_statement(instance_id: bytes, entry: Entry) -> bytes:
-    return compute_digest("entry receipt", instance_id, entry)
+    """Empty `spare_indexes` are left out, as in the omission proofs of outcome format 2."""
+    fields = msgspec.structs.astuple(entry)
+    return compute_digest("entry receipt", instance_id, fields if entry.spare_indexes else fields[:-1])
 
 
 def compute_complaint_statement(instance_id: bytes, accused: int) -> bytes:

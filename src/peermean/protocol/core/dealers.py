@@ -1,6 +1,6 @@
 """Dealer IDs, and the members that take part in the dealing of each.
 
-A member deals at its own vertex under its index. One with too few live neighbors deals as a *guest* at the
+A member deals at its own vertex under its index. One whose dealing is blocked also deals as a *guest* at the
 vertex of a neighbor, its parent. A guest ID exceeds every index, and encodes the member, the parent and a
 nonce. Every hash, key and signature of a dealing covers the ID. A restarted guest has another nonce, so it
 shares no secret with its earlier process, and needs no witness against a rollback.
@@ -26,6 +26,11 @@ def remove_nonce(roster: Roster, dealer: int) -> int:
 
 def is_guest(roster: Roster, dealer: int) -> bool:
     return dealer >= roster.member_count
+
+
+def get_spare_user(spare_index: int) -> int:
+    """Return what stands for the user of a spare mask in a dealing. It differs from every dealer ID."""
+    return -1 - spare_index
 
 
 def get_member(roster: Roster, dealer: int) -> int:

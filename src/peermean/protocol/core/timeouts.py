@@ -10,9 +10,6 @@ DOWN_ROUND_TRIPS = 4
 # Contribution and reports. See `HedgeTimer`.
 HEDGE_SHARE = 0.15
 MAX_HEDGE_SECONDS = 1.0
-PARENT_SELECTION_ROUND_TRIPS = 5
-START_SKEW_SECONDS = 1.2
-"""How much later than a member its live neighbors may start a retry."""
 STALL_HEDGES = 16
 """Without progress for this long, a member reports without an entry, and stops waiting for certificates."""
 SLOW_MEMBER_SECONDS_PER_PERCENT = 5.0

@@ -21,6 +21,7 @@ from peermean.protocol.dealing.structures import Commitment, DealingHeader, Rece
 class OfferedMask(Record, frozen=True):
     issuer_commitment: bytes
     seeds: bytes
+    spare_index: int = 0
 
 
 class DealingBuilder:
@@ -80,7 +81,9 @@ class DealingBuilder:
         add_expansions(total, b"".join(offer.seeds for offer in offers if offer is not None))
         self.difference, self.offers, self._input_vector = encode_vector(total), offers, input_vector
         received_masks = tuple(
-            None if offer is None else ReceivedMask(offer.issuer_commitment, hash_secret(offer.seeds))
+            None
+            if offer is None
+            else ReceivedMask(offer.issuer_commitment, hash_secret(offer.seeds), offer.spare_index)
             for offer in offers
         )
         return Commitment(

@@ -15,6 +15,7 @@ from peermean.crypto.expansions import sum_expansions
 from peermean.crypto.field import ELEMENT_SIZE, encode_vector, reduce_integers
 from peermean.crypto.fingerprint import FINGERPRINT_LENGTH
 from peermean.protocol.core.certificates import Entry, verify_role_receipts
+from peermean.protocol.core.dealers import get_spare_user, is_guest
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.dealing.headers import (
     FINGERPRINT_SIZE,
@@ -48,7 +49,8 @@ def create_entry(dealing: PublicDealing, justifications: Sequence[MaskJustificat
         compute_used_digest(dealing, offset, justification) if isinstance(justification, Excerpt) else b""
         for offset, justification in enumerate(justifications)
     )
-    return Entry(dealing.dealer, dealing.digest, dealing.header.commitment.empty_sessions, used_dealings)
+    empty_sessions = dealing.header.commitment.empty_sessions
+    return Entry(dealing.dealer, dealing.digest, empty_sessions, used_dealings, _get_spare_indexes(dealing))
 
 
 def is_input_fingerprint_justified(
@@ -91,21 +93,22 @@ def find_binding(dealing: PublicDealing, offset: int, excerpt: Excerpt) -> bytes
     """Return the fingerprint of the mask at `offset`, if `excerpt` binds it to the challenge of `dealing`."""
     scheme = dealing.scheme
     issuer = scheme.get_mask_issuers(dealing.dealer)[offset]
+    user = get_spare_user(indexes[offset]) if (indexes := _get_spare_indexes(dealing)) else dealing.dealer
     if (binding := excerpt.late_binding) is not None:
         if len(binding.roles) > scheme.roster.policy.degree or not covers_every_block(binding.roles):
             return None
         digest, table = compute_used_digest(dealing, offset, excerpt), binding.block_fingerprints
         statements = [
-            compute_binding_statement(digest, dealing.dealer, dealing.challenge_seed, table, role)
+            compute_binding_statement(digest, user, dealing.challenge_seed, table, role)
             for role in binding.roles
         ]
         if not verify_role_receipts(scheme.roster, issuer, statements, binding.receipts):
             return None
         return encode_vector(reduce_integers(_sum_fingerprints(table)))
     users = scheme.get_mask_users(issuer, excerpt.extra_users)
-    if dealing.dealer not in users:
+    if user not in users:
         return None
-    index = users.index(dealing.dealer)
+    index = users.index(user)
     seed = excerpt.binding_seeds[index * SEED_SIZE : (index + 1) * SEED_SIZE]
     fingerprint = excerpt.mask_fingerprints[index * FINGERPRINT_SIZE : (index + 1) * FINGERPRINT_SIZE]
     return fingerprint if seed == dealing.challenge_seed and len(fingerprint) == FINGERPRINT_SIZE else None
@@ -118,6 +121,12 @@ def compute_seeds_fingerprint(dealing: PublicDealing, seeds: bytes) -> bytes:
 
 def get_disclosed_seeds(justifications: Sequence[MaskJustification]) -> tuple[bytes, ...]:
     return tuple(justification for justification in justifications if isinstance(justification, bytes))
+
+
+def _get_spare_indexes(dealing: PublicDealing) -> bytes:
+    if not is_guest(dealing.scheme.roster, dealing.dealer):
+        return b""
+    return bytes(mask.spare_index if mask else 0 for mask in dealing.header.commitment.received_masks)
 
 
 def _sum_fingerprints(data: bytes) -> np.ndarray:

@@ -3,10 +3,15 @@
 "Per user" follows `PublicDealing.users`, and "per issuer" follows `Scheme.get_mask_issuers`.
 """
 
+from typing import Annotated
+
 import msgspec
 
 from peermean.protocol.core.certificates import DealingCertificate, Receipt
 from peermean.protocol.core.step import Message
+
+SpareIndex = Annotated[int, msgspec.Meta(ge=0, le=255)]
+"""Which of its issuer's spare masks a guest has. It has no meaning for other users."""
 
 
 class Record(msgspec.Struct, array_like=True, frozen=True, gc=False):
@@ -18,6 +23,7 @@ class ReceivedMask(Record, frozen=True):
 
     issuer_commitment: bytes
     seeds_hash: bytes
+    spare_index: SpareIndex = 0
 
 
 class Commitment(Record, frozen=True):
@@ -34,7 +40,7 @@ class Commitment(Record, frozen=True):
     received_masks: tuple[ReceivedMask | None, ...]
     """Per issuer."""
     extra_users: tuple[int, ...] = ()
-    """The users besides the neighbors: members of the next ring groups, and guests."""
+    """The users besides the neighbors: members of the next ring groups, and those of spare masks."""
 
 
 class DealingHeader(Record, frozen=True):

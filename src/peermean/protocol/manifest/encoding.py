@@ -72,7 +72,8 @@ def _check_guest_columns(roster: Roster, columns: ManifestColumns) -> None:
         holders = get_holders(roster, guest.guest_id) if is_guest(roster, guest.guest_id) else ()
         _require_condition(bool(holders), "the parent of a guest is not its neighbor")
         _require_condition(
-            (len(guest.used_masks), len(guest.dealing_digest)) == (len(holders), DIGEST_SIZE),
+            len(guest.used_masks) == len(guest.spare_indexes) == len(holders)
+            and len(guest.dealing_digest) == DIGEST_SIZE,
             "a field of a guest has the wrong length",
         )
         decode_sessions(guest.empty_sessions)

@@ -4,6 +4,7 @@ The encoding is columnar, so that a member checks the structure of 1,000 entries
 `encoding` has the rules.
 """
 
+from collections import Counter
 from collections.abc import Collection, Iterable
 from enum import IntEnum
 from functools import cached_property
@@ -16,7 +17,14 @@ from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT, decode_sessions
 from peermean.protocol.core.certificates import Entry, Receipt
-from peermean.protocol.core.dealers import get_holders, get_mask_issuers, get_member, get_vertex, is_guest
+from peermean.protocol.core.dealers import (
+    get_holders,
+    get_mask_issuers,
+    get_member,
+    get_spare_user,
+    get_vertex,
+    is_guest,
+)
 from peermean.protocol.core.quorum import MemberMask, decode_bitmap, encode_bitmap, get_leader
 
 LANE_MASK_ISSUER_COUNT = FAULT_BOUND + 1
@@ -56,6 +64,7 @@ class GuestEntry(msgspec.Struct, array_like=True, frozen=True):
     empty_sessions: bytes
     used_masks: bytes
     """Per holder of the guest, as in `ManifestColumns.used_masks`."""
+    spare_indexes: bytes
 
 
 class ManifestColumns(msgspec.Struct, array_like=True, frozen=True):
@@ -106,10 +115,12 @@ class Manifest:
         self.guests = {guest.guest_id: guest for guest in columns.guests}
         self.input_mask = self.entry_mask.copy()
         """S and the members that are guests."""
+        self.vertex_mask = self.dealer_mask.copy()
+        """V and the parents of the guests."""
         self._own_guests: dict[int, tuple[int, ...]] = {}
         for guest_id, guest in self.guests.items():
             member, parent = get_member(roster, guest_id), get_vertex(roster, guest_id)
-            self.input_mask[member] = True
+            self.input_mask[member] = self.vertex_mask[parent] = True
             self._empty_sessions[member] = guest.empty_sessions
             self._own_guests[parent] = (*self._own_guests.get(parent, ()), guest_id)
         self._dealer_ranks = np.cumsum(self.dealer_mask, dtype=np.int32) - 1
@@ -185,8 +196,8 @@ class Manifest:
         return self._describe_absence(self.contributor_count)
 
     def list_dealers(self, vertex: int) -> tuple[int, ...]:
-        """Return `vertex` and its guests, whose dealings make up its value."""
-        return (vertex, *self._own_guests.get(vertex, ()))
+        """Return `vertex` if it is in V, and its guests. Their dealings make up its value."""
+        return (*[vertex] * bool(self.dealer_mask[vertex]), *self._own_guests.get(vertex, ()))
 
     def has_entry(self, dealer: int) -> bool:
         return dealer in self.guests if is_guest(self.roster, dealer) else bool(self.entry_mask[dealer])
@@ -226,15 +237,31 @@ class Manifest:
             )
         )
         empty_sessions = self._empty_sessions.get(get_member(self.roster, member), b"")
-        return Entry(member, self.get_dealing_digests(member)[0], empty_sessions, used_dealings)
+        spare_indexes = self.guests[member].spare_indexes if member in self.guests else b""
+        return Entry(
+            member, self.get_dealing_digests(member)[0], empty_sessions, used_dealings, spare_indexes
+        )
 
-    def is_mask_used(self, issuer: int, dealing_digest: bytes, user: int) -> bool:
-        """Return whether the entry of `user` uses its mask from that dealing. Such a mask is never opened."""
-        issuers = get_mask_issuers(self.roster, user) if user >= 0 and self.has_entry(user) else ()
-        if issuer not in issuers:
-            return False
-        ordinal = self.get_used_masks(user)[issuers.index(issuer)]
-        return ordinal > 0 and self.get_dealing_digests(issuer)[ordinal - 1] == dealing_digest
+    def count_mask_uses(self, issuer: int, dealing_digest: bytes, user: int) -> int:
+        """Return how many entries use the mask of `user` in that dealing.
+
+        That exceeds 1 only if a cheater has given one spare mask to several guests.
+        """
+        ordinal = self.get_dealing_digests(issuer).index(dealing_digest) + 1
+        if not 0 <= user < self.roster.member_count:
+            return self._spare_use_counts[issuer, ordinal, user]
+        issuers = self.roster.mask_issuers[user]
+        return int(issuer in issuers and self.used_masks[user, issuers.index(issuer)] == ordinal)
+
+    @cached_property
+    def _spare_use_counts(self) -> Counter[tuple[int, int, int]]:
+        return Counter(
+            (issuer, ordinal, get_spare_user(spare_index))
+            for guest_id, guest in self.guests.items()
+            for issuer, ordinal, spare_index in zip(
+                get_holders(self.roster, guest_id), guest.used_masks, guest.spare_indexes, strict=True
+            )
+        )
 
     def get_exclusions(self, session_index: int = 0) -> dict[int, str]:
         """Return the reason for every member that the session does not count."""
@@ -330,7 +357,11 @@ def build_manifest(
         used_masks=b"".join(used_masks[entry.member].ljust(width, b"\0") for entry in ordered_entries),
         guests=tuple(
             GuestEntry(
-                entry.member, entry.dealing_digest, entry.empty_sessions, bytes(used_masks[entry.member])
+                entry.member,
+                entry.dealing_digest,
+                entry.empty_sessions,
+                bytes(used_masks[entry.member]),
+                entry.spare_indexes,
             )
             for entry in all_entries
             if is_guest(roster, entry.member)

@@ -84,7 +84,9 @@ def plan_manifest(
     issuers = select_lane_mask_issuers(roster, rotation_seed, kept)
     if issuers is None or draft.contributor_count < max(roster.quorum, roster.policy.minimum_inputs):
         return retry
-    is_pruned = np.isin(range(roster.member_count), [entry.member for entry in non_guest_entries]) & ~kept
+    is_pruned = (
+        np.isin(range(roster.member_count), [entry.member for entry in non_guest_entries]) & ~draft.input_mask
+    )
     columns = msgspec.structs.replace(
         draft.columns,
         coordinator=coordinator,

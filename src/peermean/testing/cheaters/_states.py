@@ -52,7 +52,7 @@ def _apply_bias(context: Context, role: Role, peer: int, vector: FieldVector) ->
 class BiasedAudit(Audit):
     def start(self, manifest: Manifest, graph: MixingGraph) -> None:
         own_index = self.context.own_index
-        is_source = own_index in (*graph.heads[manifest.dealer_mask], *manifest.lane_mask_issuers)
+        is_source = own_index in (*graph.heads[manifest.vertex_mask], *manifest.lane_mask_issuers)
         is_replica = bool(graph.list_vertices(own_index))
         has_other_head = bool((graph.heads[[own_index, *self.context.neighbors]] != own_index).any())
         roles = [*[Role.HOLDER] * has_other_head, *[Role.SOURCE] * is_source, *[Role.REPLICA] * is_replica]

@@ -54,6 +54,11 @@ class _PartialContext:
 
 
 class _Dealer(Dealer):
+    @property
+    def may_finish(self) -> bool:
+        """It deals to an audience of any size."""
+        return self.is_in_progress
+
     def _select_awaited_issuers(self, issuers: set[int]) -> None:
         super()._select_awaited_issuers(issuers & cast(_PartialContext, self.context).audience)
 
@@ -86,12 +91,14 @@ class _Contribution(ColludingContribution):
         self._first_context = _PartialContext(context, "")
         self._second_context = _PartialContext(context, "second/")
         super().__init__(context, on_report)
-        self.dealer.context = cast(Context, self._first_context)
         second_context = cast(Context, self._second_context)
         self._second_dealer = _Dealer(
             second_context, DealingStore(second_context), CertificateDirectory(context), on_report
         )
         self.steps = (_Multiplexer(context, (self.dealer, self._second_dealer)), self.holder, self.backups)
+
+    def create_dealer(self, context: Context) -> Dealer:
+        return super().create_dealer(cast(Context, self._first_context))
 
     def start(self, submissions: Sequence[Submission | None]) -> None:
         self._context.call_later(GREETING_TIMEOUT_SECONDS, partial(self._start_dealers, submissions))

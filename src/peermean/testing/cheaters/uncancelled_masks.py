@@ -27,7 +27,7 @@ from peermean.protocol.dealing.structures import Commitment, DealingHeader
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.manifest.model import Accusation
 from peermean.protocol.phases.agreement.phase import ManifestAgreement, Plan
-from peermean.protocol.phases.contribution.dealer import Dealer
+from peermean.protocol.phases.contribution.dealer import Dealer, Submissions
 from peermean.protocol.phases.contribution.messages import DealingCertified
 from peermean.testing.cheaters._collusion import (
     ColludingAssigner,
@@ -84,7 +84,7 @@ class _Dealer(Dealer):
         certificate = DealingCertificate(dealing.dealer, dealing.digest, ())
         message = DealingCertified(certificate, create_excerpt(dealing.header, dealing.challenge_seed))
         self.context.multicast(
-            [user for user in self.users if _is_colluding_user(self.context, user)], message
+            [user for user in self.masks.users if _is_colluding_user(self.context, user)], message
         )
 
     def _commit_input(self, builder: DealingBuilder, prover: Prover, empty_sessions: bytes) -> None:
@@ -106,6 +106,10 @@ class _Dealer(Dealer):
 
 class _Contribution(ColludingContribution):
     dealer_class = _Dealer
+
+    def start(self, submissions: Submissions) -> None:
+        super().start(submissions)
+        self.search.stop()  # Its dealing as a guest would be valid.
 
 
 class _Agreement(ManifestAgreement):

@@ -167,17 +167,17 @@ class ReportCollector(Step):
         live_counts = is_live[roster.neighbor_array].sum(axis=1)
         has_parent = (is_live & (live_counts > RECEIPT_THRESHOLD))[roster.neighbor_array].any(axis=1)
         isolated = np.flatnonzero((live_counts < RECEIPT_THRESHOLD) & has_parent).tolist()
-        return len(set(isolated) - self._store.entries.keys())
+        return len(set(isolated) - {get_member(roster, dealer) for dealer in self._store.entries})
 
     def _is_hopeless(self) -> bool:
         """Return whether too many members have reported that they lack neighbors, or abstain."""
         roster, is_lost = self.context.roster, self._is_finished & ~self._has_certificate
-        lost_count, isolated_count = int(is_lost.sum()), int((is_lost & self._is_isolated).sum())
-        if self._max_awaited_downtime_seconds or lost_count <= FAULT_BOUND:
+        lost_count, isolated_count = int(is_lost.sum()), int(self._is_isolated[~self._has_certificate].sum())
+        if self._max_awaited_downtime_seconds or max(lost_count, isolated_count) <= FAULT_BOUND:
             return False
         if self.context.is_retry:
             return lost_count > roster.member_count - roster.quorum
-        return lost_count > RETRY_ABSENT_SHARE * roster.member_count or (
+        return lost_count > max(FAULT_BOUND, RETRY_ABSENT_SHARE * roster.member_count) or (
             isolated_count > max(FAULT_BOUND, MAX_ISOLATED_SHARE * roster.member_count)
         )
 
@@ -233,8 +233,12 @@ class ReportCollector(Step):
     def _list_awaited_members(self) -> list[int]:
         roster = self.context.roster
         is_certifiable = compute_coverage(roster, self._has_reported | ~self._is_suspected)
-        # A guest reports when it starts to deal.
-        is_awaited = (is_certifiable | self._has_reported) & ~self._is_finished
+        may_be_guest = self._has_reported.copy()
+        for member in np.flatnonzero(~is_certifiable).tolist():
+            may_be_guest[member] |= len(self._list_reported_neighbors(member)) > 2 * len(
+                self._downtimes[member]
+            )
+        is_awaited = (is_certifiable | may_be_guest) & ~self._is_finished
         if self._max_awaited_downtime_seconds:
             is_awaited = ~self._has_certificate
         certified_members = {get_member(roster, dealer) for dealer in self._store.entries}

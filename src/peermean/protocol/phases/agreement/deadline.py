@@ -28,9 +28,6 @@ class ReportDeadline:
         elapsed_seconds, hedge_seconds = timer.get_elapsed_seconds(), timer.get_hedge_seconds()
         self._quorum_seconds = min(self._quorum_seconds, elapsed_seconds)
         victim_seconds = self._quorum_seconds + VICTIM_DELAY_HEDGES * hedge_seconds
-        if context.is_retry:
-            victim_seconds += timeouts.PARENT_SELECTION_ROUND_TRIPS * timer.get_min_hedge_seconds()
-            victim_seconds += timeouts.START_SKEW_SECONDS
         awaited_share = awaited_count / context.roster.member_count
         share_seconds = elapsed_seconds + hedge_seconds * awaited_share / SHARE_PER_HEDGE
         # A later deadline would outlast this view, and likewise every further view.

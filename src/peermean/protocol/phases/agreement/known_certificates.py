@@ -46,7 +46,7 @@ class KnownCertificates:
 
     def build_evidence(self, manifest: Manifest, certificate: QuorumCertificate) -> bytes:
         """Return the certificates of the vertices that the signers of `certificate` leave uncovered."""
-        vertices = find_uncovered_vertices(self._roster, certificate, manifest.dealer_mask)
+        vertices = find_uncovered_vertices(self._roster, certificate, manifest.vertex_mask)
         dealers = (dealer for vertex in vertices for dealer in manifest.list_dealers(vertex))
         return encode(
             self.gather_certificates((dealer, manifest.get_dealing_digests(dealer)) for dealer in dealers)

@@ -74,7 +74,7 @@ class ManifestValidator:
         roster = self._context.roster
         coverage = compute_coverage(roster, signers)
         is_awaited = (
-            manifest.dealer_mask & ~coverage & compute_coverage(roster, signers | manifest.entry_mask)
+            manifest.vertex_mask & ~coverage & compute_coverage(roster, signers | manifest.entry_mask)
         )
         needs_global_check = not manifest.is_retry and not coverage[self._committee_centers].any()
         return int(is_awaited.sum() + needs_global_check * GLOBAL_CHECK_VERTEX_SHARE * roster.member_count)
@@ -88,7 +88,7 @@ class ManifestValidator:
         except ProtocolViolationError:
             return False
         coverage = compute_coverage(roster, decode_bitmap(certificate.signers, roster.member_count))
-        uncovered_vertices = np.flatnonzero(manifest.dealer_mask & ~coverage).tolist()
+        uncovered_vertices = np.flatnonzero(manifest.vertex_mask & ~coverage).tolist()
         if certificates.list_uncertified_dealers(manifest, uncovered_vertices):
             return False
         return bool(coverage[self._committee_centers].any()) or self._verify_global_rules(manifest)

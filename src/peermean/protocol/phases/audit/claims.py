@@ -93,7 +93,7 @@ class ClusterClaim(Claim):
     row_count = 1
 
     def __init__(self, context: Context, manifest: Manifest, graph: MixingGraph, head: int) -> None:
-        members = np.flatnonzero((graph.heads == head) & manifest.dealer_mask).tolist()
+        members = np.flatnonzero((graph.heads == head) & manifest.vertex_mask).tolist()
         dealers = [dealer for member in members for dealer in manifest.list_dealers(member)]
         super().__init__(context, manifest, CLUSTER_STAGE, head, dealers, context.layout.length)
 

@@ -68,7 +68,7 @@ class Audit(SummingStep):
 
     def start(self, manifest: Manifest, graph: MixingGraph) -> None:
         super().start(manifest, graph)
-        self._sources = {*graph.heads[manifest.dealer_mask].tolist(), *manifest.lane_mask_issuers}
+        self._sources = {*graph.heads[manifest.vertex_mask].tolist(), *manifest.lane_mask_issuers}
         claim = self._create_cluster_claim(self.context.own_index)
         if not claim.dealers:
             return

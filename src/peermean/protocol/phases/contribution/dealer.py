@@ -10,33 +10,31 @@
 A second difference under one pad, a second role for one holder, or a mask that is both used and disclosed
 would leak. So only the process that has stored `OwnStart` deals, and round 3 waits until that record is
 witnessed. Every later process finds the record or detects the rollback, and announces the stored entry or
-abstains.
+abstains. A member whose dealing is blocked starts another; see `guest_search`.
 """
 
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TypeVarTuple
 
-from msgspec.structs import replace
-
 from peermean.crypto.circuit import Circuit, Witness
 from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.crypto.range_proof import Prover
+from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.batch_layout import encode_sessions
 from peermean.protocol.core.certificates import (
     DealingCertificate,
     EntryCertificate,
     compute_entry_statement,
 )
-from peermean.protocol.core.dealers import get_vertex, is_guest
+from peermean.protocol.core.dealers import is_guest
 from peermean.protocol.core.hedge_timer import HedgeTimer
 from peermean.protocol.core.step import Callback, Context, Handlers, ProtocolViolationError, Step
-from peermean.protocol.core.timeouts import STALL_HEDGES
 from peermean.protocol.dealing.builder import DealingBuilder, OfferedMask
 from peermean.protocol.dealing.entries import create_entry, get_disclosed_seeds
 from peermean.protocol.dealing.headers import compute_challenge_seed, create_excerpt
 from peermean.protocol.dealing.input_secrets import derive_input_secrets
-from peermean.protocol.dealing.items import FIRST_MASK_ITEM, ITEM_SEEDS_SIZE, SEED_SIZE, derive_block_keys
+from peermean.protocol.dealing.items import ITEM_SEEDS_SIZE, SEED_SIZE, derive_block_keys
 from peermean.protocol.dealing.records import (
     DealingStore,
     Holding,
@@ -44,12 +42,13 @@ from peermean.protocol.dealing.records import (
     OwnStart,
     SignedEntry,
 )
-from peermean.protocol.dealing.scheme import MAX_EXTRA_USERS, PublicDealing
+from peermean.protocol.dealing.scheme import PublicDealing
 from peermean.protocol.dealing.structures import Commitment, EntryRequest
 from peermean.protocol.manifest.model import get_lane_mask_candidates
 from peermean.protocol.phases.contribution.directory import CertificateDirectory
-from peermean.protocol.phases.contribution.encryption import SEEDS_PURPOSE, decrypt_payload, encrypt_payload
+from peermean.protocol.phases.contribution.encryption import SEEDS_PURPOSE, decrypt_payload
 from peermean.protocol.phases.contribution.late_bindings import BindingIssuer
+from peermean.protocol.phases.contribution.mask_issuer import MaskIssuer
 from peermean.protocol.phases.contribution.mask_justifier import MaskJustifier
 from peermean.protocol.phases.contribution.messages import (
     Abstention,
@@ -60,7 +59,9 @@ from peermean.protocol.phases.contribution.messages import (
     EntryReceipt,
     MaskChallenge,
     MaskOffer,
+    MaskRequest,
 )
+from peermean.protocol.phases.contribution.progress import ProgressTimer
 from peermean.protocol.phases.contribution.receipts import ReceiptCollector
 from peermean.protocol.phases.contribution.role_assigner import RoleAssigner
 from peermean.protocol.phases.contribution.rounds import Round, is_isolated, require_dealer, require_member
@@ -84,16 +85,11 @@ class Dealer(Step):
         self.records = records
         self.scheme = scheme = records.scheme
         self.holders = scheme.get_holders(context.own_index)
-        self.users = scheme.get_mask_users(context.own_index)
+        self.masks = MaskIssuer(context, scheme)
         self.issuers = scheme.get_mask_issuers(context.own_index)
-        self._extra_users: tuple[int, ...] = ()
+        self.on_blocked: Callback = lambda: None
+        self._is_guest = is_guest(context.roster, context.own_index)
         self._active_issuers = self.issuers if context.is_retry else self.holders
-        self._receivers = self.holders
-        self._allowed_users: tuple[int, ...] = ()
-        if is_guest(context.roster, context.own_index):
-            self._receivers += (get_vertex(context.roster, context.own_index),)
-        else:
-            self._allowed_users = context.roster.mask_users[context.own_index]
         self._directory = directory
         self._on_report = on_report
         self._offers: dict[int, OfferedMask] = {}
@@ -103,21 +99,29 @@ class Dealer(Step):
         self._rounds = tuple(Round(context, self._timer, self.holders) for _ in range(3))
         self._offer_round, self._challenge_round, self._certificate_round = self._rounds
         self._offer_round.peers = set(self._active_issuers)
-        self._progress_count = 0
+        self._challenge_round.peers = set(self.masks.recipients)
+        self._progress = ProgressTimer(context, self._timer, lambda: self.on_blocked(), self._handle_stall)
+        self._certificate_round.on_shortage = self._progress.expect_answers
         self._abstainers: set[int] = set()
         self._assigner: RoleAssigner | None = None
         self._binder: BindingIssuer | None = None
-        self._certified_message: DealingCertified | None = None
         self._entry_receipts: ReceiptCollector | None = None
         self._challenge_seed: bytes | None = None
         self._is_witnessed = False
         self._on_witnessed: Callback | None = None
+        self._pending_submissions: Submissions | None = None
+        self._mask_count = len(self.holders)
+        """How many masks of holders the entry uses, or may yet use."""
+        self._has_entry = False
         self.is_in_progress = False
+        self.is_abandoned = False
+        self._is_issuing = False
         self._has_reported = False
         self._is_stopped = False
 
     def get_handlers(self) -> Handlers:
         return {
+            MaskRequest: self._handle_mask_request,
             MaskOffer: self._handle_offer,
             MaskChallenge: self._handle_challenge,
             DealingReceipt: self._handle_receipt,
@@ -127,11 +131,36 @@ class Dealer(Step):
             Abstention: self._handle_abstention,
         }
 
+    @property
+    def has_begun(self) -> bool:
+        """Whether this process or an earlier one has."""
+        return self.records.load_record(self.context.own_index, OwnStart) is not None
+
+    @property
+    def may_finish(self) -> bool:
+        return self.is_in_progress and not is_isolated(self.context, self.holders)
+
+    @property
+    def is_blocked(self) -> bool:
+        """Whether absent or silent peers now keep this dealing from an entry with F + 1 masks."""
+        return (
+            self._mask_count <= FAULT_BOUND
+            or self._progress.is_overdue
+            or not (self._has_entry or self.may_finish)
+        )
+
+    @property
+    def has_spare_mask(self) -> bool:
+        return self._is_issuing and self.masks.has_spare_mask and not self.is_blocked
+
     def handle_peer_change(self) -> None:
         if not self.is_in_progress:
             return
         if is_isolated(self.context, self.holders):
+            self.on_blocked()  # First, so that the report announces the dealing as a guest.
             self._report_abstention()
+        elif self._pending_submissions is not None:
+            self._begin_rounds(self._pending_submissions)
         for protocol_round in self._rounds:
             protocol_round.check_progress()
         if self._assigner is not None:
@@ -143,26 +172,24 @@ class Dealer(Step):
             holder for holder in self.holders if holder not in self._offers and holder not in self._abstainers
         ]
 
-    def choose_users(self, guests: tuple[int, ...]) -> None:
-        """In a retry, before `start` or `resume`: add the ring's users and `guests`."""
-        self._extra_users = (self._allowed_users[len(self.holders) :] + guests)[:MAX_EXTRA_USERS]
-        self.users = self.scheme.get_mask_users(self.context.own_index, self._extra_users)
-        self._challenge_round.peers = set(self.users)
-
     def start(self, submissions: Submissions) -> None:
-        """Run the rounds, unless an earlier process has started them."""
+        """Run the rounds once 2F + 1 holders are up, unless an earlier process has started them."""
         context = self.context
         if self._is_stopped:
             return
-        if self.records.load_record(context.own_index, OwnStart) is not None:
+        if self.has_begun:
             self.resume()
             return
-        self.is_in_progress = True
-        master_seed = context.generate_random_bytes(SEED_SIZE)
-        self.records.store_record(context.own_index, OwnStart(master_seed))
-        context.call_when_witnessed(self._handle_witnesses)
+        self.is_in_progress, self._pending_submissions = True, submissions
+        if self.may_finish:
+            self._begin_rounds(submissions)
         context.call_soon(self.handle_peer_change)
-        context.call_when_durable(self._guard_callback(self._offer_masks, master_seed, submissions))
+
+    def abandon_start(self) -> None:
+        """Never begin the rounds, for which `start` has lacked the holders so far."""
+        context, self.is_abandoned, self.is_in_progress = self.context, True, False
+        self.records.store_record(context.own_index, OwnStart(context.generate_random_bytes(SEED_SIZE)))
+        context.call_soon(self._report_abstention)
 
     def resume(self) -> None:
         """Announce the stored entry certificate, or abstain."""
@@ -178,7 +205,9 @@ class Dealer(Step):
         self.context.call_soon(self._guard_callback(self._announce_entry, own_entry.certificate))
 
     def stop(self) -> None:
-        self._is_stopped, self.is_in_progress = True, False
+        self._is_stopped, self.is_in_progress, self._is_issuing = True, False, False
+        self._pending_submissions = None
+        self._progress.stop()
         for protocol_round in self._rounds:
             protocol_round.cancel()
         if self._assigner is not None:
@@ -204,28 +233,25 @@ class Dealer(Step):
         return encode_sessions(submission is None for submission in submissions)
 
     def send_dealing_certificate(self, dealing: PublicDealing, certificate: DealingCertificate) -> None:
-        message = DealingCertified(certificate, create_excerpt(dealing.header, dealing.challenge_seed))
-        self.context.multicast(dealing.users, message)
-        self._certified_message = message
-        for user in dealing.users:
-            self._send_late_binding(user)
+        excerpt = create_excerpt(dealing.header, dealing.challenge_seed)
+        self.masks.send_certificate(DealingCertified(certificate, excerpt))
 
-    def _send_late_binding(self, user: int) -> None:
-        message = self._certified_message
-        if message is not None and self._binder is not None and user in self._binder.bindings:
-            excerpt = replace(message.excerpt, late_binding=self._binder.bindings[user])
-            self.context.send(user, replace(message, excerpt=excerpt))
+    def _begin_rounds(self, submissions: Submissions) -> None:
+        context, self._pending_submissions, self._is_issuing = self.context, None, True
+        master_seed = context.generate_random_bytes(SEED_SIZE)
+        self.records.store_record(context.own_index, OwnStart(master_seed))
+        context.call_when_witnessed(self._handle_witnesses)
+        context.call_when_durable(self._guard_callback(self._offer_masks, master_seed, submissions))
+        if self._is_guest:
+            context.multicast(self.issuers, MaskRequest())
 
     def _offer_masks(self, master_seed: bytes, submissions: Submissions) -> None:
         context = self.context
         has_lane_mask = context.own_index in get_lane_mask_candidates(context.roster, context.rotation_seed)
         builder = self.builder_class(
-            self.scheme, context.own_index, master_seed, has_lane_mask, self._extra_users
+            self.scheme, context.own_index, master_seed, has_lane_mask, self.masks.extra_users
         )
-        issuer_commitment = builder.commit_masks()
-        for item, user in enumerate(self.users, start=FIRST_MASK_ITEM):
-            seeds = encrypt_payload(context, SEEDS_PURPOSE, user, builder.get_item_seeds(item))
-            context.send(user, MaskOffer(issuer_commitment, seeds))
+        self.masks.send_offers(builder)
         context.call_soon(self._guard_callback(self._prepare_input, builder, submissions))
 
     def _prepare_input(self, builder: DealingBuilder, submissions: Submissions) -> None:
@@ -234,7 +260,7 @@ class Dealer(Step):
         circuit = self.context.layout.get_circuit(empty_sessions)
         prover = self.create_prover(circuit, submissions, compute_digest("prover seed", builder.master_seed))
         builder.subtract_items()
-        self._restart_stall_timer()
+        self._progress.record_progress()
         self._offer_round.begin(partial(self._commit_input, builder, prover, empty_sessions))
 
     def _commit_input(self, builder: DealingBuilder, prover: Prover, empty_sessions: bytes) -> None:
@@ -246,14 +272,14 @@ class Dealer(Step):
         for issuer in self._active_issuers:
             context.send(issuer, MaskChallenge(seed if issuer in self._offers else None))
         silent_issuers = set(self._active_issuers) - self._offers.keys()
-        self._challenge_round.peers = set(self.users) - silent_issuers
+        self._challenge_round.peers -= silent_issuers
         self._select_awaited_issuers(set(self._offers))
 
         def prove_input() -> None:
             create_dealing = self._guard_callback(
                 self._create_dealing, builder, commitment, prover.prove(seed)
             )
-            self._restart_stall_timer()
+            self._progress.record_progress()
             self._challenge_round.begin(partial(self._call_when_witnessed, create_dealing))
 
         context.call_soon(self._guard_callback(prove_input))
@@ -267,10 +293,12 @@ class Dealer(Step):
         self._on_witnessed = None if self._is_witnessed else callback
         if self._is_witnessed:
             callback()
+        else:
+            self._progress.expect_commits()
 
     def _create_dealing(self, builder: DealingBuilder, commitment: Commitment, proof: bytes) -> None:
         context = self.context
-        header = builder.create_header(commitment, list(map(self._user_seeds.get, self.users)))
+        header = builder.create_header(commitment, list(map(self._user_seeds.get, self.masks.users)))
         dealing = PublicDealing(self.scheme, context.own_index, header)
         self.records.store_dealing(dealing, builder.difference)
         holding = Holding(dealing, None, derive_block_keys(builder.master_seed))
@@ -279,19 +307,23 @@ class Dealer(Step):
         self._assigner = self.assigner_class(
             context, self._timer, holding, builder.difference, proof, self._user_seeds, on_certificate
         )
-        self._binder = BindingIssuer(context, holding, self._assigner.roles, self._send_late_binding)
-        self._restart_stall_timer()
+        self._assigner.on_exhausted = partial(self._progress.expect_answers, hedge_count=1)
+        self._binder = BindingIssuer(context, holding, self._assigner.roles, self.masks.add_late_binding)
+        self._progress.record_progress()
         self._assigner.start()
 
     def _certify_dealing(self, justifier: MaskJustifier, certificate: DealingCertificate) -> None:
         self._directory.add_dealing_certificate(certificate.dealer, certificate)
         self.send_dealing_certificate(justifier.dealing, certificate)
-        self._restart_stall_timer()
+        self._progress.record_progress()
         self._certificate_round.begin(partial(self._send_request, justifier, certificate))
 
     def _send_request(self, justifier: MaskJustifier, certificate: DealingCertificate) -> None:
         context, dealing, justifications = self.context, justifier.dealing, justifier.justify_masks()
         entry = create_entry(dealing, justifications)
+        self._set_mask_count(sum(map(bool, entry.used_dealings[: len(self.holders)])))
+        if self._is_stopped:
+            return
         statement = compute_entry_statement(context.instance_id, entry)
         self.records.store_record(dealing.dealer, SignedEntry(statement, get_disclosed_seeds(justifications)))
         certificates = (certificate, *justifier.list_used_certificates(justifications))
@@ -300,6 +332,7 @@ class Dealer(Step):
             statement,
             lambda receipts: self._finish_entry(OwnEntry(EntryCertificate(entry, receipts), certificates)),
         )
+        self._progress.record_progress()
         context.multicast(self.holders, EntryRequest(certificate, justifications))
 
     def _finish_entry(self, own_entry: OwnEntry) -> None:
@@ -308,21 +341,25 @@ class Dealer(Step):
 
     def _announce_entry(self, certificate: EntryCertificate) -> None:
         self._directory.add_entry_certificate(self.context.own_index, certificate)
-        self.context.multicast(self._receivers, EntryCertified(certificate))
-        self._has_reported, self.is_in_progress = True, False
+        receivers = dict.fromkeys(self.holders + self.context.neighbors)
+        self.context.multicast(receivers, EntryCertified(certificate))
+        self._has_entry, self._has_reported, self.is_in_progress = True, True, False
+        self._progress.stop()
         self._on_report()
 
-    def _restart_stall_timer(self) -> None:
-        self._progress_count += 1
-        self._timer.call_after_upload(STALL_HEDGES, partial(self._handle_stall, self._progress_count))
+    def _set_mask_count(self, mask_count: int) -> None:
+        """With F or fewer, only a member that issues masks can be counted."""
+        self._mask_count = mask_count
+        if mask_count <= FAULT_BOUND:
+            if self._is_guest:
+                self.stop()
+            self.on_blocked()
 
-    def _handle_stall(self, progress_count: int) -> None:
-        if progress_count == self._progress_count and self.is_in_progress:
-            self._report_abstention()
-            self._restart_stall_timer()
-            if not is_isolated(self.context, self.holders):
-                self._challenge_round.expire()
-                self._certificate_round.expire()
+    def _handle_stall(self) -> None:
+        self._report_abstention()
+        if not is_isolated(self.context, self.holders):
+            self._challenge_round.expire()
+            self._certificate_round.expire()
 
     def _report_abstention(self) -> None:
         """Stop others from waiting for this member. Rounds in progress continue and may still succeed."""
@@ -332,12 +369,22 @@ class Dealer(Step):
             self._on_report()
 
     def _send_abstention(self) -> None:
-        peers = self._receivers + self._active_issuers + self._extra_users
-        self.context.multicast(dict.fromkeys(peers), Abstention())
+        self.context.multicast(dict.fromkeys((*self._active_issuers, *self.masks.recipients)), Abstention())
 
     def _guard_callback(self, function: Callable[[*Arguments], None], *arguments: *Arguments) -> Callback:
         """Return a callback that calls `function` unless this step has been stopped by then."""
         return lambda: None if self._is_stopped else function(*arguments)
+
+    def _handle_mask_request(self, guest_id: int, _message: MaskRequest) -> None:
+        require_dealer(self.context, guest_id, ())
+        require_member(self.context.own_index, self.scheme.get_holders(guest_id))
+        if guest_id in self.masks.recipients or guest_id in self._abstainers:
+            return
+        if self.has_spare_mask:
+            self.masks.assign_spare_mask(guest_id)
+        else:
+            self._abstainers.add(guest_id)
+            self.context.send(guest_id, Abstention())
 
     def _handle_offer(self, sender: int, message: MaskOffer) -> None:
         require_member(sender, self._active_issuers)
@@ -346,19 +393,20 @@ class Dealer(Step):
         seeds = decrypt_payload(self.context, SEEDS_PURPOSE, sender, message.encrypted_seeds)
         if len(seeds) != ITEM_SEEDS_SIZE or len(message.issuer_commitment) != DIGEST_SIZE:
             raise ProtocolViolationError("the mask offer has a field of the wrong size")
-        self._offers[sender] = OfferedMask(message.issuer_commitment, seeds)
+        self._offers[sender] = OfferedMask(message.issuer_commitment, seeds, message.spare_index)
         self._offer_round.record_answer(sender)
 
     def _handle_challenge(self, sender: int, message: MaskChallenge) -> None:
-        require_dealer(self.context, sender, self._allowed_users)
+        require_dealer(self.context, sender, self.masks.users)
         if message.challenge_seed is not None and len(message.challenge_seed) != DIGEST_SIZE:
             raise ProtocolViolationError("the challenge seed has the wrong size")
-        if sender in self._user_seeds:
+        user = self.masks.recipients.get(sender)
+        if user is None or user in self._user_seeds:
             return
-        self._user_seeds[sender] = message.challenge_seed
+        self._user_seeds[user] = message.challenge_seed
         self._challenge_round.record_answer(sender)
-        if self._binder is not None and message.challenge_seed is not None and sender in self.users:
-            self._binder.bind_mask(sender, message.challenge_seed)
+        if self._binder is not None and message.challenge_seed is not None:
+            self._binder.bind_mask(user, message.challenge_seed)
 
     def _handle_binding_receipt(self, sender: int, message: BindingReceipt) -> None:
         require_member(sender, self.holders)
@@ -370,6 +418,8 @@ class Dealer(Step):
         collector = self._assigner if isinstance(message, DealingReceipt) else self._entry_receipts
         if collector is not None:
             collector.add_signature(sender, message.signature)
+        if isinstance(collector, ReceiptCollector) and len(collector.receipts) == FAULT_BOUND + 1:
+            self._progress.expect_answers()
 
     def _handle_dealing_certificate(self, sender: int, message: DealingCertified) -> None:
         require_member(sender, self._active_issuers)
@@ -381,7 +431,7 @@ class Dealer(Step):
         self._certificate_round.record_answer(sender)
 
     def _handle_abstention(self, sender: int, _message: Abstention) -> None:
-        require_dealer(self.context, sender, self.issuers + self._allowed_users)
+        require_dealer(self.context, sender, self.issuers + self.masks.users)
         self._abstainers.add(sender)
         self._offer_round.record_answer(sender)
         self._challenge_round.record_answer(sender)
@@ -390,3 +440,5 @@ class Dealer(Step):
     def _select_awaited_issuers(self, issuers: set[int]) -> None:
         self._certificate_round.peers = issuers - self._abstainers
         self._certificate_round.check_progress()
+        if self._challenge_seed and self._entry_receipts is None and not self._is_stopped:
+            self._set_mask_count(self._certificate_round.count_available_peers())

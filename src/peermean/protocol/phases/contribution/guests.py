@@ -1,18 +1,17 @@
 """Runs the four rounds between a guest and the neighbors of its parent.
 
 Both sides use the ordinary `Dealer` and `Holder`, with the guest ID in place of a member's index. Their
-messages travel inside a `GuestMessage`. A holder serves the first guest ID of each member.
+messages travel inside a `GuestMessage`. A holder serves the first guest ID of each member and parent.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable, Mapping
 from typing import Any, cast
 
 import msgspec
 
 from peermean.decoding import decode_peer_data
-from peermean.protocol.core.dealers import get_holders, get_member, get_vertex, is_guest
+from peermean.protocol.core.dealers import get_holders, get_member, is_guest, remove_nonce
 from peermean.protocol.core.step import (
-    Callback,
     Context,
     Handlers,
     Message,
@@ -22,10 +21,21 @@ from peermean.protocol.core.step import (
 from peermean.protocol.dealing.structures import EntryRequest
 from peermean.protocol.phases.contribution import messages
 from peermean.protocol.phases.contribution.dealer import Dealer
-from peermean.protocol.phases.contribution.messages import Abstention, EntryCertified, GuestMessage
+from peermean.protocol.phases.contribution.messages import (
+    Abstention,
+    EntryCertified,
+    GuestMessage,
+    HolderQuery,
+    HolderReply,
+)
 
 _from_guest_decoder = msgspec.msgpack.Decoder(
-    messages.MaskChallenge | messages.Dealing | EntryRequest | EntryCertified | Abstention
+    messages.MaskRequest
+    | messages.MaskChallenge
+    | messages.Dealing
+    | EntryRequest
+    | EntryCertified
+    | Abstention
 )
 _to_guest_decoder = msgspec.msgpack.Decoder(
     messages.MaskOffer
@@ -39,7 +49,7 @@ _to_guest_decoder = msgspec.msgpack.Decoder(
 class _GuestContext:
     """The member's context, except for these attributes."""
 
-    def __init__(self, context: Context, guest_id: int, live_holders: set[int]) -> None:
+    def __init__(self, context: Context, guest_id: int, live_holders: Collection[int]) -> None:
         self._context = context
         self.own_index = guest_id
         self._live_holders = live_holders
@@ -61,45 +71,55 @@ class _GuestContext:
         """The outbox sees only the envelopes, and keeps them until the instance ends."""
 
 
-def create_guest_context(context: Context, guest_id: int, live_holders: set[int]) -> Context:
+def create_guest_context(context: Context, guest_id: int, live_holders: Collection[int]) -> Context:
     return cast(Context, _GuestContext(context, guest_id, live_holders))
 
 
 class GuestRouter(Step):
-    """Passes a guest's messages to `handlers`, and calls `on_guest_finished` after its last one."""
+    """Passes the messages of guests to `handlers`, and those for this member to its `guest_dealers`."""
 
-    def __init__(self, context: Context, handlers: Handlers, on_guest_finished: Callback) -> None:
+    def __init__(
+        self, context: Context, handlers: Handlers, own_dealer: Dealer, guest_dealers: Mapping[int, Dealer]
+    ) -> None:
         super().__init__(context)
-        self.dealer: Dealer | None = None
-        """That of this member, if it is a guest."""
-        self.finished_guests: set[int] = set()
         self._handlers = handlers
-        self._on_guest_finished = on_guest_finished
+        self._own_dealer = own_dealer
+        self._guest_dealers = guest_dealers
         self._guest_ids: dict[int, int] = {}
+        self._querying_members: set[int] = set()
+        self._is_started = False
 
     def get_handlers(self) -> Handlers:
-        return {GuestMessage: self._handle_envelope}
+        return {HolderQuery: self._handle_query, GuestMessage: self._handle_envelope}
 
-    def handle_peer_change(self) -> None:
-        if self.dealer is not None:
-            self.dealer.handle_peer_change()
+    def start(self) -> None:
+        """Answer queries, now that this member knows whether it deals."""
+        self._is_started = True
+        self._send_replies(sorted(self._querying_members))
+
+    def _send_replies(self, members: Iterable[int]) -> None:
+        for member in members:
+            self.context.send(member, HolderReply(self._own_dealer.has_spare_mask))
+
+    def _handle_query(self, sender: int, _message: HolderQuery) -> None:
+        if set(self.context.neighbors).isdisjoint(self.context.roster.neighbors[sender]):
+            raise ProtocolViolationError(f"this member has no part in a dealing of member {sender}")
+        if sender not in self._querying_members:
+            self._querying_members.add(sender)
+            self._send_replies([sender] * self._is_started)
 
     def _handle_envelope(self, sender: int, envelope: GuestMessage) -> None:
         if get_member(self.context.roster, envelope.guest_id) == sender:
             self._handle_guest_message(sender, envelope.guest_id, envelope.body)
-        elif self.dealer is not None and envelope.guest_id == self.dealer.context.own_index:
+        elif dealer := self._guest_dealers.get(envelope.guest_id):
             message = decode_peer_data(envelope.body, _to_guest_decoder, "message to a guest")
-            self.dealer.get_handlers()[type(message)](sender, message)
+            dealer.get_handlers()[type(message)](sender, message)
 
     def _handle_guest_message(self, member: int, guest_id: int, body: bytes) -> None:
         roster, own_index = self.context.roster, self.context.own_index
         holders = get_holders(roster, guest_id) if is_guest(roster, guest_id) else ()
-        if not holders or own_index not in (get_vertex(roster, guest_id), *holders):
+        if not holders or own_index not in holders + roster.neighbors[member]:
             raise ProtocolViolationError(f"this member has no part in the dealing of guest {guest_id}")
-        if self._guest_ids.setdefault(member, guest_id) != guest_id:
-            return
-        message = decode_peer_data(body, _from_guest_decoder, "message of a guest")
-        self._handlers[type(message)](guest_id, message)
-        if isinstance(message, EntryCertified | Abstention):
-            self.finished_guests.add(guest_id)
-            self._on_guest_finished()
+        if self._guest_ids.setdefault(remove_nonce(roster, guest_id), guest_id) == guest_id:
+            message = decode_peer_data(body, _from_guest_decoder, "message of a guest")
+            self._handlers[type(message)](guest_id, message)

@@ -30,12 +30,15 @@ class _PendingBinding:
 
 
 class BindingIssuer:
-    """Calls `on_binding(user)` once `bindings` has that user. `roles` is the dealer's live assignment."""
+    """Calls `on_binding(user, binding)` once per user. `roles` is the dealer's live assignment."""
 
     def __init__(
-        self, context: Context, holding: Holding, roles: Mapping[int, int], on_binding: Callable[[int], None]
+        self,
+        context: Context,
+        holding: Holding,
+        roles: Mapping[int, int],
+        on_binding: Callable[[int, LateBinding], None],
     ) -> None:
-        self.bindings: dict[int, LateBinding] = {}
         self._context = context
         self._holding = holding
         self._roles = roles
@@ -59,10 +62,9 @@ class BindingIssuer:
         pending.receipts[signer] = verify_receipt(context.roster, statement, signer, message.signature)
         if covers_every_block(roles := tuple(self._roles[holder] for holder in pending.receipts)):
             del self._pending[user]
-            self.bindings[user] = LateBinding(
-                pending.block_fingerprints, tuple(pending.receipts.values()), roles
+            self._on_binding(
+                user, LateBinding(pending.block_fingerprints, tuple(pending.receipts.values()), roles)
             )
-            self._on_binding(user)
 
 
 class BindingHolder(Step):

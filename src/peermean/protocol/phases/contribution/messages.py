@@ -2,7 +2,7 @@
 
 from peermean.protocol.core.certificates import DealingCertificate, EntryCertificate
 from peermean.protocol.core.step import Message
-from peermean.protocol.dealing.structures import DealingHeader, EntryRequest, Excerpt
+from peermean.protocol.dealing.structures import DealingHeader, EntryRequest, Excerpt, SpareIndex
 
 
 class MaskOffer(Message, frozen=True, tag=10):
@@ -10,6 +10,7 @@ class MaskOffer(Message, frozen=True, tag=10):
 
     issuer_commitment: bytes
     encrypted_seeds: bytes
+    spare_index: SpareIndex = 0
 
 
 class MaskChallenge(Message, frozen=True, tag=11):
@@ -87,18 +88,16 @@ class BackupReply(Message, frozen=True, tag=29):
     backups: tuple[RoleBackup, ...]
 
 
-class LiveNeighbors(Message, frozen=True, tag=110):
-    members: tuple[int, ...]
+class HolderQuery(Message, frozen=True, tag=110):
+    """From a member whose dealing is blocked, to those with which it shares a neighbor."""
 
 
-class ParentChoice(Message, frozen=True, tag=111):
-    """`guest_id` is None if the sender deals at its own vertex."""
-
-    guest_id: int | None
+class HolderReply(Message, frozen=True, tag=111):
+    has_spare_mask: bool
 
 
-class GuestList(Message, frozen=True, tag=112):
-    guest_ids: tuple[int, ...]
+class MaskRequest(Message, frozen=True, tag=112):
+    """From a guest to its holders. The answer is an offer or an abstention."""
 
 
 class GuestMessage(Message, frozen=True, tag=113):
@@ -123,8 +122,8 @@ MESSAGE_TYPES: tuple[type[Message], ...] = (
     RoleBackup,
     BackupRequest,
     BackupReply,
-    LiveNeighbors,
-    ParentChoice,
-    GuestList,
+    HolderQuery,
+    HolderReply,
+    MaskRequest,
     GuestMessage,
 )

@@ -1,29 +1,23 @@
 """The contribution step as the session and the agreement see it."""
 
 from collections.abc import Sequence
-from functools import partial
 
 from peermean.protocol.core.certificates import DealingCertificate, EntryCertificate, Receipt
-from peermean.protocol.core.hedge_timer import HedgeTimer
+from peermean.protocol.core.dealers import get_member, is_guest
 from peermean.protocol.core.step import Callback, Context, Step
-from peermean.protocol.core.timeouts import STALL_HEDGES
-from peermean.protocol.dealing.records import DealingStore, OwnEntry, OwnStart
+from peermean.protocol.dealing.records import DealingStore, OwnEntry
 from peermean.protocol.phases.contribution.backups import RoleBackups
 from peermean.protocol.phases.contribution.dealer import Dealer
 from peermean.protocol.phases.contribution.directory import CertificateDirectory
-from peermean.protocol.phases.contribution.guests import GuestRouter, create_guest_context
+from peermean.protocol.phases.contribution.guest_search import GuestSearch
+from peermean.protocol.phases.contribution.guests import GuestRouter
 from peermean.protocol.phases.contribution.holder import Holder
 from peermean.protocol.phases.contribution.late_bindings import BindingHolder
-from peermean.protocol.phases.contribution.parent_selection import ParentSelection, Placement
-from peermean.protocol.phases.contribution.rounds import is_isolated
 from peermean.statistics.submission import Submission
 
 
 class Contribution:
-    """Calls `on_report` when this member gives up, and when its entry is certified, even after that.
-
-    A parent first waits for its guests, whose certificates it attests in its report.
-    """
+    """Calls `on_report` when this member gives up or has an entry, and when that state changes later."""
 
     dealer_class: type[Dealer] = Dealer
     holder_class: type[Holder] = Holder
@@ -33,47 +27,40 @@ class Contribution:
         self._context = context
         self._own_index = context.own_index
         self._on_report = on_report
-        self._timer = HedgeTimer(context)
+        self._reported_progress: bool | None = None
+        """`is_in_progress` at the last report."""
         self._directory = CertificateDirectory(context)
-        self.dealer = self.dealer_class(context, self.records, self._directory, self._handle_report)
+        self.dealer = self.create_dealer(context)
         self.backups = RoleBackups(context, self.records)
         self.holder = self.holder_class(context, self.records, self._directory, self.backups)
-        self._selection = ParentSelection(context, self._create_guest_dealer)
+        self.search = GuestSearch(context, self.dealer, self.create_dealer, self._repeat_report)
         handlers = {**self.dealer.get_handlers(), **self.holder.get_handlers()}
-        self.guests = GuestRouter(context, handlers, self._release_report)
+        self._router = GuestRouter(context, handlers, self.dealer, self.search.dealers)
         self.steps: tuple[Step, ...] = (
             self.dealer,
             self.holder,
             self.backups,
             BindingHolder(context, self.records),
+            self.search,
+            self._router,
         )
-        if context.is_retry:
-            self.steps = (self._selection, self.guests, *self.steps)
-        self._own_guests: tuple[int, ...] = ()
-        self._is_report_due = False
-        self._are_guests_overdue = False
 
     def start(self, submissions: Sequence[Submission | None]) -> None:
         """Deal each session's submission, or a proven empty input for None, or continue to do so."""
-        if self._context.is_retry:
-            may_be_guest = self.records.load_record(self._own_index, OwnStart) is None
-            self._selection.start(may_be_guest, partial(self._start_dealer, submissions))
-        else:
-            self.dealer.start(submissions)
+        self.dealer.start(submissions)
+        self.search.start(submissions)
+        self._router.start()
 
     def resume(self) -> None:
         """Announce the stored entry, or abstain. Unlike `start`, it needs no rollback check."""
-        if self._context.is_retry:
-            self.dealer.choose_users(())
         self.dealer.resume()
+        self._router.start()
 
     def stop(self) -> None:
         """Free what is useless once the manifest is final."""
         self.dealer.stop()
         self.holder.stop()
-        self._selection.stop()
-        if self.guests.dealer is not None:
-            self.guests.dealer.stop()
+        self.search.stop()
 
     @property
     def has_stored_entry(self) -> bool:
@@ -86,8 +73,7 @@ class Contribution:
     @property
     def is_in_progress(self) -> bool:
         """Whether this member may yet get an entry, at its own vertex or as a guest."""
-        dealer = self.guests.dealer or self.dealer
-        return dealer.is_in_progress and not is_isolated(dealer.context, dealer.holders)
+        return self.dealer.may_finish or self.search.is_in_progress
 
     @property
     def complaints(self) -> dict[int, Receipt]:
@@ -105,38 +91,23 @@ class Contribution:
         return self.dealer.list_silent_holders()
 
     def list_guest_certificates(self) -> list[EntryCertificate]:
-        """Return those of this member's guests, or its own as a guest."""
-        own_ids = () if self.guests.dealer is None else (self.guests.dealer.context.own_index,)
-        return list(filter(None, map(self.get_entry_certificate, self._own_guests + own_ids)))
+        """Return those of this member and its neighbors as guests."""
+        roster, members = self._context.roster, (self._own_index, *self._context.neighbors)
+        return [
+            certificate
+            for dealer, certificate in self._directory.entry_certificates.items()
+            if is_guest(roster, dealer) and get_member(roster, dealer) in members
+        ]
 
-    def _start_dealer(self, submissions: Sequence[Submission | None], placement: Placement) -> None:
-        self._own_guests = placement.own_guests
-        self.dealer.choose_users(placement.nearby_guests)
-        if self.guests.dealer is None:
-            self.dealer.start(submissions)
-        else:
-            self.guests.dealer.start(submissions)
-            self.dealer.resume()
-
-    def _create_guest_dealer(self, guest_id: int, live_holders: set[int]) -> None:
-        context = create_guest_context(self._context, guest_id, live_holders)
-        self.guests.dealer = self.dealer_class(context, self.records, self._directory, self._on_report)
-
-    def _list_awaited_guests(self) -> list[int]:
-        if self._are_guests_overdue:
-            return []
-        return [guest for guest in self._own_guests if guest not in self.guests.finished_guests]
+    def create_dealer(self, context: Context) -> Dealer:
+        return self.dealer_class(context, self.records, self._directory, self._handle_report)
 
     def _handle_report(self) -> None:
-        self._is_report_due = True
-        if self._list_awaited_guests():
-            self._timer.call_after_hedges(STALL_HEDGES / 4, self._handle_guest_timeout)
-        self._release_report()
+        if self.own_entry_certificate is not None and not self.dealer.is_blocked:
+            self.search.stop()
+        self._reported_progress = self.is_in_progress
+        self._on_report()
 
-    def _handle_guest_timeout(self) -> None:
-        self._are_guests_overdue = True
-        self._release_report()
-
-    def _release_report(self) -> None:
-        if self._is_report_due and not self._list_awaited_guests():
-            self._on_report()
+    def _repeat_report(self) -> None:
+        if self._reported_progress not in (None, self.is_in_progress):
+            self._handle_report()

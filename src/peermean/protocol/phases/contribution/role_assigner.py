@@ -22,7 +22,7 @@ from peermean.protocol.core.certificates import (
 )
 from peermean.protocol.core.dealers import is_guest
 from peermean.protocol.core.hedge_timer import HedgeTimer
-from peermean.protocol.core.step import Context
+from peermean.protocol.core.step import Callback, Context
 from peermean.protocol.core.timeouts import STALL_HEDGES
 from peermean.protocol.dealing.items import ROLE_BLOCKS
 from peermean.protocol.dealing.records import Holding
@@ -54,6 +54,8 @@ class RoleAssigner:
         self._proof = proof
         self._answered_holders = answered_holders
         self._on_certificate = on_certificate
+        self.on_exhausted: Callback = lambda: None
+        """Called when a wave is due, but too few spare holders are up."""
         self.roles: dict[int, int] = {}
         self._certificate: DealingCertificate | None = None
         self._receipts: dict[int, Receipt] = {}
@@ -123,6 +125,8 @@ class RoleAssigner:
             spares = [holder for holder in self.rank_holders() if not self.context.is_down(holder)]
             if len(spares) + len(self._receipts) >= ROLE_COUNT:
                 self._send_wave(spares)
+            else:
+                self.on_exhausted()
 
     def _send_wave(self, holders: Iterable[int]) -> None:
         self._wave_count += 1

@@ -38,6 +38,8 @@ class Round:
 
     def __init__(self, context: Context, timer: HedgeTimer, holders: Collection[int]) -> None:
         self.peers = set(holders)
+        self.on_shortage: Callback = lambda: None
+        """Called if at most F holders have answered and F more may, since cheaters can then block it."""
         self._context = context
         self._timer = timer
         self._holders = frozenset(holders)
@@ -62,6 +64,11 @@ class Round:
         self._answered.add(peer)
         self.check_progress()
 
+    def count_available_peers(self) -> int:
+        """Return how many holders have answered, or may still."""
+        awaited = self.peers & self._holders - self._answered
+        return len(self._answered & self._holders) + sum(not self._context.is_down(peer) for peer in awaited)
+
     def check_progress(self) -> None:
         is_over = self._is_expired or self.peers <= self._answered
         answer_count = len(self._answered & self._holders)
@@ -79,6 +86,8 @@ class Round:
                 self._timer.call_after_hedges(hedge_count, self._handle_timeout)
         if is_over and self._on_end is not None:
             self._context.call_soon(self._end_round)
+        elif self._on_end and self.count_available_peers() - FAULT_BOUND <= answer_count <= FAULT_BOUND:
+            self.on_shortage()
 
     def _handle_timeout(self) -> None:
         self._is_expired = True

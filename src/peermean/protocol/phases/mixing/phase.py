@@ -66,7 +66,7 @@ class Mixing(SummingStep):
         super().start(manifest, graph)
         context, layout = self.context, self.context.layout
         self.own_vertices = graph.list_vertices(context.own_index)
-        self._heads = np.unique(graph.heads[manifest.dealer_mask]).tolist()
+        self._heads = np.unique(graph.heads[manifest.vertex_mask]).tolist()
         self._lanes.add_stage(layout.select_count_groups(manifest.get_opened_sessions(layout.session_count)))
         if self.own_vertices:
             self._compute_totals()

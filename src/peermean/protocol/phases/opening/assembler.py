@@ -5,7 +5,8 @@
     a guest's dealing:  + difference + pad - (disclosed masks)
 
 Over all dealers this adds up to the inputs of the entries minus the chosen lane masks. The pad of a dealing
-without an entry, and the used masks of a dealing with one, are never opened.
+without an entry, and the used masks of a dealing with one, are never opened. A spare mask that a cheater
+gave to several guests is subtracted once more for each further one.
 """
 
 from collections.abc import Callable, Collection
@@ -32,25 +33,22 @@ def is_entry_dealing(manifest: Manifest, dealer: int, digest: bytes) -> bool:
     return manifest.has_entry(dealer) and manifest.get_dealing_digests(dealer)[0] == digest
 
 
-def list_opened_items(manifest: Manifest, dealing: PublicDealing) -> list[int]:
-    """Return the items of `dealing` that `manifest` opens."""
+def list_opened_items(manifest: Manifest, dealing: PublicDealing) -> dict[int, int]:
+    """Return the items of `dealing` that `manifest` opens, each with its factor in the value."""
     dealer, digest = dealing.dealer, dealing.digest
-    has_entry = is_entry_dealing(manifest, dealer, digest)
-    masks = [
-        item
-        for item, user in enumerate(dealing.users, start=FIRST_MASK_ITEM)
-        if manifest.is_mask_used(dealer, digest, user) != has_entry
-    ]
-    if not has_entry:
-        return masks
-    opens_lane_mask = dealing.has_lane_mask and dealer not in manifest.lane_mask_issuers
-    return [PAD_ITEM, *masks, *([dealing.lane_item] if opens_lane_mask else [])]
+    has_entry = int(is_entry_dealing(manifest, dealer, digest))
+    factors = {PAD_ITEM: has_entry}
+    for item, user in enumerate(dealing.users, start=FIRST_MASK_ITEM):
+        factors[item] = has_entry - manifest.count_mask_uses(dealer, digest, user)
+    if dealing.has_lane_mask and dealer not in manifest.lane_mask_issuers:
+        factors[dealing.lane_item] = has_entry
+    return {item: factor for item, factor in factors.items() if factor}
 
 
 class _DealingAssembler:
     """Gathers the seeds of `items` of one dealing."""
 
-    def __init__(self, dealing: PublicDealing, items: list[int]) -> None:
+    def __init__(self, dealing: PublicDealing, items: dict[int, int]) -> None:
         self.dealing = dealing
         self.items = items
         self.shares: dict[tuple[int, int], Share] = {}
@@ -151,10 +149,11 @@ class ValueAssembler:
         total, pad_blocks = self._take_first_terms()
         added_seeds: list[bytes] = []
         subtracted_seeds = list(self._disclosed_seeds or ())
-        for digest, assembler in self._dealings.items():
-            seeds = added_seeds if digest == self._entry_digest else subtracted_seeds
-            shares = assembler.shares.values()
-            seeds += (item.seed for item in shares if item.item != PAD_ITEM or item.block not in pad_blocks)
+        for assembler in self._dealings.values():
+            for share in assembler.shares.values():
+                if share.item != PAD_ITEM or share.block not in pad_blocks:
+                    factor = assembler.items[share.item]
+                    (added_seeds if factor > 0 else subtracted_seeds).append(share.seed * abs(factor))
         add_expansions(total, b"".join(added_seeds))
         subtract_expansions(total, b"".join(subtracted_seeds))
         return total
