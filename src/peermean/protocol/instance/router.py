@@ -4,7 +4,7 @@ from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from functools import partial
 
-from peermean.protocol.core.frames import InstanceFrame, Relayed, Resend, encode
+from peermean.protocol.core.frames import Gossip, InstanceFrame, Relayed, Resend, encode
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, INSTANCE_ID_SIZE
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.instance.context import Services
@@ -57,8 +57,11 @@ class FrameRouter:
         if slot is not None and self._queued_bytes[sender] < MAX_QUEUED_BYTES_PER_PEER:
             size += QUEUED_FRAME_OVERHEAD_BYTES
             self._queued_bytes[sender] += size
-            # Every member waits for a collector, so its reports and votes precede older instances' work.
-            priority = COLLECTOR_PRIORITY if type(frame) is Relayed else slot.context.priority
+            # Every member waits for a leader, so frames to and from it precede older instances' work.
+            is_urgent = type(frame) is Relayed or (
+                type(frame) is Gossip and len(frame.instance_id) == CONSENSUS_ID_SIZE
+            )
+            priority = COLLECTOR_PRIORITY if is_urgent else slot.context.priority
             inbox = self._inboxes.get(priority)
             if not inbox or len(inbox) == MAX_FRAMES_PER_JOB:
                 inbox = self._inboxes[priority] = deque()

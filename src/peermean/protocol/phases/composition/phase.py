@@ -117,7 +117,8 @@ class CompositionExchange(Step):
         self.clock.start()
         self.clock.disable_timeouts()
         self.context.broadcast(proposal, self.clock.get_leader(proposal.view))
-        self.context.call_soon(self._on_change)
+        # Starting the instance is a long job. Unless the frames leave first, it delays every hop.
+        self.context.call_later(0.0, self._on_change)
 
 
 def _is_new(proposal: CompositionProposal, known: list[CompositionProposal]) -> bool:
