@@ -336,3 +336,17 @@ def test_large_archive_is_verified_weekly_and_not_after_each_start(tmp_path, mon
     monkeypatch.setattr(archiver, "SMALL_ARCHIVE_BYTES", 1000)
     runs = [(0, [5, 500]), (0, [5, 700, 800]), (6, [5, 700]), (8, [5]), (8, [700])]
     assert [asyncio.run(count_verifications(*run)) for run in runs] == [0, 1, 0, 0, 1]
+
+
+@pytest.mark.parametrize("excess_count", [0, 1])
+def test_busy_node_archives_only_a_large_backlog(monkeypatch, excess_count):
+    monkeypatch.setattr(archiver, "INTERVAL_SECONDS", 0)
+    backlog_count = archiver.MAX_BUSY_SESSION_COUNT + excess_count
+    monkeypatch.setattr(archiver, "count_recent_results", lambda *_: backlog_count)
+    node_archiver = archiver.Archiver(mock.Mock())
+    node_archiver._repair_archive, node_archiver.archive_sessions = mock.AsyncMock(), mock.AsyncMock()
+    is_busy = mock.Mock(side_effect=[True, InterruptedError])
+    with pytest.raises(InterruptedError):
+        asyncio.run(node_archiver.run(list, is_busy))
+    expected_calls = [mock.call([], archiver.MAX_RETAINED_SESSION_COUNT)] * excess_count
+    assert node_archiver.archive_sessions.call_args_list == expected_calls

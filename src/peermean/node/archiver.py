@@ -35,6 +35,8 @@ RETAINED_SESSION_COUNT = 40
 MIN_BATCH_SESSION_COUNT = 8
 MAX_RETAINED_SESSION_COUNT = 120
 """Up to this backlog, a pass moves only one batch, which barely delays sessions that start meanwhile."""
+MAX_BUSY_SESSION_COUNT = 160
+"""A larger backlog is reduced while sessions run, so that sustained load never meets one long pass."""
 MAX_DEFERRED_PASS_COUNT = 60
 """Running sessions go first, unless they leave no gap for this many intervals."""
 MAX_COMMIT_BYTES = 4_000_000
@@ -75,7 +77,10 @@ class Archiver:
         while True:
             for _ in range(MAX_DEFERRED_PASS_COUNT):
                 await asyncio.sleep(INTERVAL_SECONDS)
-                if not is_busy():
+                if (
+                    not is_busy()
+                    or count_recent_results(self._store, list_rosters()) > MAX_BUSY_SESSION_COUNT
+                ):
                     break
             try:
                 await self._repair_archive()
