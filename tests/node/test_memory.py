@@ -35,6 +35,19 @@ def test_cycles_are_freed_only_after_an_instance_has_ended(running_count):
     assert second() is not None
 
 
+@pytest.mark.parametrize(
+    ("running_count", "now_seconds"), [(0, 2), (1, memory.BUSY_COLLECTION_INTERVAL_SECONDS)]
+)
+def test_busy_node_defers_a_further_collection(running_count, now_seconds):
+    reclaimer = InstanceReclaimer()
+    reclaimer.reclaim_instances(1, 1, now_seconds=0)
+    cycle = weakref.ref(Cycle())
+    reclaimer.reclaim_instances(2, 1, now_seconds=1)
+    assert cycle() is not None
+    reclaimer.reclaim_instances(2, running_count, now_seconds)
+    assert cycle() is None
+
+
 def test_heap_is_trimmed_only_after_a_long_idle_time(monkeypatch):
     glibc = Mock()
     monkeypatch.setattr(memory, "_glibc", glibc)

@@ -15,6 +15,8 @@ import platform
 import psutil
 
 YOUNG_GENERATION_THRESHOLD = 200_000
+BUSY_COLLECTION_INTERVAL_SECONDS = 8.0
+"""Under sustained load, a collection takes about 25 ms (journal/sustained-load.md)."""
 TRIM_AFTER_IDLE_SECONDS = 5.0
 MIN_TRIMMED_GROWTH_BYTES = 8 << 20
 """The heap is trimmed only if the resident set has grown by this much since the previous trim."""
@@ -42,6 +44,7 @@ class InstanceReclaimer:
 
     def __init__(self) -> None:
         self._reclaimed_count = 0
+        self._next_collection_seconds = 0.0
         self._used_at_seconds = 0.0
         """When an instance last ran, or the resident set was last checked."""
         self._process = psutil.Process()
@@ -50,8 +53,9 @@ class InstanceReclaimer:
     def reclaim_instances(self, ended_count: int, running_count: int, now_seconds: float) -> None:
         """Run a full collection if one is due. `ended_count` counts from the start of the node."""
         has_ended = ended_count > self._reclaimed_count
-        if has_ended:
+        if has_ended and (not running_count or now_seconds >= self._next_collection_seconds):
             self._reclaimed_count = ended_count
+            self._next_collection_seconds = now_seconds + BUSY_COLLECTION_INTERVAL_SECONDS
             gc.collect()
         if has_ended or running_count:
             self._used_at_seconds = now_seconds
