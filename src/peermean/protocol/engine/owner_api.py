@@ -47,7 +47,7 @@ class OwnerApi:
         self._chain = lifecycle.chain
         self._submissions = lifecycle.submissions
         self._is_caught_up = False
-        lifecycle.histories.listeners.append(self._handle_new_history)
+        lifecycle.histories.listeners.append(self._queue_preparation)
 
     @property
     def is_ready(self) -> bool:
@@ -290,18 +290,24 @@ class OwnerApi:
         self._registry.save_record(record)
         self._lifecycle.repair.handle_input_change(record)
         self._services.rollback_detector.record_action(on_witnessed=None)
-        self._services.job_queue.add_job(PREPARATION_PRIORITY, partial(self._prepare_witness, record))
+        self._queue_preparation(record.topic)
 
-    def _handle_new_history(self, topic: str) -> None:
-        """The topic's next session gets other bands, so its prepared witness is obsolete."""
-        if record := next((item for item in self._registry.unfinished.values() if item.topic == topic), None):
-            self._services.job_queue.add_job(PREPARATION_PRIORITY, partial(self._prepare_witness, record))
+    def _queue_preparation(self, topic: str) -> None:
+        self._services.job_queue.add_job(PREPARATION_PRIORITY, partial(self._prepare_witness, topic))
 
-    def _prepare_witness(self, record: SessionRecord) -> None:
-        """Encode the input before its slot starts, when nobody waits for it."""
-        chain, session_id = self._chain, record.session_id
-        is_waiting = chain.eligibility.find_pending_record(session_id) and not chain.find_slot(session_id)
-        if is_waiting and (submission := self._submissions.read_submission(record)):
+    def _prepare_witness(self, topic: str) -> None:
+        """Encode the input of the topic's next session before its slot. Later ones will get other bands."""
+        record = next(
+            (item for item in self._registry.unfinished.values() if item.topic == topic and item.has_input),
+            None,
+        )
+        if (
+            record is None
+            or self._chain.eligibility.may_be_consumed(record)
+            or self._chain.find_slot(record.session_id)
+        ):
+            return
+        if submission := self._submissions.read_submission(record):
             layout = self._chain.queue.parts.build_latest_part(record).layout
             layout.prepare_witness(
                 submission, *derive_input_secrets(self._services.identity, record.session_id)
