@@ -40,7 +40,7 @@ from peermean.protocol.core.frames import (
     WitnessStore,
     encode,
 )
-from peermean.protocol.core.host import Host
+from peermean.protocol.core.host import DeferrableFrame, Host
 from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.core.step import Callback, ProtocolViolationError
 from peermean.protocol.liveness.epoch import Epoch
@@ -300,4 +300,4 @@ class RollbackDetector:
             WitnessStore(progress.counter, record, is_awaited, self._group_index, progress.epoch)
         )
         for peer in self.witnesses:
-            self._host.send_frame(peer, frame)
+            self._host.send_frame(peer, frame if is_awaited else DeferrableFrame(frame))
