@@ -320,12 +320,12 @@ def test_verification_finds_damage_to_a_derived_column(tmp_path, statement):
 
 
 def test_large_archive_is_verified_weekly_and_not_after_each_start(tmp_path, monkeypatch):
-    async def count_verifications(day, uptimes_seconds):
+    async def count_verifications(day, uptimes_seconds, lost_keys=()):
         clock = mock.Mock(
             monotonic=mock.Mock(side_effect=[0, *uptimes_seconds]), time=lambda: 1e9 + day * 86_400
         )
         monkeypatch.setattr(archiver, "time", clock)
-        async with open_store(tmp_path) as store:
+        async with open_store(tmp_path, lost_keys) as store:
             store.archive.verify_files, node_archiver = mock.Mock(), archiver.Archiver(store)
             for _ in uptimes_seconds:
                 await node_archiver._repair_archive()
@@ -336,6 +336,7 @@ def test_large_archive_is_verified_weekly_and_not_after_each_start(tmp_path, mon
     monkeypatch.setattr(archiver, "SMALL_ARCHIVE_BYTES", 1000)
     runs = [(0, [5, 500]), (0, [5, 700, 800]), (6, [5, 700]), (8, [5]), (8, [700])]
     assert [asyncio.run(count_verifications(*run)) for run in runs] == [0, 1, 0, 0, 1]
+    assert asyncio.run(count_verifications(9, [5, 10], lost_keys=["k/outcome/0"])) == 1
 
 
 @pytest.mark.parametrize("excess_count", [0, 1])

@@ -77,8 +77,9 @@ def count_derivations_of_history(period_count, disk_cache):
 
 def test_history_uses_the_precomputed_figures_of_the_latest_periods(tmp_path):
     disk_cache = TopicCache(tmp_path, "1")
-    assert count_precomputed_results(create_topic_sessions(3), disk_cache) == 0
+    assert count_precomputed_results(create_topic_sessions(20), disk_cache) == 0  # Nobody has compared yet.
     assert count_derivations_of_history(20, disk_cache) == 13
+    assert count_precomputed_results(create_topic_sessions(3), disk_cache) == 0
     assert count_precomputed_results(create_topic_sessions(20), disk_cache) == 13
     assert count_derivations_of_history(20, disk_cache) == 0
     assert count_derivations_of_history(22, disk_cache) == 2
@@ -89,6 +90,7 @@ def test_history_uses_the_precomputed_figures_of_the_latest_periods(tmp_path):
 
 def test_damaged_or_unwritable_cache_changes_no_answer(tmp_path):
     disk_cache, path = TopicCache(tmp_path, "1"), tmp_path / topic_cache.CACHE_FILE_NAME
+    path.touch()
     count_precomputed_results(create_topic_sessions(13), disk_cache)
     content, counts = path.read_bytes(), set()
     for offset in random.Random(1).sample([offset for offset, byte in enumerate(content) if byte], 40):
@@ -97,7 +99,10 @@ def test_damaged_or_unwritable_cache_changes_no_answer(tmp_path):
     assert 13 in counts
     path.write_bytes(b"damaged" * 1000)
     assert count_precomputed_results(create_topic_sessions(13), disk_cache) == 13
-    assert count_precomputed_results(create_topic_sessions(13), TopicCache(tmp_path / "missing", "1")) == 0
+    path.unlink()
+    path.mkdir()
+    assert count_precomputed_results(create_topic_sessions(13), disk_cache) == 0
+    assert count_derivations_of_history(13, disk_cache) == 13
 
 
 def test_full_cache_evicts_the_oldest_topic(tmp_path, monkeypatch):

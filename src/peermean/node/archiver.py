@@ -71,6 +71,12 @@ class Archiver:
         self._store = store
         self._start_seconds = time.monotonic()
         self._is_first_pass = True
+        self._follows_damage = bool(store.list_lost_keys(""))
+
+    @property
+    def may_need_repair(self) -> bool:
+        """Until then, each read of a damaged value restarts the node, whereas the repair reports all."""
+        return self._is_first_pass or bool(self._store.archive.damaged_names)
 
     async def run(self, list_rosters: Callable[[], Sequence[Roster]], is_busy: Callable[[], bool]) -> None:
         """Verify, repair and extend the archive until cancelled."""
@@ -118,9 +124,12 @@ class Archiver:
         is_due = (
             age_seconds > VERIFICATION_INTERVAL_SECONDS and uptime_seconds > VERIFICATION_MIN_UPTIME_SECONDS
         )
-        await store.repair_archive(
-            is_due or (self._is_first_pass and store.archive.measure_size() <= SMALL_ARCHIVE_BYTES)
-        )
+        if self._is_first_pass and not is_due:
+            await store.repair_archive(
+                self._follows_damage or store.archive.measure_size() <= SMALL_ARCHIVE_BYTES
+            )
+        else:
+            await store.repair_archive(is_due)
         self._is_first_pass = False
         if is_due:
             store.write(_VERIFICATION_TIME_KEY, b"%d" % time.time())

@@ -91,7 +91,7 @@ class Node:
         await self._archiver.run(lambda: [version.roster for version in self.engines.versions], self._is_busy)
 
     async def run_precomputation(self) -> None:
-        await self.figures.run_precomputation(self._is_busy)
+        await self.figures.run_precomputation(lambda: self._is_busy() or self._archiver.may_need_repair)
 
     async def close(self) -> None:
         """Stop the engines, disconnect, and commit what is queued."""

@@ -71,6 +71,8 @@ class FigureCache:
         self._pending_topics: dict[str, None] = {}
         self._last_finish_seconds = 0.0
         self._is_first_pass = True
+        self._is_in_use = disk_cache.has_file()
+        """Whether the owner has ever requested a comparison. Other nodes spend no CPU on figures."""
         self._has_status_changed = True
 
     def handle_status_change(self, _session_id: str) -> None:
@@ -78,7 +80,7 @@ class FigureCache:
 
     async def load_figures(self, session_ids: Sequence[bytes]) -> list[ResultFigures]:
         """Raise the error of a session without a result."""
-        cache = self._cached_figures
+        cache, self._is_in_use = self._cached_figures, True
         figures = {key: cache[key] for key in session_ids if key in cache}
         if missing_ids := [key for key in session_ids if key not in figures]:
             stored = await asyncio.to_thread(self._disk_cache.read_values, missing_ids)
@@ -108,6 +110,8 @@ class FigureCache:
 
     async def precompute_next_result(self) -> bool:
         """Return whether one was stored."""
+        if not self._is_in_use:
+            return False
         if self._has_status_changed:
             rows = self._sessions.find_finished_rows(self._last_finish_seconds, _RECENT_SESSION_COUNT)
             self._pending_topics |= dict.fromkeys(row.topic for row in rows)

@@ -35,6 +35,9 @@ class TopicCache:
         self._path = directory / CACHE_FILE_NAME
         self._checksum_seed = zlib.crc32(software_version.encode())
 
+    def has_file(self) -> bool:
+        return self._path.exists()
+
     def read_values(self, session_ids: Sequence[bytes]) -> dict[bytes, bytes]:
         def read_entries(connection: sqlite3.Connection) -> dict[bytes, bytes]:
             query = (
@@ -43,7 +46,7 @@ class TopicCache:
             rows = connection.execute(query, session_ids)
             return {row[0]: decompress_value(self._verify_entry(*row), _NO_BASE).data for row in rows}
 
-        return self._run_transaction(read_entries, {}) if self._path.exists() else {}
+        return self._run_transaction(read_entries, {})
 
     def retain_values(self, topic: str, session_ids: Sequence[bytes]) -> list[bytes]:
         """Delete the other values of `topic`, and return those of `session_ids` that are missing."""
