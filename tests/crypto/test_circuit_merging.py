@@ -90,3 +90,14 @@ def test_proof_of_many_sources_is_sublinear_and_as_sound():
     parameters = merge_sources(map(build_bits, range(936, 1064)))[0].circuit.parameters
     assert parameters.proof_size < 5 * single.proof_size
     assert parameters.soundness_bits >= SECURITY_BITS
+
+
+@pytest.mark.parametrize("value", [1, 256, 70_000])
+def test_narrowed_witnesses_merge_to_the_same_rows(value):
+    merged, witnesses = merge_sources(map(build_bits, (4, 6)))
+    witnesses[1].blocks[0][0, 0] = value
+    expected = merged.circuit.build_rows(merged.merge_witnesses(witnesses))
+    for witness in witnesses:
+        witness.narrow_blocks()
+    assert witnesses[0].blocks[0].itemsize == 1
+    assert np.array_equal(merged.circuit.build_rows(merged.merge_witnesses(witnesses)), expected)

@@ -84,16 +84,18 @@ class MergedCircuit:
             return self.circuit.empty_circuit
         return self.circuit.require_zero_outputs(is_zero) if is_zero.any() else self.circuit
 
-    def merge_witnesses(self, witnesses: Iterable[Witness | None]) -> Witness:
+    def merge_witnesses(self, witnesses: Sequence[Witness | None]) -> Witness:
         """Return the witness for the circuit in which the sources with None are restricted."""
-        merged = None
+        if not any(witnesses):
+            return self.circuit.empty_circuit.create_witness()
+        dtypes = {block.dtype for witness in filter(None, witnesses) for block in witness.blocks}
+        merged = Witness(self.circuit.blocks, np.result_type(*dtypes))
         for lane_starts, witness in zip(self._lane_starts, witnesses, strict=True):
             if witness is not None:
-                merged = merged or self.circuit.create_witness()
                 for index, (merged_index, start) in lane_starts.items():
                     values = witness.blocks[index]
                     merged.blocks[merged_index][:, start : start + values.shape[1]] = values
-        return merged or self.circuit.empty_circuit.create_witness()
+        return merged
 
     def insert_output(self, vector: NDArray[Any], index: int, values: NDArray[Any]) -> None:
         """Write `values`, one per output position of source `index` up to its blinding, into `vector`."""

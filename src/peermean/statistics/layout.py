@@ -83,6 +83,7 @@ class Layout(ABC):
     def prepare_witness(self, submission: Submission, random_seed: bytes, member_secret: bytes) -> None:
         """Do the work of the next `build_witness`, which uses it only if it has the same arguments."""
         witness = self.build_witness(submission, random_seed, member_secret)
+        witness.narrow_blocks()
         self._prepared_witness = ((submission.to_bytes(), random_seed, member_secret), witness)
         self.spec.catalog.release_names()
 

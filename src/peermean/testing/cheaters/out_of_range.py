@@ -19,6 +19,7 @@ class ForgingDealer(MaxInputDealer):
 
     def build_witness(self, session_index: int, submission: Submission) -> Witness:
         witness = super().build_witness(session_index, submission)
+        witness.blocks = [block.astype("uint32") for block in witness.blocks]
         self.forge_witness(witness)
         return witness
 
