@@ -12,7 +12,7 @@ The current figures are in [Performance](../docs/performance.md#a-year-of-sessio
 | One SQLite file | Not built. [One flipped bit](store-damage.md) hides records without their names, and a hidden lock is a leak |
 | The same keys in two SQLite files, behind `Store` | Chosen. The protocol sees no tier, and the migration is an ordinary pass of the archiver |
 
-The mirror has all keys but no outcome or history, so it takes 14% of the bytes. Each commit ends with a checkpoint, because damage to a
+The mirror has all keys but no outcome or history, so it takes 14% of the bytes, or 35% for a large carrier. Each commit ends with a checkpoint, because damage to a
 write-ahead log undoes commits silently. A generation number in the log store exposes an old copy of either file.
 
 ## Bytes
@@ -33,6 +33,28 @@ Per session of 2,000 lanes with 1,000 members, 5% of them absent, over 64 period
 - **A large carrier pays for its own data.** With about 900 lanes, submissions and summaries took 2 x 14.6 KB, and the session 66 KB. Summaries then became a series too: 54 KB.
 
 Damage to one value of a series now loses up to 63 later ones, and the outcomes that refer to a lost history. All are fetched again.
+
+### A large carrier
+
+zstd finds repeated bytes, but a cost that moved by 2% repeats none. `storage/compression.py` therefore stores arrays by column. With 1,000 members and 900 served lanes, 54 KB became 37.9 (26.3 with 60 lanes):
+
+| Change | Before, KB | After, KB |
+|---|---|---|
+| History: rows matched by key, floats as decimal integers, differences in byte planes. Transposed bytes alone gave 12.9 | 14.5 | 8.8 |
+| Summary, likewise | 2 x 5.5 | 2 x 2.5 |
+| Submission in byte planes, or against an earlier one if that is smaller. A repeated file takes under 0.2 | 2 x 4.8 | 2 x 3.9 |
+| Totals as indexes into their distinct values | 8.8 | 7.0 |
+| The certificate's 40 digests, with the slot as the outcomes' series (computed) | 1.3 | 0.1 |
+| Unused space around blobs, with pages of 1 KB instead of 4 | 4.9 | 1.8 |
+| zstd level 6 instead of 1, for the whole session | 38.9 | 37.9 |
+
+- **Withheld lanes stayed masked in the outcome,** so they were random bytes: most of the 16 KB of totals with 10 members. They are now zero. A test harness with one constant mask had hidden this.
+- **Unpacking the totals into their sums** gave 9.1 KB, and 5.6 with each sum predicted from the lane's count. Not built: archiving would need the layout, at 3 ms a session. LZMA gave 7.2 and bzip2 9.0.
+- **Deriving the summary from the submission** would save 5 KB. Not built: a lock would depend on two other values, and on the normalization of names.
+- **Differences between submissions by position** were not built, because only the benchmark keeps a lane's position when its catalog changes.
+- **A false 31.9 KB:** the benchmark gives the 40 topics of a slot equal totals, which zstd found in the slot's series. Totals are now never compared with their base. The benchmark's volumes were constant too, and now vary.
+
+The price is CPU. Archiving takes 8 to 9 ms per session on a loaded host, about twice as much. A pass therefore moves 8 sessions, unless the backlog is large.
 
 ## CPU
 
@@ -68,6 +90,26 @@ compression 21% and decompressing dictionaries 9%. Archiving a log of 16,000 sma
 | A search without a match | 31 ms; 24 with `GLOB`; 20 on an index of the text alone | Unchanged. Only FTS5's trigrams would avoid the scan, and they need SQLite 3.34 |
 | A checkpoint | Wrote at least 400 KB of zeros into a log that was already zeroed | Skipped after a process's first one. A small session writes 1.39 and 1.43 MB instead of 2.09 and 2.03, with 800 stored |
 | A submission of 900 lanes, and its summary | 4.8 and 5.7 KB per copy | Unchanged. zstd level 3 gives 5.2 and 5.9, and transposed bytes 4.2 and 6.6 |
+
+Three of those verdicts missed the goals, and were revised. Times are from a host with a load of 25 to 65:
+
+| Cost | Change | Before, ms | After, ms |
+|---|---|---|---|
+| A search without a match | A summary of the topics and words in each 256 rows. A list of all words would not help a rare or old match | 34 | 4 |
+| Sorting a topic's periods, and building a comparison's rows | An index by a stored sort key, and arithmetic by column. Measured together, on a repeated comparison | 44 | 13 |
+| A lane's first history | Stored figures for each topic's last 13 periods, 16 to 30 KB each | 297 | 46 |
+| The same | A cache of the last 24 decompressed blobs and 4 values | 41 | 30 |
+| The first comparison of an old result, in one process | No bounds or influences | 66 to 92 | 54 to 71 |
+| The same, over HTTP | That, and one derivation after the start | 88 | 41 to 56 |
+
+Deriving only the requested lane was the first plan. It cannot reach 50 ms: a lane's position depends on the classes of all lanes, so each period needs the history (1.3 ms),
+the classes (1.1), the reads (1.2) and numpy's overhead for one class (1.4). Storing every result's figures would exceed the goal for bytes.
+The figures are precomputed only once the owner has requested a comparison, because even looking for work took 0.7 ms per node and session in a burst.
+So the very first history takes 180 ms. Precomputation also waits for the archive's repair, since each read of a lost value restarts the node.
+
+Verifying the archive took 25 CPU-seconds after each start, and takes 49 with the smaller pages and the new indexes. It now runs weekly, never in the first 10 minutes,
+and sleeps in SQLite's progress handler: 12% of a core, and the event loop was at most 9 ms late. An archive under 20 MB, or a store with a lost key, is still verified after each start.
+Verifying in slices was not built, because SQLite's integrity check has none. Nothing is archived during the 7 minutes.
 
 ## Outcomes that are fetched while the totals are in transit
 
@@ -108,9 +150,10 @@ The test of archived sessions failed once after SIGKILL. Two differences were th
 - The checks end with the last skipped announcement. Up to 256 outcomes per organizer can then be uncharged. A cheating organizer's second announcement
   hides the real one until forks have spread. Both windows also exist without skipping.
 - Sessions that finished before the upgrade are in no checkpoint, so an empty disk still fetches them in order.
-- The first exact submission after a start loads every summary into the repeat filter, at 0.24 ms each. It yields to the event loop, and the filter's memory is linear.
+- The first exact submission after a start loads every summary into the repeat filter, at 0.24 ms each, or 0.34 to read one of 900 lanes. It yields to the event loop, and the filter's memory is linear.
 - The first run at 150,000 sessions showed 70 MB of memory and 100 MB per checkpoint. Its generator had put two keys per session under a prefix that is never archived.
-  A new kind of per-session key needs its prefix in `node/archiver.py`. The published run reused that store, with those keys moved.
+  A new kind of per-session key needs its prefix in `node/archiver.py`.
 - Linux's `write_bytes` counted 5 MB for a small session whose write calls had 0.85 MB, probably because it counts each dirtied large folio whole. The benchmark counts the calls' bytes.
   At first it included its own health checks, up to 0.7 MB per session. They rose as the host's load fell, which hid the gain from the checkpoints.
-- A stall of 130 ms in the first run did not recur at a load of 9 to 50, where the longest was 20 ms. Its cause is unknown.
+- A stall of 130 ms in the first run did not recur at a load of 9 to 50, where the longest was 20 ms, nor with 150,000 sessions, where it was 44. Its cause is unknown.
+- A member that serves far more than 900 lanes exceeds 40 KB, by 14 bytes a lane.
