@@ -1,16 +1,6 @@
-"""A member's parts in the audit: as a head, as a dealer or holder that attests, and as a receiver of claims.
+"""A member's parts in the audit: head, attesting dealer or holder, and receiver of claims."""
 
-A receiver bypasses a source, and fetches the self-proving parts of its claim, in any of these cases:
-
-- The claim is invalid.
-- The notice is late, or an earlier claim of the source has failed.
-- Most vectors and certificates of the vertex have arrived, and a hedge has passed.
-- In stage 0, the vector could have crossed the slowest supported uplink. Later, three hedges have passed.
-
-A needless bypass costs only traffic, so nothing is remembered across instances.
-"""
-
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from functools import partial
 
 from peermean.crypto.field import FieldVector, encode_vector, sum_vectors
@@ -18,33 +8,20 @@ from peermean.crypto.fingerprint import Challenge
 from peermean.protocol.core.dealers import get_holders, is_guest
 from peermean.protocol.core.step import Context, Message, ProtocolViolationError
 from peermean.protocol.core.terms import Term
-from peermean.protocol.core.timeouts import (
-    CLAIM_ROUND_TRIPS,
-    SOURCE_ROUND_TRIPS,
-)
 from peermean.protocol.manifest.mixing_graph import MixingGraph
 from peermean.protocol.manifest.model import Manifest
+from peermean.protocol.phases.audit.bypassing import ClaimGroup
 from peermean.protocol.phases.audit.claims import Claim, ClusterClaim
 from peermean.protocol.phases.audit.messages import (
     MESSAGE_TYPES,
     Attestation,
-    ClaimCertificate,
     ClaimMessage,
     ClaimRequest,
-    ClaimVector,
     ValueChallenge,
 )
 from peermean.protocol.phases.audit.transfer import ClaimReceiver, ClaimSender
 from peermean.protocol.phases.opening.phase import Opening
 from peermean.protocol.phases.opening.summing_step import SummingStep
-
-MAX_HEDGED_SHARE = 0.25
-"""A hedge starts when a vertex lacks only this share of its vectors and certificates, or only two."""
-
-
-def _bypass_sources(receivers: Iterable[ClaimReceiver]) -> None:
-    for receiver in receivers:
-        receiver.bypass_source()
 
 
 class Audit(SummingStep):
@@ -57,8 +34,7 @@ class Audit(SummingStep):
         """By stage."""
         self._receivers: dict[tuple[int, int], ClaimReceiver] = {}
         """By stage and source."""
-        self._siblings: dict[ClaimReceiver, Sequence[ClaimReceiver]] = {}
-        """Per receiver, all receivers of its vertex and stage, until their hedge starts."""
+        self._groups: dict[ClaimReceiver, ClaimGroup] = {}
         self._sources: set[int] = set()
         self._challenged_dealers: set[int] = set()
 
@@ -128,25 +104,18 @@ class Audit(SummingStep):
 
     def receive_claims(self, receivers: Sequence[ClaimReceiver], needs_requests: bool) -> None:
         """Obtain the claims of one vertex. Its replicas get them without requests."""
-        context, stage = self.context, receivers[-1].claim.stage
+        context, group = self.context, ClaimGroup(self, receivers, needs_requests)
         failed_sources = {item.claim.source for item in self._receivers.values() if item.has_failed}
         for receiver in receivers:
             claim = receiver.claim
             self._receivers[claim.stage, claim.source] = receiver
-            self._siblings[receiver] = receivers
+            self._groups[receiver] = group
             if needs_requests:
                 context.send(claim.source, ClaimRequest(claim.stage))
             if claim.source in failed_sources:
                 receiver.bypass_source()
+        group.start_hedges()
         self.replay_messages()
-        context.call_after_round_trips(
-            SOURCE_ROUND_TRIPS + needs_requests, partial(self._bypass_silent_sources, receivers)
-        )
-        bypass_late_sources = partial(_bypass_sources, receivers)
-        if stage > 0:
-            self.call_after_hedge(CLAIM_ROUND_TRIPS, bypass_late_sources)
-        else:
-            self.call_after_uploads(CLAIM_ROUND_TRIPS, 1, bypass_late_sources)
 
     def handle_message(self, sender: int, message: Message) -> bool:
         match message:
@@ -158,32 +127,13 @@ class Audit(SummingStep):
                 if self.admit_request(sender, message):
                     self._senders[stage].add_receiver(sender)
             case ClaimMessage(stage) if (stage, sender) in self._receivers:
-                self._handle_claim_message(self._receivers[stage, sender], message)
+                receiver = self._receivers[stage, sender]
+                self._groups[receiver].add_message(receiver, message)
             case ClaimMessage() if sender not in self._sources:
                 raise ProtocolViolationError(f"member {sender} sent a claim but is no head or issuer")
             case _:
                 return False
         return True
-
-    def _handle_claim_message(self, receiver: ClaimReceiver, message: ClaimMessage) -> None:
-        if type(message) not in receiver.received_types:
-            try:
-                receiver.add_message(message)
-            finally:
-                self._start_hedge_if_due(receiver)
-
-    def _bypass_silent_sources(self, receivers: Sequence[ClaimReceiver]) -> None:
-        _bypass_sources(item for item in receivers if not item.received_types)
-        self._start_hedge_if_due(receivers[0])
-
-    def _start_hedge_if_due(self, receiver: ClaimReceiver) -> None:
-        siblings, kinds = self._siblings.get(receiver, ()), {ClaimVector, ClaimCertificate}
-        missing_shares = [len(kinds - item.received_types) / 2 for item in siblings if not item.has_failed]
-        max_missing_count = max(MAX_HEDGED_SHARE * len(missing_shares), 1)
-        if min(missing_shares, default=1) < 1 and sum(missing_shares) <= max_missing_count:
-            for item in siblings:
-                del self._siblings[item]
-            self.call_after_hedge(SOURCE_ROUND_TRIPS, partial(_bypass_sources, siblings))
 
     def _create_cluster_claim(self, head: int) -> ClusterClaim:
         return ClusterClaim(self.context, self.manifest, self.graph, head)
