@@ -33,7 +33,7 @@ IDENTITIES, ROSTER = create_members(MEMBER_COUNT, 8, 0)
 SESSION_ID = bytes(32)
 NEIGHBORS = ROSTER.neighbors[0]
 DISTANT_MEMBER = int(ROSTER.get_distances(0).argmax())
-LARGE_MESSAGE = bytes(2 * gossip.MAX_FLOODED_BYTES)
+LARGE_MESSAGE = bytes(2 * gossip.MAX_BACKUP_COPY_BYTES)
 LARGE_BODY = encode(LARGE_MESSAGE)
 LARGE_DIGEST = blake3(LARGE_BODY).digest()
 

@@ -26,7 +26,8 @@ from peermean.protocol.core.step import Context, ProtocolViolationError
 from peermean.protocol.core.timeouts import SOURCE_ROUND_TRIPS
 from peermean.protocol.delivery.outbox import Outbox
 
-MAX_FLOODED_BYTES = 6144
+MAX_FLOODED_BYTES = 1024
+MAX_BACKUP_COPY_BYTES = 6144
 """Covers the result certificate of the largest batch, for which a request would add to the tail latency."""
 MAX_SHORTCUT_BYTES = 2**20
 """Sending more than this to the grandchildren together takes longer than the hop that it saves."""
@@ -68,7 +69,6 @@ class Broadcaster:
             prefix = encode_gossip_prefix(context.instance_id, origin, are_children_served=True)
         offer, holders = encode(GossipOffer(context.instance_id, origin, digest)), self._holders[digest]
         receivers = []
-        redundant_frame = prefix + body if is_small else offer
         for neighbor in context.neighbors:
             if neighbor in holders:
                 # The neighbor has the message, but needs the offer again if it restarts.
@@ -76,9 +76,11 @@ class Broadcaster:
             elif neighbor in children and not are_children_served:
                 receivers.append(neighbor)
             elif self._sort_parents(neighbor, origin)[1] == context.own_index:
-                self._outbox.send(neighbor, Gossip, redundant_frame)
+                self._outbox.send(
+                    neighbor, Gossip, prefix + body if len(body) <= MAX_BACKUP_COPY_BYTES else offer
+                )
             else:
-                self._outbox.send(neighbor, Gossip, DeferrableFrame(redundant_frame))
+                self._outbox.send(neighbor, Gossip, DeferrableFrame(prefix + body if is_small else offer))
         if receivers:
             self._outbox.multicast(tuple(receivers), Gossip, LazyFrame(prefix, message))
 
