@@ -54,9 +54,11 @@ class NodeHost:
         self._store.call_when_durable(lambda: self._scheduler.run_callback(callback))
 
     def call_later(self, delay_seconds: float, callback: Callable[[], None]) -> None:
-        self._loop.call_later(
-            delay_seconds + _TIMER_RESOLUTION_SECONDS, self._scheduler.run_callback, callback
-        )
+        loop, run_callback = self._loop, self._scheduler.run_callback
+        if delay_seconds > 0:
+            loop.call_later(delay_seconds + _TIMER_RESOLUTION_SECONDS, run_callback, callback)
+        else:  # Two iterations include a read of the sockets, and need no wakeup.
+            loop.call_soon(loop.call_soon, run_callback, callback)
 
     def get_monotonic_seconds(self) -> float:
         # The scheduler's deliberate sleep must not look like a backlog or a starved process.
