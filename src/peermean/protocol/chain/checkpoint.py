@@ -27,7 +27,7 @@ class Checkpoint(msgspec.Struct, array_like=True, frozen=True):
     shortfall_counts: tuple[tuple[bytes, int], ...] = ()
     """Per session that is not consumed, the number of manifests in which it had too few inputs."""
     retry_count: int = 0
-    """The number of consecutive slots that have decided only to retry."""
+    """The number of consecutive retries. A slot for cancellations alone is none."""
     has_many_absences: bool = False
     """Whether the latest manifest lacked so many entries that the next needs ring masks and guests too."""
 

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from peermean.membership.roster import Roster
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.instance.results import SessionProgress
-from peermean.protocol.instance.session_part import SessionPart
+from peermean.protocol.instance.session_part import Batch, SessionPart
 from peermean.protocol.phases.composition.messages import Composition, Participant
 from peermean.protocol.sessions.history import HistoryStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord
@@ -43,6 +43,8 @@ class PartLoader:
         self._registry = registry
         self._histories = histories
         self._unused_parts: dict[bytes, SessionPart] = {}
+        self.unopened_batch: Batch | None = None
+        """That of the latest slot, if it opened nothing."""
 
     def has_sources(self, composition: Composition) -> bool:
         """Return whether this member has every announcement and history of `composition`."""
@@ -63,9 +65,21 @@ class PartLoader:
 
     def discard_part(self, session_id: bytes) -> None:
         self._unused_parts.pop(session_id, None)
+        if self.unopened_batch and session_id in self.unopened_batch.layout.session_ids:
+            self.unopened_batch = None
 
-    def take_parts(self, composition: Composition) -> list[SessionPart] | None:
-        """Return the parts for one instance, which consumes them, or None if they cannot share one."""
+    def list_unopened_participants(self, records: Sequence[SessionRecord]) -> tuple[Participant, ...]:
+        """Return those of `unopened_batch`, if they are distinct `records` with their latest histories."""
+        participants = self.unopened_batch.participants if self.unopened_batch else ()
+        latest = {Participant(item.session_id, self._histories.get_latest_id(item.topic)) for item in records}
+        return participants if len(latest.intersection(participants)) == len(participants) else ()
+
+    def take_batch(self, composition: Composition) -> Batch | None:
+        """Return the batch for one instance, or None if the sessions cannot share one."""
+        if self.unopened_batch and self.unopened_batch.participants == composition.participants:
+            batch, self.unopened_batch = self.unopened_batch, None
+            return batch
+        self.unopened_batch = None
         parts: list[SessionPart] = []
         element_count = 0
         for participant in composition.participants:
@@ -74,7 +88,7 @@ class PartLoader:
             parts.append(self._build_part(participant))
             self.discard_part(participant.session_id)
             element_count += _count_elements(parts[-1])
-        return parts if not parts or can_share_instance(parts) else None
+        return Batch(parts) if can_share_instance(parts) else None
 
     def _build_part(self, participant: Participant) -> SessionPart:
         """The part is kept until a slot takes it, so that the work before the close is not repeated."""

@@ -81,18 +81,14 @@ class SessionQueue:
     def choose_composition(self, eligibility: Eligibility) -> Composition | None:
         """Return what to propose, or None while further closes may follow."""
         records = list(self._iterate_waiting_records(eligibility))
-        if (delay_seconds := self._compute_batching_delay(eligibility, records)) > 0:
-            self._host.call_later(delay_seconds, self._on_timeout)
-            return None
-        parts: dict[Participant, SessionPart] = {}
-        for index, record in enumerate(self._interleave_organizers(records, eligibility.slot_number)):
-            part = self.parts.build_latest_part(record)
-            if can_share_instance([*parts.values(), part]):
-                parts[Participant(record.session_id, part.progress.history_id)] = part
-            elif index - len(parts) >= MAX_SKIPPED_SESSIONS:
-                break
-        ranks = {record.session_id: (record.sequence, record.session_id) for record in records}
-        participants = tuple(sorted(parts, key=lambda item: ranks[item.session_id]))
+        participants: tuple[Participant, ...] = ()
+        if eligibility.checkpoint.retry_count == 1:  # Each member still has the layout of the failed slot.
+            participants = self.parts.list_unopened_participants(records)
+        if not participants:
+            if (delay_seconds := self._compute_batching_delay(eligibility, records)) > 0:
+                self._host.call_later(delay_seconds, self._on_timeout)
+                return None
+            participants = self._select_participants(eligibility, records)
         return Composition(participants, eligibility.needs_retry([item.session_id for item in participants]))
 
     def delay_sessions(self, record: ChainRecord, manifest: Manifest) -> None:
@@ -109,6 +105,19 @@ class SessionQueue:
             else:
                 continue
             self._attempt_times[session.session_id] = self._start_timer(delay_seconds)
+
+    def _select_participants(
+        self, eligibility: Eligibility, records: list[SessionRecord]
+    ) -> tuple[Participant, ...]:
+        parts: dict[Participant, SessionPart] = {}
+        for index, record in enumerate(self._interleave_organizers(records, eligibility.slot_number)):
+            part = self.parts.build_latest_part(record)
+            if can_share_instance([*parts.values(), part]):
+                parts[Participant(record.session_id, part.progress.history_id)] = part
+            elif index - len(parts) >= MAX_SKIPPED_SESSIONS:
+                break
+        ranks = {record.session_id: (record.sequence, record.session_id) for record in records}
+        return tuple(sorted(parts, key=lambda item: ranks[item.session_id]))
 
     def _start_timer(self, delay_seconds: float) -> float:
         self._host.call_later(delay_seconds, self._on_timeout)

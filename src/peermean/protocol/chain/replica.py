@@ -124,8 +124,8 @@ class Chain:
 
     def find_slot(self, session_id: bytes) -> Slot | None:
         """Return the slot that has consumed the session, or else the head if its composition has it."""
-        slots = sorted(self.slots.values(), key=lambda slot: slot.number)
-        return next((slot for slot in slots if session_id in slot.session_ids), None)
+        slots = (slot for slot in self.slots.values() if session_id in slot.session_ids)
+        return min(slots, key=lambda slot: slot.number, default=None)
 
     def is_session_closed(self, record: SessionRecord) -> bool:
         return (
@@ -209,7 +209,9 @@ class Chain:
                 self._end_slot_after_lingering(slot)
             else:
                 slot.update_state()
-        if self._has_work and not self.queue.is_retry_delayed and self._has_capacity():
+        # A proposer that was away may have been replaced, and a second composition would fail the slot.
+        is_delayed = self.queue.is_retry_delayed or self._services.clock.is_resuming
+        if self._has_work and not is_delayed and self._has_capacity():
             self.head.exchange.request_proposal()
         if self.is_active:
             self._services.clock.set_active(True)

@@ -149,10 +149,12 @@ class SlotRules:
                     refusals[session_id] = manifest.describe_shortfall(index, minimum)
                 else:
                     shortfalls.append((session_id, manifest.describe_shortfall(index, minimum)))
+        retry = manifest.columns.retry
+        has_failed = retry is not None and (retry.entry_count is not None or not refusals)
         checkpoint = replace(
             checkpoint,
             shortfall_counts=tuple(shortfall_counts.items()),
-            retry_count=checkpoint.retry_count + (not refusals) if manifest.is_retry else 0,
+            retry_count=checkpoint.retry_count + 1 if has_failed else 0,
             has_many_absences=not manifest.is_retry
             and manifest.entry_count < (1 - RETRY_ABSENT_SHARE) * manifest.roster.member_count,
         ).consume_sessions(map(self._registry.read_required_record, [*opened_ids, *refusals]))

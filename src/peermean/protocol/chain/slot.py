@@ -6,7 +6,7 @@ member starts an instance for the decided one, in which it opens, mixes, audits 
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from functools import partial
+from functools import cached_property, partial
 
 from peermean.protocol.chain.checkpoint import ChainRecord
 from peermean.protocol.chain.eligibility import Eligibility
@@ -60,7 +60,7 @@ class SlotDecision:
     record: ChainRecord
     opened_ids: list[bytes]
 
-    @property
+    @cached_property
     def consumed_ids(self) -> list[bytes]:
         return [*self.opened_ids, *(session_id for session_id, _ in self.record.refusals)]
 
@@ -143,7 +143,8 @@ class Slot(Endpoint):
         self.agreement.consensus.adopt_decision(decision)
         if self.instance and opened_ids and self.instance.context.instance_id == manifest.columns.instance_id:
             self.instance.open_sessions(manifest)
-        else:
+        elif self.instance:
+            self._environment.parts.unopened_batch = None if opened_ids else self.instance.batch
             self._end_instance()
         if record.refusals:
             self._refusals = [
@@ -174,12 +175,12 @@ class Slot(Endpoint):
             return None
         for session_id in composition.session_ids:
             environment.registry.mark_closed(session_id)  # A clock that is set back must not reopen it.
-        parts = environment.parts.take_parts(composition)
-        if parts is None:
+        batch = environment.parts.take_batch(composition)
+        if batch is None:
             self.agreement.handle_dispute()
             return None
         self.instance = environment.instance_class(
-            environment.services, self.number, composition, parts, self._finish_parts
+            environment.services, self.number, composition, batch, self._finish_parts
         )
         environment.router.add_endpoint(self.instance)
         return self.instance

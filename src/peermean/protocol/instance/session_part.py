@@ -1,10 +1,14 @@
-"""A session inside an instance."""
+"""The sessions inside an instance."""
+
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
 from peermean.errors import ConflictError
 from peermean.membership.roster import Roster
+from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.instance.results import SessionOpening, SessionProgress
+from peermean.protocol.phases.composition.messages import Participant
 from peermean.statistics.layout import Layout
 from peermean.statistics.plan import PassTotals, Plan
 from peermean.statistics.spec import SessionSpec
@@ -45,3 +49,17 @@ class SessionPart:
 
     def add_opening(self, opening: SessionOpening) -> None:
         self.progress = replace(self.progress, opening=opening)
+
+
+class Batch:
+    """The compiled layout of `parts`, which it consumes. Instances can reuse it until one has opened it."""
+
+    def __init__(self, parts: Sequence[SessionPart]) -> None:
+        self.parts = parts
+        self.participants = tuple(
+            Participant(part.progress.session_id, part.progress.history_id) for part in parts
+        )
+        self.layout = BatchLayout(
+            [part.layout for part in parts], [item.session_id for item in self.participants]
+        )
+        _ = self.layout.circuit.constraint_system  # Compiled at once, because that frees most of the layout.

@@ -5,14 +5,13 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from peermean.protocol.consensus.decision import Decision
-from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.quorum import encode_bitmap
 from peermean.protocol.core.slots import compute_consensus_id
 from peermean.protocol.core.timeouts import SOURCE_ROUND_TRIPS
 from peermean.protocol.instance.context import InstanceContext, Services
 from peermean.protocol.instance.endpoint import Endpoint
 from peermean.protocol.instance.results import SessionOpening
-from peermean.protocol.instance.session_part import SessionPart
+from peermean.protocol.instance.session_part import Batch, SessionPart
 from peermean.protocol.instance.transitions import Event, Phase, get_next_phase
 from peermean.protocol.manifest.mixing_graph import MixingGraph
 from peermean.protocol.manifest.model import Manifest
@@ -51,16 +50,15 @@ class Instance(Endpoint):
         services: Services,
         slot_number: int,
         composition: Composition,
-        parts: Sequence[SessionPart],
+        batch: Batch,
         on_result: Callable[[Sequence[SessionPart], ResultCertificate], None],
     ) -> None:
-        layout = BatchLayout([part.layout for part in parts], composition.session_ids)
-        _ = layout.circuit.constraint_system  # Compiled at once, because that frees most of the layout.
+        layout = batch.layout
         instance_id = composition.compute_instance_id(compute_consensus_id(services.roster, slot_number))
         context = self.context_class(services, slot_number, instance_id, self.dispatch, layout)
         context.is_retry = composition.is_retry
         super().__init__(context)
-        self.parts = parts
+        self.batch, self.parts = batch, batch.parts
         self.phase = Phase.CONTRIBUTION
         self.phase_started_at_seconds = services.host.get_unix_seconds()
         self.price_decision: Decision | None = None

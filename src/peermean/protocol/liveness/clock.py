@@ -58,10 +58,19 @@ class Clock:
         self._own_peak = _Peak(min_seconds=0.0)
         self._stalled_seconds = 0.0
         self._round_due_at_seconds = self._round_started_at_seconds = host.get_monotonic_seconds()
+        self._resumed_at_seconds = self._round_due_at_seconds
         self._completed_round_trips = 0.0
         self._timers: list[tuple[float, int, Callback]] = []
         self._timer_order = itertools.count()
         self._is_active = False
+
+    @property
+    def is_resuming(self) -> bool:
+        """Whether this member started or ended a long stall within a round trip, and so may lack frames."""
+        return (
+            self._get_stall_seconds() > IDLE_ROUND_SECONDS
+            or self.get_seconds() - self._resumed_at_seconds < self.round_trip_seconds
+        )
 
     def start(self) -> None:
         self._schedule_round(0.0)
@@ -132,10 +141,15 @@ class Clock:
         else:
             self._call_after_io(callback)
 
+    def _get_stall_seconds(self) -> float:
+        now_seconds = self._host.get_monotonic_seconds() - self._stalled_seconds
+        return now_seconds - self._round_due_at_seconds - TOLERATED_LATENESS_SECONDS
+
     def _discount_stall(self) -> None:
         """Remove from the time any delay of the current round."""
-        now_seconds = self._host.get_monotonic_seconds() - self._stalled_seconds
-        stall_seconds = now_seconds - self._round_due_at_seconds - TOLERATED_LATENESS_SECONDS
+        stall_seconds = self._get_stall_seconds()
+        if stall_seconds > IDLE_ROUND_SECONDS:
+            self._resumed_at_seconds = self.get_seconds()
         if stall_seconds > 0:
             self._stalled_seconds += stall_seconds
             self._record_own_delay(stall_seconds)

@@ -1,5 +1,6 @@
 """The composition of a slot, and its signed proposal."""
 
+from functools import cached_property
 from typing import Annotated
 
 import msgspec
@@ -18,13 +19,13 @@ class Participant(msgspec.Struct, array_like=True, frozen=True):
     """The earlier session from which its bands follow, or `b""`."""
 
 
-class Composition(msgspec.Struct, array_like=True, frozen=True):
+class Composition(msgspec.Struct, array_like=True, frozen=True, dict=True):
     """A slot without participants only decides cancellations."""
 
     participants: Annotated[tuple[Participant, ...], msgspec.Meta(max_length=MAX_SESSION_COUNT)] = ()
     is_retry: bool = False
 
-    @property
+    @cached_property
     def session_ids(self) -> list[bytes]:
         return [participant.session_id for participant in self.participants]
 

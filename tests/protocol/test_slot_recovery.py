@@ -1,0 +1,55 @@
+"""What a slot that a fault interrupts costs the next one."""
+
+from unittest.mock import Mock
+
+from peermean.protocol.chain import parts
+from peermean.protocol.core.timeouts import BATCH_IDLE_SECONDS
+from peermean.testing.engine_adapter import describe_frame
+from tests.protocol.chain_support import (
+    MEMBERS,
+    assert_all_counted,
+    create_sessions,
+    create_simulation,
+    get_slot_leader,
+    get_slot_number,
+)
+
+
+def wait_for_dealing(simulation, members):
+    simulation.run_until(
+        lambda: all(simulation.nodes[member].engine.running_instance_count for member in members),
+        step_seconds=0.001,
+    )
+    simulation.run_for(simulation.max_delay_seconds)
+
+
+def test_retry_after_a_restart_of_everybody_reuses_the_layout_although_another_session_waits(monkeypatch):
+    simulation = create_simulation()
+    sessions = create_sessions(simulation, 2)
+    sessions[0].close()
+    wait_for_dealing(simulation, MEMBERS)
+    monkeypatch.setattr(parts, "Batch", Mock(wraps=parts.Batch))
+    for member in MEMBERS:
+        simulation.restart(member)
+    sessions[1].close()
+    assert_all_counted(sessions)
+    assert list(map(get_slot_number, sessions)) == [1, 2]
+    assert parts.Batch.call_count == len(sessions) * len(MEMBERS)
+
+
+def test_replaced_proposer_that_resumes_during_the_dealing_causes_no_retry():
+    simulation = create_simulation()
+    proposer = get_slot_leader(simulation, 0)
+    sessions = create_sessions(simulation, 2)
+    sessions[0].close()
+    simulation.run_for(BATCH_IDLE_SECONDS * 0.9)
+    simulation.pause(proposer)
+    simulation.run_for(BATCH_IDLE_SECONDS)
+    sessions[1].close()
+    simulation.delay_frames(lambda _, __, data: describe_frame(data)[0] == "Report", 4)
+    wait_for_dealing(simulation, simulation.list_live_members())
+    simulation.run_for(2)
+    simulation.resume(proposer)
+    for session in sessions:
+        session.wait_for_result(MEMBERS)
+        assert get_slot_number(session) == 0
