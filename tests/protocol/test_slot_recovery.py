@@ -53,3 +53,18 @@ def test_replaced_proposer_that_resumes_during_the_dealing_causes_no_retry():
     for session in sessions:
         session.wait_for_result(MEMBERS)
         assert get_slot_number(session) == 0
+
+
+def test_certified_member_that_restarts_a_second_after_everybody_else_is_counted():
+    simulation, late_member = create_simulation(), 5
+    sessions = create_sessions(simulation, 1)
+    stop_dropping = simulation.drop_frames(lambda _, __, data: describe_frame(data)[0] == "Report")
+    sessions[0].close()
+    simulation.run_for(0.2)
+    for member in MEMBERS:
+        simulation.restart(member)
+    stop_dropping()
+    simulation.crash(late_member)
+    simulation.call_later(1.5, lambda: simulation.restart(late_member))
+    assert_all_counted(sessions)
+    assert get_slot_number(sessions[0]) == 0

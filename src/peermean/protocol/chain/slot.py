@@ -94,6 +94,7 @@ class Slot(Endpoint):
         self._refusals: list[SessionProgress] = []
         self._awaited_composition: Composition | None = None
         self._has_contributed = False
+        self._is_resumed = bool(self.exchange.proposals)
 
     @property
     def composition(self) -> Composition:
@@ -144,7 +145,8 @@ class Slot(Endpoint):
         if self.instance and opened_ids and self.instance.context.instance_id == manifest.columns.instance_id:
             self.instance.open_sessions(manifest)
         elif self.instance:
-            self._environment.parts.unopened_batch = None if opened_ids else self.instance.batch
+            if not opened_ids and not self.agreement.is_disputed:
+                self._environment.parts.unopened_batch = self.instance.batch
             self._end_instance()
         if record.refusals:
             self._refusals = [
@@ -204,6 +206,10 @@ class Slot(Endpoint):
     def _start_grace_period(self, instance: Instance) -> None:
         periods = self.rules.grace_periods.values()
         grace_seconds = min(max(period.duration_seconds for period in periods), MAX_IN_SLOT_GRACE_SECONDS)
+        if (
+            self._is_resumed
+        ):  # Others may be restarting too, and their neighbors have forgotten their entries.
+            grace_seconds = MAX_IN_SLOT_GRACE_SECONDS
         # An attempt in the extension may be the last, so it also awaits slow members that appear down.
         closed_seconds = min(0.0 if period.is_extended else period.attempt_seconds for period in periods)
         instance.agreement.collector.start_grace_period(grace_seconds, closed_seconds)

@@ -24,9 +24,6 @@ from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.liveness.vote_witnesses import VoteWitnesses
 from peermean.protocol.liveness.witness import Witness, list_witness_groups
 
-STORAGE_CHECK_ROUNDS = 4
-"""How long the disk check waits for neighbors that still have their records."""
-
 
 class Engine:
     slot_class: type[Slot] = Slot
@@ -166,7 +163,7 @@ class Engine:
         self.chain.queue_update()
 
     def _handle_round(self) -> None:
-        lifecycle, has_settled = self.lifecycle, self._clock.round_count > STORAGE_CHECK_ROUNDS
+        lifecycle, has_settled = self.lifecycle, self.services.rollback_detector.has_settled
         for detector in self._vote_witnesses.detectors:
             if not detector.is_checked and has_settled and lifecycle.is_caught_up():
                 # Nobody acts in a slot before a session or a proposal has reached it.

@@ -50,7 +50,6 @@ class _Peak:
 
 class Clock:
     def __init__(self, host: Host, neighbors: Iterable[int], on_round: Callback) -> None:
-        self.round_count = 0
         self.round_trip_seconds = MIN_ROUND_TRIP_SECONDS
         self._host = host
         self._on_round = on_round
@@ -58,7 +57,7 @@ class Clock:
         self._own_peak = _Peak(min_seconds=0.0)
         self._stalled_seconds = 0.0
         self._round_due_at_seconds = self._round_started_at_seconds = host.get_monotonic_seconds()
-        self._resumed_at_seconds = self._round_due_at_seconds
+        self._resumed_at_seconds = -math.inf
         self._completed_round_trips = 0.0
         self._timers: list[tuple[float, int, Callback]] = []
         self._timer_order = itertools.count()
@@ -66,7 +65,7 @@ class Clock:
 
     @property
     def is_resuming(self) -> bool:
-        """Whether this member started or ended a long stall within a round trip, and so may lack frames."""
+        """Whether this member has ended a long stall within a round trip, and so may lack frames."""
         return (
             self._get_stall_seconds() > IDLE_ROUND_SECONDS
             or self.get_seconds() - self._resumed_at_seconds < self.round_trip_seconds
@@ -168,7 +167,6 @@ class Clock:
             self._complete_round()
 
     def _complete_round(self) -> None:
-        self.round_count += 1
         self._completed_round_trips = self.count_round_trips()
         now_seconds = self._round_started_at_seconds = self.get_seconds()
         self._schedule_round(MIN_ROUND_TRIP_SECONDS if self._is_active else IDLE_ROUND_SECONDS)

@@ -15,13 +15,12 @@ from peermean.protocol.core.host import Host
 from peermean.protocol.core.timeouts import (
     DOWN_ROUND_TRIPS,
     IDLE_ROUND_SECONDS,
-    MAX_ROUND_TRIP_SECONDS,
     MIN_ROUND_TRIP_SECONDS,
 )
 from peermean.protocol.liveness.clock import TOLERATED_LATENESS_SECONDS, Clock
 
-NEIGHBOR_SILENCE_SECONDS = 3 * IDLE_ROUND_SECONDS
-REPROBE_SECONDS = MAX_ROUND_TRIP_SECONDS
+PROBE_INTERVAL_SECONDS = 3 * IDLE_ROUND_SECONDS
+"""For a neighbor that nobody waits for, and for a peer that has not answered."""
 PROBE_INTERVAL_SHARE = 0.2
 """Of the time for which a peer has been watched. Probes must not add much to an overload."""
 INCARNATION_SIZE = 8
@@ -95,7 +94,10 @@ class FailureDetector:
         if isinstance(frame, Probe):
             self._host.send_frame(peer, self._reply)
             # The peer's probes make this member's unnecessary, except to measure the round trip.
-            if peer in self._neighbors and now_seconds - state.measured_at_seconds > 2 * REPROBE_SECONDS:
+            if (
+                peer in self._neighbors
+                and now_seconds - state.measured_at_seconds > 2 * PROBE_INTERVAL_SECONDS
+            ):
                 self._send_probe(peer, state, now_seconds)
         elif state.probed_at_seconds is not None:
             self._clock.record_answer(peer, now_seconds - state.probed_at_seconds)
@@ -136,10 +138,10 @@ class FailureDetector:
         return silent_seconds >= self._clock.round_trip_seconds and (
             (state.watched_at_seconds >= state.heard_at_seconds and silent_seconds >= interval_seconds)
             or not state.is_connected
-            or (peer in self._neighbors and silent_seconds >= NEIGHBOR_SILENCE_SECONDS)
+            or (peer in self._neighbors and silent_seconds >= PROBE_INTERVAL_SECONDS)
         )
 
     def _send_probe(self, peer: int, state: PeerState, now_seconds: float) -> None:
-        if state.probed_at_seconds is None or now_seconds - state.probed_at_seconds >= REPROBE_SECONDS:
+        if state.probed_at_seconds is None or now_seconds - state.probed_at_seconds >= PROBE_INTERVAL_SECONDS:
             state.probed_at_seconds = now_seconds
             self._host.send_frame(peer, self._probe)

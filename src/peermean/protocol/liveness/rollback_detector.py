@@ -134,16 +134,20 @@ class RollbackDetector:
         return self.is_ready and self._witness.is_complete
 
     @property
+    def has_settled(self) -> bool:
+        """Whether every live witness has had the time to answer."""
+        return self._host.get_monotonic_seconds() - self._started_at_seconds > LAST_ANSWER_SECONDS
+
+    @property
     def is_probably_current(self) -> bool:
         """Whether the check has long lacked only one answer, and the others show no later record.
 
         They include F of the witnesses of any record, so only F cheaters could hide a rollback. That suffices
         for taking a submission, which no other member sees before the check is complete.
         """
-        elapsed_seconds = self._host.get_monotonic_seconds() - self._started_at_seconds
         reported = self._list_reported_progress()
         is_nearly_complete = len(reported) >= self._get_required_answer_count() - 1
-        return elapsed_seconds > LAST_ANSWER_SECONDS and is_nearly_complete and not self._is_behind(reported)
+        return self.has_settled and is_nearly_complete and not self._is_behind(reported)
 
     @property
     def is_checked(self) -> bool:
