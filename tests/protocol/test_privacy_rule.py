@@ -135,7 +135,10 @@ def test_manifest_needs_a_quorum_of_entries():
 
 def test_padding_of_used_masks_is_zero():
     columns = plan_entries(list_entries()).columns
-    forged = msgspec.structs.replace(columns, used_masks=b"\1" * len(columns.used_masks))
+    forged = msgspec.structs.replace(
+        columns,
+        used_masks=b"\1" * ROSTER.mask_issuer_array.shape[1] * int.from_bytes(columns.entries).bit_count(),
+    )
     with pytest.raises(ProtocolViolationError, match="padding"):
         decode_manifest(ROSTER, msgspec.msgpack.encode(forged))
 

@@ -92,7 +92,8 @@ def _check_entries(manifest: Manifest) -> None:
         _require_condition(decode_sessions(bitmap).any(), "a session bitmap is empty")
     _require_condition(not (manifest.pruned_mask & entry_mask).any(), "an omitted member has an entry")
     mask_count = manifest.entry_count * roster.mask_issuer_array.shape[1]
-    _require_condition(len(manifest.columns.used_masks) == mask_count, "used_masks has the wrong length")
+    _require_condition(len(manifest.columns.used_masks) <= mask_count, "used_masks is too long")
+    _require_condition(not manifest.columns.used_masks.endswith(b"\0"), "used_masks has trailing zeros")
     is_padding = roster.mask_issuer_array == np.arange(roster.member_count)[:, None]
     _require_condition(not manifest.used_masks[is_padding].any(), "used_masks has nonzero padding")
 

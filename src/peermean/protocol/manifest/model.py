@@ -83,7 +83,10 @@ class ManifestColumns(msgspec.Struct, array_like=True, frozen=True):
     extra_dealings: tuple[tuple[int, bytes], ...] = ()
     """Further dealings, as (issuer, digest) in ascending order."""
     used_masks: bytes = b""
-    """Per entry, a row of `Roster.mask_issuer_array`: 0 for no used mask, or k for the k-th dealing."""
+    """Per entry, a row of `Roster.mask_issuer_array`: 0 for no used mask, or k for the k-th dealing.
+
+    It is in column-major order without trailing zeros, so ring masks cost nothing while they are unused.
+    """
     lane_mask_issuers: tuple[int, ...] = ()
     accusations: tuple[Accusation, ...] = ()
     absences: tuple[tuple[int, AbsenceCause], ...] = ()
@@ -136,8 +139,8 @@ class Manifest:
     def used_masks(self) -> NDArray[np.uint8]:
         """The `used_masks` column in the shape of `Roster.mask_issuer_array`, with zero rows outside S."""
         matrix = np.zeros(self.roster.mask_issuer_array.shape, dtype=np.uint8)
-        rows = np.frombuffer(self.columns.used_masks, dtype=np.uint8)
-        matrix[self.entry_mask] = rows.reshape(-1, self.roster.mask_issuer_array.shape[1])
+        data = self.columns.used_masks.ljust(self.entry_count * len(matrix.T), b"\0")
+        matrix[self.entry_mask] = np.frombuffer(data, np.uint8).reshape(len(matrix.T), -1).T
         return matrix
 
     @property
@@ -336,6 +339,7 @@ def build_manifest(
         for user in users:
             used_masks[user][get_mask_issuers(roster, user).index(issuer)] = len(dealings[issuer])
     dealers = sorted(dealings)
+    mask_rows = b"".join(used_masks[entry.member].ljust(width, b"\0") for entry in ordered_entries)
 
     def encode_members(members: Iterable[int]) -> bytes:
         mask = np.zeros(roster.member_count, dtype=np.bool_)
@@ -354,7 +358,7 @@ def build_manifest(
         pruned_members=encode_members(()),
         dealing_digests=b"".join(dealings[dealer][0] for dealer in dealers),
         extra_dealings=tuple((dealer, digest) for dealer in dealers for digest in dealings[dealer][1:]),
-        used_masks=b"".join(used_masks[entry.member].ljust(width, b"\0") for entry in ordered_entries),
+        used_masks=b"".join(mask_rows[column::width] for column in range(width)).rstrip(b"\0"),
         guests=tuple(
             GuestEntry(
                 entry.member,
