@@ -111,6 +111,26 @@ def test_a_repeat_has_mostly_the_same_costs_on_the_shared_lanes(summary, expecte
     assert is_repeat(summary, summarize_costs([100_000, 200_000, 0])) == expected
 
 
+@pytest.mark.parametrize(
+    ("cost", "decimals", "expected"),
+    [(123_456, 2, True), (123_457, 2, False), (12_346, 1, True), (12_347, 1, False), (1234, 0, True)],
+)
+def test_single_shared_lane_is_a_repeat_only_with_the_same_cost_up_to_rounding(cost, decimals, expected):
+    summary = summarize_costs([cost, 7, 7], [True, True, False], decimals)
+    earlier_summary = summarize_costs([123_456, 9, 9], [True, False, True])
+    assert is_repeat(summary, earlier_summary) == is_repeat(earlier_summary, summary) == expected
+
+
+def test_fresh_files_with_few_lanes_are_rarely_repeats_and_their_parts_always_are():
+    generator = np.random.default_rng(1)
+    costs = generator.lognormal(12, 0.1, (300, 40)).astype(int).tolist()
+    lanes = generator.random((300, 40)).argsort()
+    summaries = [summarize_costs(row, (ranks < 3).tolist()) for row, ranks in zip(costs, lanes, strict=True)]
+    assert sum(any(is_repeat(item, earlier) for earlier in summaries[:50]) for item in summaries[50:]) <= 1
+    for row, ranks, summary in zip(costs, lanes, summaries, strict=True):
+        assert is_repeat(summarize_costs(row, ((ranks == 0) | (ranks > 36)).tolist()), summary)
+
+
 @pytest.mark.parametrize("seed", range(40))
 def test_repeat_check_matches_a_direct_count(seed):
     generator = np.random.default_rng(seed)

@@ -23,8 +23,11 @@ from peermean.statistics.catalog import LaneNames
 from peermean.statistics.names import normalize_name
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
+from peermean.statistics.validation import MAX_DECIMALS
 
 RELATIVE_TOLERANCE = 0.001
+MIN_CLOSE_COUNT = 3
+"""Among hundreds of earlier submissions, fewer costs are often within the tolerance by chance."""
 
 _RECORD_TYPE = np.dtype([("lane_key", "<u8"), ("cost", "<f8")])
 _BUCKET_WIDTH = 1.1 * RELATIVE_TOLERANCE
@@ -70,14 +73,27 @@ def _compute_lane_key(name: str) -> bytes:
 
 
 def is_repeat(summary: bytes, earlier_summary: bytes) -> bool:
-    """Return whether more than half of the lanes in both submissions have the same cost within 0.1%."""
+    """Return whether more than half of the lanes in both submissions have the same cost within 0.1%.
+
+    Fewer than MIN_CLOSE_COUNT such costs must be equal up to rounding, or be most of each submission.
+    """
     records, earlier = np.frombuffer(summary, _RECORD_TYPE), np.frombuffer(earlier_summary, _RECORD_TYPE)
     _, indexes, earlier_indexes = np.intersect1d(
         records["lane_key"], earlier["lane_key"], assume_unique=True, return_indices=True
     )
     costs, earlier_costs = records["cost"][indexes], earlier["cost"][earlier_indexes]
     is_close = ~(np.abs(costs - earlier_costs) > RELATIVE_TOLERANCE * np.abs(earlier_costs))  # Or NaN.
+    if is_close.sum() < MIN_CLOSE_COUNT and 2 * is_close.sum() <= max(len(records), len(earlier)):
+        is_close[is_close] = list(map(_may_differ_by_rounding, costs[is_close], earlier_costs[is_close]))
     return 2 * int(is_close.sum()) > len(is_close)
+
+
+def _may_differ_by_rounding(cost: float, other_cost: float) -> bool:
+    """Return whether one cost is the other, rounded up or down to fewer `decimals`, or is unknown."""
+    for decimals in range(MAX_DECIMALS + 1):
+        if round(cost, decimals) == cost or round(other_cost, decimals) == other_cost:
+            return not round(abs(cost - other_cost) * 10**decimals, 6) >= 1
+    return True
 
 
 class RepeatFilter:
