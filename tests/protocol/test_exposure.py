@@ -1,9 +1,11 @@
 """The exposure budget, over years of submissions to one member's store."""
 
 import itertools
+from collections import Counter
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from peermean.errors import RepeatedDataError
 from peermean.protocol.sessions import exposure
@@ -106,25 +108,23 @@ def test_small_changes_earn_no_new_budget(member, name):
     assert member.count_accepted([VARIATIONS[name](index, random) for index in range(100)]) == 60
 
 
-def test_random_halves_of_the_catalog_share_one_budget_per_lane(member):
-    random = np.random.default_rng(1)
-    halves = [{name: cost for name, cost in COSTS.items() if random.random() < 0.5} for _ in range(200)]
-    assert 110 <= member.count_accepted(halves) <= 130
-
-
 def sample_lanes(costs, lane_count, random):
     return {name: costs[name] for name in random.choice(list(costs), lane_count, replace=False).tolist()}
 
 
-@pytest.mark.parametrize(("catalog_size", "lane_count"), [(2000, 400), (2000, 200), (200, 20), (200, 8)])
-def test_small_random_parts_of_the_catalog_share_one_budget_per_lane(member, catalog_size, lane_count):
+@pytest.mark.parametrize(
+    ("catalog_size", "lane_count"), [(200, 100), (2000, 400), (2000, 200), (200, 20), (200, 8)]
+)
+def test_random_parts_of_the_catalog_share_one_budget_per_lane(member, catalog_size, lane_count):
     costs, random, share = (
         generate_costs(1, catalog_size),
         np.random.default_rng(1),
         lane_count / catalog_size,
     )
     parts = [sample_lanes(costs, lane_count, random) for _ in range(round(70 / share))]
-    assert 50 <= share * member.count_accepted(parts) <= 66
+    accepted_count = member.count_accepted(parts)
+    use_counts = Counter(itertools.chain.from_iterable(parts[:accepted_count]))
+    assert max(use_counts.values()) == max(use_counts[name] for name in parts[accepted_count]) == 60
 
 
 def test_small_parts_of_unrelated_costs_do_not_use_up_the_budget_of_each_other(member):
@@ -209,6 +209,14 @@ def test_frequent_costs_survive_the_eviction_of_many_others(monkeypatch):
     assert len(member.node.host.list_keys("lock/exposure/set/")) == 8
 
 
+def test_sets_that_keep_only_a_sample_of_their_lanes_keep_their_counts(member, monkeypatch):
+    monkeypatch.setattr(exposure, "MAX_RECORD_COUNT", 3 * LANE_COUNT)
+    for used_count in range(1, 6):
+        assert {member.submit_costs(generate_costs(seed)).used_count for seed in range(8)} == {used_count}
+    sizes = [len(member.node.host.read(key)) for key in member.node.host.list_keys("lock/exposure/set/")]
+    assert (len(sizes), sum(size > 9 * LANE_COUNT for size in sizes)) == (8, 2)
+
+
 def record_lost_contributions(member, count):
     record = member.create_record()
     for _ in range(count):
@@ -244,3 +252,49 @@ def test_contributions_that_a_disk_lost_are_recovered_from_the_outcomes(is_disk_
     simulation.run_for(20)
     FreightSession(simulation, 3, dense=True, market_seed=1, mode="protected")
     assert [item.used_count for item in node.engine.owner.build_exposure_report().cost_sets] == [4]
+
+
+@pytest.mark.parametrize("ending", ["corrected", "withdrawn", "excluded", "counted"])
+def test_wrong_file_does_not_take_the_lost_contributions_from_the_real_costs(member, ending):
+    record = record_lost_contributions(member, 2)
+    member.submit_costs(generate_costs(1), record)
+    if ending == "withdrawn":
+        member.store.withdraw_submission(record)
+    elif ending == "excluded":
+        member.store.release_lock(record)
+    if ending != "corrected":
+        record = replace(member.create_record(), topic=record.topic, period="2028")
+    assert member.submit_costs(COSTS, record).used_count == 3
+    assert member.submit_costs().used_count == 4
+    assert member.submit_costs(generate_costs(1)).used_count == (4 if ending == "counted" else 1)
+
+
+def test_contributions_that_are_recovered_after_an_upload_count_for_its_costs_in_other_topics(member):
+    member.submit_costs(record=(record := member.create_record()))
+    member.count_accepted([COSTS] * 9)
+    member.store.exposure.record_lost_contribution(record.topic, None)
+    assert member.submit_costs().used_count == 12
+
+
+@pytest.mark.parametrize("lane_count", [2, 10, 45, 200, 1000])
+@pytest.mark.parametrize("jitter", [0, 0.004])
+def test_one_lane_in_changing_catalogs_gets_one_budget(member, lane_count, jitter):
+    costs, random = generate_costs(1, 2000), np.random.default_rng(1)
+    catalogs = [
+        sample_lanes(costs, lane_count - 1, random)
+        | {respell_name("DAL-ATL") + " " * index: 1234.56 * random.lognormal(0, jitter)}
+        for index in range(100)
+    ]
+    assert member.count_accepted(catalogs) == 60
+    assert member.count_accepted([sample_lanes(costs, lane_count, random)]) == 1
+
+
+def test_one_lane_that_joins_several_regional_catalogs_gets_one_budget(member):
+    regions = [dict(list(COSTS.items())[index::10]) for index in range(10)]
+    assert member.count_accepted(regions * 12) == 120
+    assert member.count_accepted([region | {"DAL-ATL": 1234.56} for region in regions] * 12) == 60
+
+
+def test_weekly_topics_that_share_one_lane_with_similar_costs_keep_their_own_budgets(member):
+    regions = [dict(list(COSTS.items())[index::2]) | {"DAL-ATL": 1234 + index} for index in range(2)]
+    assert member.count_accepted(regions * 52) == 104

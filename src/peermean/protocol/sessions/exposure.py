@@ -5,14 +5,18 @@ the contributions to protected sessions into cost sets, whatever their topic (jo
 
 - A contribution joins a matching set with about the same lanes, whose costs then follow it, so a slow drift
   earns no new budget. Otherwise it starts a set.
-- A submission's exposure is the sum over all matching sets, each weighted by the share of the submission's
-  lanes that it covers.
+- A lane's exposure is the number of its contributions in all sets that it repeats. A submission's exposure is
+  that of its most exposed lane, so no choice of catalogs dilutes a lane.
 - Standing submissions may use only half of the budget, unless their owner allows more.
-- Beyond MAX_COST_SET_COUNT sets, the least frequently used one is evicted, with dynamic aging.
-- A contribution that was lost with the disk is known only by its topic, and is charged to that topic's next.
-  It counts as a standing submission, which it may have been.
+- Beyond MAX_RECORD_COUNT lanes in all, the least recently used sets keep only a sample of theirs. Beyond
+  MAX_COST_SET_COUNT sets, the least frequently used one is evicted, with dynamic aging.
+- A contribution that was lost with the disk is known only by its topic. Until it expires, it counts for all
+  costs that go or have gone to that topic, and as a standing submission, which it may have been.
 """
 
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import suppress
 from typing import NamedTuple
 
 import msgspec
@@ -22,17 +26,28 @@ from peermean.crypto.hashing import compute_digest
 from peermean.errors import RepeatedDataError
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.host import LOCK_PREFIX, Host
-from peermean.statistics.cost_samples import CostTable, SampleIndex
+from peermean.statistics.cost_sets import (
+    MAX_USE_COUNT,
+    RECORD_TYPE,
+    SAMPLE_SIZE,
+    CostSetIndex,
+    Records,
+    create_records,
+    merge_records,
+)
 from peermean.statistics.exposure_report import CostSetExposure, Exposure, ExposureReport
 from peermean.statistics.names import normalize_name
 
 WINDOW_DAYS = 365
 SECONDS_PER_DAY = 86_400
 MAX_COST_SET_COUNT = 8192
+MAX_RECORD_COUNT = 2**19
+MAX_EXCESS_USE_COUNT = 1000
+"""A set forgets its oldest contributions beyond the budget plus this."""
 MAX_REPORTED_SET_COUNT = 100
 
 _MIN_JOINING_SHARE = 0.8
-_MAX_TOPIC_COUNT = 4
+_MAX_REPORTED_TOPIC_COUNT = 4
 _SET_PREFIX = f"{LOCK_PREFIX}exposure/set/"
 _LOST_PREFIX = f"{LOCK_PREFIX}exposure/lost/"
 _REVISION_KEY = f"{LOCK_PREFIX}exposure/revision"
@@ -44,31 +59,40 @@ class StandingRequest(NamedTuple):
     max_repeats: int | None
 
 
+class _Use(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    day: int
+    is_standing: bool
+    topic: str
+
+
 class Charge(msgspec.Struct, array_like=True, frozen=True):
     """Identifies a contribution for its refund."""
 
     row: int
     set_id: int
-    day: int
-    is_standing: bool
+    use: _Use
 
 
 class _CostSet(msgspec.Struct, array_like=True):
     set_id: int
-    sample: bytes
-    lane_count: int
     priority: int
     """The priority of the set that it evicted, plus its number of contributions."""
-    topics: list[str] = []
-    daily_counts: dict[int, int] = {}
-    standing_daily_counts: dict[int, int] = {}
+    encoded_records: bytes = b""
+    lane_count: int = 0
+    """Of the latest contribution. A set with fewer records is a sample."""
+    charged_revision: int = 0
+    uses: list[_Use] = []
+
+    @property
+    def records(self) -> Records:
+        return np.frombuffer(self.encoded_records, RECORD_TYPE)
 
 
 class Assessment(NamedTuple):
     """A submission's exposure before it is charged. It is valid until the ledger changes."""
 
     topic: str
-    table: CostTable
+    records: Records
     used_count: int
     standing_count: int
     row: int | None
@@ -88,18 +112,29 @@ class ExposureLedger:
     def assess_submission(self, topic: str, summary: bytes, replaced: Charge | None) -> Assessment:
         """`replaced` is the charge of the submission that this one corrects, which does not count."""
         self._load_index()
-        table = CostTable(summary)
-        used_count = standing_count = float(len(self._list_lost_days(topic)))
-        joined_row = None
-        for row, served_share in self._index.find_matches(table):
+        records = create_records(summary)
+        comparison = self._index.compare_submission(records)
+        rows, positions = np.unique(comparison.rows, return_inverse=True)
+        set_counts, topic_rows, joined_row = np.zeros((2, len(rows))), defaultdict(list), None
+        for position, row in enumerate(rows.tolist()):
             cost_set = self._read_set(row, replaced)
-            assert cost_set is not None
-            covered_share = min(1.0, served_share * cost_set.lane_count / table.lane_count)
-            if min(served_share, covered_share) >= _MIN_JOINING_SHARE:
-                covered_share, joined_row = 1.0, row
-            used_count += covered_share * sum(cost_set.daily_counts.values())
-            standing_count += covered_share * sum(cost_set.standing_daily_counts.values())
-        return Assessment(topic, table, round(used_count), round(standing_count), joined_row)
+            set_counts[:, position] = len(cost_set.uses), sum(use.is_standing for use in cost_set.uses)
+            for lost_key in self._list_lost_keys(cost_set):
+                topic_rows[lost_key].append(row)
+            lanes_per_record = max(1, cost_set.lane_count / self._index.sizes.item(row))
+            shared_count = comparison.shared_counts.get(row, 0) * lanes_per_record
+            if shared_count >= _MIN_JOINING_SHARE * max(cost_set.lane_count, len(records)):
+                joined_row = row
+        lost_counts = np.full(max(1, len(records)), len(self._list_lost_days(_get_lost_key(topic))))
+        for lost_key in topic_rows.keys() - {_get_lost_key(topic)}:
+            lane_indexes = comparison.lane_indexes[np.isin(comparison.rows, topic_rows[lost_key])]
+            lost_counts[lane_indexes] += len(self._list_lost_days(lost_key))
+        max_counts = np.where(comparison.use_counts < MAX_USE_COUNT, comparison.use_counts, np.inf)
+        used_count, standing_count = (
+            int((np.bincount(comparison.lane_indexes, counts, len(lost_counts)) + lost_counts).max())
+            for counts in np.minimum(set_counts[:, positions], max_counts)
+        )
+        return Assessment(topic, records, used_count, standing_count, joined_row)
 
     def check_budget(self, assessment: Assessment, standing: StandingRequest | None) -> None:
         if assessment.used_count >= self._budget:
@@ -118,88 +153,86 @@ class ExposureLedger:
         return Exposure(self._budget, used_count, max(0, self._budget - used_count))
 
     def charge_submission(self, assessment: Assessment, is_standing: bool) -> Charge:
-        topic, table, row, today = assessment.topic, assessment.table, assessment.row, self._get_day()
-        cost_set = None if row is None else self._read_set(row)
-        if row is None or cost_set is None:
-            row, priority = self._select_evicted_row(today)
-            cost_set = _CostSet(self._revision, table.create_sample(), table.lane_count, priority)
-        cost_set.sample = table.update_sample(cost_set.sample)
+        records, row = assessment.records, assessment.row
+        if row is None:
+            priorities = self._priorities * (self._last_days > self._get_day() - WINDOW_DAYS)
+            row = int(priorities.argmin())
+            cost_set = _CostSet(self._revision, priorities.item(row))
+        else:
+            cost_set = self._read_set(row)
+            records = merge_records(records, cost_set.records, len(cost_set.records) < cost_set.lane_count)
+        use = _Use(self._get_day(), is_standing, assessment.topic)
+        cost_set.encoded_records, cost_set.lane_count = records.tobytes(), len(assessment.records)
         cost_set.priority += 1
-        cost_set.topics = list(dict.fromkeys([topic, *cost_set.topics]))[:_MAX_TOPIC_COUNT]
-        _add_count(cost_set.daily_counts, today, 1)
-        _add_count(cost_set.standing_daily_counts, today, int(is_standing))
-        if lost_days := self._list_lost_days(topic):
-            for day in lost_days:
-                _add_count(cost_set.daily_counts, day, 1)
-                _add_count(cost_set.standing_daily_counts, day, 1)
-            self._host.delete_prefix(_get_lost_key(topic))
+        cost_set.charged_revision = self._revision
+        cost_set.uses = [*cost_set.uses, use][-self._budget - MAX_EXCESS_USE_COUNT :]
         self._write_set(row, cost_set)
-        return Charge(row, cost_set.set_id, today, is_standing)
+        self._sample_oldest_sets()
+        return Charge(row, cost_set.set_id, use)
 
     def refund_charge(self, charge: Charge | None) -> None:
-        if charge is None:
-            return
-        self._load_index()
-        if (cost_set := self._read_set(charge.row, charge)) is not None:
-            self._write_set(charge.row, cost_set)
+        if charge is not None:
+            self._load_index()
+            self._write_set(charge.row, self._read_set(charge.row, charge))
 
     def record_lost_contribution(self, topic: str, closes_at: float | None) -> None:
         if closes_at is None or closes_at > (self._get_day() - WINDOW_DAYS) * SECONDS_PER_DAY:
-            lost_count = min(len(self._list_lost_days(topic)) + 1, self._budget)
-            self._host.write(_get_lost_key(topic), encode((lost_count, self._get_day())))
+            lost_count = min(len(self._list_lost_days(key := _get_lost_key(topic))) + 1, self._budget)
+            self._host.write(key, encode((lost_count, self._get_day())))
 
     def build_report(self) -> ExposureReport:
-        exposures = [
-            CostSetExposure(
-                **msgspec.structs.asdict(self.describe_exposure(sum(cost_set.daily_counts.values()))),
-                topics=cost_set.topics,
-                lane_count=cost_set.lane_count,
-                renews_at=(min(cost_set.daily_counts) + WINDOW_DAYS) * SECONDS_PER_DAY,
-            )
-            for _, cost_set in self._read_sets()
-            if cost_set.daily_counts
-        ]
+        exposures = [self._describe_set(cost_set) for _, cost_set in self._read_sets() if cost_set.uses]
         exposures.sort(key=lambda exposure: -exposure.used_count)
         return ExposureReport(self._budget, exposures[:MAX_REPORTED_SET_COUNT])
 
-    def _select_evicted_row(self, today: int) -> tuple[int, int]:
-        """Return the row with the lowest priority, which is 0 without current contributions."""
-        priorities = self._priorities * (self._last_days > today - WINDOW_DAYS)
-        row = int(priorities.argmin())
-        return row, priorities.item(row)
+    def _describe_set(self, cost_set: _CostSet) -> CostSetExposure:
+        days = [use.day for use in cost_set.uses]
+        for lost_key in self._list_lost_keys(cost_set):
+            days += self._list_lost_days(lost_key)
+        topics = list(dict.fromkeys(use.topic for use in reversed(cost_set.uses)))
+        return CostSetExposure(
+            **msgspec.structs.asdict(self.describe_exposure(len(days))),
+            topics=topics[:_MAX_REPORTED_TOPIC_COUNT],
+            lane_count=cost_set.lane_count,
+            renews_at=(min(days) + WINDOW_DAYS) * SECONDS_PER_DAY,
+        )
+
+    def _sample_oldest_sets(self) -> None:
+        while self._index.sizes.sum() > MAX_RECORD_COUNT:
+            rows = np.flatnonzero(self._index.sizes > SAMPLE_SIZE)
+            cost_set = self._read_set(row := int(rows[self._charged_revisions[rows].argmin()]))
+            cost_set.encoded_records = cost_set.records[:SAMPLE_SIZE].tobytes()
+            self._write_set(row, cost_set)
 
     def _load_index(self) -> None:
         revision = int(self._host.read(_REVISION_KEY) or 0)
         if revision != self._revision:
             self._revision = revision
-            self._index = SampleIndex(MAX_COST_SET_COUNT)
-            self._priorities = np.zeros(MAX_COST_SET_COUNT, np.int32)
-            self._last_days = np.zeros(MAX_COST_SET_COUNT, np.int32)
+            self._index = CostSetIndex(MAX_COST_SET_COUNT)
+            self._priorities, self._last_days, self._charged_revisions = np.zeros(
+                (3, MAX_COST_SET_COUNT), int
+            )
             for row, cost_set in self._read_sets():
                 self._index_set(row, cost_set)
 
     def _index_set(self, row: int, cost_set: _CostSet) -> None:
-        self._index.set_sample(row, cost_set.sample)
-        self._priorities[row] = cost_set.priority
-        self._last_days[row] = max(cost_set.daily_counts, default=0)
+        self._index.set_records(row, cost_set.encoded_records if cost_set.uses else b"")
+        self._priorities[row], self._charged_revisions[row] = cost_set.priority, cost_set.charged_revision
+        self._last_days[row] = cost_set.uses[-1].day if cost_set.uses else 0
 
-    def _read_sets(self) -> list[tuple[int, _CostSet]]:
-        rows = (int(key.removeprefix(_SET_PREFIX)) for key in self._host.list_keys(_SET_PREFIX))
-        return [(row, cost_set) for row in rows if (cost_set := self._read_set(row))]
+    def _read_sets(self) -> Iterator[tuple[int, _CostSet]]:
+        rows = sorted(int(key.removeprefix(_SET_PREFIX)) for key in self._host.list_keys(_SET_PREFIX))
+        return ((row, self._read_set(row)) for row in rows)
 
-    def _read_set(self, row: int, refunded: Charge | None = None) -> _CostSet | None:
-        """Return the set without `refunded` and without expired contributions."""
+    def _read_set(self, row: int, refunded: Charge | None = None) -> _CostSet:
+        """Return the set without `refunded` and without expired contributions. A damaged one is empty."""
         stored = self._host.read(f"{_SET_PREFIX}{row}")
-        if stored is None:
-            return None
-        cost_set = _cost_set_decoder.decode(stored)
-        if refunded is not None and (refunded.row, refunded.set_id) == (row, cost_set.set_id):
-            _add_count(cost_set.daily_counts, refunded.day, -1)
-            _add_count(cost_set.standing_daily_counts, refunded.day, -refunded.is_standing)
+        cost_set = _cost_set_decoder.decode(stored) if stored else _CostSet(set_id=-1, priority=0)
+        if refunded and (refunded.row, refunded.set_id) == (row, cost_set.set_id):
+            with suppress(ValueError):
+                cost_set.uses.remove(refunded.use)
         last_expired_day = self._get_day() - WINDOW_DAYS
-        for counts in (cost_set.daily_counts, cost_set.standing_daily_counts):
-            for day in [day for day in counts if day <= last_expired_day]:
-                del counts[day]
+        cost_set.uses = [use for use in cost_set.uses if use.day > last_expired_day]
         return cost_set
 
     def _write_set(self, row: int, cost_set: _CostSet) -> None:
@@ -208,21 +241,21 @@ class ExposureLedger:
         self._host.write(f"{_SET_PREFIX}{row}", encode(cost_set))
         self._index_set(row, cost_set)
 
-    def _list_lost_days(self, topic: str) -> list[int]:
+    def _list_lost_keys(self, cost_set: _CostSet) -> list[str]:
+        """Return the keys of the set's topics that have lost contributions."""
+        return list(filter(self._host.read, set(map(_get_lost_key, {use.topic for use in cost_set.uses}))))
+
+    def _list_lost_days(self, lost_key: str) -> list[int]:
         """Date the unexpired lost contributions evenly over the window before their recovery."""
-        if (stored := self._host.read(_get_lost_key(topic))) is None:
+        if (stored := self._host.read(lost_key)) is None:
             return []
         lost_count, recovery_day = msgspec.msgpack.decode(stored, type=tuple[int, int])
         days = (recovery_day - index * WINDOW_DAYS // lost_count for index in range(lost_count))
-        return [day for day in days if day > self._get_day() - WINDOW_DAYS]
+        last_expired_day = self._get_day() - WINDOW_DAYS
+        return [day for day in days if day > last_expired_day]
 
     def _get_day(self) -> int:
         return int(self._host.get_unix_seconds() // SECONDS_PER_DAY)
-
-
-def _add_count(daily_counts: dict[int, int], day: int, change: int) -> None:
-    if (count := daily_counts.pop(day, 0) + change) > 0:
-        daily_counts[day] = count
 
 
 def _get_lost_key(topic: str) -> str:

@@ -180,7 +180,9 @@ class SubmissionStore:
         lock = self._read_lock(_get_lock_key(record))
         if lock is None:
             self._host.write(_get_lock_key(record), encode(_Lock()))
-        if record.finished_at is not None and not (lock and lock.revision):
+        # The session may count a later submission than a discarded one.
+        if record.finished_at is not None and (not (lock and lock.revision) or self.is_discarded(record)):
+            self.exposure.refund_charge(lock.charge if lock else None)
             self.exposure.record_lost_contribution(record.topic, record.closes_at)
 
     def release_lock(self, record: SessionRecord) -> None:

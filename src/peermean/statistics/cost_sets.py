@@ -1,0 +1,137 @@
+"""Finds the lanes on which a submission repeats earlier sets of costs (journal/exposure-budget.md).
+
+Two costs of a lane are close if they differ by at most TOLERANCE. Unrelated costs often are, so a close cost
+is a repeat only if at least half of the set's shared lanes are close too, and one of these holds:
+
+- The set matches: most shared lanes are close, and those are MIN_CLOSE_LANE_COUNT or most of the submission.
+- The two costs are equal.
+- The lane is close in MIN_CLOSE_SET_COUNT sets, and in most that have it and are not evidently unrelated.
+"""
+
+from typing import NamedTuple
+
+import numba
+import numpy as np
+from numpy.typing import NDArray
+
+from peermean.crypto.modular import compile_kernel
+from peermean.statistics.differencing import decode_summary
+
+TOLERANCE = 0.02
+MIN_CLOSE_LANE_COUNT = 8
+MIN_CLOSE_SET_COUNT = 6
+SAMPLE_SIZE = 32
+MAX_USE_COUNT = 255
+
+RECORD_TYPE = np.dtype([("lane_key", "<u4"), ("cost", "<f4"), ("use_count", "u1")])
+Records = NDArray[np.void]
+"""One per lane. `use_count` is the number of the set's contributions with that lane, up to MAX_USE_COUNT."""
+
+_UNKNOWN_COST = 1e30
+_SLOTS_PER_LANE = 32
+
+
+class Comparison(NamedTuple):
+    """`rows`, `lane_indexes` and `use_counts` have an item for each repeated lane of each set."""
+
+    rows: NDArray[np.int32]
+    lane_indexes: NDArray[np.int32]
+    use_counts: NDArray[np.uint8]
+    shared_counts: dict[int, int]
+    """Per row of a matching set, the number of its records whose lane the submission serves."""
+
+
+def create_records(summary: bytes) -> Records:
+    """The costs determine the order, so an organizer cannot choose the lanes of a sample."""
+    lane_keys, costs = decode_summary(summary)
+    records = np.empty(len(costs), RECORD_TYPE)
+    records["lane_key"], records["use_count"] = lane_keys, 1
+    records["cost"] = np.where(np.isnan(costs), _UNKNOWN_COST, costs)
+    multiplier = records["cost"].view(np.uint32).sum(dtype=np.uint32) | np.uint32(1)
+    return records.take(np.argsort(lane_keys.astype(np.uint32) * multiplier))
+
+
+def merge_records(records: Records, earlier: Records, is_earlier_sampled: bool) -> Records:
+    """Return a set's records after the contribution `records`. A sample may have lacked any of its lanes."""
+    _, indexes, earlier_indexes = np.intersect1d(
+        records["lane_key"], earlier["lane_key"], return_indices=True
+    )
+    merged = records.copy()
+    merged["use_count"] = MAX_USE_COUNT if is_earlier_sampled else 1
+    merged["use_count"][indexes] = np.minimum(earlier["use_count"][earlier_indexes], MAX_USE_COUNT - 1) + 1
+    return np.concatenate([merged, np.delete(earlier, earlier_indexes)])
+
+
+class CostSetIndex:
+    """Holds the records of `row_count` sets in one buffer."""
+
+    def __init__(self, row_count: int) -> None:
+        self.sizes = np.zeros(row_count, np.int64)
+        self._buffer = bytearray()
+
+    def set_records(self, row: int, encoded_records: bytes) -> None:
+        start = int(self.sizes[:row].sum()) * RECORD_TYPE.itemsize
+        self._buffer[start : start + self.sizes.item(row) * RECORD_TYPE.itemsize] = encoded_records
+        self.sizes[row] = len(encoded_records) // RECORD_TYPE.itemsize
+
+    def compare_submission(self, submitted: Records) -> Comparison:
+        records = np.frombuffer(self._buffer, RECORD_TYPE)
+        pairs, shared_counts, close_counts = _join_lanes(submitted, records, self.sizes)
+        rows, indexes, lanes, is_close = pairs.T
+        is_match = (2 * close_counts > shared_counts) & (
+            (close_counts >= MIN_CLOSE_LANE_COUNT) | (2 * close_counts > len(submitted))
+        )
+        close_set_counts = np.bincount(lanes, is_close)
+        is_recurring = (close_set_counts >= MIN_CLOSE_SET_COUNT) & (2 * close_set_counts > np.bincount(lanes))
+        is_repeat = (
+            is_match[rows] | (records["cost"][indexes] == submitted["cost"][lanes]) | is_recurring[lanes]
+        )
+        is_repeat &= (is_close > 0) & (2 * close_counts >= shared_counts)[rows]
+        return Comparison(
+            rows[is_repeat],
+            lanes[is_repeat],
+            records["use_count"][indexes[is_repeat]],
+            {row: shared_counts.item(row) for row in np.flatnonzero(is_match).tolist()},
+        )
+
+
+@compile_kernel(*[numba.from_dtype(RECORD_TYPE)[::1]] * 2, numba.int64[::1])
+def _join_lanes(
+    submitted: Records, records: Records, sizes: NDArray[np.int64]
+) -> tuple[NDArray[np.int32], NDArray[np.int32], NDArray[np.int32]]:
+    """Return the shared lanes, and each set's numbers of shared and of close ones.
+
+    A shared lane has its set's row, its indexes in `records` and `submitted`, and whether it is close. The
+    lanes of a set that is evidently unrelated are omitted.
+    """
+    keys, costs = records["lane_key"], records["cost"]
+    submitted_keys, submitted_costs = submitted["lane_key"], submitted["cost"]
+    mask = (1 << int(np.log2(_SLOTS_PER_LANE * max(len(submitted), 256)))) - 1
+    slots = np.full(mask + len(submitted) + 1, -1, np.int32)
+    for submitted_index, submitted_key in enumerate(submitted_keys):
+        free_slot = submitted_key & mask
+        while slots[free_slot] >= 0:
+            free_slot += 1
+        slots[free_slot] = submitted_index
+    shared_counts, close_counts = np.zeros(len(sizes), np.int32), np.zeros(len(sizes), np.int32)
+    pairs = np.empty((len(records), 4), np.int32)
+    pair_count = 0
+    for row, stop in enumerate(np.cumsum(sizes)):
+        shared_count, close_count = 0, 0
+        for index in range(stop - sizes[row], stop):
+            slot = keys[index] & mask
+            while slots[slot] >= 0 and submitted_keys[slots[slot]] != keys[index]:
+                slot += 1
+            lane = slots[slot]
+            if lane >= 0:
+                is_close = abs(submitted_costs[lane] - costs[index]) <= TOLERANCE * abs(costs[index])
+                end = pair_count + shared_count
+                pairs[end, 0], pairs[end, 1], pairs[end, 2], pairs[end, 3] = row, index, lane, is_close
+                shared_count += 1
+                close_count += is_close
+                if shared_count - 3 * close_count >= 2 * MIN_CLOSE_LANE_COUNT:
+                    break  # In a random order, a set with half of its lanes close gets here once in 2,000.
+        shared_counts[row], close_counts[row] = shared_count, close_count
+        if shared_count < MIN_CLOSE_LANE_COUNT or 2 * close_count >= shared_count:
+            pair_count += shared_count
+    return pairs[:pair_count], shared_counts, close_counts
