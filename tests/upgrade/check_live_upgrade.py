@@ -112,12 +112,15 @@ class UpgradeCheck:
         return status
 
     def wait_for_sessions(self, session_ids):
-        """A session that an earlier release may have opened stays delayed, unless a node has its result."""
+        """Release 0.2.0 leaves a session delayed if 0.1.0 may have opened it and no node has its result."""
         deadline, statuses = time.monotonic() + TIMEOUT_SECONDS, Counter()
         for session_id in session_ids:
             for member in range(MEMBER_COUNT):
                 while (status := self.check_export(member, session_id))["status"] not in ("done", "refused"):
-                    if "another period" in (status.get("reason") or "") and session_id not in self.exports:
+                    if (
+                        "must announce another period" in (status.get("reason") or "")
+                        and session_id not in self.exports
+                    ):
                         break
                     assert time.monotonic() < deadline, (member, status)
                     time.sleep(0.1)

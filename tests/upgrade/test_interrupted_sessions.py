@@ -2,14 +2,26 @@
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from peermean.errors import ConflictError
-from peermean.protocol.core.frames import encode
+from peermean.membership.roster import FAULT_BOUND
+from peermean.protocol.chain.rules import HALF_OPENED_REASON
+from peermean.protocol.core.frames import Close, Finished, OutcomeReply, encode
 from peermean.protocol.instance.context import get_scratch_prefix
+from peermean.protocol.phases.certification.messages import ResultCertificate, compute_result_statement
+from peermean.protocol.sessions import version2
+from peermean.protocol.sessions.announcement import sign_announcement, sign_close
+from peermean.statistics.spec import encode_spec
+from peermean.testing.instance_recorder import InstanceRecorder
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
+from tests.protocol.injection_harness import sign_quorum
 
 MEMBERS = range(12)
+HOLDER = 3
+OTHERS = [member for member in MEMBERS if member != HOLDER]
+VERSION2_REASON = "refused by release 0.2.0"
 
 
 def store_released_close(session, version, locked_members=(), lock_value=(0, None)):
@@ -44,24 +56,101 @@ def test_session_without_a_manifest_finishes_even_without_its_organizer(version,
     assert session.list_counted(session.wait_for_result(MEMBERS[1:])) == list(MEMBERS[1:])
 
 
-@pytest.mark.parametrize("version", [1, 2])
-def test_session_with_a_final_manifest_never_runs_again_and_blocks_no_later_period(version):
+def restart_with_half_opened_session(version=2, absent_members=()):
     simulation = Simulation(len(MEMBERS), seed=1)
-    session = FreightSession(simulation)
+    session = FreightSession(simulation, dense=True)
     store_released_close(session, version, MEMBERS[simulation.roster.quorum - 1 :])
     simulation.nodes[1].disk = {}
-    for member in MEMBERS:
+    for member in sorted(set(MEMBERS) - set(absent_members)):
         simulation.restart(member)
+    return session
+
+
+def create_version2_refusal(session):
+    simulation, session_id = session.simulation, bytes.fromhex(session.id)
+    progress = version2.SessionProgress(session_id, b"", b"", 0, False, (), VERSION2_REASON, True)
+    digests, roster = (progress.compute_digest(),), simulation.roster
+    statement = compute_result_statement(roster, b"", digests)
+    certificate = ResultCertificate(b"", digests, sign_quorum(statement))
+    announcement = sign_announcement(roster, simulation.identities[0], 0, encode_spec(session.spec))
+    return encode(version2.Outcome(roster.roster_id, announcement, progress, certificate))
+
+
+def store_version2_outcome(session):
+    disk = session.simulation.nodes[HOLDER].disk
+    record = msgspec.msgpack.decode(disk.pop(f"unfinished/{session.id}"))
+    disk[f"finished/{session.id}"] = encode(record | {"finished_at": 1.0, "refusal": VERSION2_REASON})
+    disk[f"outcome/{session.id}"] = create_version2_refusal(session)
+
+
+def wait_for_reasons(session, members):
+    session.simulation.wait_until_final(session.id, members)
+    return {session.simulation.nodes[member].engine.owner.get_status(session.id).reason for member in members}
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_half_opened_session_without_an_outcome_is_refused_and_its_data_stays_locked(version):
+    session = restart_with_half_opened_session(version)
+    simulation, recorder = session.simulation, InstanceRecorder(session.simulation)
+    assert wait_for_reasons(session, MEMBERS) == {HALF_OPENED_REASON}
+    assert not any(slot.decided and slot.decided.opened_ids for slot in recorder.slots.values())
+    same_period_id, later_id = (simulation.announce(replace(session.spec, period=item)) for item in "01")
+    for member in MEMBERS:
+        with pytest.raises(ConflictError, match=f"already have a submission in session {session.id}"):
+            simulation.submit(member, same_period_id, session.market.get_submission(member))
+    with pytest.raises(ConflictError, match="mostly repeats"):
+        simulation.submit(2, later_id, session.market.get_submission(2))
+
+
+@pytest.mark.parametrize("has_outcome", [False, True])
+def test_half_opened_session_waits_for_every_member_and_blocks_no_later_period(has_outcome):
+    session = restart_with_half_opened_session(absent_members=[HOLDER])
+    simulation = session.simulation
     later_session = FreightSession(simulation, number=1)
     later_session.close()
-    later_session.wait_for_result(MEMBERS)
-    simulation.run_for(10.0)
-    for node in simulation.nodes:
-        status = node.engine.owner.get_status(session.id)
-        assert status.status == "delayed"
-        assert "must announce another period" in status.reason
-    with pytest.raises(ConflictError, match="cannot be cancelled"):
-        simulation.nodes[session.organizer].engine.owner.cancel_session(session.id)
+    later_session.wait_for_result(OTHERS)
+    simulation.run_for(60.0)
+    assert {simulation.get_status(member, session.id) for member in OTHERS} == {"delayed"}
+    status = simulation.nodes[session.organizer].engine.owner.get_status(session.id)
+    assert status.awaited_members == [simulation.roster.members[HOLDER].name]
+    if has_outcome:
+        store_version2_outcome(session)
+    simulation.restart(HOLDER)
+    assert wait_for_reasons(session, MEMBERS) == {VERSION2_REASON if has_outcome else HALF_OPENED_REASON}
+
+
+def test_organizer_ends_a_half_opened_session_without_an_absent_member():
+    session = restart_with_half_opened_session(absent_members=[HOLDER])
+    simulation, organizer = session.simulation, session.simulation.nodes[session.organizer]
+    simulation.run_for(20.0)
+    organizer.execute(organizer.host, lambda: organizer.engine.owner.cancel_session(session.id))
+    assert wait_for_reasons(session, OTHERS) == {HALF_OPENED_REASON}
+
+
+def test_cheaters_cannot_split_the_members_with_an_outcome_that_they_have_denied():
+    session = restart_with_half_opened_session(absent_members=[HOLDER])
+    simulation, session_id = session.simulation, bytes.fromhex(session.id)
+    simulation.run_for(20.0)
+    simulation.restart(2)
+    frames = [
+        encode(Finished(session_id)),
+        encode(OutcomeReply(session_id, create_version2_refusal(session))),
+    ]
+    for cheater in sorted(set(simulation.roster.neighbors[2]) - {0, HOLDER})[:FAULT_BOUND]:
+        simulation.nodes[2].engine.receive_frames(cheater, frames)
+    simulation.restart(HOLDER)
+    assert wait_for_reasons(session, MEMBERS) == {HALF_OPENED_REASON}
+
+
+def test_organizer_cannot_lock_a_period_by_cancelling_an_ordinary_session_as_half_opened():
+    simulation = Simulation(len(MEMBERS), seed=1)
+    session = FreightSession(simulation)
+    unsigned = Close(bytes.fromhex(session.id), is_cancellation=True, is_half_opened=True)
+    cancellation = sign_close(simulation.identities[0], unsigned)
+    for node in simulation.nodes[1:]:
+        node.engine.receive_frames(0, [encode(cancellation)])
+        assert not node.engine.chain.head.rules._are_cancellations_allowed([cancellation])
+        assert node.engine.owner.get_status(session.id).status == "open"
 
 
 def test_session_with_a_decided_cancellation_gets_no_result_while_its_organizer_is_away():

@@ -331,8 +331,8 @@ class SessionService:
             await asyncio.wait_for(witnessed.wait(), WITNESS_TIMEOUT_SECONDS)
         except TimeoutError:
             raise UnavailableError(
-                f"the change is stored and in effect, but too few neighbors recorded it within "
-                f"{WITNESS_TIMEOUT_SECONDS} s, so restoring a backup could undo it; retry"
+                f"the change is stored, but too few neighbors and their neighbors confirmed it within "
+                f"{WITNESS_TIMEOUT_SECONDS} s, so an earlier input could still count; retry"
             ) from None
 
     def _check_request_order(self, session_id: str, request_number: int) -> OwnerApi:

@@ -31,9 +31,12 @@ class Eligibility:
         self._histories = histories
 
     def may_be_consumed(self, record: SessionRecord) -> bool:
+        return record.is_half_opened or self.may_be_in_checkpoint(record)
+
+    def may_be_in_checkpoint(self, record: SessionRecord) -> bool:
         """A consumed sequence number stands for `record`, unless an outcome shows whom else it stands for."""
-        if record.is_half_opened or not self.checkpoint.has_sequence(record):
-            return record.is_half_opened
+        if not self.checkpoint.has_sequence(record):
+            return False
         forks = self.checkpoint.consumed_forks
         return record.session_id in forks or not any(
             other.slot_number is not None
@@ -42,9 +45,12 @@ class Eligibility:
             for other in self._registry.list_other_forks(record)
         )
 
-    def find_pending_record(self, session_id: bytes) -> SessionRecord | None:
+    def find_pending_record(self, session_id: bytes, is_half_opened: bool = False) -> SessionRecord | None:
         record = self._registry.unfinished.get(session_id)
-        return None if record is None or self.may_be_consumed(record) else record
+        is_pending = (
+            record and record.is_half_opened == is_half_opened and not self.may_be_in_checkpoint(record)
+        )
+        return record if is_pending else None
 
     def is_closed(self, record: SessionRecord) -> bool:
         return record.is_closed or record.is_due(self._host.get_unix_seconds())
@@ -52,11 +58,11 @@ class Eligibility:
     def may_deal(self, record: SessionRecord) -> bool:
         return self.is_closed(record) and self._registry.is_period_checked(record)
 
-    def may_propose(self, record: SessionRecord) -> bool:
+    def may_propose(self, record: SessionRecord, is_half_opened: bool = False) -> bool:
         """Beyond the limit of forks, members hold different ones, and could not all run a shared slot."""
         return (
             self._registry.is_below_fork_limit(record.organizer)
-            and not self.may_be_consumed(record)
+            and self.find_pending_record(record.session_id, is_half_opened) is not None
             and self._registry.is_period_checked(record)
         )
 
@@ -67,7 +73,7 @@ class Eligibility:
             record.signed_cancellation
             for session_id, record in self._registry.unfinished.items()
             if record.signed_cancellation is not None
-            and self.may_propose(record)
+            and self.may_propose(record, record.signed_cancellation.is_half_opened)
             and (
                 session_id in composition_ids
                 or abs(now_seconds - record.announced_at) > RECENT_ANNOUNCEMENT_SECONDS

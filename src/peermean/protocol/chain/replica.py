@@ -202,8 +202,9 @@ class Chain:
     def _update_slots(self) -> None:
         self._is_update_queued = False
         self._has_work = self.queue.has_work(self.eligibility)
-        for record in filter(self.may_count_lost_input, self._registry.unfinished.values()):
-            self._environment.submissions.restore_lock(record)
+        for record in self._registry.unfinished.values():
+            if not record.has_input and (self.may_count_lost_input(record) or self._may_be_counted(record)):
+                self._environment.submissions.restore_lock(record)
         for slot in list(self.slots.values()):
             if slot.decided and all(map(self._registry.is_finished, slot.session_ids)):
                 self._end_slot_after_lingering(slot)
@@ -215,6 +216,14 @@ class Chain:
             self.head.exchange.request_proposal()
         if self.is_active:
             self._services.clock.set_active(True)
+
+    def _may_be_counted(self, record: SessionRecord) -> bool:
+        """The disk check does not reveal a lost dealing as a guest, but the decision does."""
+        slot = self.find_slot(record.session_id)
+        if slot is None or slot.decided is None or record.session_id not in slot.decided.opened_ids:
+            return record.is_half_opened or self._lacks_decision(record.session_id)
+        index = slot.composition.session_ids.index(record.session_id)
+        return bool(slot.decided.manifest.get_counted_mask(index)[self._services.own_index])
 
     def _has_capacity(self) -> bool:
         cutoff_seconds = self._services.host.get_unix_seconds() - STALLED_INSTANCE_SECONDS

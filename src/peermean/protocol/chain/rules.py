@@ -30,6 +30,7 @@ from peermean.protocol.sessions.announcement import verify_close
 from peermean.protocol.sessions.registry import Registry
 
 CANCELLATION_REASON = "cancelled by its organizer"
+HALF_OPENED_REASON = "an upgrade interrupted it, and its sums may have been opened; announce another period"
 MAX_SHORTFALL_COUNT = 5
 MIN_HISTORY_INPUT_RATIO = 0.5
 """A protected session with history needs this fraction of the inputs that any history has had."""
@@ -119,7 +120,9 @@ class SlotRules:
         if not len({item.session_id for item in cancellations}) == len(cancellations) <= MAX_SESSION_COUNT:
             return False
         for cancellation in cancellations:
-            record = self._eligibility.find_pending_record(cancellation.session_id)
+            record = self._eligibility.find_pending_record(
+                cancellation.session_id, cancellation.is_half_opened
+            )
             if record is None or not cancellation.is_cancellation:
                 return False
             verify_close(self._context.roster, record.organizer, cancellation)
@@ -129,7 +132,10 @@ class SlotRules:
         self, manifest: Manifest, cancellations: Sequence[Close], deferred_ids: Collection[bytes]
     ) -> Manifest:
         checkpoint, parts = self._eligibility.checkpoint, {} if manifest.is_retry else self._parts
-        refusals = {item.session_id: CANCELLATION_REASON for item in cancellations}
+        refusals = {
+            item.session_id: HALF_OPENED_REASON if item.is_half_opened else CANCELLATION_REASON
+            for item in cancellations
+        }
         shortfall_counts = dict(checkpoint.shortfall_counts)
         opened_ids, waiting_ids, shortfalls = [], [], []
         for index, (session_id, part) in enumerate(parts.items()):

@@ -84,9 +84,11 @@ class Close(_Frame, tag=9, frozen=True):
     is_cancellation: bool = False
     """Asks for a refusal. It may follow an ordinary close."""
     signature: bytes = b""
+    is_half_opened: bool = False
+    """Only such a cancellation ends a half-opened session, and it ends no other."""
 
     def compute_statement(self) -> bytes:
-        return compute_digest("close", self.session_id, self.is_cancellation)
+        return compute_digest("close", self.session_id, self.is_cancellation, self.is_half_opened)
 
 
 class Finished(_Frame, tag=10, frozen=True):
@@ -162,6 +164,24 @@ class AnnouncementReply(_Frame, tag=15, frozen=True):
     announcements: tuple[bytes, ...]
 
 
+class HeadQuery(_Frame, tag=32, frozen=True):
+    nonce: bytes
+
+
+class HeadAnswer(_Frame, tag=33, frozen=True):
+    """The sender's undecided slot, and the sessions for which it may hold dealings there."""
+
+    nonce: bytes
+    slot_number: int
+    session_ids: tuple[bytes, ...]
+
+
+class MissingOutcome(_Frame, tag=34, frozen=True):
+    """Between the organizer of a half-opened session and a member: the sender has no outcome of it."""
+
+    session_id: bytes
+
+
 class WitnessStore(_Frame, tag=16, frozen=True):
     """Asks a witness to store the sender's signed progress record."""
 
@@ -221,6 +241,9 @@ Frame = (
     | PeriodRequest
     | PeriodReply
     | AnnouncementReply
+    | HeadQuery
+    | HeadAnswer
+    | MissingOutcome
     | WitnessStore
     | WitnessAcknowledgement
     | WitnessConflict

@@ -6,6 +6,7 @@ from functools import partial
 from itertools import filterfalse
 
 from peermean.protocol.chain.replica import Chain
+from peermean.protocol.chain.rules import HALF_OPENED_REASON
 from peermean.protocol.chain.slot import Slot
 from peermean.protocol.core.frames import (
     AnnouncementReply,
@@ -21,6 +22,7 @@ from peermean.protocol.core.host import DeferrableFrame
 from peermean.protocol.core.slots import find_slot_number
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
+from peermean.protocol.engine.guest_check import GuestCheck
 from peermean.protocol.engine.repair import StoreRepair
 from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.results import SessionProgress
@@ -34,6 +36,7 @@ from peermean.protocol.sessions.catch_up import CatchUp
 from peermean.protocol.sessions.history import HistoryStore
 from peermean.protocol.sessions.migration import migrate_sessions
 from peermean.protocol.sessions.outcome import Outcome, VerifiedOutcome, describe_outcome, verify_outcome
+from peermean.protocol.sessions.outcome_poll import OutcomePoll
 from peermean.protocol.sessions.outcome_store import OutcomeStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore
@@ -67,11 +70,14 @@ class SessionLifecycle:
         )
         self.catch_up = CatchUp(services, registry, self.outcomes, self.add_announcement, self.chain)
         self.backfill = Backfill(services, registry, self.histories, self.chain.queue_update)
+        self.guest_check = GuestCheck(services, registry, self.submissions, self.chain)
+        self.outcome_poll = OutcomePoll(services, registry, partial(self.close_session, is_cancellation=True))
 
     def start(self) -> None:
         self.repair.start()
         self._resume_deferred_histories()
         self.chain.start()
+        self.guest_check.start()
 
     def is_caught_up(self) -> bool:
         has_announcements = all(map(self.catch_up.has_all_announcements, self._services.roster.organizers))
@@ -96,15 +102,16 @@ class SessionLifecycle:
         """A close that precedes its announcement is dropped. The next inventory asks for it again."""
         self.catch_up.interrupt_grouping()
         record = self.registry.unfinished.get(close.session_id)
-        if record and (record.signed_cancellation if close.is_cancellation else record.signed_close) is None:
+        if record is None or (close.is_cancellation and close.is_half_opened != record.is_half_opened):
+            return
+        if (record.signed_cancellation if close.is_cancellation else record.signed_close) is None:
             verify_close(self._services.roster, record.organizer, close)
             self._apply_close(record, close, sender=peer)
 
     def close_session(self, record: SessionRecord, is_cancellation: bool = False) -> None:
         """Close or cancel a session of this member."""
-        self._apply_close(
-            record, sign_close(self._services.identity, Close(record.session_id, is_cancellation))
-        )
+        close = Close(record.session_id, is_cancellation, is_half_opened=record.is_half_opened)
+        self._apply_close(record, sign_close(self._services.identity, close))
 
     def handle_finished(self, peer: int, frame: Finished) -> None:
         if frame.result_id in self.registry.unfinished:
@@ -125,8 +132,10 @@ class SessionLifecycle:
             verified = verify_outcome(roster, frame.outcome)
             if verified.session_id != record.session_id:
                 raise ProtocolViolationError("the outcome belongs to another session")
-            self._services.counters["fetched_outcomes"] += 1
-            self._finish_session(record, verified, None)
+            is_consumed = self.chain.eligibility.checkpoint.has_sequence(record)
+            if verified.outcome or self.outcome_poll.accept_earlier_outcome(peer, record, is_consumed):
+                self._services.counters["fetched_outcomes"] += 1
+                self._finish_session(record, verified, None)
         elif self.chain.needs_decision(frame.result_id):
             self.chain.add_fetched_decision(frame.outcome)
             self._update_backfill()
@@ -170,6 +179,8 @@ class SessionLifecycle:
         self.backfill.handle_round(self.chain.list_missing_sessions(), self.chain.is_active)
         self._update_backfill()
         self.repair.handle_round()
+        self.guest_check.handle_round()
+        self.outcome_poll.handle_round()
         self._resume_deferred_histories()  # An outcome may have been damaged at the start.
 
     def _list_pending_records(self) -> Iterator[SessionRecord]:
@@ -250,11 +261,14 @@ class SessionLifecycle:
         if verified.refusal is None:
             record.exclusion_reason = verified.find_exclusion_reason(services.roster, services.own_index)
             record.is_counted = record.exclusion_reason is None
+        if may_be_opened := verified.refusal == HALF_OPENED_REASON:
+            self.submissions.restore_lock(record)
         self.registry.finish_session(record, verified.refusal)
         self.outcomes.add_outcome(record, verified)
+        self.guest_check.confirm_changes()
         if services.own_index in verified.contributors:
             self.submissions.restore_lock(record)
-        else:
+        elif not may_be_opened:
             self.submissions.release_lock(record)
         self._defer_history(record, verified, part)
         self.chain.handle_session_finished(record.session_id)

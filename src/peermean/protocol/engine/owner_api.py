@@ -15,7 +15,7 @@ from peermean.errors import (
 )
 from peermean.protocol.dealing.input_secrets import derive_input_secrets
 from peermean.protocol.engine.lifecycle import SessionLifecycle
-from peermean.protocol.engine.progress import describe_session
+from peermean.protocol.engine.progress import MAX_AWAITED_MEMBER_COUNT, describe_session
 from peermean.protocol.instance.context import Services
 from peermean.protocol.sessions.announcement import sign_announcement
 from peermean.protocol.sessions.contributions import build_contribution_report
@@ -123,6 +123,7 @@ class OwnerApi:
         validate_structure(spec, submission)
         if standing is None and not submission.present.any():
             raise InvalidInputError("the input serves no lane; to take back an earlier one, withdraw it")
+        is_replacement = self.may_have_earlier_input(session_id)
         exposure = self._submissions.save_submission(
             record,
             spec,
@@ -134,6 +135,8 @@ class OwnerApi:
         )
         if not is_dry_run:
             self._record_input_change(record, has_input=True)
+            if is_replacement:
+                self._lifecycle.guest_check.add_change(record)
         return exposure
 
     def build_exposure_report(self) -> ExposureReport:
@@ -157,8 +160,9 @@ class OwnerApi:
 
     def call_when_input_witnessed(self, session_id: str, callback: Callable[[], None]) -> None:
         """Call `callback` once no copy of the disk can make the session count an earlier input."""
-        if self._find_record(session_id).finished_at is None:
-            self._services.rollback_detector.record_action(callback)
+        if (record := self._find_record(session_id)).finished_at is None:
+            record_action = partial(self._services.rollback_detector.record_action, callback)
+            self._lifecycle.guest_check.call_when_confirmed(record, record_action)
         else:
             self._services.host.call_when_durable(callback)
 
@@ -187,6 +191,7 @@ class OwnerApi:
         if self._is_input_mutable(record):
             self._submissions.withdraw_submission(record)
             self._record_input_change(record, has_input=False)
+            self._lifecycle.guest_check.add_change(record)
         elif not self._submissions.is_withdrawn(record):
             raise _create_closed_error(record)
 
@@ -200,7 +205,7 @@ class OwnerApi:
         record = self._find_own_record(session_id, "cancel")
         if record.refusal is not None:
             return
-        if record.finished_at is not None or self._chain.eligibility.may_be_consumed(record):
+        if record.finished_at is not None or self._chain.eligibility.may_be_in_checkpoint(record):
             slot = self._chain.find_slot(record.session_id)
             if slot and slot.decided and record.session_id not in slot.decided.opened_ids:
                 return
@@ -277,6 +282,9 @@ class OwnerApi:
         lifecycle = self._lifecycle
         is_outcome_durable = record.session_id not in lifecycle.unreported_ids
         status = describe_session(self._services, record, self._chain, is_outcome_durable)
+        if record.is_half_opened and record.organizer == self._own_index and not status.is_final:
+            members = lifecycle.outcome_poll.list_awaited_members(record)[:MAX_AWAITED_MEMBER_COUNT]
+            status = replace(status, awaited_members=[self._roster.members[item].name for item in members])
         if status.status == "delayed" and not self._services.vote_witnesses.can_vote:
             status = replace(status, reason=f"{status.reason}; {_CANNOT_VOTE_REASON}")
         return lifecycle.repair.annotate_status(record, status, self._chain.may_count_lost_input(record))

@@ -138,7 +138,6 @@ class StoreRepair:
             for key in self._host.list_keys(_UNCHECKED_INPUT_PREFIX):
                 record = self._registry.read_required_record(_parse_id(key))
                 self._submissions.discard_stale_submission(record, stays_readable=cause == "unverified-disk")
-                record.has_input = False
                 self._registry.save_record(record)
         self._host.delete_prefix(_UNCHECKED_INPUT_PREFIX)
 

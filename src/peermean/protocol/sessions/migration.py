@@ -1,9 +1,9 @@
 """Carries the unfinished sessions of protocol versions 1 and 2 over to the chain.
 
 A closed session stays closed, and its organizer signs the close or cancellation again. A session on whose
-manifest or cancellation this member had locked may have an outcome, so the member never votes for it again.
+manifest or cancellation this member had locked may have an outcome, so the member never votes to open it.
 A decision had locked a quorum, which shares an honest member with any later one. Inventories spread the flag,
-also to members that lose their disks afterwards.
+also to members that lose their disks afterwards. `outcome_poll` ends such a half-opened session.
 """
 
 import msgspec

@@ -49,6 +49,8 @@ class SessionRecord(msgspec.Struct):
     signed_cancellation: Close | None = None
     is_half_opened: bool = False
     """Whether an earlier protocol version may have opened or cancelled it; see `migration`."""
+    has_reported_missing_outcome: bool = False
+    """See `outcome_poll`."""
     slot_number: int | None = None
     """The slot that consumed it, once its outcome is stored."""
     finished_at: float | None = None
@@ -135,7 +137,7 @@ class Registry:
 
     def mark_half_opened(self, session_id: bytes) -> None:
         if (record := self.unfinished.get(session_id)) and not record.is_half_opened:
-            record.is_half_opened = True
+            record.is_half_opened, record.signed_cancellation = True, None
             self.save_record(record)
 
     def is_finished(self, session_id: bytes) -> bool:

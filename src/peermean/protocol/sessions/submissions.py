@@ -145,6 +145,7 @@ class SubmissionStore:
         key = _get_submission_key(record)
         stored = self._host.read(key) if stays_readable else None
         self._host.write(key, _DISCARDED + (stored or b""))
+        record.has_input = False
 
     def is_discarded(self, record: SessionRecord) -> bool:
         stored = None if record.has_input else self._host.read(_get_submission_key(record))

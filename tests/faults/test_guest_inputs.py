@@ -1,0 +1,105 @@
+"""A guest's dealing is not witnessed, so its disk check cannot tell it that its input is already counted."""
+
+import pytest
+from msgspec.structs import replace
+
+from peermean.errors import ConflictError
+from peermean.membership.roster import FAULT_BOUND
+from peermean.protocol.core import frames
+from peermean.protocol.core.dealers import get_holders, get_member
+from peermean.testing.scenario import FreightSession
+from peermean.testing.simulator import Simulation
+from tests.faults.test_recovery import replace_disk
+from tests.protocol.absence_support import MEMBER_COUNT, ROSTER, create_retry_engine
+
+GUEST = next(member for member in range(1, MEMBER_COUNT) if 0 not in ROSTER.neighbors[member])
+NEIGHBORS = ROSTER.neighbors[GUEST]
+
+
+def withdraw_input(session):
+    """The returned list gets an item once the withdrawal is acknowledged."""
+    node, acknowledgements = session.simulation.nodes[GUEST], []
+
+    def send_request():
+        node.engine.owner.withdraw_input(session.id)
+        node.engine.owner.call_when_input_witnessed(session.id, lambda: acknowledgements.append(True))
+
+    session.simulation.run_until(lambda: node.engine.owner.accepts_submissions)
+    node.execute(node.host, send_request)
+    return acknowledgements
+
+
+def lose_guest_dealing(is_disk_empty):
+    """Count the guest, and restart it among six neighbors that have missed the close."""
+    engines = dict.fromkeys(range(MEMBER_COUNT), create_retry_engine())
+    simulation = Simulation(MEMBER_COUNT, seed=1, cheaters=engines)
+    session, uninformed = FreightSession(simulation, dense=True), NEIGHBORS[:6]
+    second_id = simulation.announce(replace(session.spec, grace_seconds=1))
+    simulation.run_for(1)
+    disk = {} if is_disk_empty else dict(simulation.nodes[GUEST].disk)
+    informed = set(range(MEMBER_COUNT)) - {GUEST, *uninformed}
+    simulation.partition(uninformed, informed | {GUEST})
+    simulation.run_for(10)
+    session.close()
+    chain = simulation.nodes[0].engine.chain
+    simulation.run_until(lambda: chain.head.number, step_seconds=0.001)
+    (guest_id,) = (
+        item for item in chain.slots[0].decided.manifest.guests if get_member(ROSTER, item) == GUEST
+    )
+    assert GUEST in session.list_counted(session.wait_for_result([0]))
+    replace_disk(simulation, GUEST, disk)
+    simulation._blocked_links.clear()
+    simulation.partition([GUEST, *uninformed], informed)
+    return session, second_id, guest_id
+
+
+@pytest.mark.parametrize("is_disk_empty", [False, True])
+def test_withdrawal_of_a_counted_input_is_never_acknowledged(is_disk_empty):
+    session, _, guest_id = lose_guest_dealing(is_disk_empty)
+    simulation, node, queries = session.simulation, session.simulation.nodes[GUEST], []
+    simulation.frame_listeners.append(lambda source, _, data: source == GUEST and queries.append(data))
+    acknowledgements = withdraw_input(session)
+    simulation.run_for(5)
+    assert not acknowledgements
+    (query,) = {item for item in queries if isinstance(frames.decode_frame(item), frames.HeadQuery)}
+    silent_holders = [item for item in get_holders(ROSTER, guest_id) if item not in NEIGHBORS][
+        : FAULT_BOUND + 1
+    ]
+    for member in range(MEMBER_COUNT):
+        nonce = b"of an earlier process" if member in silent_holders else frames.decode_frame(query).nonce
+        node.engine.receive_frames(member, [frames.encode(frames.HeadAnswer(nonce, 0, ()))])
+    simulation.run_for(2)
+    simulation.heal()
+    simulation.wait_until_final(session.id, [GUEST])
+    simulation.run_for(2)
+    assert not acknowledgements
+    with pytest.raises(ConflictError, match="is closed"):
+        withdraw_input(session)
+
+
+def test_guest_with_an_empty_disk_is_not_counted_twice_in_a_period():
+    session, second_id, _ = lose_guest_dealing(is_disk_empty=True)
+    simulation = session.simulation
+    request = frames.encode(frames.OutcomeRequest(bytes.fromhex(session.id)))
+    simulation.drop_frames(lambda source, destination, data: data == request)
+    simulation.run_until(lambda: simulation.nodes[GUEST].engine.owner.is_ready)
+    simulation.heal()
+    simulation.run_until(lambda: simulation.nodes[GUEST].engine.chain.head.number)
+    with pytest.raises(ConflictError, match=f"already have a submission in session {session.id}"):
+        simulation.submit(GUEST, second_id, session.market.get_submission(GUEST))
+
+
+@pytest.mark.parametrize("absent_count", [FAULT_BOUND, FAULT_BOUND + 1])
+def test_absent_holders_delay_acknowledgements_only_until_the_member_is_counted_again(absent_count):
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    sessions = [FreightSession(simulation, number, dense=True) for number in range(3)]
+    for member in sorted(set(ROSTER.neighbors[NEIGHBORS[0]]) - {0, GUEST, *NEIGHBORS})[:absent_count]:
+        simulation.crash(member)
+    simulation.restart(GUEST)
+    acknowledgements = withdraw_input(sessions.pop())
+    simulation.run_for(3)
+    assert bool(acknowledgements) == (absent_count == FAULT_BOUND)
+    while sessions and not acknowledgements:
+        sessions[-1].close()
+        sessions.pop().wait_for_result([GUEST])
+    simulation.run_until(acknowledgements.copy, timeout_seconds=1)
