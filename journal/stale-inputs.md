@@ -32,6 +32,25 @@ A model-made review found no way to count a replaced input from a copy of the di
   version then erased its inputs. They still must not count, but now stay readable until the close.
 - A snapshot that resumes with its memory runs no check.
 
+## Guests
+
+A guest deals without witnesses, because it lacks five live neighbors. In the simulator, a guest was counted while six neighbors were cut off, and restarted among those with an empty
+disk. They had missed the close, so it acknowledged a withdrawal. A backup from just before the close did the same, and even passed the disk check. So any start may follow a lost dealing.
+With an empty disk the guest also took a second input for the period, between the decision and the outcome. A decision that counts a member now locks the period.
+
+| Option | Verdict |
+|---|---|
+| Wait for the closes that the neighbors list | Those six list none. Only the guest's holders need to know anything |
+| Let the vote's substitute groups witness the dealing | With 30% absent, both lack 5 of 7 for 12% of the guests, which excludes 2.4% of the live members (computed). Small alliances have no substitutes |
+| Fewer witnesses for a guest, and more answers at a start | 4 need 7 answers, and 3 need all 8 |
+| Ask the holders at each withdrawal | With 25% absent, about 89% of all corrections would answer 503 (computed) |
+| **Ask every possible holder once per start, or wait for an own witnessed entry** | Chosen; `engine/guest_check.py` has the argument. It costs up to 112 small frames per start and none per session |
+
+The price falls on a node that starts while three neighbors of one of its neighbors are absent: 3% of the nodes with 5% absent, and 89% with 25% (computed). Until one returns or the node has
+dealt in a later slot, its corrections and withdrawals, and after a lost disk all its submissions, are stored but answer 503. They count as usual, and a retry after the close says so.
+
+A first submission still waits for nobody. If the disk loses one whose record no neighbor received, and a guest entry counts it, the next is taken for a first one too, and is acknowledged without counting.
+
 ## Standing submissions
 
 An old or empty disk lacks withdrawals, so a standing submission would undo them. A restored machine also brings back old cost files and rules,

@@ -42,10 +42,29 @@ saved all disks at each new lock or outcome, and the current one started from th
 | One member of 0.2.0 had stored a cancellation, and the others gave the session a result. A lock on a refusal had counted as no lock | It counts for the sessions that the refusal cancels |
 | Approvals of a topic with `grace_seconds` 0 had another key, so its standing submissions stopped | The key is that of 0.2.0 again |
 
-- A locked session without an outcome stays `delayed`. Refusing it was not built: a member that has not upgraded, or has lost its disk, may have announced its result.
 - A session of 0.2.0 between two passes runs again, with new noise, and can be cancelled.
 - A member of 0.2.0 could lock on a manifest for another composition than its own. The flag then covers its own sessions instead. This was read from the code, not reproduced.
 - 5,399 random specifications that the two releases accepted and encoded still verify.
 
 The tests of the released clusters had timed out twice, which looked like a race under load. Both runs had an unfinished encoder that wrote `"noise": 0.0`,
 so no released announcement was canonical, and the member with an empty disk rejected every reply. That commit fails each time.
+
+## Ending a half-opened session
+
+A session that was locked at the upgrade, and had no outcome anywhere, stayed `delayed` forever.
+
+No rule can end it safely while a member is absent. In 0.2.0 the collector of the result's signatures stores the outcome first, and the signers store nothing. So two runs leave the same
+disks on all other members: one in which the absent member had just announced the result, and one in which it had not. A refusal contradicts the first, and waiting does not end the second.
+
+| Option | Verdict |
+|---|---|
+| Finish it from the stored shares | Needs the opening, mixing and passes of both releases, for one use |
+| Run it again | Another counted set leaks the difference, and may give a second result |
+| A quorum refuses it after a timeout | Contradicts a member that upgrades late |
+| Refuse it in a manifest with every member's entry | 900 members are never all present at once |
+| Let a late outcome replace the refusal | All nodes would agree in the end, but a final status would change |
+| **The organizer asks every member, and cancels once none has an outcome** | Chosen. The answers need not be simultaneous, and the chain decides the refusal as usual |
+
+The organizer's status names the members that have not answered, and its owner can cancel without them. One of those may hold the result, and keeps it. No second result can exist.
+A cheating organizer can do the same, so signed answers would add nothing. The cancellation carries a mark, and the refusal its own reason, after which every node keeps the period, the data
+and the exposure locked: the sums may have been seen. A member that has answered takes an old outcome only from its organizer or three neighbors, or a cheater could show one to some members during the refusal.

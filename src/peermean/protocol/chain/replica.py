@@ -203,7 +203,7 @@ class Chain:
         self._is_update_queued = False
         self._has_work = self.queue.has_work(self.eligibility)
         for record in self._registry.unfinished.values():
-            if not record.has_input and (self.may_count_lost_input(record) or self._may_be_counted(record)):
+            if self.may_count_lost_input(record) or (not record.has_input and self._may_be_counted(record)):
                 self._environment.submissions.restore_lock(record)
         for slot in list(self.slots.values()):
             if slot.decided and all(map(self._registry.is_finished, slot.session_ids)):
