@@ -36,7 +36,8 @@ A model-made review found no way to count a replaced input from a copy of the di
 
 A guest deals without witnesses, because it lacks five live neighbors. In the simulator, a guest was counted while six neighbors were cut off, and restarted among those with an empty
 disk. They had missed the close, so it acknowledged a withdrawal. A backup from just before the close did the same, and even passed the disk check. So any start may follow a lost dealing.
-With an empty disk the guest also took a second input for the period, between the decision and the outcome. A decision that counts a member now locks the period.
+With an empty disk the guest also took a second input for the period, between the decision and the outcome. A decision that counts a member now locks the period, and so does a skipped slot.
+Locking every consumed sequence number without a known decision was wrong: in a fault run, a fork with another session's period made all members withhold their inputs.
 
 | Option | Verdict |
 |---|---|

@@ -7,6 +7,8 @@ from peermean.errors import ConflictError
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core import frames
 from peermean.protocol.core.dealers import get_holders, get_member
+from peermean.protocol.sessions.announcement import sign_announcement
+from peermean.statistics.spec import encode_spec
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
 from tests.faults.test_recovery import replace_disk
@@ -77,16 +79,35 @@ def test_withdrawal_of_a_counted_input_is_never_acknowledged(is_disk_empty):
         withdraw_input(session)
 
 
-def test_guest_with_an_empty_disk_is_not_counted_twice_in_a_period():
+@pytest.mark.parametrize("skips_slot", [False, True])
+def test_guest_with_an_empty_disk_is_not_counted_twice_in_a_period(skips_slot):
     session, second_id, _ = lose_guest_dealing(is_disk_empty=True)
     simulation = session.simulation
     request = frames.encode(frames.OutcomeRequest(bytes.fromhex(session.id)))
     simulation.drop_frames(lambda source, destination, data: data == request)
     simulation.run_until(lambda: simulation.nodes[GUEST].engine.owner.is_ready)
+    if skips_slot:
+        later_session = FreightSession(simulation, number=1, submitters=[])
+        simulation.nodes[0].engine.owner.cancel_session(later_session.id)
+        simulation.wait_until_final(later_session.id, [0])
+        simulation.run_for(5)
+        for link in simulation._blocked_links:
+            simulation.reset_link(*link)
     simulation.heal()
     simulation.run_until(lambda: simulation.nodes[GUEST].engine.chain.head.number)
     with pytest.raises(ConflictError, match=f"already have a submission in session {session.id}"):
         simulation.submit(GUEST, second_id, session.market.get_submission(GUEST))
+
+
+def test_fork_with_a_consumed_sequence_number_does_not_lock_its_period():
+    simulation = Simulation(12, seed=1)
+    first, second = (FreightSession(simulation, number, dense=True) for number in range(2))
+    fork = sign_announcement(simulation.roster, simulation.identities[0], 0, encode_spec(second.spec))
+    for node in simulation.nodes[1:]:
+        node.engine.receive_frames(0, [frames.encode(frames.AnnouncementReply((frames.encode(fork),)))])
+    for session in (first, second):
+        session.close()
+        assert len(session.wait_for_result(range(12)).counted) == 12
 
 
 @pytest.mark.parametrize("absent_count", [FAULT_BOUND, FAULT_BOUND + 1])

@@ -83,6 +83,8 @@ class Chain:
         )
         self._create_eligibility = partial(Eligibility, host, registry, histories)
         self.eligibility = self._create_eligibility(0, Checkpoint())
+        self._skipped_checkpoint = Checkpoint()
+        """That of the latest decision to which this process has jumped. It covers the skipped slots."""
         self._finish_round_trips: dict[int, float] = {}
         """Per lingering slot, the clock's count when its sessions had ended."""
         self._is_update_queued = False
@@ -186,7 +188,10 @@ class Chain:
         if number < 0 or not decision.verify(roster, compute_consensus_id(roster, number), MANIFEST_ROLE):
             raise ProtocolViolationError(f"the decision of slot {number} has no valid quorum")
         if number >= self.head.number or self.needs_decision(compute_consensus_id(roster, number)):
+            skips_slots = number > self.head.number
             self._apply_decision(number, decision, decode_manifest(roster, decision.value))
+            if skips_slots:
+                self._skipped_checkpoint = self.eligibility.checkpoint
 
     def handle_session_finished(self, session_id: bytes) -> None:
         self.queue.remove_session(session_id)
@@ -219,9 +224,11 @@ class Chain:
 
     def _may_be_counted(self, record: SessionRecord) -> bool:
         """The disk check does not reveal a lost dealing as a guest, but the decision does."""
+        if not self.eligibility.checkpoint.has_sequence(record):
+            return record.is_half_opened
         slot = self.find_slot(record.session_id)
         if slot is None or slot.decided is None or record.session_id not in slot.decided.opened_ids:
-            return record.is_half_opened or self._lacks_decision(record.session_id)
+            return self._skipped_checkpoint.has_sequence(record)
         index = slot.composition.session_ids.index(record.session_id)
         return bool(slot.decided.manifest.get_counted_mask(index)[self._services.own_index])
 
