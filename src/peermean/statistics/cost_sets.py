@@ -51,15 +51,14 @@ def create_records(summary: bytes) -> Records:
     return records.take(np.argsort(lane_keys.astype(np.uint32) * multiplier))
 
 
-def merge_records(records: Records, earlier: Records, is_earlier_sampled: bool) -> Records:
-    """Return a set's records after the contribution `records`. A sample may have lacked any of its lanes."""
-    _, indexes, earlier_indexes = np.intersect1d(
-        records["lane_key"], earlier["lane_key"], return_indices=True
-    )
+def merge_records(records: Records, earlier: Records, is_earlier_sampled: bool) -> bytes:
+    """Add the contribution `records` to the matching set `earlier`. A sample may have had any lane."""
+    pairs, _, _ = _join_lanes(records, earlier.copy(), np.array([len(earlier)]))
+    _, earlier_indexes, indexes, _ = pairs.T
     merged = records.copy()
     merged["use_count"] = MAX_USE_COUNT if is_earlier_sampled else 1
     merged["use_count"][indexes] = np.minimum(earlier["use_count"][earlier_indexes], MAX_USE_COUNT - 1) + 1
-    return np.concatenate([merged, np.delete(earlier, earlier_indexes)])
+    return merged.tobytes() + np.delete(earlier, earlier_indexes).tobytes()
 
 
 class CostSetIndex:

@@ -157,12 +157,13 @@ class ExposureLedger:
         if row is None:
             priorities = self._priorities * (self._last_days > self._get_day() - WINDOW_DAYS)
             row = int(priorities.argmin())
-            cost_set = _CostSet(self._revision, priorities.item(row))
+            cost_set = _CostSet(self._revision, priorities.item(row), records.tobytes())
         else:
             cost_set = self._read_set(row)
-            records = merge_records(records, cost_set.records, len(cost_set.records) < cost_set.lane_count)
+            is_sampled = len(cost_set.records) < cost_set.lane_count
+            cost_set.encoded_records = merge_records(records, cost_set.records, is_sampled)
         use = _Use(self._get_day(), is_standing, assessment.topic)
-        cost_set.encoded_records, cost_set.lane_count = records.tobytes(), len(assessment.records)
+        cost_set.lane_count = len(records)
         cost_set.priority += 1
         cost_set.charged_revision = self._revision
         cost_set.uses = [*cost_set.uses, use][-self._budget - MAX_EXCESS_USE_COUNT :]
