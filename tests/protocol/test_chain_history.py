@@ -10,7 +10,7 @@ from peermean.protocol.core.frames import (
     HistoryRequest,
     decode_frame,
 )
-from peermean.protocol.sessions.catch_up import MAX_REQUESTS_PER_ROUND
+from peermean.protocol.engine.engine import MAX_REQUESTS_PER_ROUND
 from peermean.statistics.names import normalize_name
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation

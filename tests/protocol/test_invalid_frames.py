@@ -4,10 +4,11 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.protocol.core import frames
+from peermean.protocol.engine.engine import MAX_REQUESTS_PER_ROUND
 from peermean.protocol.liveness.rollback_detector import Progress
 from peermean.protocol.liveness.witness import MAX_RECORD_BYTES
 from peermean.protocol.sessions.announcement import sign_announcement, sign_close
-from peermean.protocol.sessions.catch_up import MAX_LISTED_SESSIONS, MAX_REQUESTS_PER_ROUND
+from peermean.protocol.sessions.catch_up import MAX_LISTED_SESSIONS
 from peermean.protocol.sessions.registry import MAX_FORKED_SESSIONS
 from peermean.statistics.spec import encode_spec
 from tests.protocol.injection_harness import (
@@ -57,6 +58,7 @@ def test_gossip_offer_needs_a_digest_of_the_right_size():
 
 def test_catch_up_requests_have_a_quota():
     injector, request = Injector(), frames.OutcomeRequest(UNKNOWN_ID)
+    injector.simulation.run_for(3)  # The queries at the start count toward the quota.
     assert not any(injector.inject_frame(NON_NEIGHBOR, request) for _ in range(MAX_REQUESTS_PER_ROUND))
     assert injector.inject_frame(NON_NEIGHBOR, request)
 

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterable
+from functools import partial
 from typing import Any
 
 from peermean.membership.identity import Identity
@@ -23,6 +24,9 @@ from peermean.protocol.liveness.failure_detector import FailureDetector
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.liveness.vote_witnesses import VoteWitnesses
 from peermean.protocol.liveness.witness import Witness, list_witness_groups
+
+MAX_REQUESTS_PER_ROUND = 512
+"""Per peer, of the frames that cause a long reply or much work."""
 
 
 class Engine:
@@ -66,24 +70,28 @@ class Engine:
         lifecycle = self.lifecycle = self.lifecycle_class(self.services, self.slot_class, self.instance_class)
         self.owner = self.owner_class(self.services, lifecycle)
         self.router, self.chain = lifecycle.router, lifecycle.chain
+        self._request_counts: Counter[int] = Counter()
+        request_handlers: dict[type, Callable[[int, Any], None]] = {
+            frames.OutcomeRequest: lifecycle.catch_up.handle_outcome_request,
+            frames.HistoryRequest: lifecycle.histories.handle_request,
+            frames.Inventory: lifecycle.catch_up.handle_inventory,
+            frames.AnnouncementRequest: lifecycle.catch_up.handle_announcement_request,
+            frames.AnnouncementReply: lifecycle.handle_announcement_reply,
+            frames.PeriodRequest: lifecycle.backfill.handle_request,
+            frames.PeriodReply: lifecycle.handle_period_reply,
+            frames.ForkRequest: lifecycle.catch_up.handle_fork_request,
+            frames.HeadQuery: lifecycle.guest_check.handle_query,
+            frames.MissingOutcome: lifecycle.outcome_poll.handle_missing_outcome,
+        }
         self._control_handlers: dict[type, Callable[[int, Any], None]] = {
+            **{key: partial(self._handle_request, handler) for key, handler in request_handlers.items()},
             frames.Probe: self._handle_probe,
             frames.ProbeReply: self._handle_probe,
             frames.Close: lifecycle.handle_close,
             frames.Finished: lifecycle.handle_finished,
-            frames.OutcomeRequest: lifecycle.catch_up.handle_outcome_request,
             frames.OutcomeReply: lifecycle.handle_outcome_reply,
-            frames.HistoryRequest: lifecycle.handle_history_request,
             frames.HistoryReply: lifecycle.histories.handle_reply,
-            frames.Inventory: lifecycle.catch_up.handle_inventory,
-            frames.AnnouncementRequest: lifecycle.catch_up.handle_announcement_request,
-            frames.AnnouncementReply: lifecycle.handle_announcement_reply,
-            frames.PeriodRequest: lifecycle.handle_period_request,
-            frames.PeriodReply: lifecycle.handle_period_reply,
-            frames.ForkRequest: lifecycle.catch_up.handle_fork_request,
-            frames.HeadQuery: lifecycle.guest_check.handle_query,
             frames.HeadAnswer: lifecycle.guest_check.handle_answer,
-            frames.MissingOutcome: lifecycle.outcome_poll.handle_missing_outcome,
             frames.RouteUpdate: relay.handle_route_update,
             frames.WitnessStore: witness.handle_store,
             frames.WitnessAcknowledgement: vote_witnesses.handle_frame,
@@ -142,6 +150,12 @@ class Engine:
             self.counters["protocol_violations"] += 1
         return True
 
+    def _handle_request(self, handler: Callable[[int, Any], None], peer: int, frame: object) -> None:
+        self._request_counts[peer] += 1
+        if self._request_counts[peer] > MAX_REQUESTS_PER_ROUND:
+            raise ProtocolViolationError(f"more than {MAX_REQUESTS_PER_ROUND} catch-up frames in one round")
+        handler(peer, frame)
+
     def _handle_probe(self, peer: int, frame: frames.ProbeFrame) -> None:
         if self._failure_detector.handle_probe(peer, frame):
             self.handle_link_loss(peer)
@@ -175,6 +189,7 @@ class Engine:
         self._relay.handle_round()
         if not self.chain.is_active and has_settled:
             self._relay.derive_keys()
+        self._request_counts.clear()
         lifecycle.handle_round()
         self._failure_detector.handle_round()
         self._clock.set_active(self.chain.is_active or lifecycle.catch_up.is_fetching)

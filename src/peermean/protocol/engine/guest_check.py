@@ -18,10 +18,10 @@ from peermean.protocol.chain.slot import Slot
 from peermean.protocol.core.frames import HeadAnswer, HeadQuery, encode
 from peermean.protocol.core.step import Callback
 from peermean.protocol.instance.context import Services
-from peermean.protocol.liveness.witness import NONCE_SIZE
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore
 
+NONCE_SIZE = 16
 _UNCONFIRMED_PREFIX = "unconfirmed-change/"
 
 
@@ -47,7 +47,6 @@ class GuestCheck:
         ]
         self._awaited_peers = set[int]().union(*self._holder_groups)
         self._answers: dict[int, HeadAnswer] = {}
-        self._round_count = 0
         self._start_slot_number = 0
         self._entry_slot_number = math.inf
         """The first slot with an entry of this process."""
@@ -87,11 +86,10 @@ class GuestCheck:
             self._answers[peer] = answer
             self.confirm_changes()
 
-    def handle_round(self) -> None:
+    def handle_round(self, round_count: int) -> None:
         """Without an unconfirmed change, the interval between two queries doubles."""
-        self._round_count += 1
         self.confirm_changes()
-        if self._callbacks or (self._entry_slot_number == math.inf and self._round_count.bit_count() == 1):
+        if self._callbacks or (self._entry_slot_number == math.inf and round_count.bit_count() == 1):
             self._send_queries()
 
     def confirm_changes(self) -> None:

@@ -12,10 +12,8 @@ from peermean.protocol.core.frames import (
     AnnouncementReply,
     Close,
     Finished,
-    HistoryRequest,
     OutcomeReply,
     PeriodReply,
-    PeriodRequest,
     encode,
 )
 from peermean.protocol.core.host import DeferrableFrame
@@ -52,6 +50,7 @@ class SessionLifecycle:
         roster, host, neighbors = services.roster, services.host, services.neighbors
         self._services = services
         self._maintenance_due_at_seconds = host.get_monotonic_seconds()
+        self._maintenance_count = 0
         self.status_listeners: list[Callable[[str], None]] = []
         registry = self.registry = Registry(roster, host)
         migrate_sessions(roster, services.identity, host, registry)
@@ -62,7 +61,7 @@ class SessionLifecycle:
         self.submissions.migrate_locks(registry)
         self.histories = HistoryStore(host, neighbors, lambda: self.chain.queue_update())
         self.outcomes = OutcomeStore(roster, host, registry, self.histories)
-        self.repair = StoreRepair(services, registry, self.submissions, self.histories, self.outcomes)
+        self.repair = StoreRepair(services, registry, self.submissions)
         self.router = FrameRouter(services, self._offer_decision)
         classes = (slot_class, instance_class)
         self.chain: Chain = Chain(
@@ -124,39 +123,36 @@ class SessionLifecycle:
             )
 
     def handle_outcome_reply(self, peer: int, frame: OutcomeReply) -> None:
-        self.repair.handle_outcome_reply(peer, frame)
         if not self.catch_up.accept_reply(peer, frame.result_id):
             return
-        roster, record = self._services.roster, self.registry.unfinished.get(frame.result_id)
-        if record is not None:
-            verified = verify_outcome(roster, frame.outcome)
-            if verified.session_id != record.session_id:
-                raise ProtocolViolationError("the outcome belongs to another session")
-            is_consumed = self.chain.eligibility.checkpoint.has_sequence(record)
-            if verified.outcome or self.outcome_poll.accept_earlier_outcome(peer, record, is_consumed):
-                self._services.counters["fetched_outcomes"] += 1
-                self._finish_session(record, verified, None)
-        elif self.chain.needs_decision(frame.result_id):
+        if self.chain.needs_decision(frame.result_id):
             self.chain.add_fetched_decision(frame.outcome)
             self._update_backfill()
             self.catch_up.cancel_obsolete_fetches()
             self.catch_up.publish_inventory()  # The neighbors may have further decisions.
+        elif record := self.registry.unfinished.get(frame.result_id):
+            verified = self._verify_reply(frame)
+            is_consumed = self.chain.eligibility.checkpoint.has_sequence(record)
+            if verified.outcome or self.outcome_poll.accept_earlier_outcome(peer, record, is_consumed):
+                self._services.counters["fetched_outcomes"] += 1
+                self._finish_session(record, verified, None)
+        elif frame.result_id in self.outcomes.list_lost_ids():
+            verified = self._verify_reply(frame)
+            if verified.refusal == self.registry.read_required_record(frame.result_id).refusal:
+                self.outcomes.write_whole_outcome(verified)
+                self.catch_up.fetch_damaged_outcomes()
 
-    def handle_history_request(self, peer: int, request: HistoryRequest) -> None:
-        """A short request gets a long reply, so it counts toward the peer's quota of catch-up frames."""
-        self.catch_up.count_request(peer)
-        self.histories.handle_request(peer, request)
+    def _verify_reply(self, frame: OutcomeReply) -> VerifiedOutcome:
+        verified = verify_outcome(self._services.roster, frame.outcome)
+        if verified.session_id != frame.result_id:
+            raise ProtocolViolationError("the outcome belongs to another session")
+        return verified
 
     def handle_announcement_reply(self, peer: int, reply: AnnouncementReply) -> None:
         self.catch_up.handle_announcement_reply(peer, reply)
         self._update_backfill()
 
-    def handle_period_request(self, peer: int, request: PeriodRequest) -> None:
-        self.catch_up.count_request(peer)
-        self.backfill.handle_request(peer, request)
-
     def handle_period_reply(self, peer: int, reply: PeriodReply) -> None:
-        self.catch_up.count_request(peer)
         self.backfill.handle_reply(peer, reply)
         self._update_backfill()
 
@@ -168,6 +164,7 @@ class SessionLifecycle:
             self._run_maintenance()
 
     def _run_maintenance(self) -> None:
+        self._maintenance_count += 1
         self._handle_deadlines()
         host = self._services.host
         now_seconds = host.get_unix_seconds()
@@ -178,8 +175,9 @@ class SessionLifecycle:
             host.call_later(closes_at - now_seconds, self._handle_deadlines)
         self.backfill.handle_round(self.chain.list_missing_sessions(), self.chain.is_active)
         self._update_backfill()
-        self.repair.handle_round()
-        self.guest_check.handle_round()
+        self.catch_up.fetch_damaged_outcomes()
+        self.histories.request_lost_histories(self._maintenance_count)
+        self.guest_check.handle_round(self._maintenance_count)
         self.outcome_poll.handle_round()
         self._resume_deferred_histories()  # An outcome may have been damaged at the start.
 

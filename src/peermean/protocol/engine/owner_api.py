@@ -246,8 +246,11 @@ class OwnerApi:
     def get_outcome(self, session_id: str) -> bytes:
         record = self._find_record(session_id)
         outcome = self._lifecycle.outcomes.read_outcome(record.session_id)
-        if outcome is None:
-            self._lifecycle.repair.check_outcome_available(record)
+        if outcome is None and record.session_id in self._lifecycle.outcomes.list_lost_ids():
+            raise UnavailableError(
+                f"the outcome of session {session_id} was damaged on this node's disk and is being fetched "
+                "from its neighbors; retry"
+            )
         if outcome is None or record.session_id in self._lifecycle.unreported_ids:
             raise ConflictError(
                 f"session {session_id} is {self._describe_record(record).status}, and has no result yet"

@@ -16,15 +16,9 @@ check ends. If the disk fails the check they are discarded, because a later requ
 
 import msgspec
 
-from peermean.errors import UnavailableError
-from peermean.protocol.core.frames import OutcomeReply, OutcomeRequest, encode
 from peermean.protocol.core.host import LOCK_PREFIX, Host
-from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.instance.context import Services
-from peermean.protocol.sessions.catch_up import MAX_OUTCOME_FETCHES
-from peermean.protocol.sessions.history import HistoryStore
-from peermean.protocol.sessions.outcome import verify_outcome
-from peermean.protocol.sessions.outcome_store import OUTCOME_PREFIX, OutcomeStore
+from peermean.protocol.sessions.outcome_store import OUTCOME_PREFIX
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.protocol.status import SessionStatus
@@ -52,25 +46,11 @@ def reset_unrepairable_store(host: Host) -> None:
 
 
 class StoreRepair:
-    def __init__(
-        self,
-        services: Services,
-        registry: Registry,
-        submissions: SubmissionStore,
-        histories: HistoryStore,
-        outcomes: OutcomeStore,
-    ) -> None:
-        self._roster = services.roster
-        self._neighbors = services.neighbors
+    def __init__(self, services: Services, registry: Registry, submissions: SubmissionStore) -> None:
         self._host = services.host
         self._registry = registry
         self._submissions = submissions
-        self._histories = histories
-        self._outcomes = outcomes
         self._rollback_detector = services.rollback_detector
-        self._round_count = 0
-        self._pending_requests: set[tuple[int, bytes]] = set()
-        """Neighbor and session. Each request admits one reply."""
 
     def start(self) -> None:
         """Call it before any session runs."""
@@ -91,31 +71,6 @@ class StoreRepair:
 
     def handle_input_change(self, record: SessionRecord) -> None:
         self._host.delete_prefix(_UNCHECKED_INPUT_PREFIX + record.session_id.hex())
-
-    def handle_round(self) -> None:
-        self._round_count += 1
-        self._histories.request_lost_histories(self._round_count)
-        neighbor = self._neighbors[self._round_count % len(self._neighbors)]
-        for session_id in self._outcomes.list_lost_ids()[:MAX_OUTCOME_FETCHES]:
-            self._pending_requests.add((neighbor, session_id))
-            self._host.send_frame(neighbor, encode(OutcomeRequest(session_id)))
-
-    def handle_outcome_reply(self, peer: int, frame: OutcomeReply) -> None:
-        if (peer, frame.result_id) not in self._pending_requests:
-            return
-        self._pending_requests.remove((peer, frame.result_id))
-        if frame.result_id in self._outcomes.list_lost_ids():
-            verified = verify_outcome(self._roster, frame.outcome)
-            if verified.session_id != frame.result_id:
-                raise ProtocolViolationError("the outcome belongs to another session")
-            self._outcomes.write_whole_outcome(verified)
-
-    def check_outcome_available(self, record: SessionRecord) -> None:
-        if record.session_id in self._outcomes.list_lost_ids():
-            raise UnavailableError(
-                f"the outcome of session {record.session_id.hex()} was damaged on this node's disk and is "
-                "being fetched from its neighbors; retry"
-            )
 
     def annotate_status(
         self, record: SessionRecord, status: SessionStatus, is_abstaining: bool

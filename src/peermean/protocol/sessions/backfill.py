@@ -15,7 +15,7 @@ the member checks the period of each pending session before it takes an input, p
    counts as a contribution.
 """
 
-import math
+from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from itertools import filterfalse, islice
@@ -36,8 +36,8 @@ from peermean.protocol.sessions.registry import (
 MIN_SKIPPED_COUNT = 256
 """A member fetches fewer consumed sessions in order."""
 BATCH_SIZE = 64
-RETRY_SECONDS = 2.0
-"""While sessions run, it is also the interval between two batches."""
+ACTIVE_BATCH_SIZE = 2
+"""Per maintenance round, while sessions run."""
 MAX_CHECKS_PER_ROUND = 64
 MAX_SESSIONS_PER_PERIOD = 1024
 """A neighbor with more does not answer, so the check passes only with the last batch."""
@@ -46,9 +46,8 @@ MAX_FETCHES_PER_ANSWER = 4
 
 @dataclass
 class _PeriodCheck:
+    topic: str
     request: PeriodRequest
-    retry_seconds: float
-    retry_time: float
     answers: dict[int, PeriodReply] = field(default_factory=dict)
 
 
@@ -66,15 +65,18 @@ class Backfill:
         self._on_checked = on_checked
         self._checks: dict[bytes, _PeriodCheck] = {}
         self._check_count = 0
-        self._batch_count = 0
-        self._batch_time = -math.inf
+        self._batch_count = self._previous_batch_count = 0
         self._requested_sequence = 0, 0
 
     def handle_round(self, missing_ids: Iterable[bytes], is_chain_active: bool) -> None:
-        """`missing_ids` are the unknown sessions of decided slots."""
+        """Repeat unanswered requests. `missing_ids` are the unknown sessions of decided slots."""
         self._check_count = 0
-        if self._skipped and self._host.get_monotonic_seconds() - self._batch_time > RETRY_SECONDS:
-            self._request_batch(missing_ids, BATCH_SIZE // 8 if is_chain_active else BATCH_SIZE)
+        if self._skipped:
+            for digest in list(self._checks)[:MAX_CHECKS_PER_ROUND]:
+                self._send_check(self._checks.pop(digest))
+            if self._batch_count == self._previous_batch_count:
+                self._request_batch(missing_ids, ACTIVE_BATCH_SIZE if is_chain_active else BATCH_SIZE)
+        self._previous_batch_count = self._batch_count
 
     def continue_batches(self) -> None:
         """Request the next batch at once if the previous one has ended."""
@@ -87,27 +89,26 @@ class Backfill:
             self._request_batch((), BATCH_SIZE)
 
     def check_periods(self, pending_records: Iterable[SessionRecord]) -> None:
-        """Start, repeat and conclude the checks for the sessions that no slot has consumed."""
-        registry, now_seconds = self._registry, self._host.get_monotonic_seconds()
+        """Start and conclude the checks for the sessions that no slot has consumed."""
+        registry = self._registry
         topics = {item.compute_period_digest(): item.topic for item in pending_records}
         self._checks = {digest: check for digest, check in self._checks.items() if digest in topics}
+        # The ranges of an organizer ascend, so its last one gives the count.
+        counts = {item.organizer: item.stop for item in self._skipped.ranges}
         for digest in sorted(topics.keys() - registry.checked_periods):
-            check = self._checks.get(digest)
-            if check is None or not self._covers_skipped_ranges(check.request):
-                self._start_check(digest, topics[digest], RETRY_SECONDS)
-            elif (
-                len(answers := list(filterfalse(self._list_missing, check.answers.values())))
-                > 2 * FAULT_BOUND
-            ):
-                topic_digest = check.request.topic_digest
-                result_count = sorted(answer.result_count for answer in answers)[len(answers) // 2]
-                registry.unfetched_result_counts[topic_digest] = result_count - registry.read_result_count(
-                    topic_digest
-                )
-                registry.checked_periods.add(digest)
-                self._on_checked()
-            elif now_seconds > check.retry_time:
-                self._start_check(digest, topics[digest], 1.5 * check.retry_seconds)
+            check, topic_digest = self._checks.get(digest), compute_topic_digest(topics[digest])
+            if check and Counter(counts) <= Counter(check.request.announcement_counts):
+                answers = filterfalse(self._list_missing, check.answers.values())
+                if len(result_counts := [answer.result_count for answer in answers]) > 2 * FAULT_BOUND:
+                    unfetched_count = sorted(result_counts)[len(result_counts) // 2]
+                    unfetched_count -= registry.read_result_count(topic_digest)
+                    registry.unfetched_result_counts[topic_digest] = unfetched_count
+                    registry.checked_periods.add(digest)
+                    del self._checks[digest]
+                    self._on_checked()
+            elif self._check_count < MAX_CHECKS_PER_ROUND:
+                self._check_count += 1
+                self._send_check(_PeriodCheck(topics[digest], PeriodRequest(topic_digest, digest, counts)))
 
     def handle_request(self, peer: int, request: PeriodRequest) -> None:
         if (
@@ -130,7 +131,7 @@ class Backfill:
         if peer not in self._services.neighbors or len(reply.session_ids) > MAX_SESSIONS_PER_PERIOD:
             raise ProtocolViolationError("period reply from a non-neighbor or past the limit")
         check = self._checks.get(reply.request.period_digest)
-        if check is not None and check.request == reply.request and peer not in check.answers:
+        if check is not None and check.request == reply.request:
             check.answers[peer] = reply
             for session_id in self._list_missing(reply):
                 if sum(session_id in item.session_ids for item in check.answers.values()) > FAULT_BOUND:
@@ -142,24 +143,11 @@ class Backfill:
             islice(filterfalse(self._registry.get_record, answer.session_ids), MAX_FETCHES_PER_ANSWER)
         )
 
-    def _covers_skipped_ranges(self, request: PeriodRequest) -> bool:
-        return all(
-            item.stop <= request.announcement_counts.get(item.organizer, 0) for item in self._skipped.ranges
-        )
-
-    def _start_check(self, digest: bytes, topic: str, retry_seconds: float) -> None:
-        if self._check_count >= MAX_CHECKS_PER_ROUND:
-            return
-        self._check_count += 1
-        # The ranges of an organizer ascend, so its last one gives the count.
-        request = PeriodRequest(
-            compute_topic_digest(topic), digest, {item.organizer: item.stop for item in self._skipped.ranges}
-        )
-        retry_time = self._host.get_monotonic_seconds() + retry_seconds
-        self._checks[digest] = _PeriodCheck(request, retry_seconds, retry_time)
-        self._histories.request_history(topic, b"")
+    def _send_check(self, check: _PeriodCheck) -> None:
+        self._checks[check.request.period_digest] = check
+        self._histories.request_history(check.topic, b"")
         for neighbor in self._services.neighbors:
-            self._host.send_frame(neighbor, encode(request))
+            self._host.send_frame(neighbor, encode(check.request))
 
     def _request_batch(self, missing_ids: Iterable[bytes], size: int) -> None:
         states = self._services.failure_detector.peers
@@ -173,7 +161,6 @@ class Backfill:
         ]
         if sources and ranges:
             self._batch_count += 1
-            self._batch_time = self._host.get_monotonic_seconds()
             source, item = sources[self._batch_count % len(sources)], ranges[0]
             self._requested_sequence = item.organizer, item.start
             request = AnnouncementRequest(item.organizer, item.start, min(size, item.stop - item.start))

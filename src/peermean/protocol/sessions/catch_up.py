@@ -13,8 +13,8 @@ import math
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
-from itertools import filterfalse
-from typing import Protocol
+from itertools import filterfalse, product
+from typing import Protocol, TypeVar
 
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.frames import (
@@ -29,7 +29,6 @@ from peermean.protocol.core.frames import (
 )
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS
-from peermean.protocol.delivery.fetcher import Fetcher
 from peermean.protocol.instance.context import Services
 from peermean.protocol.sessions.announcement import Announcement, decode_announcement, verify_announcement
 from peermean.protocol.sessions.outcome_store import OutcomeStore
@@ -42,9 +41,10 @@ INVENTORY_INTERVAL_SECONDS = 15.0
 INVENTORY_BURST_COUNT = 4
 GROUPED_INVENTORY_INTERVAL_SECONDS = 0.2
 """After INVENTORY_BURST_COUNT of a long series, announcements share their messages and commits."""
-MAX_REQUESTS_PER_ROUND = 512
 MAX_LISTED_SESSIONS = 2 * (MAX_UNFINISHED_SESSIONS + MAX_FORKED_SESSIONS)
 """Per organizer, in an inventory."""
+
+_Key = TypeVar("_Key")
 
 
 class ChainView(Protocol):
@@ -82,11 +82,13 @@ class CatchUp:
         self._on_announcement = on_announcement
         self._chain = chain
         self._peer_inventories: dict[int, Inventory] = {}
-        self._announcement_fetches: dict[int, Fetcher[int]] = {}
-        self._fetch_count = 0
-        self._outcome_sources: dict[bytes, list[int]] = {}
+        self._announcement_fetches: dict[int, int] = {}
         self._outcome_fetches: dict[bytes, int] = {}
-        self._request_counts: Counter[int] = Counter()
+        """Per organizer and per result, the number of the request that awaits its reply."""
+        self._fetch_count = 0
+        self._source_counts: Counter[int] = Counter()
+        self._outcome_sources: dict[bytes, list[int]] = {}
+        self._damaged_ids: list[bytes] = []
         self._is_inventory_scheduled = False
         self._inventory_sent_at_seconds = host.get_monotonic_seconds()
         self._inventory_refill_time = -math.inf
@@ -109,15 +111,19 @@ class CatchUp:
         return sum(number > head_number for number in numbers) <= FAULT_BOUND
 
     def handle_round(self) -> None:
-        self._request_counts.clear()
         self.cancel_obsolete_fetches()
         if self._host.get_monotonic_seconds() - self._inventory_sent_at_seconds > INVENTORY_INTERVAL_SECONDS:
             self.publish_inventory()
 
     def cancel_obsolete_fetches(self) -> None:
         for result_id in list(filterfalse(self._registry.unfinished.__contains__, self._outcome_sources)):
-            if not self._chain.needs_decision(result_id):
+            if not self._chain.needs_decision(result_id) and result_id not in self._damaged_ids:
                 self._cancel_outcome_fetch(result_id)
+
+    def fetch_damaged_outcomes(self) -> None:
+        self._damaged_ids = self._outcomes.list_lost_ids()[:MAX_OUTCOME_FETCHES]
+        for session_id, neighbor in product(self._damaged_ids, self._neighbors):
+            self.add_source(neighbor, session_id, is_running=False)
 
     def publish_inventory(self) -> None:
         """Send the inventory to every neighbor, once what it lists is durable."""
@@ -134,7 +140,6 @@ class CatchUp:
         self._host.call_when_durable(partial(self._host.send_frame, peer, self._encode_inventory()))
 
     def handle_inventory(self, peer: int, frame: Inventory) -> None:
-        self.count_request(peer)
         organizers, session_ids = self._roster.organizers, frame.open_ids + frame.closed_ids
         if (
             peer not in self._neighbors
@@ -158,7 +163,6 @@ class CatchUp:
         self._fetch_forks(peer, [*other_ids, *frame.forked_ids])
 
     def handle_announcement_request(self, peer: int, frame: AnnouncementRequest) -> None:
-        self.count_request(peer)
         announcements: list[bytes] = []
         count = self._registry.announcement_counts.get(frame.organizer, 0)
         for sequence in range(max(frame.first_sequence, 0), count)[: frame.max_count]:
@@ -171,22 +175,19 @@ class CatchUp:
         self._host.call_when_durable(partial(self._host.send_frame, peer, reply))
 
     def handle_fork_request(self, peer: int, frame: ForkRequest) -> None:
-        self.count_request(peer)
         record = self._registry.get_record(frame.session_id)
         if record is not None:
             reply = encode(AnnouncementReply((encode(self._registry.read_announcement(record)),)))
             self._host.call_when_durable(partial(self._host.send_frame, peer, reply))
 
     def handle_announcement_reply(self, peer: int, frame: AnnouncementReply) -> None:
-        self.count_request(peer)
         advanced_organizers, missing_ids = set(), self._chain.list_missing_sessions()
         for announcement in map(decode_announcement, frame.announcements):
             if self._registry.can_add(announcement, missing_ids):
                 self._on_announcement(announcement, verify_announcement(self._roster, announcement))
                 advanced_organizers.add(announcement.organizer)
         for organizer in advanced_organizers:
-            if organizer in self._announcement_fetches:
-                self._announcement_fetches.pop(organizer).stop()
+            self._announcement_fetches.pop(organizer, None)
             self._fetch_announcements(organizer)
 
     def add_source(self, peer: int, result_id: bytes, is_running: bool) -> None:
@@ -197,10 +198,9 @@ class CatchUp:
         if not is_running:
             self._fetch_outcomes()
         elif result_id not in self._outcome_fetches:
-            self._track_outcome_fetch(result_id, REQUEST_ROUND_TRIPS)
+            self._track_request(self._outcome_fetches, result_id, self._retry_outcome)
 
     def handle_outcome_request(self, peer: int, frame: OutcomeRequest) -> None:
-        self.count_request(peer)
         outcome = self._chain.read_decision(frame.result_id) or self._outcomes.read_outcome(frame.result_id)
         if outcome is not None:
             self._host.send_frame(peer, encode(OutcomeReply(frame.result_id, outcome)))
@@ -238,11 +238,6 @@ class CatchUp:
         cancellations = (unfinished[key].signed_cancellation for key in session_ids if key in unfinished)
         for frame in filter(None, (*closes, *cancellations)):
             self._host.call_when_durable(partial(self._host.send_frame, peer, encode(frame)))
-
-    def count_request(self, peer: int) -> None:
-        self._request_counts[peer] += 1
-        if self._request_counts[peer] > MAX_REQUESTS_PER_ROUND:
-            raise ProtocolViolationError(f"more than {MAX_REQUESTS_PER_ROUND} catch-up frames in one round")
 
     def _encode_inventory(self) -> bytes:
         registry = self._registry
@@ -291,41 +286,23 @@ class CatchUp:
             self.publish_inventory()
 
     def _fetch_announcements(self, organizer: int) -> None:
-        if organizer in self._announcement_fetches:
-            return
-
-        def send_request(peers: list[int]) -> None:
-            own_count = self._registry.announcement_counts.get(organizer, 0)
-            self._host.send_frame(peers[0], encode(AnnouncementRequest(organizer, own_count)))
-
-        fetcher = self._announcement_fetches[organizer] = Fetcher(
-            self._clock.call_after_round_trips,
-            REQUEST_ROUND_TRIPS,
-            lambda _: self._choose_announcement_source(organizer),
-            send_request,
-            attempt_count=math.inf,
-            repeats_requests=True,
-        )
-        fetcher.start()
+        """Ask the next live neighbor that is ahead."""
+        states = self._failure_detector.peers
+        sources = [peer for peer in self._list_peers_ahead(organizer) if not states[peer].is_down]
+        if (
+            sources
+            and organizer not in self._announcement_fetches
+            and self._registry.is_below_session_limit(organizer, bool(self._chain.list_missing_sessions()))
+        ):
+            self._source_counts[organizer] += 1
+            request = AnnouncementRequest(organizer, self._registry.announcement_counts.get(organizer, 0))
+            self._host.send_frame(sources[self._source_counts[organizer] % len(sources)], encode(request))
+            self._track_request(self._announcement_fetches, organizer, self._fetch_announcements)
 
     def _list_peers_ahead(self, organizer: int) -> list[int]:
         own_count = self._registry.announcement_counts.get(organizer, 0)
         inventories = self._peer_inventories.items()
         return [peer for peer, item in inventories if item.announcement_counts.get(organizer, 0) > own_count]
-
-    def _choose_announcement_source(self, organizer: int) -> list[int]:
-        """Return the next live neighbor that is ahead, or end the fetch if there is none."""
-        sources = [
-            peer
-            for peer in self._list_peers_ahead(organizer)
-            if not self._failure_detector.peers[peer].is_down
-        ]
-        is_session_missing = bool(self._chain.list_missing_sessions())
-        if not sources or not self._registry.is_below_session_limit(organizer, is_session_missing):
-            self._announcement_fetches.pop(organizer).stop()
-            return []
-        self._fetch_count += 1
-        return [sources[self._fetch_count % len(sources)]]
 
     def _fetch_forks(self, peer: int, session_ids: list[bytes]) -> None:
         """Request each unknown session of a peer that is not ahead. The next inventory is the retry."""
@@ -350,20 +327,23 @@ class CatchUp:
             if source is not None:
                 sources.append(sources.pop(sources.index(source)))
                 self._host.send_frame(source, encode(OutcomeRequest(session_id)))
-                self._track_outcome_fetch(session_id, REQUEST_ROUND_TRIPS)
+                self._track_request(self._outcome_fetches, session_id, self._retry_outcome)
 
-    def _track_outcome_fetch(self, session_id: bytes, timeout_round_trips: int) -> None:
+    def _retry_outcome(self, result_id: bytes) -> None:
+        """The result moves to the end of the queue, so false claims cannot occupy every fetch."""
+        self._outcome_sources[result_id] = self._outcome_sources.pop(result_id)
+        self._fetch_outcomes()
+
+    def _track_request(self, fetches: dict[_Key, int], key: _Key, on_timeout: Callable[[_Key], None]) -> None:
         self._fetch_count += 1
-        fetch = self._outcome_fetches[session_id] = self._fetch_count
+        number = fetches[key] = self._fetch_count
 
-        def retry() -> None:
-            if self._outcome_fetches.get(session_id) == fetch:
-                del self._outcome_fetches[session_id]
-                # The session moves to the end of the queue, so false claims cannot occupy every slot.
-                self._outcome_sources[session_id] = self._outcome_sources.pop(session_id)
-                self._fetch_outcomes()
+        def handle_timeout() -> None:
+            if fetches.get(key) == number:
+                del fetches[key]
+                on_timeout(key)
 
-        self._clock.call_after_round_trips(timeout_round_trips, retry)
+        self._clock.call_after_round_trips(REQUEST_ROUND_TRIPS, handle_timeout)
 
 
 def _list_attested(id_lists: Iterable[tuple[bytes, ...]]) -> list[bytes]:
