@@ -298,3 +298,14 @@ def test_one_lane_that_joins_several_regional_catalogs_gets_one_budget(member):
 def test_weekly_topics_that_share_one_lane_with_similar_costs_keep_their_own_budgets(member):
     regions = [dict(list(COSTS.items())[index::2]) | {"DAL-ATL": 1234 + index} for index in range(2)]
     assert member.count_accepted(regions * 52) == 104
+
+
+@pytest.mark.parametrize(("jitter", "expected_count"), [(0, 60), (0.004, 110)])
+def test_one_lane_in_repeated_small_catalogs_gets_fewer_than_two_budgets(member, jitter, expected_count):
+    random, accepted_count = np.random.default_rng(1), 0
+    member.count_accepted([{"DAL-ATL": 1400 * 1.05**index, f"OLD-{index}": 900} for index in range(20)])
+    for _ in range(8):
+        others = sample_lanes(COSTS, 4, random)
+        costs = 1234.56 * random.lognormal(0, jitter, 60)
+        accepted_count += sum(member.count_accepted([others | {"DAL-ATL": cost}]) for cost in costs)
+    assert accepted_count == expected_count

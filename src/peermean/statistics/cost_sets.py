@@ -6,6 +6,7 @@ is a repeat only if at least half of the set's shared lanes are close too, and o
 - The set matches: most shared lanes are close, and those are MIN_CLOSE_LANE_COUNT or most of the submission.
 - The two costs are equal.
 - The lane is close in MIN_CLOSE_SET_COUNT sets, and in most that have it and are not evidently unrelated.
+- The same holds for MIN_CLOSE_USE_COUNT of those sets' contributions.
 """
 
 from typing import NamedTuple
@@ -20,6 +21,8 @@ from peermean.statistics.differencing import decode_summary
 TOLERANCE = 0.02
 MIN_CLOSE_LANE_COUNT = 8
 MIN_CLOSE_SET_COUNT = 6
+MIN_CLOSE_USE_COUNT = 110
+"""More than two weekly topics have in a year."""
 SAMPLE_SIZE = 32
 MAX_USE_COUNT = 255
 
@@ -66,9 +69,11 @@ class CostSetIndex:
 
     def __init__(self, row_count: int) -> None:
         self.sizes = np.zeros(row_count, np.int64)
+        self._use_counts = np.zeros(row_count, np.int64)
         self._buffer = bytearray()
 
-    def set_records(self, row: int, encoded_records: bytes) -> None:
+    def set_records(self, row: int, encoded_records: bytes, use_count: int) -> None:
+        self._use_counts[row] = use_count
         start = int(self.sizes[:row].sum()) * RECORD_TYPE.itemsize
         self._buffer[start : start + self.sizes.item(row) * RECORD_TYPE.itemsize] = encoded_records
         self.sizes[row] = len(encoded_records) // RECORD_TYPE.itemsize
@@ -80,8 +85,9 @@ class CostSetIndex:
         is_match = (2 * close_counts > shared_counts) & (
             (close_counts >= MIN_CLOSE_LANE_COUNT) | (2 * close_counts > len(submitted))
         )
-        close_set_counts = np.bincount(lanes, is_close)
-        is_recurring = (close_set_counts >= MIN_CLOSE_SET_COUNT) & (2 * close_set_counts > np.bincount(lanes))
+        use_counts = np.minimum(records["use_count"][indexes], self._use_counts[rows])
+        is_recurring = _find_majorities(lanes, is_close, np.ones_like(use_counts), MIN_CLOSE_SET_COUNT)
+        is_recurring |= _find_majorities(lanes, is_close, use_counts, MIN_CLOSE_USE_COUNT)
         is_repeat = (
             is_match[rows] | (records["cost"][indexes] == submitted["cost"][lanes]) | is_recurring[lanes]
         )
@@ -92,6 +98,14 @@ class CostSetIndex:
             records["use_count"][indexes[is_repeat]],
             {row: shared_counts.item(row) for row in np.flatnonzero(is_match).tolist()},
         )
+
+
+def _find_majorities(
+    lanes: NDArray[np.int32], is_close: NDArray[np.int32], weights: NDArray[np.int64], minimum: int
+) -> NDArray[np.bool_]:
+    """Return for each lane whether its close items have most of its weight, and at least `minimum`."""
+    close_weights = np.bincount(lanes, weights * is_close)
+    return (close_weights >= minimum) & (2 * close_weights > np.bincount(lanes, weights))
 
 
 @compile_kernel(*[numba.from_dtype(RECORD_TYPE)[::1]] * 2, numba.int64[::1])

@@ -6,7 +6,7 @@ the contributions to protected sessions into cost sets, whatever their topic (jo
 - A contribution joins a matching set with about the same lanes, whose costs then follow it, so a slow drift
   earns no new budget. Otherwise it starts a set.
 - A lane's exposure is the number of its contributions in all sets that it repeats. A submission's exposure is
-  that of its most exposed lane, so no choice of catalogs dilutes a lane.
+  that of its most exposed lane.
 - Standing submissions may use only half of the budget, unless their owner allows more.
 - Beyond MAX_RECORD_COUNT lanes in all, the least recently used sets keep only a sample of theirs. Beyond
   MAX_COST_SET_COUNT sets, the least frequently used one is evicted, with dynamic aging.
@@ -217,7 +217,7 @@ class ExposureLedger:
                 self._index_set(row, cost_set)
 
     def _index_set(self, row: int, cost_set: _CostSet) -> None:
-        self._index.set_records(row, cost_set.encoded_records if cost_set.uses else b"")
+        self._index.set_records(row, cost_set.encoded_records if cost_set.uses else b"", len(cost_set.uses))
         self._priorities[row], self._charged_revisions[row] = cost_set.priority, cost_set.charged_revision
         self._last_days[row] = cost_set.uses[-1].day if cost_set.uses else 0
 
