@@ -318,9 +318,8 @@ class SessionService:
         owner = self._find_version(session_id).engine.owner
         while owner.is_period_unchecked(session_id) and time.monotonic() < deadline:
             await asyncio.sleep(_PERIOD_POLL_SECONDS)
-        for step_count, _ in enumerate(() if allow_repeat else owner.prepare_repeat_check(session_id), 1):
-            if step_count % _LIST_BATCH_SIZE == 0:
-                await asyncio.sleep(0)
+        for _ in () if allow_repeat else owner.prepare_repeat_check(session_id):
+            await asyncio.sleep(0)
 
     async def _wait_until_witnessed(self, session_id: str) -> None:
         """Wait until the input is durable, and no restored copy of the disk can revive an earlier one."""
