@@ -1,17 +1,21 @@
 """Sessions that an earlier release had closed but not finished when the members upgraded."""
 
+import contextlib
+
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from peermean.crypto.multisignatures import aggregate_signatures
 from peermean.errors import ConflictError
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.chain.rules import HALF_OPENED_REASON
-from peermean.protocol.core.frames import Close, Finished, OutcomeReply, encode
+from peermean.protocol.core.frames import Close, Finished, MissingOutcome, OutcomeQuery, OutcomeReply, encode
+from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.instance.context import get_scratch_prefix
 from peermean.protocol.phases.certification.messages import ResultCertificate, compute_result_statement
 from peermean.protocol.sessions import version2
-from peermean.protocol.sessions.announcement import sign_announcement, sign_close
+from peermean.protocol.sessions.announcement import compute_denial_statement, sign_announcement, sign_close
 from peermean.statistics.spec import encode_spec
 from peermean.testing.instance_recorder import InstanceRecorder
 from peermean.testing.scenario import FreightSession
@@ -119,24 +123,59 @@ def test_half_opened_session_waits_for_every_member_and_blocks_no_later_period(h
     assert wait_for_reasons(session, MEMBERS) == {VERSION2_REASON if has_outcome else HALF_OPENED_REASON}
 
 
-def test_organizer_ends_a_half_opened_session_without_an_absent_member():
+def sign_cancellation(session, denying_members):
+    identities, session_id = session.simulation.identities, bytes.fromhex(session.id)
+    denials = [
+        identities[member].sign_vote(compute_denial_statement(session_id)) for member in denying_members
+    ]
+    unsigned = Close(
+        session_id, is_cancellation=True, denial=aggregate_signatures(denials) if denials else b""
+    )
+    return sign_close(identities[session.organizer], unsigned)
+
+
+@pytest.mark.parametrize("denying_members", [(), OTHERS, MEMBERS])
+def test_organizer_cannot_cancel_a_half_opened_session_without_every_denial(denying_members):
     session = restart_with_half_opened_session(absent_members=[HOLDER])
-    simulation, organizer = session.simulation, session.simulation.nodes[session.organizer]
+    simulation, cancellation = session.simulation, sign_cancellation(session, denying_members)
     simulation.run_for(20.0)
-    organizer.execute(organizer.host, lambda: organizer.engine.owner.cancel_session(session.id))
-    assert wait_for_reasons(session, OTHERS) == {HALF_OPENED_REASON}
+    with pytest.raises(ConflictError, match="cannot be cancelled"):
+        simulation.nodes[session.organizer].engine.owner.cancel_session(session.id)
+    for member in OTHERS[1:]:
+        engine = simulation.nodes[member].engine
+        engine.receive_frames(session.organizer, [encode(cancellation)])
+        with contextlib.suppress(ProtocolViolationError):
+            assert engine.chain.head.rules._are_cancellations_allowed([cancellation]) == (
+                denying_members == MEMBERS
+            )
+    simulation.run_for(20.0)
+    expected_status = "refused" if denying_members == MEMBERS else "delayed"
+    assert {simulation.get_status(member, session.id) for member in OTHERS} == {expected_status}
+
+
+def test_forged_denial_does_not_replace_that_of_a_member():
+    session = restart_with_half_opened_session(absent_members=[HOLDER])
+    simulation, denial = session.simulation, sign_cancellation(session, [2]).denial
+    simulation.run_for(20.0)
+    simulation.nodes[0].engine.receive_frames(
+        HOLDER, [encode(MissingOutcome(bytes.fromhex(session.id), denial))]
+    )
+    simulation.restart(HOLDER)
+    assert wait_for_reasons(session, MEMBERS) == {HALF_OPENED_REASON}
 
 
 def test_cheaters_cannot_split_the_members_with_an_outcome_that_they_have_denied():
     session = restart_with_half_opened_session(absent_members=[HOLDER])
     simulation, session_id = session.simulation, bytes.fromhex(session.id)
     simulation.run_for(20.0)
+    simulation.nodes[2].engine.receive_frames(0, [encode(OutcomeQuery(session_id, needs_denial=True))])
+    simulation.run_for(1.0)
     simulation.restart(2)
     frames = [
         encode(Finished(session_id)),
         encode(OutcomeReply(session_id, create_version2_refusal(session))),
     ]
-    for cheater in sorted(set(simulation.roster.neighbors[2]) - {0, HOLDER})[:FAULT_BOUND]:
+    for cheater in [0, *simulation.roster.neighbors[2][:FAULT_BOUND]]:
         simulation.nodes[2].engine.receive_frames(cheater, frames)
     simulation.restart(HOLDER)
     assert wait_for_reasons(session, MEMBERS) == {HALF_OPENED_REASON}
@@ -145,8 +184,7 @@ def test_cheaters_cannot_split_the_members_with_an_outcome_that_they_have_denied
 def test_organizer_cannot_lock_a_period_by_cancelling_an_ordinary_session_as_half_opened():
     simulation = Simulation(len(MEMBERS), seed=1)
     session = FreightSession(simulation)
-    unsigned = Close(bytes.fromhex(session.id), is_cancellation=True, is_half_opened=True)
-    cancellation = sign_close(simulation.identities[0], unsigned)
+    cancellation = sign_cancellation(session, MEMBERS)
     for node in simulation.nodes[1:]:
         node.engine.receive_frames(0, [encode(cancellation)])
         assert not node.engine.chain.head.rules._are_cancellations_allowed([cancellation])

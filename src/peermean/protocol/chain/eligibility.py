@@ -73,7 +73,7 @@ class Eligibility:
             record.signed_cancellation
             for session_id, record in self._registry.unfinished.items()
             if record.signed_cancellation is not None
-            and self.may_propose(record, record.signed_cancellation.is_half_opened)
+            and self.may_propose(record, bool(record.signed_cancellation.denial))
             and (
                 session_id in composition_ids
                 or abs(now_seconds - record.announced_at) > RECENT_ANNOUNCEMENT_SECONDS

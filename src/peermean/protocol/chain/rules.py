@@ -120,9 +120,7 @@ class SlotRules:
         if not len({item.session_id for item in cancellations}) == len(cancellations) <= MAX_SESSION_COUNT:
             return False
         for cancellation in cancellations:
-            record = self._eligibility.find_pending_record(
-                cancellation.session_id, cancellation.is_half_opened
-            )
+            record = self._eligibility.find_pending_record(cancellation.session_id, bool(cancellation.denial))
             if record is None or not cancellation.is_cancellation:
                 return False
             verify_close(self._context.roster, record.organizer, cancellation)
@@ -133,7 +131,7 @@ class SlotRules:
     ) -> Manifest:
         checkpoint, parts = self._eligibility.checkpoint, {} if manifest.is_retry else self._parts
         refusals = {
-            item.session_id: HALF_OPENED_REASON if item.is_half_opened else CANCELLATION_REASON
+            item.session_id: HALF_OPENED_REASON if item.denial else CANCELLATION_REASON
             for item in cancellations
         }
         shortfall_counts = dict(checkpoint.shortfall_counts)

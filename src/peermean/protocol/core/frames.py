@@ -84,11 +84,11 @@ class Close(_Frame, tag=9, frozen=True):
     is_cancellation: bool = False
     """Asks for a refusal. It may follow an ordinary close."""
     signature: bytes = b""
-    is_half_opened: bool = False
-    """Only such a cancellation ends a half-opened session, and it ends no other."""
+    denial: bytes = b""
+    """That of all members. Only with it does a cancellation end a half-opened session, and then no other."""
 
     def compute_statement(self) -> bytes:
-        return compute_digest("close", self.session_id, self.is_cancellation, self.is_half_opened)
+        return compute_digest("close", self.session_id, self.is_cancellation, self.denial)
 
 
 class Finished(_Frame, tag=10, frozen=True):
@@ -176,10 +176,16 @@ class HeadAnswer(_Frame, tag=33, frozen=True):
     session_ids: tuple[bytes, ...]
 
 
-class MissingOutcome(_Frame, tag=34, frozen=True):
-    """Between the organizer of a half-opened session and a member: the sender has no outcome of it."""
+class OutcomeQuery(_Frame, tag=34, frozen=True):
+    """The organizer of a half-opened session asks whether the receiver has its outcome."""
 
     session_id: bytes
+    needs_denial: bool
+
+
+class MissingOutcome(_Frame, tag=35, frozen=True):
+    session_id: bytes
+    denial: bytes
 
 
 class WitnessStore(_Frame, tag=16, frozen=True):
@@ -243,6 +249,7 @@ Frame = (
     | AnnouncementReply
     | HeadQuery
     | HeadAnswer
+    | OutcomeQuery
     | MissingOutcome
     | WitnessStore
     | WitnessAcknowledgement

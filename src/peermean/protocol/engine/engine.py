@@ -81,7 +81,8 @@ class Engine:
             frames.PeriodReply: lifecycle.handle_period_reply,
             frames.ForkRequest: lifecycle.catch_up.handle_fork_request,
             frames.HeadQuery: lifecycle.guest_check.handle_query,
-            frames.MissingOutcome: lifecycle.outcome_poll.handle_missing_outcome,
+            frames.OutcomeQuery: lifecycle.outcome_poll.handle_query,
+            frames.MissingOutcome: lifecycle.outcome_poll.handle_report,
         }
         self._control_handlers: dict[type, Callable[[int, Any], None]] = {
             **{key: partial(self._handle_request, handler) for key, handler in request_handlers.items()},

@@ -70,7 +70,7 @@ class SessionLifecycle:
         self.catch_up = CatchUp(services, registry, self.outcomes, self.add_announcement, self.chain)
         self.backfill = Backfill(services, registry, self.histories, self.chain.queue_update)
         self.guest_check = GuestCheck(services, registry, self.submissions, self.chain)
-        self.outcome_poll = OutcomePoll(services, registry, partial(self.close_session, is_cancellation=True))
+        self.outcome_poll = OutcomePoll(services, registry, self._cancel_half_opened_session)
 
     def start(self) -> None:
         self.repair.start()
@@ -101,7 +101,7 @@ class SessionLifecycle:
         """A close that precedes its announcement is dropped. The next inventory asks for it again."""
         self.catch_up.interrupt_grouping()
         record = self.registry.unfinished.get(close.session_id)
-        if record is None or (close.is_cancellation and close.is_half_opened != record.is_half_opened):
+        if record is None or (close.is_cancellation and bool(close.denial) != record.is_half_opened):
             return
         if (record.signed_cancellation if close.is_cancellation else record.signed_close) is None:
             verify_close(self._services.roster, record.organizer, close)
@@ -109,7 +109,11 @@ class SessionLifecycle:
 
     def close_session(self, record: SessionRecord, is_cancellation: bool = False) -> None:
         """Close or cancel a session of this member."""
-        close = Close(record.session_id, is_cancellation, is_half_opened=record.is_half_opened)
+        close = Close(record.session_id, is_cancellation)
+        self._apply_close(record, sign_close(self._services.identity, close))
+
+    def _cancel_half_opened_session(self, record: SessionRecord, denial: bytes) -> None:
+        close = Close(record.session_id, is_cancellation=True, denial=denial)
         self._apply_close(record, sign_close(self._services.identity, close))
 
     def handle_finished(self, peer: int, frame: Finished) -> None:

@@ -205,7 +205,7 @@ class OwnerApi:
         record = self._find_own_record(session_id, "cancel")
         if record.refusal is not None:
             return
-        if record.finished_at is not None or self._chain.eligibility.may_be_in_checkpoint(record):
+        if record.finished_at is not None or self._chain.eligibility.may_be_consumed(record):
             slot = self._chain.find_slot(record.session_id)
             if slot and slot.decided and record.session_id not in slot.decided.opened_ids:
                 return

@@ -15,8 +15,7 @@ DELAYED_AFTER_SECONDS = 5.0
 UNEXPLAINED_DELAY_SECONDS = 120.0
 _HALF_OPENED_REASON = (
     "an earlier release had begun to open or cancel it, so a second run could reveal costs or change its "
-    "outcome. It ends when a member supplies that outcome, all members have told its organizer that they "
-    "have none, or the organizer cancels it"
+    "outcome. It ends when a member supplies that outcome, or all have told its organizer that they have none"
 )
 
 

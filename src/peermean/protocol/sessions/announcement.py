@@ -1,6 +1,9 @@
 """An organizer's signed announcement of a session, and its signed close."""
 
+from collections.abc import Sequence
+
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from peermean.crypto.hashing import compute_digest
@@ -67,3 +70,15 @@ def verify_close(roster: Roster, organizer: int, close: Close) -> None:
         roster.members[organizer].signing_key, close.compute_statement(), close.signature
     ):
         raise ProtocolViolationError("the close is not signed by the organizer")
+    if close.denial:
+        verify_denial(roster, close.session_id, close.denial, range(roster.member_count))
+
+
+def compute_denial_statement(session_id: bytes) -> bytes:
+    return compute_digest("no earlier outcome", session_id)
+
+
+def verify_denial(roster: Roster, session_id: bytes, denial: bytes, signers: Sequence[int]) -> None:
+    signer_mask = np.isin(range(roster.member_count), signers)
+    if not roster.vote_keys.verify(compute_denial_statement(session_id), signer_mask, denial):
+        raise ProtocolViolationError(f"the denial is not signed by the expected {len(signers)} members")

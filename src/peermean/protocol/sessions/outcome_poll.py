@@ -1,69 +1,95 @@
 """Ends a half-opened session whose outcome no member has (journal/upgrade.md).
 
-A single member may hold the outcome of the earlier release, so no quorum can rule one out. The organizer
-therefore asks every member, and cancels the session once all have reported that they have none. Its owner
-may cancel earlier. The chain decides the refusal, after which the topic and period stay locked.
+A single member may hold the outcome of the earlier release, so no quorum can rule one out. The cancellation
+of such a session therefore needs a *denial*, a signed statement of having none, from every member. The chain
+then decides the refusal, after which the topic and period stay locked.
 
-A cheater could report none and later show an outcome to some members. So a member that may have enabled the
-cancellation takes an earlier release's outcome only from F + 1 neighbors or the organizer. An honest one of
-those took it before it reported, or from a member that did, so the poll never completes.
+A member that has denied takes an earlier release's outcome only from F + 1 neighbors. So the first honest
+member with that outcome has not denied and never will, and no cancellation exists.
+
+The organizer asks for denials only once all members have reported, unsigned, that they lack the outcome.
+Until then, the outcome of a member that upgrades late spreads like any other.
 """
 
 from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
 
+from peermean.crypto.multisignatures import aggregate_signatures
 from peermean.membership.roster import FAULT_BOUND
-from peermean.protocol.core.frames import Finished, MissingOutcome, encode
+from peermean.protocol.core.frames import Finished, MissingOutcome, OutcomeQuery, encode
 from peermean.protocol.instance.context import Services
+from peermean.protocol.sessions.announcement import compute_denial_statement, verify_denial
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 
 
 class OutcomePoll:
+    """Calls `cancel_session` with the aggregate of all denials."""
+
     def __init__(
-        self, services: Services, registry: Registry, cancel_session: Callable[[SessionRecord], None]
+        self, services: Services, registry: Registry, cancel_session: Callable[[SessionRecord, bytes], None]
     ) -> None:
         self._services = services
         self._registry = registry
         self._cancel_session = cancel_session
-        self._reporters: defaultdict[bytes, set[int]] = defaultdict(lambda: {services.own_index})
+        self._reports: defaultdict[bytes, dict[int, bytes]] = defaultdict(dict)
+        """Per session and member that has reported, its denial if it has sent one."""
         self._outcome_senders: defaultdict[bytes, set[int]] = defaultdict(set)
 
     def list_awaited_members(self, record: SessionRecord) -> list[int]:
-        return sorted(set(range(self._services.roster.member_count)) - self._reporters[record.session_id])
+        reports = self._reports[record.session_id]
+        peers = set(range(self._services.roster.member_count)) - {self._services.own_index}
+        return sorted(peers - reports.keys() or (peer for peer in peers if not reports[peer]))
 
     def handle_round(self) -> None:
-        """A member repeats its report, so that it also learns when the organizer has found an outcome."""
-        host = self._services.host
-        for record in list(self._registry.unfinished.values()):
-            peers = [record.organizer] if record.has_reported_missing_outcome else []
-            if record.signed_cancellation is not None:
-                continue
-            if record.is_half_opened and record.organizer == self._services.own_index:
-                peers = self.list_awaited_members(record)
+        services = self._services
+        for session_id, record in list(self._registry.unfinished.items()):
+            if (
+                record.is_half_opened
+                and record.organizer == services.own_index
+                and not record.signed_cancellation
+            ):
+                peers, reports = self.list_awaited_members(record), self._reports[session_id]
+                for peer in peers:
+                    services.host.send_frame(
+                        peer, encode(OutcomeQuery(session_id, needs_denial=peer in reports))
+                    )
                 if not peers:
-                    self._cancel_session(record)
-            for peer in peers:
-                host.call_when_durable(
-                    partial(host.send_frame, peer, encode(MissingOutcome(record.session_id)))
-                )
+                    denials = [self._sign_denial(record), *reports.values()]
+                    self._cancel_session(record, aggregate_signatures(denials))
 
-    def handle_missing_outcome(self, peer: int, frame: MissingOutcome) -> None:
-        if (record := self._registry.get_record(frame.session_id)) is None:
+    def handle_query(self, peer: int, query: OutcomeQuery) -> None:
+        host, record = self._services.host, self._registry.get_record(query.session_id)
+        if record is None or record.organizer != peer:
             return
         if record.finished_at is not None:
-            self._services.host.send_frame(peer, encode(Finished(record.session_id)))
-        elif record.organizer == self._services.own_index and record.is_half_opened:
-            self._reporters[record.session_id].add(peer)
-        elif record.organizer == peer and not record.has_reported_missing_outcome:
-            record.has_reported_missing_outcome = True
-            self._registry.save_record(record)
+            host.send_frame(peer, encode(Finished(record.session_id)))
+        else:
+            report = MissingOutcome(
+                record.session_id, self._sign_denial(record) if query.needs_denial else b""
+            )
+            host.call_when_durable(partial(host.send_frame, peer, encode(report)))
+
+    def handle_report(self, peer: int, report: MissingOutcome) -> None:
+        reports = self._reports.get(report.session_id)
+        if reports is not None and not reports.get(peer):
+            if report.denial:
+                verify_denial(self._services.roster, report.session_id, report.denial, [peer])
+            reports[peer] = report.denial
 
     def accept_earlier_outcome(self, peer: int, record: SessionRecord, is_consumed: bool) -> bool:
-        """Note that `peer` has sent a valid outcome of an earlier release, and return whether it is final."""
-        is_cancelled = is_consumed or (record.is_half_opened and record.signed_cancellation is not None)
-        if not is_cancelled and (peer == record.organizer or not record.has_reported_missing_outcome):
+        """Note that `peer` has sent a valid outcome of an earlier release, and return whether it is final.
+
+        If the chain has consumed the session, this member may have lost its denial with its disk.
+        """
+        if not record.denial and not is_consumed:
             return True
         senders = self._outcome_senders[record.session_id]
         senders.add(peer)
         return len(senders.intersection(self._services.neighbors)) > FAULT_BOUND
+
+    def _sign_denial(self, record: SessionRecord) -> bytes:
+        if not record.denial:
+            record.denial = self._services.identity.sign_vote(compute_denial_statement(record.session_id))
+            self._registry.save_record(record)
+        return record.denial

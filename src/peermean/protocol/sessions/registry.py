@@ -49,8 +49,8 @@ class SessionRecord(msgspec.Struct):
     signed_cancellation: Close | None = None
     is_half_opened: bool = False
     """Whether an earlier protocol version may have opened or cancelled it; see `migration`."""
-    has_reported_missing_outcome: bool = False
-    """See `outcome_poll`."""
+    denial: bytes = b""
+    """This member's; see `outcome_poll`."""
     slot_number: int | None = None
     """The slot that consumed it, once its outcome is stored."""
     finished_at: float | None = None
