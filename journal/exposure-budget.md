@@ -34,10 +34,13 @@ threshold rises by at most 18. An inverted index would need no eviction, but wit
 ## One lane in changing catalogs
 
 Weights limit only the average over a submission's lanes. One lane that joined every random catalog of 10, 45 or 200 out of 2,000 got 609, 1,334 and 570 manual submissions.
-A set now keeps every lane with its own count, and a submission is as exposed as its most used lane. That lane gets exactly 60 in catalogs of 2 to 1,000 lanes, also with 0.4% of jitter.
+A set now keeps every lane with its own count, and a submission is as exposed as its most used lane. That lane gets exactly 60 in random catalogs of 2 to 1,000 lanes, also with 0.4% of jitter.
 
 The maximum makes chance matches expensive: two weekly topics that share one close lane would stop after 30 weeks. So where two sets share few lanes, a cost must be equal, or close in six sets
 and in most sets with that lane. With 40 stable topics per carrier whose costs are 10% apart, 21 of 2,400 topics share a budget by chance (16 before); with independent markets none do (2 before).
+
+A model-made review repeated each small catalog 60 times, with jitter on the shared lane. Its uses piled up in few sets, and it got 274 to 459 submissions. Close costs now also count once they are
+110 contributions and most of the lane's, which added no chance match above. Unrelated small topics with more uses of that lane still hide it, unless its cost is exactly equal.
 
 | Rejected, by estimate | Why |
 |---|---|
@@ -56,6 +59,9 @@ The sets hold 524,288 lanes in all, which is 4.7 MB. Beyond that the least recen
 |---|---|---|---|---|
 | 2,900 weekly topics | 0.44 ms | 0.66 (1.22) ms | 0 | 77 ms |
 | New costs in every session | 0.32 ms | 0.89 (1.48) ms | +1 | 206 ms |
+
+With all lanes and 15,000 sessions, on a host with a load above 30, the last 500 took 2.4 ms for 2,900 weekly topics and 3.1 ms for new costs, against 0.6 and 0.8 with samples, and no count was wrong.
+A typical carrier, with 50 lanes in 40 topics, takes 0.53 ms instead of 0.35.
 
 The first version took 1.20 ms with a full ledger. The scan was only 0.15 ms of that, and looking up the lane names' hashes 0.24 ms. They are now cached for the
 latest catalog, which this benchmark always hits.
@@ -85,6 +91,11 @@ standing ones, so a flood before and after the loss left the owner 0 of 60. The 
 At first the topic's next upload took over its lost contributions. A fault run uploaded a wrong file, whose correction then started at 1 instead of 3. A withdrawal or an exclusion did the same.
 Returning them with the refund would miss a wrong file that is counted. Nothing tells which costs were lost, so they now stay with the topic until they expire, and count for all costs that go to it.
 A topic whose costs change pays for that: after 60 or more lost sessions it needs `allow_repeat` for six days, and regains five sessions a month.
+
+## Repeats in exact sessions
+
+After 240 earlier files, 265 of 4,000 fresh files for a catalog of 100 lanes were rejected, and 264 of those shared a single lane with the earlier file. Ignoring one lane would let an organizer
+ask for it again and again among new ones. So fewer than three close costs must now be equal up to a change of `decimals`, or be most of both files. That rejects 14 of the 4,000.
 
 ## Left open
 

@@ -63,8 +63,11 @@ disks on all other members: one in which the absent member had just announced th
 | A quorum refuses it after a timeout | Contradicts a member that upgrades late |
 | Refuse it in a manifest with every member's entry | 900 members are never all present at once |
 | Let a late outcome replace the refusal | All nodes would agree in the end, but a final status would change |
-| **The organizer asks every member, and cancels once none has an outcome** | Chosen. The answers need not be simultaneous, and the chain decides the refusal as usual |
+| The organizer may cancel without the absent members | Built. In a model-made review one returned with its outcome, and the final statuses differed for good |
+| **The organizer collects a signed denial from every member** | Chosen. The answers need not be simultaneous, and the chain decides the refusal as usual |
 
-The organizer's status names the members that have not answered, and its owner can cancel without them. One of those may hold the result, and keeps it. No second result can exist.
-A cheating organizer can do the same, so signed answers would add nothing. The cancellation carries a mark, and the refusal its own reason, after which every node keeps the period, the data
-and the exposure locked: the sums may have been seen. A member that has answered takes an old outcome only from its organizer or three neighbors, or a cheater could show one to some members during the refusal.
+The organizer's status names the members that have not answered. If one never returns, or the organizer cannot connect to it, the session stays `delayed`, and blocks nothing but its own period.
+The refusal has its own reason, after which every node keeps the period, the data and the exposure locked: the sums may have been seen.
+
+A member that has denied takes an old outcome only from three neighbors, or a cheater could show one to some members during the refusal. With a single round, that rule would stop the outcome of an
+honest member that upgrades last. So a first, unsigned round must reach everybody. A cheater that reveals an outcome in the second round can leave some members `delayed`, but none refuses.
