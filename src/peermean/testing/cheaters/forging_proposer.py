@@ -21,11 +21,10 @@ class _Exchange(CompositionExchange):
         context, generator = self.context, create_generator(self.context)
         records = Registry(context.roster, context._services.host).list_records()
         forged_id = generator.choice([b"", UNKNOWN_ID, *(record.session_id for record in records)])
-        if generator.random() < 0.7:
+        participants = tuple(Participant(session_id, forged_id) for session_id in composition.session_ids)
+        if generator.random() < 0.7 or participants == composition.participants:
             history_id = generator.choice([b"", *(item.history_id for item in composition.participants)])
             participants = (*composition.participants, Participant(forged_id, history_id))
-        else:
-            participants = tuple(Participant(session_id, forged_id) for session_id in composition.session_ids)
         super().propose_composition(view, Composition(participants, composition.is_retry))
 
 
