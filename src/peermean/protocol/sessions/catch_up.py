@@ -150,7 +150,8 @@ class CatchUp:
         ):
             raise ProtocolViolationError("inventory from a non-neighbor or past the limits")
         self._peer_inventories[peer] = frame
-        self._adopt_attested_flags()
+        if frame.due_ids or frame.half_opened_ids:
+            self._adopt_attested_flags()
         other_ids = list(filterfalse(self._registry.unfinished.__contains__, session_ids))
         consensus_ids = self._chain.list_offered_decisions(frame.slot_numbers, set(session_ids))
         for result_id in (*consensus_ids, *filter(self._registry.is_finished, other_ids)):
@@ -158,8 +159,9 @@ class CatchUp:
         self._send_closes(peer, frame)
         if not all(map(self._registry.get_record, set(other_ids).intersection(frame.closed_ids))):
             self.interrupt_grouping()
-        for organizer in frame.announcement_counts:
-            self._fetch_announcements(organizer)
+        for organizer, count in frame.announcement_counts.items():
+            if count > self._registry.announcement_counts.get(organizer, 0):
+                self._fetch_announcements(organizer)
         self._fetch_forks(peer, [*other_ids, *frame.forked_ids])
 
     def handle_announcement_request(self, peer: int, frame: AnnouncementRequest) -> None:
