@@ -124,3 +124,18 @@ def test_absent_holders_delay_acknowledgements_only_until_the_member_is_counted_
         sessions[-1].close()
         sessions.pop().wait_for_result([GUEST])
     simulation.run_until(acknowledgements.copy, timeout_seconds=1)
+
+
+@pytest.mark.parametrize(("slot_number", "has_session"), [(0, False), (0, True), (1, False)])
+def test_holder_that_may_have_a_dealing_for_the_session_confirms_nothing(slot_number, has_session):
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    session = FreightSession(simulation, dense=True)
+    holders = sorted(set(ROSTER.neighbors[NEIGHBORS[0]]) - {0, GUEST, *NEIGHBORS})[: FAULT_BOUND + 1]
+    simulation.partition([GUEST], holders)
+    simulation.restart(GUEST)
+    acknowledgements, engine = withdraw_input(session), simulation.nodes[GUEST].engine
+    session_ids = (bytes.fromhex(session.id) if has_session else bytes(32),)
+    answer = frames.HeadAnswer(engine.lifecycle.guest_check._query.nonce, slot_number, session_ids)
+    engine.receive_frames(holders[0], [frames.encode(answer)])
+    simulation.run_for(3)
+    assert bool(acknowledgements) == (slot_number == 0 and not has_session)

@@ -309,3 +309,12 @@ def test_one_lane_in_repeated_small_catalogs_gets_fewer_than_two_budgets(member,
         costs = 1234.56 * random.lognormal(0, jitter, 60)
         accepted_count += sum(member.count_accepted([others | {"DAL-ATL": cost}]) for cost in costs)
     assert accepted_count == expected_count
+
+
+def test_discarded_submission_of_a_counted_session_is_charged_to_the_topic_instead(member):
+    member.submit_costs(generate_costs(1), record := member.create_record())
+    member.store.discard_stale_submission(record, stays_readable=False)
+    member.store.restore_lock(replace(record, finished_at=1.0))
+    next_record = replace(member.create_record(), topic=record.topic, period="2028")
+    assert member.submit_costs(COSTS, next_record).used_count == 2
+    assert member.submit_costs(generate_costs(1)).used_count == 1

@@ -118,6 +118,9 @@ def test_half_opened_session_waits_for_every_member_and_blocks_no_later_period(h
     status = simulation.nodes[session.organizer].engine.owner.get_status(session.id)
     assert status.awaited_members == [simulation.roster.members[HOLDER].name]
     if has_outcome:
+        for member in OTHERS:  # Only the organizer may ask for a denial, which would stop the outcome.
+            query = OutcomeQuery(bytes.fromhex(session.id), needs_denial=True)
+            simulation.nodes[member].engine.receive_frames(HOLDER, [encode(query)])
         store_version2_outcome(session)
     simulation.restart(HOLDER)
     assert wait_for_reasons(session, MEMBERS) == {VERSION2_REASON if has_outcome else HALF_OPENED_REASON}
