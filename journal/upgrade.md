@@ -71,3 +71,7 @@ The refusal has its own reason, after which every node keeps the period, the dat
 
 A member that has denied takes an old outcome only from three neighbors, or a cheater could show one to some members during the refusal. With a single round, that rule would stop the outcome of an
 honest member that upgrades last. So a first, unsigned round must reach everybody. A cheater that reveals an outcome in the second round can leave some members `delayed`, but none refuses.
+
+A second model-made review lost a denial with its disk, after which a cheating organizer gave that member the outcome and all others the refusal. A denial is now witnessed, and a disk that has ever
+failed its check counts as having denied. Such a member fetches each outcome of an earlier release from three neighbors, and lacks it while fewer have it.
+If every member that had announced the old result has lost its disk, nothing shows that result, and the session is refused.

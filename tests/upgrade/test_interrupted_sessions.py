@@ -20,6 +20,7 @@ from peermean.statistics.spec import encode_spec
 from peermean.testing.instance_recorder import InstanceRecorder
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
+from tests.faults.test_recovery import replace_disk
 from tests.protocol.injection_harness import sign_quorum
 
 MEMBERS = range(12)
@@ -181,6 +182,30 @@ def test_cheaters_cannot_split_the_members_with_an_outcome_that_they_have_denied
     for cheater in [0, *simulation.roster.neighbors[2][:FAULT_BOUND]]:
         simulation.nodes[2].engine.receive_frames(cheater, frames)
     simulation.restart(HOLDER)
+    assert wait_for_reasons(session, MEMBERS) == {HALF_OPENED_REASON}
+
+
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_member_that_lost_its_denial_takes_no_outcome_from_a_cheating_organizer(has_backup):
+    session, withheld_denials = restart_with_half_opened_session(absent_members=[HOLDER]), []
+    simulation, session_id = session.simulation, bytes.fromhex(session.id)
+    lifecycle = simulation.nodes[0].engine.lifecycle
+    lifecycle.outcome_poll._cancel_session = lambda record, denial: withheld_denials.append(denial)
+    simulation.run_for(10.0)
+    backup = dict(simulation.nodes[2].disk) if has_backup else {}
+    simulation.restart(HOLDER)
+    simulation.run_until(withheld_denials.copy)
+    frames = [
+        encode(Finished(session_id)),
+        encode(OutcomeReply(session_id, create_version2_refusal(session))),
+    ]
+    replace_disk(simulation, 2, backup)
+    simulation.nodes[2].engine.receive_frames(0, frames)
+    simulation.run_for(10.0)
+    simulation.restart(2)
+    simulation.run_for(10.0)
+    simulation.nodes[2].engine.receive_frames(0, frames)
+    lifecycle.outcome_poll._cancel_session = lifecycle._cancel_half_opened_session
     assert wait_for_reasons(session, MEMBERS) == {HALF_OPENED_REASON}
 
 

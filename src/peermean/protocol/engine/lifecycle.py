@@ -136,10 +136,11 @@ class SessionLifecycle:
             self.catch_up.publish_inventory()  # The neighbors may have further decisions.
         elif record := self.registry.unfinished.get(frame.result_id):
             verified = self._verify_reply(frame)
-            is_consumed = self.chain.eligibility.checkpoint.has_sequence(record)
-            if verified.outcome or self.outcome_poll.accept_earlier_outcome(peer, record, is_consumed):
+            if verified.outcome or self.outcome_poll.accept_earlier_outcome(peer, record):
                 self._services.counters["fetched_outcomes"] += 1
                 self._finish_session(record, verified, None)
+            else:
+                self.catch_up.request_next_source(record.session_id)
         elif frame.result_id in self.outcomes.list_lost_ids():
             verified = self._verify_reply(frame)
             if verified.refusal == self.registry.read_required_record(frame.result_id).refusal:

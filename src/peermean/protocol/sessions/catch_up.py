@@ -215,6 +215,10 @@ class CatchUp:
         sources.remove(peer)
         return True
 
+    def request_next_source(self, result_id: bytes) -> None:
+        self._outcome_fetches.pop(result_id, None)
+        self._fetch_outcomes()
+
     def handle_session_finished(self, session_id: bytes, organizer: int) -> None:
         self._cancel_outcome_fetch(session_id)
         self._fetch_announcements(organizer)

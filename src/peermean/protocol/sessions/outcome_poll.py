@@ -4,8 +4,9 @@ A single member may hold the outcome of the earlier release, so no quorum can ru
 of such a session therefore needs a *denial*, a signed statement of having none, from every member. The chain
 then decides the refusal, after which the topic and period stay locked.
 
-A member that has denied takes an earlier release's outcome only from F + 1 neighbors. So the first honest
-member with that outcome has not denied and never will, and no cancellation exists.
+A denial leaves once it is witnessed, so a disk without it fails its check. A member that has denied, or whose
+disk has ever failed a check, takes an earlier release's outcome only from F + 1 neighbors. So the first
+honest member with that outcome has not denied and never will, and no cancellation exists.
 
 The organizer asks for denials only once all members have reported, unsigned, that they lack the outcome.
 Until then, the outcome of a member that upgrades late spreads like any other.
@@ -22,6 +23,8 @@ from peermean.protocol.instance.context import Services
 from peermean.protocol.sessions.announcement import compute_denial_statement, verify_denial
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 
+_FAILED_CHECK_KEY = "disk-check-failed"
+
 
 class OutcomePoll:
     """Calls `cancel_session` with the aggregate of all denials."""
@@ -35,6 +38,8 @@ class OutcomePoll:
         self._reports: defaultdict[bytes, dict[int, bytes]] = defaultdict(dict)
         """Per session and member that has reported, its denial if it has sent one."""
         self._outcome_senders: defaultdict[bytes, set[int]] = defaultdict(set)
+        self._is_denial_witnessed: dict[bytes, bool] = {}
+        services.rollback_detector.check_listeners.append(self._record_failed_check)
 
     def list_awaited_members(self, record: SessionRecord) -> list[int]:
         reports = self._reports[record.session_id]
@@ -54,9 +59,8 @@ class OutcomePoll:
                     services.host.send_frame(
                         peer, encode(OutcomeQuery(session_id, needs_denial=peer in reports))
                     )
-                if not peers:
-                    denials = [self._sign_denial(record), *reports.values()]
-                    self._cancel_session(record, aggregate_signatures(denials))
+                if not peers and (denial := self._prepare_denial(record)):
+                    self._cancel_session(record, aggregate_signatures([denial, *reports.values()]))
 
     def handle_query(self, peer: int, query: OutcomeQuery) -> None:
         host, record = self._services.host, self._registry.get_record(query.session_id)
@@ -65,10 +69,8 @@ class OutcomePoll:
         if record.finished_at is not None:
             host.send_frame(peer, encode(Finished(record.session_id)))
         else:
-            report = MissingOutcome(
-                record.session_id, self._sign_denial(record) if query.needs_denial else b""
-            )
-            host.call_when_durable(partial(host.send_frame, peer, encode(report)))
+            denial = self._prepare_denial(record) if query.needs_denial else b""
+            host.send_frame(peer, encode(MissingOutcome(record.session_id, denial)))
 
     def handle_report(self, peer: int, report: MissingOutcome) -> None:
         reports = self._reports.get(report.session_id)
@@ -77,19 +79,31 @@ class OutcomePoll:
                 verify_denial(self._services.roster, report.session_id, report.denial, [peer])
             reports[peer] = report.denial
 
-    def accept_earlier_outcome(self, peer: int, record: SessionRecord, is_consumed: bool) -> bool:
-        """Note that `peer` has sent a valid outcome of an earlier release, and return whether it is final.
-
-        If the chain has consumed the session, this member may have lost its denial with its disk.
-        """
-        if not record.denial and not is_consumed:
+    def accept_earlier_outcome(self, peer: int, record: SessionRecord) -> bool:
+        """Note that `peer` has sent a valid outcome of an earlier release, and return whether it is final."""
+        services = self._services
+        if services.rollback_detector.is_ready and not (
+            record.denial or services.host.read(_FAILED_CHECK_KEY)
+        ):
             return True
         senders = self._outcome_senders[record.session_id]
         senders.add(peer)
-        return len(senders.intersection(self._services.neighbors)) > FAULT_BOUND
+        if is_final := len(senders.intersection(services.neighbors)) > FAULT_BOUND:
+            del self._outcome_senders[record.session_id]
+        return is_final
 
-    def _sign_denial(self, record: SessionRecord) -> bytes:
-        if not record.denial:
-            record.denial = self._services.identity.sign_vote(compute_denial_statement(record.session_id))
+    def _prepare_denial(self, record: SessionRecord) -> bytes:
+        """Return this member's denial, or nothing until it is witnessed."""
+        services, session_id = self._services, record.session_id
+        if session_id not in self._is_denial_witnessed:
+            self._is_denial_witnessed[session_id] = False
+            record.denial = services.identity.sign_vote(compute_denial_statement(session_id))
             self._registry.save_record(record)
-        return record.denial
+            services.rollback_detector.record_action(
+                partial(self._is_denial_witnessed.update, {session_id: True})
+            )
+        return record.denial if self._is_denial_witnessed[session_id] else b""
+
+    def _record_failed_check(self) -> None:
+        if self._services.rollback_detector.loss_cause is not None:
+            self._services.host.write(_FAILED_CHECK_KEY, b"1")
