@@ -17,11 +17,11 @@ from peermean.crypto.circuit import Circuit
 from peermean.statistics.spec import decode_encoded_spec, encode_spec
 from peermean.testing.freight import generate_market
 from peermean.testing.topic import Topic
-from tests.statistics.liars import list_strategies, run_periods
+from tests.statistics.liars import find_max_withheld_share, list_strategies, run_periods
 from tests.statistics.markets import SESSIONS, compute_errors, generate_table, split_modes
 from tests.statistics.subtraction import attack_lone_carriers, attack_member
 
-PROCESS_COUNT = 8
+PROCESS_COUNT = 6
 SEEDS = (21, 22, 23)
 # The lane counts of the generated markets. About 70% of the lanes have 10 to 30 carriers.
 CATALOGS = {"large": 2000, "small": 600}
@@ -65,18 +65,14 @@ def thin_out(table, share):
     )
 
 
-def set_ranges(table, maximum):
-    return replace(table, ranges=np.full_like(table.ranges, (0, maximum)))
-
-
 # Each maps a table to the tables of consecutive periods, of which the last is measured.
 SCENARIOS = {
     "calm": lambda table: [table] * 4,
     "new topic": lambda table: [table],
-    "new topic, range 0 to 100,000": lambda table: [set_ranges(table, 100_000)],
+    "new topic, range 0 to 100,000": lambda table: [table.replace_ranges(0, 100_000)],
     **{
         f"move by {factor - 1:+.0%}": lambda table, factor=factor: [table] * 3 + [table.scale_costs(factor)]
-        for factor in (0.5, 0.75, 1.3, 1.6, 2)
+        for factor in (0.3, 0.4, 0.75, 1.3, 1.6, 2.4, 3)
     },
     "turnout doubles": lambda table: [thin_out(table, 0.5)] * 3 + [table],
     "turnout halves": lambda table: [table] * 3 + [thin_out(table, 0.5)],
@@ -131,6 +127,21 @@ def print_liars():
     cases += [(kind, (10, 30), 1) for kind in list(SESSIONS)[3:]]
     header = "Catalog | Session | Carriers | Liars | Worst shift in the first period | In the 12th"
     print_rows(header, measure_liars, [(catalog, *case) for catalog in CATALOGS for case in cases])
+
+
+def measure_withholding(catalog, maximum, liar_count):
+    table = generate_table(8, 30, CATALOGS[catalog], SEEDS[0])
+    table = table.replace_ranges(0, maximum) if maximum else table
+    shares = [find_max_withheld_share(table, factor, liar_count) for factor in (-1, 0.2, 0.4, 2.3, 5, 100)]
+    return f"{max(shares):.1%}"
+
+
+def print_withholding():
+    cases = [
+        (catalog, maximum, count) for catalog in CATALOGS for maximum in (None, 25_000) for count in (5, 10)
+    ]
+    header = "Catalog | Range from 0 to | Liars | Most lanes with 8 to 30 carriers withheld in one period"
+    print_rows(header, measure_withholding, cases)
 
 
 def measure_subtraction(kind, mode, name):
@@ -194,6 +205,7 @@ def measure_costs(topic, spec, submissions, present):
 SECTIONS = {
     "accuracy": print_accuracy,
     "liars": print_liars,
+    "withholding": print_withholding,
     "subtraction": print_subtraction,
     "collusion": print_collusion,
     "costs": print_costs,

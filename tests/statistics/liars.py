@@ -29,7 +29,9 @@ def list_strategies(has_weights=False):
     """Return pairs of the liar before the measured session and the liar in it."""
     strategies = [(Liar(factor), Liar(factor)) for factor in (-1, 0.4, 0.6, 1.4, 1.7, 2.3, 100)]
     strategies += [(Liar(-1), Liar(100)), (Liar(100), Liar(-1))]
-    return strategies + [(Liar(factor, 0), Liar(factor)) for factor in (-1, 100) if has_weights]
+    if has_weights:
+        strategies += [(Liar(factor, 0), Liar(factor)) for factor in (-1, 100)] + [(Liar(4.5, 0),) * 2]
+    return strategies
 
 
 def run_periods(table, kind, strategy=None, liar_count=0, period_count=12, mode="protected", **fields):
@@ -47,3 +49,18 @@ def run_periods(table, kind, strategy=None, liar_count=0, period_count=12, mode=
         if period < period_count - 1:
             topic.run_session(spec, submissions, [preparation] * liar_count)
     return results
+
+
+def find_max_withheld_share(table, factor, liar_count, period_count=12):
+    """Liars claim `factor` times the honest means. In one period they leave, or claim an end of the range."""
+    spec, topic, shares = table.create_spec(), Topic(), []
+    submissions, liar = (
+        table.create_submissions(spec),
+        Liar(factor, references=100 * table.compute_statistic()),
+    )
+    for _ in range(period_count):
+        attacks = [(replace(topic), liars) for liars in ([], [Liar(-1)], [claim_maximum])]
+        for attacked_topic, liars in [*attacks, (topic, [liar])]:
+            means = attacked_topic.run_session(spec, submissions, liars * liar_count).get_column("mean")
+            shares.append(np.isnan(means).mean())
+    return max(shares)

@@ -44,6 +44,9 @@ class MarketTable:
     def create_spec(self, kind="mean", mode="protected", **fields):
         return create_spec(self.ranges.tolist(), **{"mode": mode, **SESSIONS[kind][1], **fields})
 
+    def replace_ranges(self, minimum, maximum):
+        return replace(self, ranges=np.full_like(self.ranges, (minimum, maximum)))
+
     def scale_costs(self, factors):
         costs = np.clip(np.rint(self.costs * factors), *(100 * self.ranges.T))
         return replace(self, costs=costs.astype(np.int64))

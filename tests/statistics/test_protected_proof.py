@@ -11,8 +11,10 @@ from peermean.crypto.field import MODULUS, combine_vectors
 from peermean.statistics.plan import PassTotals
 from peermean.statistics.protected.knots import LaneClass, LaneFormat
 from peermean.statistics.protected.packing import ClassVector
+from peermean.statistics.protected.sums import ClassSums
 from peermean.statistics.spec import STATISTIC_NAMES, Objective
 from peermean.testing.topic import Topic, open_groups
+from peermean.testing.winsorizing import estimate_band_levels, estimate_grid_levels
 from tests.statistics.liars import Liar
 from tests.statistics.markets import generate_table
 from tests.statistics.support import create_spec, create_submissions
@@ -29,22 +31,32 @@ def create_plan(member_count, lane_count, has_history, carrier_count=9, **fields
     return topic.create_plan(spec)
 
 
-@pytest.mark.parametrize("steps", [(1, 1, 7, 1, 1), (1, 1, 7, 3, 1), (1, 3, 3, 1), (1,) * 6])
-@pytest.mark.parametrize("has_public_count", [False, True])
-def test_only_one_level_of_a_counted_member_satisfies_the_constraints(steps, has_public_count):
-    lane_format = LaneFormat(steps, range(1, 2), 48, (), False, has_public_count)
-    vector = ClassVector(LaneClass(lane_format, np.arange(1), None, None, None), 48, 0)
+@pytest.mark.parametrize(
+    ("steps", "core", "is_folded"),
+    [
+        ((1, 1, 7, 3, 1), range(2, 3), False),
+        ((1, 3, 3, 1), range(1, 3), False),
+        ((1,) * 6, range(0), False),
+        ((1, 1, 1, 15, 1, 1, 1), range(3, 4), True),
+        ((1,) * 7, range(0), True),
+    ],
+)
+def test_only_one_level_of_a_counted_member_satisfies_the_constraints(steps, core, is_folded):
+    lane_format = LaneFormat(steps, core, 48, (), False, is_folded)
+    lane_class = LaneClass(lane_format, np.arange(1), None, None, None)
+    vector = ClassVector(lane_class, 48, 0)
     circuit = Circuit(vector.build_blocks(), vector.end)
     witness, inputs = circuit.create_witness(), []
     for bits in itertools.product((0, 1), repeat=len(witness.blocks[0])):
         witness.blocks[0][:, 0] = bits
         if circuit.is_satisfied(witness):
             output = circuit.compute_output(witness)
-            fields = {name: int(values[0]) for name, values in vector.read_fields(output)[0].items()}
-            (is_inside,) = vector.read_public_counts(output)
-            level = sum(value for name, value in fields.items() if name[0] == "segment")
-            inputs.append((fields["count", 0], level, is_inside))
-    expected = [(1, level, 0 < level < sum(steps)) for level in range(sum(steps) + 1)]
+            fields, is_valid = vector.read_fields(output)
+            level = (ClassSums.from_fields(lane_class, fields, is_valid).segments * lane_class.steps).sum()
+            (count,), (counter,) = fields["count", 0], vector.read_public_counts(output)
+            inputs.append((count, round(level) if count else output.any(), counter))
+    counts_all = is_folded or not core
+    expected = [(1, level, counts_all or 0 < level < sum(steps)) for level in range(sum(steps) + 1)]
     assert sorted(inputs) == [(0, 0, 0), *expected]
 
 
@@ -63,11 +75,11 @@ def test_no_digit_can_be_forged_or_set_without_the_count(has_history):
     assert not is_verified(layout.circuit, witness)
 
 
-@pytest.mark.parametrize("member_count", [9, 129, 130, 1000, 1402, 100_000])
+@pytest.mark.parametrize("member_count", [9, 89, 90, 1000, 1402, 100_000])
 @pytest.mark.parametrize(("lane_count", "has_history"), [(3, False), (130, True), (600, True)])
 def test_no_sum_wraps_when_every_member_has_the_same_input(member_count, lane_count, has_history):
     fields = {"statistics": ("weighted_mean",), "max_volume": 99}
-    layout = create_plan(member_count, lane_count, has_history, min(member_count, 129), **fields).layout
+    layout = create_plan(member_count, lane_count, has_history, min(member_count, 89), **fields).layout
     for cost in (0, 150_000, 270_000, 330_000, 10**6):
         levels = layout.create_levels(cost)
         total = combine_vectors([member_count], [layout.circuit.compute_output(layout.encode_levels(levels))])
@@ -83,7 +95,7 @@ def test_a_lane_with_more_contributors_than_its_capacity_is_withheld_once():
     spec = table.create_spec()
     topic.run_session(spec, table.create_submissions(spec))
     first, second = (topic.run_session(spec, table.create_submissions(spec) * 7) for _ in range(2))
-    reasons = {(lane.count > 129, lane.withheld_reason) for lane in first.lanes}
+    reasons = {(lane.count > 89, lane.withheld_reason) for lane in first.lanes}
     assert reasons == {(False, None), (True, "too_many_contributors")}
     assert {lane.withheld_reason for lane in second.lanes} == {None}
 
@@ -108,35 +120,56 @@ def test_totals_that_no_inputs_give_are_withheld(lane_count, has_history):
     assert np.mean([lane.withheld_reason == "invalid_totals" for lane in plan.decode_lanes(totals, 2)]) > 0.99
 
 
-@pytest.mark.parametrize("member_count", [60, 106, 107, 129, 130, 1000, 1261, 1262, 16_384])
+@pytest.mark.parametrize("member_count", [60, 89, 90, 1000, 1261, 1262, 16_384])
 @pytest.mark.parametrize("fields", [{}, {"statistics": ("weighted_mean",), "max_volume": 99}])
-@pytest.mark.parametrize(("carrier_count", "level_count", "capacity"), [(24, 12, 129), (50, 20, 106)])
-def test_any_mix_of_inputs_on_a_compact_lane_is_decoded_exactly_or_withheld(
-    member_count, fields, carrier_count, level_count, capacity
+@pytest.mark.parametrize("carrier_count", [0, 24, 80])
+def test_any_mix_of_inputs_on_a_folded_lane_is_decoded_within_its_bounds_or_withheld(
+    member_count, fields, carrier_count
 ):
-    generator, lane_count = np.random.default_rng(member_count), 5000
-    plan = create_plan(member_count, lane_count, True, carrier_count, **fields)
+    generator, lane_count = np.random.default_rng(member_count), 2000
+    plan = create_plan(
+        member_count, lane_count, carrier_count > 0, min(carrier_count, member_count), **fields
+    )
     layout = plan.layout
-    (levels,) = layout.create_levels(0)
+    (levels,), lane_class = layout.create_levels(0), layout.encodings[0].lane_class
+    level_count, capacity = sum(lane_class.format.steps) + 1, 89 if carrier_count == 24 else member_count
     counts = np.minimum(np.rint((2 * member_count) ** generator.random(lane_count)), member_count).astype(int)
     # Most members of a lane share a few of its levels.
-    histograms = generator.multinomial(counts, generator.dirichlet(np.full(level_count, 0.15), lane_count)).T
-    total, cost_sums = np.zeros(layout.length, np.int64), np.zeros(lane_count)
+    histograms = generator.multinomial(
+        counts, generator.dirichlet(np.full(level_count, 1.5 / level_count), lane_count)
+    ).T
+    total = np.zeros(layout.length, np.int64)
     for level, level_counts in enumerate(histograms):
         uniform = replace(levels, costs=np.full(lane_count, level))
-        cost_sums += level_counts * layout.describe_levels([uniform], None).costs
         for bit in range(member_count.bit_length()):
             witness = layout.encode_levels([replace(uniform, is_counted=level_counts >> bit & 1 == 1)])
             total += layout.circuit.compute_output(witness).astype(np.int64) << bit
     totals, _ = open_groups(layout, (total % MODULUS).astype(np.uint32))
+    estimate = estimate_band_levels if carrier_count else estimate_grid_levels
+    lanes = [np.repeat(np.arange(level_count), histogram).tolist() for histogram in histograms.T]
+    estimated = np.array(
+        [np.bincount(estimate(lane, level_count - 1), minlength=level_count) for lane in lanes]
+    ).T
+    max_counts = np.maximum(0.6 * counts, 12 * (estimated[1:-1].sum(axis=0) >= 5))
     expected_reasons = np.select(
-        [histograms[1:-1].sum(axis=0) < 5, counts > capacity, histograms[[0, -1]].max(axis=0) > 0.6 * counts],
-        ["contributors_lost", "too_many_contributors", "outside_band"],
+        [counts < 5, counts > capacity, estimated[[0, -1]].max(axis=0) > max_counts],
+        [
+            "contributors_lost" if carrier_count else "too_few_contributors",
+            "too_many_contributors",
+            "outside_band",
+        ],
         None,
     )
     assert len(set(expected_reasons)) == 3 + (member_count > capacity)
     assert [lane.withheld_reason for lane in plan.decode_lanes(totals, 2)] == expected_reasons.tolist()
     (item,) = layout.open_classes(totals.total, totals.opened_groups)
-    assert np.array_equal(item.counts[totals.opened_groups], counts[totals.opened_groups])
-    assert item.sums.plain_means[item.is_published] == pytest.approx((cost_sums / counts)[item.is_published])
-    assert item.sums.weighted_means[item.is_published] == pytest.approx(item.sums.means[item.is_published])
+    assert np.array_equal(item.counts, counts)
+    shares, sums = lane_class.compute_shares(np.arange(level_count)), item.sums
+    (lower, upper), segments = sums.segment_bounds, shares @ histograms
+    is_published = item.is_published
+    assert np.allclose(sums.segments[:, is_published], (shares @ estimated)[:, is_published])
+    assert ((lower <= segments + 1e-6) & (segments <= upper + 1e-6))[:, is_published].all()
+    lowest, highest = (lane_class.integrate_shares(shares[:, list(map(end, lanes))]) for end in (min, max))
+    assert ((lowest - 1e-6 <= sums.means) & (sums.means <= highest + 1e-6))[is_published].all()
+    if carrier_count:
+        assert sums.weighted_means[is_published] == pytest.approx(sums.means[is_published])

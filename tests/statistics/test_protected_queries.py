@@ -33,8 +33,7 @@ def test_very_wide_range_is_accepted_only_if_protected_and_not_negative():
 
 @pytest.mark.parametrize("factor", [1e9, -1])
 def test_very_wide_range_does_not_let_a_liar_displace_the_mean(factor):
-    table = generate_table(lane_count=600)
-    table = replace(table, ranges=np.full_like(table.ranges, (0, 10**11)))
+    table = generate_table(lane_count=600).replace_ranges(0, 10**11)
     strategy = Liar(factor), Liar(factor)
     (honest,), (attacked,) = (
         run_periods(table, "mean", strategy, liar_count, period_count=1) for liar_count in (0, 1)

@@ -95,10 +95,12 @@ def test_the_margin_covers_a_long_tail_beyond_the_highest_knot(lane_count, log_d
         assert np.mean(errors <= session.get_column("margin"), where=~np.isnan(errors)) >= 0.9
 
 
-@pytest.mark.parametrize(("mode", "noise"), [("protected", 0), ("protected", 0.01), ("exact", 0.01)])
+@pytest.mark.parametrize(
+    ("mode", "noise", "lane_count"), [("protected", 0, 100), ("protected", 0.01, 800), ("exact", 0.01, 100)]
+)
 @pytest.mark.parametrize("kind", SESSIONS)
-def test_every_figure_follows_from_the_contributions(kind, mode, noise):
-    table, topic = generate_table(lane_count=100), Topic()
+def test_every_figure_follows_from_the_contributions(kind, mode, noise, lane_count):
+    table, topic = generate_table(lane_count=lane_count), Topic()
     spec = table.create_spec(kind, mode, noise=0 if kind == "curve price" else noise)
     for _ in range(2):
         session = topic.run_session(spec, table.create_submissions(spec), [claim_maximum])
@@ -138,11 +140,12 @@ def test_every_figure_follows_from_the_contributions(kind, mode, noise):
 
 @pytest.mark.parametrize("liar", [claim_maximum, Liar(-1), Liar(1.5), Liar(0.6)])
 @pytest.mark.parametrize("noise", [0, 0.02])
-def test_bounds_enclose_the_mean_of_the_honest_true_costs(liar, noise):
+@pytest.mark.parametrize("lane_count", [200, 600])
+def test_bounds_enclose_the_mean_of_the_honest_true_costs(liar, noise, lane_count):
     generator = np.random.default_rng(0)
-    costs = generate_costs(generator, 60, 200)
-    costs[:3] = generator.choice([40_000, 600_000], 200)
-    spec, topic = create_protected_spec([RANGE] * 200, noise=noise), Topic(62)
+    costs = generate_costs(generator, 60, lane_count)
+    costs[:3] = generator.choice([40_000, 600_000], lane_count)
+    spec, topic = create_protected_spec([RANGE] * lane_count, noise=noise), Topic(62)
     for _ in range(3):
         session = topic.run_session(spec, create_submissions(costs), [liar] * 2)
         lower, upper, expected = (
@@ -151,13 +154,14 @@ def test_bounds_enclose_the_mean_of_the_honest_true_costs(liar, noise):
             costs.mean(axis=0) / 100,
         )
         assert np.all((lower <= expected) & (expected <= upper))
-        assert np.median(upper - lower) < 3000
+        assert np.median(upper - lower) < (3000 if lane_count == 200 else 4000)
 
 
 @pytest.mark.parametrize("direction", [1, -1])
 @pytest.mark.parametrize("kind", SESSIONS)
-def test_influence_covers_what_one_liar_changes_in_a_session(kind, direction):
-    table, topic = generate_table(lane_count=300), Topic()
+@pytest.mark.parametrize("lane_count", [300, 800])
+def test_influence_covers_what_one_liar_changes_in_a_session(kind, direction, lane_count):
+    table, topic = generate_table(lane_count=lane_count), Topic()
     spec, name = table.create_spec(kind), SESSIONS[kind][0]
     submissions = table.create_submissions(spec)
     topic.run_session(spec, submissions)
@@ -297,7 +301,7 @@ def test_the_owner_sees_which_values_are_limited():
     plan = topic.create_plan(spec)
     limits = plan.preview_limits(submission)
     assert [(item.lane, item.field) for item in limits] == [("L1", "cost"), ("L2", "cost"), ("L0", "volume")]
-    assert [item.limited for item in limits[:2]] == pytest.approx(1.29 * means[1:], abs=0.02)
+    assert [item.limited for item in limits[:2]] == pytest.approx(1.3 * means[1:], abs=0.02)
     contribution = plan.layout.compute_contribution(submission, bytes(32), b"secret")
     assert limits[2].limited == pytest.approx(20, abs=2)
     assert contribution.volumes[0] == pytest.approx(limits[2].limited, abs=1)
@@ -306,8 +310,8 @@ def test_the_owner_sees_which_values_are_limited():
 @pytest.mark.parametrize(
     ("lane_count", "fields", "expected"),
     [
-        (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "02155900811e7c9f"),
-        (600, {"objective": Objective("quadratic")}, "97039ad4dcd91767"),
+        (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "2e3b2a7b9f0b7d30"),
+        (600, {"objective": Objective("quadratic")}, "c003c468a901f5f3"),
     ],
 )
 def test_results_and_history_are_bit_identical_on_every_machine(lane_count, fields, expected):

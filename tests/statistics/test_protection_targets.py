@@ -10,12 +10,11 @@ import pytest
 from peermean.statistics.spec import decode_spec
 from peermean.testing.freight import generate_market
 from peermean.testing.topic import Topic
-from tests.statistics.liars import Liar, claim_maximum, run_periods
+from tests.statistics.liars import Liar, claim_maximum, find_max_withheld_share, run_periods
 from tests.statistics.markets import compute_errors, generate_table, split_modes
 from tests.statistics.subtraction import attack_member
 
 MAX_INPUT = (claim_maximum, claim_maximum)
-MIN_INPUT = (Liar(-1), Liar(-1))
 
 
 @cache
@@ -23,34 +22,43 @@ def run_honest_periods(kind, **table_options):
     return run_periods(generate_table(**table_options), kind)
 
 
-@pytest.mark.parametrize("strategy", [MAX_INPUT, MIN_INPUT])
-@pytest.mark.parametrize(
-    ("liar_count", "max_shift"),
-    [
-        (1, 2.4),
-        (2, 4.8),
-        (3, 7.5),
-        (5, 13),
-        (10, 30),
-    ],
-)
-def test_liars_barely_move_the_mean_in_the_first_and_the_twelfth_period(strategy, liar_count, max_shift):
-    results = run_periods(generate_table(), "mean", strategy, liar_count)
-    for means, honest_means in zip(results, run_honest_periods("mean"), strict=True):
-        shifts = compute_errors(means, honest_means)
+def compute_worst_shifts(kind, liar_count, **table_options):
+    """Return the shifts in the first and in the twelfth period, each for the worst strategy."""
+    table, honest_results = generate_table(**table_options), run_honest_periods(kind, **table_options)
+    liars = claim_maximum, Liar(-1), Liar(1.7), Liar(4.5, weight_share=0)
+    runs = [run_periods(table, kind, (liar, liar), liar_count) for liar in liars]
+    return [
+        max((compute_errors(results[index], honest) for results in runs), key=np.median)
+        for index, honest in enumerate(honest_results)
+    ]
+
+
+@pytest.mark.parametrize(("liar_count", "max_shift"), [(1, 2.4), (2, 4.8), (3, 7.5), (5, 13), (10, 30)])
+def test_liars_barely_move_the_mean_in_the_first_and_the_twelfth_period(liar_count, max_shift):
+    for shifts in compute_worst_shifts("mean", liar_count):
         assert 1 < np.median(shifts) <= max_shift
         assert liar_count > 1 or np.quantile(shifts, 0.95) <= 5
 
 
-@pytest.mark.parametrize("strategy", [MAX_INPUT, MIN_INPUT])
+@pytest.mark.parametrize("lane_count", [600, 2000])
+@pytest.mark.parametrize(("liar_count", "max_shift"), [(1, 6.8), (2, 14.7)])
+def test_liars_have_a_bounded_effect_on_thin_lanes(lane_count, liar_count, max_shift):
+    options = {"min_count": 6, "max_count": 9, "lane_count": lane_count, "member_count": 32}
+    for shifts in compute_worst_shifts("mean", liar_count, **options):
+        assert 1 < np.median(shifts) <= max_shift
+
+
 @pytest.mark.parametrize("kind", ["weighted price", "penalty price", "curve price"])
-def test_a_liar_barely_moves_a_weighted_price(kind, strategy):
-    min_shift, max_shift = (0.5, 3.6) if kind == "penalty price" else (1, 3.5)
-    table = generate_table(lane_count=600)
-    for prices, honest_prices in zip(
-        run_periods(table, kind, strategy, 1), run_honest_periods(kind, lane_count=600), strict=True
-    ):
-        assert min_shift < np.median(compute_errors(prices, honest_prices)) <= max_shift
+def test_a_liar_barely_moves_a_weighted_price(kind):
+    for shifts in compute_worst_shifts(kind, 1, lane_count=600):
+        assert 1 < np.median(shifts) <= 3.5
+
+
+@pytest.mark.parametrize("lane_count", [400, 1000])
+@pytest.mark.parametrize("factor", [-1, 0.2, 5, 100])
+def test_ten_liars_cannot_withhold_lanes_by_steering_the_band(lane_count, factor):
+    table = generate_table(8, 30, lane_count).replace_ranges(0, 100_000)
+    assert find_max_withheld_share(table, factor, 10, period_count=4) <= 0.01
 
 
 @pytest.mark.parametrize(
@@ -120,7 +128,13 @@ def test_the_mean_and_its_margin_follow_a_new_topic_and_market_moves(lane_count)
     calm = topic.run_session(spec, table.create_submissions(spec))
     check_accuracy(calm, table, (1.3, 4.7), 0.95)
     assert np.nanmedian(calm.get_column("margin") / calm.get_column("mean")) <= 0.038
-    for factor, max_errors in ((0.75, (2.8, 7.5)), (1.3, (2.8, 7.5)), (1.6, (4, 9.2))):
+    for factor, max_errors in (
+        (0.75, (2.8, 7.5)),
+        (1.3, (2.8, 7.5)),
+        (1.6, (4, 9.2)),
+        (0.4, (4, 10)),
+        (2.4, (4, 10)),
+    ):
         moved, moved_topic = table.scale_costs(factor), replace(topic)
         for limits in (max_errors, (1.3, 4.7)):
             check_accuracy(moved_topic.run_session(spec, moved.create_submissions(spec)), moved, limits, 0.9)
@@ -164,19 +178,29 @@ def test_a_topic_publishes_its_lanes_month_after_month(member_count, liar_count)
         market = market.advance_period()
 
 
-def test_a_mean_with_history_takes_at_most_3500_elements():
+@pytest.mark.parametrize(
+    ("kind", "max_lengths"), [("mean", (6800, 3000)), ("weighted price", (18_800, 5000))]
+)
+def test_the_vector_of_2000_lanes_is_short_without_and_with_history(kind, max_lengths):
     table, topic = generate_table(0, 1000), Topic()
+    spec = table.create_spec(kind)
+    first = topic.run_session(spec, table.create_submissions(spec)).plan
+    for plan, max_length in zip((first, topic.create_plan(spec)), max_lengths, strict=True):
+        assert plan.layout.length <= max_length
+
+
+def test_omissions_rarely_withhold_a_lane_with_five_carriers_and_history():
+    table, topic = generate_table(5, 5, 8000, member_count=32), Topic()
     spec = table.create_spec()
-    topic.run_session(spec, table.create_submissions(spec))
-    assert topic.create_plan(spec).layout.length <= 3500
+    sessions = [topic.run_session(spec, table.create_submissions(spec)) for _ in range(5)]
+    assert 0 < np.isnan(sessions[-1].get_column("mean")).mean() < 0.035
 
 
 @pytest.mark.parametrize(
     ("kind", "liar_count", "minimum", "max_shift"), [("trimmed mean", 5, 0, 15), ("mean", 1, -1, 2.4)]
 )
 def test_a_wide_range_does_not_serve_liars(kind, liar_count, minimum, max_shift):
-    table = generate_table(lane_count=400)
-    table = replace(table, ranges=np.full_like(table.ranges, (minimum, 100_000)))
+    table = generate_table(lane_count=400).replace_ranges(minimum, 100_000)
     runs = (run_periods(table, kind, MAX_INPUT, count, period_count=3) for count in (liar_count, 0))
     for values, honest_values in zip(*runs, strict=True):
         assert np.median(compute_errors(values, honest_values)) < max_shift

@@ -103,29 +103,28 @@ def check_figures(
     spec, is_published = opened.spec, find_published_lanes(lanes)
     by_lane = split_contributions(opened.layout, opened.part.totals, contributions)
     yield from check_contributions(spec, lanes, by_lane)
-    min_counts, max_counts = np.array(list(map(_bound_inside_count, by_lane))).T
-    threshold = roster.policy.contributor_threshold
+    is_expected = np.array([_is_publishable(lane, roster.policy.contributor_threshold) for lane in by_lane])
     may_be_withheld = spec.mode == "exact" and spec.objective is not None and bool(spec.objective.couplings)
-    for index in np.flatnonzero(is_published & (max_counts < threshold))[:1]:
-        yield "threshold", f"a figure has only {max_counts[index]} contributors in {lanes[index]}"
-    for index in np.flatnonzero((min_counts >= threshold) & ~is_published & (not may_be_withheld))[:1]:
-        yield "exactness", f"a lane with {min_counts[index]} contributors is withheld: {lanes[index]}"
+    for index in np.flatnonzero(is_published & ~is_expected)[:1]:
+        yield (
+            "threshold",
+            f"a lane with {len(by_lane[index].costs)} contributors is published: {lanes[index]}",
+        )
+    for index in np.flatnonzero(is_expected & ~is_published & (not may_be_withheld))[:1]:
+        yield "exactness", f"a lane with {len(by_lane[index].costs)} contributors is withheld: {lanes[index]}"
     if spec.objective is not None and spec.objective.constraints:
         yield from _check_linked_prices(opened, lanes, by_lane, is_published)
 
 
-def _bound_inside_count(lane: LaneContributions) -> tuple[int, int]:
-    """Bound the contributors that count toward the threshold. The lower is 0 if another rule may apply."""
-    count = len(lane.costs)
+def _is_publishable(lane: LaneContributions, threshold: int) -> bool:
+    count, levels = len(lane.costs), lane.estimate_levels()
     if lane.format is None:
-        return count, count
-    outermost_counts = np.isclose(lane.costs[:, np.newaxis], lane.knots[[0, -1]], rtol=1e-12).sum(axis=0)
-    may_be_withheld = count > lane.format.capacity or outermost_counts.max() > 0.6 * count
-    if not lane.format.core:
-        return 0 if may_be_withheld else count, count
-    # Where the range cuts a whole segment, a cost at its end may be inside.
-    has_width = np.diff(lane.knots)[[0, -1]] > 0
-    return 0 if may_be_withheld else count - outermost_counts.sum(), count - outermost_counts @ has_width
+        return count >= threshold
+    outermost_counts = levels.count(0), levels.count(sum(lane.format.steps))
+    if count - sum(outermost_counts) >= threshold:
+        return count <= lane.format.capacity and max(outermost_counts) <= max(0.6 * count, 12)
+    is_opened = lane.format.has_public_count and threshold <= count <= lane.format.capacity
+    return is_opened and max(outermost_counts) <= 0.6 * count
 
 
 def _check_linked_prices(

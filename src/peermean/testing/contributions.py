@@ -18,16 +18,17 @@ from peermean.statistics.protected.knots import LaneFormat
 from peermean.statistics.protected.layout import ProtectedLayout
 from peermean.statistics.spec import FloatArray, SessionSpec
 from peermean.testing.lane_checks import ROUNDING_TOLERANCE, Failure, find_published_lanes
-from peermean.testing.winsorizing import WinsorizedLane
+from peermean.testing.winsorizing import WinsorizedLane, estimate_band_levels, estimate_grid_levels
 
 _QUANTILES = {"first_quartile": 0.25, "median": 0.5, "third_quartile": 0.75}
 
 
 @dataclass(frozen=True)
 class LaneContributions:
-    """The values of a lane's contributors. `slopes` is their sum. An exact session has no `format`."""
+    """A lane's contributions. `slopes` is their sum. An exact session has no `format` and no `levels`."""
 
     costs: FloatArray
+    levels: list[int]
     volumes: FloatArray
     volume_cap: float
     slope_prices: FloatArray | None
@@ -38,6 +39,13 @@ class LaneContributions:
     weight_unit: float = 1
     volume_shift: float = 0
     steepness_shift: float = 0
+
+    def estimate_levels(self) -> list[int]:
+        """Return the levels at which the contributors count after folding."""
+        if self.format is None or not self.format.is_folded:
+            return self.levels
+        estimate = estimate_band_levels if self.format.core else estimate_grid_levels
+        return estimate(self.levels, sum(self.format.steps))
 
     def compute_figures(self, spec: SessionSpec) -> dict[str, float]:
         """Return every statistic without constraints in fixed-point units, and the lane's `weight`."""
@@ -53,11 +61,13 @@ class LaneContributions:
             margins = prices[:, np.newaxis] - costs
             slopes = (volumes * margins * np.where(margins < 0, penalty, 1)).sum(axis=1)
         else:
+            levels, knot_levels = np.array(self.estimate_levels()), np.cumsum((0, *self.format.steps))
+            costs = np.where(levels == self.levels, costs, np.interp(levels, knot_levels, self.knots))
             lane = WinsorizedLane(
-                self.knots, self.min_magnitude, self.format.core, costs, volumes, self.volume_cap
+                self.knots, self.min_magnitude, self.format.core, costs, volumes, self.volume_cap, penalty
             )
             figures = {"mean": lane.mean, "weighted_mean": lane.weighted_mean, "weight": lane.weight}
-            prices, slopes = self.knots, lane.compute_slopes(penalty)
+            prices, slopes = self.knots, lane.compute_slopes()
         figures["price"] = figures["weighted_mean"] if penalty == 1 else _find_root(prices, slopes)
         if self.slope_prices is not None:
             figures["price"] = _find_root(self.slope_prices, self.slopes)
@@ -101,9 +111,11 @@ def split_contributions(
         slopes = np.sum([table[index] for table in tables if table is not None], axis=0)
         cap = np.nan if first.volume_caps is None else first.volume_caps[index]
         prices = None if first.slope_prices is None else first.slope_prices[index]
+        rows = (contributions[member].levels for member in members.tolist())
+        levels = [int(row[index]) for row in rows if row is not None]
         lanes.append(
             LaneContributions(
-                costs[members, index], volumes[members, index], cap, prices, slopes, *scales[index]
+                costs[members, index], levels, volumes[members, index], cap, prices, slopes, *scales[index]
             )
         )
     return lanes

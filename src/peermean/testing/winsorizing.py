@@ -1,10 +1,37 @@
 """A plain reference for the winsorized figures of one lane, as docs/protected-sessions.md defines them."""
 
 import math
+import statistics
 
 import numpy as np
 
 from peermean.statistics.spec import FloatArray
+
+
+def estimate_band_levels(levels: list[int], max_level: int) -> list[int]:
+    """Return the levels at which the members of a folded band count."""
+    low = [index for index, level in enumerate(levels) if level <= 2]
+    high = [index for index, level in enumerate(levels) if level >= max_level - 2]
+    estimates = [min(max(level, 2), max_level - 2) for level in levels]
+    step_count = sum(abs(level - estimate) for level, estimate in zip(levels, estimates, strict=True))
+    for side, other_side, direction in ((low, high, -1), (high, low, 1)):
+        for index in (side * 2)[: max(step_count - 2 * len(other_side), 0)]:
+            estimates[index] += direction
+    return estimates
+
+
+def estimate_grid_levels(levels: list[int], max_level: int) -> list[int]:
+    """Return the levels at which the members of a folded grid count."""
+    members = [
+        [index for index, item in enumerate(levels) if item == level] for level in range(max_level + 1)
+    ]
+    middle = len(members) // 2
+    for lower, upper in zip(members[:middle], members[middle:], strict=True):
+        pair_count = min(len(lower), len(upper))
+        del lower[:pair_count], upper[:pair_count]
+    remaining = {index: level for level, indexes in enumerate(members) for index in indexes}
+    median = min(max(statistics.median_low(remaining.values()), 1), max_level - 1) if remaining else 0
+    return [remaining.get(index, median) for index in range(len(levels))]
 
 
 class WinsorizedLane:
@@ -18,20 +45,22 @@ class WinsorizedLane:
         costs: FloatArray,
         volumes: FloatArray,
         volume_cap: float,
+        penalty: float = 1,
     ) -> None:
         self._knots, self._widths, self._core, self._count = knots, np.diff(knots), core, len(costs)
         fills = np.clip((costs[:, np.newaxis] - knots[:-1]) / np.maximum(self._widths, 1e-9), 0, 1)
-        self._sums = fills.sum(axis=0).tolist()
+        self._sums, self._penalty = fills.sum(axis=0).tolist(), penalty
         preliminary = self._integrate(self._winsorize([0.48 * self._count] * len(self._widths)))
         midpoints = knots[:-1] + self._widths / 2
         magnitudes = np.maximum(np.abs(midpoints), min_magnitude) + max(abs(preliminary), min_magnitude)
         half_width = max(
-            min(0.29 * math.sqrt(self._count / 20), 0.6), np.interp(self._count, (8, 10), (0.45, 0.29))
+            min(0.3 * math.sqrt(self._count / 20), 0.6), np.interp(self._count, (8, 10), (0.41, 0.3))
         )
+        half_width *= 1 if penalty == 1 else 0.88
         distances = np.abs(midpoints - preliminary) / magnitudes * (2 + half_width) / half_width
         near_count = min(12, 0.45 * self._count)
         removed_counts = np.interp(
-            distances, (0.9, 1.3, 2, 2.5), (0, near_count, near_count, 0.49 * self._count)
+            distances, (0.86, 1.24, 2, 2.5), (0, near_count, near_count, 0.49 * self._count)
         )
         shares = self._shares = self._winsorize(removed_counts.tolist())
         self.mean, self.weight = self._integrate(shares), volumes.sum()
@@ -43,10 +72,10 @@ class WinsorizedLane:
             shares[core] = weights @ fills[:, core] / self.weight
         self.weighted_mean = self._integrate(shares)
 
-    def compute_slopes(self, penalty: float) -> FloatArray:
+    def compute_slopes(self) -> FloatArray:
         """Return the slope of the weighted cost at each knot, up to a factor."""
         excesses = np.append(np.cumsum((self._widths * self._shares)[::-1])[::-1], 0)
-        slopes: FloatArray = self._knots - self.weighted_mean - (penalty - 1) * excesses
+        slopes: FloatArray = self._knots - self.weighted_mean - (self._penalty - 1) * excesses
         return slopes
 
     def _integrate(self, shares: FloatArray) -> float:

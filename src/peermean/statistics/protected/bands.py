@@ -12,8 +12,8 @@ WeightName = Literal["volume", "steepness"]
 
 # A band's upper half-width relative to its center. A thin lane's center is uncertain, and a busy lane can
 # afford a wider band.
-BASE_HALF_WIDTH = 0.29
-_THIN_HALF_WIDTH, _MAX_HALF_WIDTH = 0.45, 0.60
+BASE_HALF_WIDTH = 0.30
+_THIN_HALF_WIDTH, _MAX_HALF_WIDTH = 0.41, 0.60
 _THIN_COUNT, _FIRST_BASE_COUNT, _LAST_BASE_COUNT = 8, 10, 20
 # In fixed-point units. Relative steps would be finer than one unit below this magnitude.
 MIN_MAGNITUDE = 8.0
@@ -76,9 +76,9 @@ def compute_powers(bases: FloatArray, exponents: FloatArray | float) -> FloatArr
     return powers
 
 
-def count_tiers(weight_range: tuple[float, float]) -> int:
-    """Return how many caps span `weight_range` on a lane without history, at a ratio of about 5."""
-    return -(-int(weight_range[1] / weight_range[0]).bit_length() * 5 // 12)
+def count_tiers(weight_range: tuple[float, float], is_folded: bool) -> int:
+    """Return how many caps span `weight_range` on a grid, at a ratio of about 5, or 10 on a folded one."""
+    return -(-int(weight_range[1] / weight_range[0]).bit_length() * 5 // (18 if is_folded else 12))
 
 
 def list_weight_ranges(spec: SessionSpec) -> dict[WeightName, tuple[float, float]]:

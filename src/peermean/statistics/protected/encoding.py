@@ -4,11 +4,10 @@ from functools import cached_property
 
 import numpy as np
 
-from peermean.statistics.protected.bands import Bands, WeightName, count_tiers, list_weight_ranges
+from peermean.statistics.protected.bands import Bands, WeightName, compute_powers, list_weight_ranges
 from peermean.statistics.protected.inputs import MemberInputs
 from peermean.statistics.protected.knots import LaneClass
 from peermean.statistics.protected.packing import SLOPE_STEPS, Levels
-from peermean.statistics.protected.tiers import compute_tier_caps
 from peermean.statistics.randomness import LaneRandomness
 from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
 
@@ -21,7 +20,7 @@ _TYPICAL_COUNT = 16.0
 _OMISSION_WINDOW, _DISTANT_OMISSION_SHARE = 0.1, 0.125
 _OMITTED_COUNT = 3.2
 _MIN_OMISSION_RATE, _MAX_OMISSION_RATE = 0.008, 0.22
-# The rate per contributor that the lane can lose and still open.
+# The rate per contributor that the lane can lose and still open. The first counts twice.
 _SPARE_OMISSION_RATE = 0.027
 _GRID_OMISSION_RATE = 0.04
 
@@ -41,7 +40,7 @@ class ClassEncoding:
             for name, ends in list_weight_ranges(spec).items()
         }
         self._counts = bands.counts[lanes] if self.has_band else np.full(len(lanes), _TYPICAL_COUNT)
-        self._contributor_threshold = contributor_threshold
+        self.contributor_threshold = contributor_threshold
 
     @cached_property
     def noise_amplitudes(self) -> FloatArray:
@@ -92,12 +91,19 @@ class ClassEncoding:
             slopes if lane_format.has_slopes else slopes[:0],
         )
 
+    def compute_tier_caps(self, name: WeightName, tiers: FloatArray) -> FloatArray:
+        """Tier 0 has the smallest weight as its cap, so all members weigh the same. They do not send it."""
+        minimum, maximum = list_weight_ranges(self.spec)[name]
+        exponents = tiers / dict(self.lane_class.format.cap_counts)[name]
+        return minimum * compute_powers(np.full(tiers.shape, maximum / minimum), exponents)
+
     def _compute_omission_rates(self, costs: FloatArray) -> FloatArray | float:
         if self.spec.lane_count == 1:
             return 0.0  # The list of the counted members shows who serves the lane.
         if not self.has_band:
             return _GRID_OMISSION_RATE
-        spare_counts = self._counts - self._contributor_threshold + 1
+        spare_counts = self._counts - self.contributor_threshold
+        spare_counts += np.minimum(spare_counts, 1)
         rates = np.minimum(_OMITTED_COUNT / self._counts, _SPARE_OMISSION_RATE * spare_counts)
         distances = np.abs(costs - self.centers) / self.lane_class.compute_magnitudes(self.centers)
         shares = np.where(distances < _OMISSION_WINDOW, 1, _DISTANT_OMISSION_SHARE)
@@ -108,6 +114,5 @@ class ClassEncoding:
         """Return the shares of the lanes' caps in one row, or without a band a row for each tier."""
         if self.has_band:
             return np.minimum(weights / self.caps[name], 1)[np.newaxis]
-        ends = list_weight_ranges(self.spec)[name]
-        caps = compute_tier_caps(ends, np.arange(1.0, count_tiers(ends) + 1))
+        caps = self.compute_tier_caps(name, np.arange(1.0, dict(self.lane_class.format.cap_counts)[name] + 1))
         return np.minimum(weights / caps[:, np.newaxis], 1)

@@ -20,7 +20,11 @@ from peermean.statistics.spec import FloatArray
 _OMISSION_VARIANCE = 0.0004
 _DISTANT_OMISSION_RATE = 0.03
 # The margin is this many standard deviations, what winsorizing changed, and this share of the lane's move.
-_DEVIATION_COUNT, _MOVE_SHARE = 2.05, 0.02
+_DEVIATION_COUNT, _MOVE_SHARE = 1.85, 0.02
+# Without any change it needs more, because rounding and omissions hide some outliers.
+_MIN_DEVIATION_COUNT = 2.2
+# It also has this share of the interval that folding leaves for the plain mean.
+_BAND_FOLDING_SHARE, _GRID_FOLDING_SHARE = 0.6, 0.3
 # A cost beyond an outermost knot of a band is taken to exceed it by this share.
 _OUTERMOST_EXCESS = 0.15
 # A cost beyond the highest knot may exceed it by the fourth power of the others' spread over this one.
@@ -32,7 +36,7 @@ _LOWEST_EXCESS = 0.5
 def compute_mean_columns(encoding: ClassEncoding, sums: ClassSums, persistent_noise: float) -> Columns:
     return {
         "mean": np.clip(sums.means, *sums.lane_class.bounds),
-        "margin": compute_margins(encoding, sums, persistent_noise),
+        "margin": _compute_margins(encoding, sums, persistent_noise),
     }
 
 
@@ -67,16 +71,16 @@ def compute_columns(
 
 
 def count_limited_members(sums: ClassSums) -> FloatArray:
-    """Return the number of contributors at an outermost knot, or beyond a segment that was winsorized."""
+    """Return the number of contributors at an outermost knot, beyond a winsorized segment or cancelled."""
     changes = sums.winsorized - sums.segments
     is_lowered, is_raised = changes < -1e-9, changes > 1e-9
     is_lowered[-1] = is_raised[0] = True
     above, below = np.ceil(sums.segments * is_lowered), np.ceil((sums.counts - sums.segments) * is_raised)
-    counts: FloatArray = np.minimum(above.max(axis=0) + below.max(axis=0), sums.counts)
-    return counts
+    counts: FloatArray = above.max(axis=0) + below.max(axis=0) + sums.cancelled_counts
+    return np.minimum(counts, sums.counts)
 
 
-def compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise: float) -> FloatArray:
+def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise: float) -> FloatArray:
     lane_class, counts, means = sums.lane_class, sums.counts, sums.means
     factor_variances = persistent_noise * persistent_noise + np.square(encoding.noise_amplitudes) / 3
     variances = (
@@ -95,20 +99,29 @@ def compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise: 
     squares[lane_class.core_rows] = 0
     variances += _DISTANT_OMISSION_RATE * add_rows(minorities * squares)
     # Errors in one direction offset those in the other, so the changes are added with their signs.
-    changes = sums.plain_means - means
+    changes, (lower, upper) = sums.plain_means - means, sums.segment_bounds
     if encoding.has_band:
         lowest, highest = lane_class.compute_magnitudes(lane_class.knots[[0, -1]])
         changes += (
             _OUTERMOST_EXCESS * (sums.segments[-1] * highest - (counts - sums.segments[0]) * lowest) / counts
         )
         tail_excesses = np.maximum(_estimate_tail_lengths(sums) - _OUTERMOST_EXCESS * highest, 0)
-        changes = np.maximum(-changes, changes + tail_excesses * sums.segments[-1] / counts)
+        changes = np.maximum(-changes, changes + tail_excesses * upper[-1] / counts)
+        # If most costs are beyond an outermost knot, their mean can be anywhere up to the end of the range.
+        has_majority = 2 * np.stack([counts - sums.segments[0], sums.segments[-1]]) > counts
+        changes += add_rows(has_majority * np.abs(lane_class.bounds - lane_class.knots[[0, -1]]))
     # An end of the range cuts off the noise in one direction, by 0.4 deviations on average.
     deviations = np.sqrt(factor_variances) * np.abs(means)
     changes = np.abs(changes) + np.maximum(
         0.4 * deviations - np.abs(lane_class.bounds - means).min(axis=0) / 8, 0
     )
-    margins: FloatArray = _DEVIATION_COUNT * np.sqrt(variances) / counts + changes
+    changes += (
+        (_BAND_FOLDING_SHARE if encoding.has_band else _GRID_FOLDING_SHARE)
+        * add_rows((upper - lower) * lane_class.widths)
+        / counts
+    )
+    errors = np.sqrt(variances) / counts
+    margins: FloatArray = np.maximum(_DEVIATION_COUNT * errors + changes, _MIN_DEVIATION_COUNT * errors)
     return margins + encoding.has_band * _MOVE_SHARE * np.abs(means - encoding.centers)
 
 
@@ -138,19 +151,19 @@ def _bound_true_means(
     encoding: ClassEncoding, sums: ClassSums, amplitudes: FloatArray, member_count: int, byzantine_bound: int
 ) -> Interval:
     """Undo the liars, the rounding, the outermost knots, the noise and the omissions, each at its worst."""
-    lane_class, counts, segments = sums.lane_class, sums.counts, sums.segments
+    lane_class, counts, (min_segments, max_segments) = sums.lane_class, sums.counts, sums.segment_bounds
     minimums, maximums = lane_class.bounds
     lowest, highest = (sums.remove_members(byzantine_bound, are_highest) for are_highest in (True, False))
     # A member that rounded within a segment has filled the one before it, and not entered the next.
-    padded = np.vstack([counts, segments, 0 * counts])
-    rounded_up = np.minimum(padded[:-2], segments * lane_class.steps) - padded[2:]
-    rounded_down = padded[:-2] - np.maximum(padded[2:], counts - (counts - segments) * lane_class.steps)
+    before, after = np.vstack([counts, max_segments[:-1]]), np.vstack([min_segments[1:], 0 * counts])
+    rounded_up = np.minimum(before, max_segments * lane_class.steps) - after
+    rounded_down = before - np.maximum(after, counts - (counts - min_segments) * lane_class.steps)
     step_sizes, noise = (
         lane_class.widths / lane_class.steps,
         encoding.spec.noise_amplitudes[lane_class.lanes] + 1,
     )
-    excess = add_rows(rounded_up * step_sizes) + (counts - segments[0]) * (lane_class.knots[0] - minimums)
-    deficit = add_rows(rounded_down * step_sizes) + segments[-1] * (maximums - lane_class.knots[-1])
+    excess = add_rows(rounded_up * step_sizes) + (counts - min_segments[0]) * (lane_class.knots[0] - minimums)
+    deficit = add_rows(rounded_down * step_sizes) + max_segments[-1] * (maximums - lane_class.knots[-1])
     # A cost's magnitude is at most the cost plus twice the magnitude of a negative minimum.
     slack = noise + 2 * amplitudes * np.maximum(-minimums, 0)
     lower = np.maximum((lowest.plain_means - excess / lowest.counts - slack) / (1 + amplitudes), minimums)

@@ -26,20 +26,22 @@ from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, Ses
 # A smaller catalog affords more segments, which follow larger moves.
 _SMALL_LANE_COUNT = 500
 # The outer knots, relative to the edge of the core.
-_SHORT_RATIOS = (1.3, 1.85)
-_MEDIUM_RATIOS = (1.14, 1.3, 1.55, 1.85)
-_LONG_RATIOS = (*_MEDIUM_RATIOS, 2.4, 3.4)
-# The largest peak count of each compact format, its core's steps, and how many contributors fit one element.
-_COMPACT_FORMATS = ((32, 7, 129), (80, 15, 106))
+_SHORT_RATIOS = (1.3, 1.85, 2.7)
+_MEDIUM_RATIOS = (1.14, 1.3, 1.55, 1.85, 2.7)
+_LONG_RATIOS = (1.14, 1.3, 1.55, 1.85, 2.4, 3.4)
+# Up to this peak count, a folded band is sized for the contributors that fit in one element.
+_MAX_COMPACT_PEAK_COUNT, _COMPACT_CAPACITY = 64, 89
 _PRICE_SEGMENT_COUNT = 6
+# A penalty multiplies a liar's effect on the price, and a narrower band offsets that.
+_PENALTY_WIDTH_FACTOR = 0.88
 _RANGE_TOLERANCE = 0.08
 
 # The ratio of adjacent grid knots, and the largest one at the low end of a range with too few knots.
 _GRID_RATIO, _COARSE_GRID_RATIO = 1.18, 2.7
 # The waves of `tiers` need a period that is wider than a lane's costs.
 _MIN_WEIGHTED_GRID_RATIO = 1.12
-_GRID_SIZES = (18, 24, 36, 54, 81, 162)
-_MAX_GRID_SEGMENTS, _MIN_LIMITED_GRID_SIZE = 81_000, 54
+_GRID_SIZES = (18, 24, 36, 54, 84, 162)
+_MAX_GRID_SEGMENTS, _MIN_LIMITED_GRID_SIZE = 84_000, 54
 
 
 @dataclass(frozen=True)
@@ -55,8 +57,12 @@ class LaneFormat:
     cap_counts: tuple[tuple[WeightName, int], ...]
     """Under how many caps a member sends each kind of weight."""
     has_slopes: bool
-    has_public_count: bool
-    """Whether the number of all contributors is public, which `capacity` below the member count requires."""
+    is_folded: bool
+
+    @property
+    def has_public_count(self) -> bool:
+        """Whether the lane's counter has all contributors, or only those between the outermost knots."""
+        return self.is_folded or not self.core
 
     @property
     def weight_steps(self) -> int:
@@ -76,6 +82,8 @@ class LaneClass:
     prices: FloatArray
     bounds: FloatArray
     min_magnitudes: FloatArray
+    width_factor: float = 1
+    """Multiplies the half-widths that follow from the counts."""
 
     @cached_property
     def knots(self) -> FloatArray:
@@ -96,8 +104,26 @@ class LaneClass:
 
     def compute_band_ends(self, centers: FloatArray, counts: FloatArray) -> FloatArray:
         """Return the two ends of the core of a band around `centers`."""
-        offsets = _compute_band_offsets(counts, (), 1, _find_signed_ranges(self.bounds))
+        half_widths = self.width_factor * compute_half_widths(counts)
+        offsets = _compute_band_offsets(half_widths, (), 1, _find_signed_ranges(self.bounds))
         return np.clip(centers + offsets * self.compute_magnitudes(centers), *self.bounds)
+
+    def count_distant_members(
+        self, centers: FloatArray, counts: FloatArray, segments: FloatArray
+    ) -> FloatArray:
+        """Return how many members a band around `centers` would have well outside one end of its core."""
+        offsets = _compute_band_offsets(
+            compute_half_widths(counts), _SHORT_RATIOS[:1], 1, _find_signed_ranges(self.bounds)
+        )
+        ends = centers + offsets * self.compute_magnitudes(centers)
+        # In the segment around the center, members may differ only in their rounding.
+        sides = (counts - segments) * (self.knots[1:] <= centers), segments * (self.knots[:-1] >= centers)
+        below, above = (
+            add_rows(np.diff(np.clip(self.knots, start, stop), axis=0) * rows) / (stop - start)
+            for (start, stop), rows in zip((ends[:2], ends[2:]), sides, strict=True)
+        )
+        distant_counts: FloatArray = np.maximum(below, above)
+        return distant_counts
 
     def compute_magnitudes(self, costs: FloatArray) -> FloatArray:
         return np.maximum(np.abs(costs), self.min_magnitudes)
@@ -131,51 +157,62 @@ def add_rows(rows: FloatArray) -> FloatArray:
 
 def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands) -> list[LaneClass]:
     bounds, min_magnitudes = spec.bounds.astype(np.float64), compute_min_magnitudes(spec)
-    ranges = list_weight_ranges(spec)
-    band_extras = tuple((name, 1) for name in ranges), spec.needs_curves
-    grid_extras = tuple((name, count_tiers(ends)) for name, ends in ranges.items()), spec.needs_curves
+    has_penalty = spec.objective is not None and spec.objective.below_cost_penalty != 1
+    width_factor = _PENALTY_WIDTH_FACTOR if has_penalty else 1
+    half_widths = width_factor * compute_half_widths(bands.counts)
     classes = []
-    for is_selected, ratios, steps, limit in _list_band_formats(spec, bands):
+    for is_selected, ratios, lane_format in _list_band_formats(spec, member_count, bands):
         if len(lanes := np.flatnonzero(is_selected & bands.has_band)):
-            core = range(len(ratios), len(steps) - len(ratios))
             centers, is_signed = bands.centers[lanes], _find_signed_ranges(bounds)[lanes]
-            offsets = _compute_band_offsets(bands.counts[lanes], ratios, len(core), is_signed)
+            offsets = _compute_band_offsets(half_widths[lanes], ratios, len(lane_format.core), is_signed)
             prices = centers + offsets * np.maximum(np.abs(centers), min_magnitudes[lanes])
-            capacity = min(member_count, limit or member_count)
-            lane_format = LaneFormat(steps, core, capacity, *band_extras, has_public_count=limit is not None)
             classes.append(
-                LaneClass(lane_format, lanes, prices, bounds.take(lanes, 1), min_magnitudes[lanes])
+                LaneClass(
+                    lane_format, lanes, prices, bounds.take(lanes, 1), min_magnitudes[lanes], width_factor
+                )
             )
-    for lanes, size in _list_grid_sizes(bounds, np.flatnonzero(~bands.has_band)):
-        lane_format, lane_bounds = (
-            LaneFormat((1,) * size, range(0), member_count, *grid_extras, has_public_count=True),
-            bounds.take(lanes, 1),
+    # The tolerances of ranks need the exact segments.
+    is_folded = spec.lane_count > _SMALL_LANE_COUNT and not spec.needs_buckets
+    cap_counts = tuple(
+        (name, count_tiers(ends, is_folded)) for name, ends in list_weight_ranges(spec).items()
+    )
+    # On a finer folded grid, honest members would be half of the levels apart and cancel.
+    min_ratio = _GRID_RATIO if is_folded else _MIN_WEIGHTED_GRID_RATIO if cap_counts else 1
+    for lanes, even_size in _list_grid_sizes(bounds, np.flatnonzero(~bands.has_band)):
+        size, lane_bounds = even_size - is_folded, bounds.take(lanes, 1)
+        lane_format = LaneFormat(
+            (1,) * size, range(0), member_count, cap_counts, spec.needs_curves, is_folded
         )
-        prices = _compute_grid(lane_bounds, size, _MIN_WEIGHTED_GRID_RATIO if ranges else 1)
-        classes.append(LaneClass(lane_format, lanes, prices, lane_bounds, min_magnitudes[lanes]))
+        prices = _compute_grid(lane_bounds, size, min_ratio)
+        classes.append(
+            LaneClass(lane_format, lanes, prices, lane_bounds, min_magnitudes[lanes], width_factor)
+        )
     return classes
 
 
 def _list_band_formats(
-    spec: SessionSpec, bands: Bands
-) -> Iterator[tuple[BooleanArray | bool, tuple[float, ...], tuple[int, ...], int | None]]:
-    """Yield the lanes, the outer ratios and the steps of each format, and its capacity if it is compact."""
+    spec: SessionSpec, member_count: int, bands: Bands
+) -> Iterator[tuple[BooleanArray | bool, tuple[float, ...], LaneFormat]]:
+    """Yield the lanes and the outer ratios of each format."""
+    cap_counts = tuple((name, 1) for name in list_weight_ranges(spec))
+    is_small = spec.lane_count <= _SMALL_LANE_COUNT
     has_table = spec.objective is not None and spec.objective.is_tabulated
-    if spec.needs_buckets or has_table or spec.lane_count <= _SMALL_LANE_COUNT:
-        ratios = _LONG_RATIOS if spec.lane_count <= _SMALL_LANE_COUNT else _MEDIUM_RATIOS
-        core_steps = (3,) * _PRICE_SEGMENT_COUNT if has_table else (31,)
-        core_steps, outer_steps = (
-            (1,) * spec.bucket_count if spec.needs_buckets else core_steps,
-            (1,) * len(ratios),
-        )
-        yield True, ratios, outer_steps + core_steps + outer_steps, None
-        return
-    is_remaining = np.ones(spec.lane_count, bool)
-    for max_peak_count, step_count, capacity in _COMPACT_FORMATS:
-        is_selected = is_remaining & (bands.peak_counts <= max_peak_count)
-        yield is_selected, _SHORT_RATIOS, (1, 1, step_count, 1, 1), capacity
-        is_remaining &= ~is_selected
-    yield is_remaining, _SHORT_RATIOS, (1, 1, 31, 3, 1), None
+    is_folded = not (is_small or has_table or spec.needs_buckets)
+    ratios = _SHORT_RATIOS if is_folded else _LONG_RATIOS if is_small else _MEDIUM_RATIOS
+
+    def create_format(core_steps: tuple[int, ...], capacity: int = member_count) -> LaneFormat:
+        outer_steps, core = (1,) * len(ratios), range(len(ratios), len(ratios) + len(core_steps))
+        steps = outer_steps + core_steps + outer_steps
+        return LaneFormat(steps, core, capacity, cap_counts, spec.needs_curves, is_folded)
+
+    if is_folded:
+        is_compact = (bands.peak_counts <= _MAX_COMPACT_PEAK_COUNT) | (member_count <= _COMPACT_CAPACITY)
+        yield is_compact, ratios, create_format((15,), min(member_count, _COMPACT_CAPACITY))
+        yield ~is_compact, ratios, create_format((31,))
+    elif spec.needs_buckets:
+        yield True, ratios, create_format((1,) * spec.bucket_count)
+    else:
+        yield True, ratios, create_format((3,) * _PRICE_SEGMENT_COUNT if has_table else (31,))
 
 
 def _find_signed_ranges(bounds: FloatArray) -> BooleanArray:
@@ -185,10 +222,10 @@ def _find_signed_ranges(bounds: FloatArray) -> BooleanArray:
 
 
 def _compute_band_offsets(
-    counts: FloatArray, ratios: tuple[float, ...], core_count: int, is_signed: BooleanArray
+    half_widths: FloatArray, ratios: tuple[float, ...], core_count: int, is_signed: BooleanArray
 ) -> FloatArray:
     """Return each knot's relative distance from the center. Costs that can be negative get symmetric ones."""
-    upper_edges = 1 + compute_half_widths(counts)
+    upper_edges = 1 + half_widths
     roots = np.sqrt(np.sqrt(upper_edges))
     # The power -11/8 makes the core about symmetric, and keeps it positive.
     lower_edges = 1 / (upper_edges * roots * np.sqrt(roots))

@@ -74,12 +74,12 @@ class ProtectedLayout(Layout):
         return witness
 
     def describe_levels(self, levels: Sequence[Levels], is_present: BooleanArray) -> Contribution:
-        counts, costs, volumes = np.ones((3, self.spec.lane_count))
+        counts, costs, volumes, cost_levels = np.ones((4, self.spec.lane_count))
         slopes: dict[int, FloatArray] = {}
         prices: dict[int, FloatArray] = {}
         for encoding, item in zip(self.encodings, levels, strict=True):
             lane_class, lanes = encoding.lane_class, encoding.lane_class.lanes
-            counts[lanes] = item.is_counted
+            counts[lanes], cost_levels[lanes] = item.is_counted, item.costs
             costs[lanes] = lane_class.integrate_shares(lane_class.compute_shares(item.costs))
             if encoding.has_band and "volume" in item.weights:
                 volumes[lanes] = (
@@ -92,7 +92,9 @@ class ProtectedLayout(Layout):
                 slopes |= dict(zip(lanes.tolist(), rows.T, strict=True))
                 prices |= dict(zip(lanes.tolist(), lane_class.prices.T, strict=True))
         caps = self.get_caps("volume") if self.spec.needs_volumes else None
-        return Contribution(is_present, counts, costs, volumes, slopes or None, prices or None, caps)
+        return Contribution(
+            is_present, counts, costs, volumes, slopes or None, prices or None, caps, cost_levels
+        )
 
     def create_extreme_witness(self) -> Witness:
         return self.encode_levels(self.create_levels(np.inf))

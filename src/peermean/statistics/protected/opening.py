@@ -8,21 +8,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from peermean.crypto.field import FieldVector
-from peermean.statistics.protected.bands import (
-    Bands,
-    WeightName,
-    compute_target_fills,
-    list_weight_ranges,
-)
+from peermean.statistics.protected.bands import Bands, WeightName, compute_target_fills
 from peermean.statistics.protected.encoding import ClassEncoding
 from peermean.statistics.protected.packing import ClassVector
 from peermean.statistics.protected.sums import ClassSums
-from peermean.statistics.protected.tiers import compute_tier_caps
 from peermean.statistics.results import WithheldReason
 from peermean.statistics.spec import BooleanArray, FloatArray
 
 # With a larger share of the contributors at an outermost knot, the mean could be anywhere beyond it.
 _MAX_OUTERMOST_SHARE = 0.6
+# This many at such a knot may be liars, and cannot withhold a lane with enough others between the knots.
+_MAX_CARTEL_SIZE = 12
+# A lane gets no band if more than this number and this share of its contributors are far to one side of the
+# mean. Otherwise liars that outnumber the honest members could move the band away from them.
+_MAX_DISTANT_COUNT, _MAX_DISTANT_SHARE = 5.5, 0.4
 # A lane that stays closed with at most this share of its contributors inside loses its band.
 _LOST_SHARE = 0.6
 _MAX_CAP_CHANGE = 2
@@ -57,7 +56,10 @@ class OpenedClass:
         self.counts = np.where(is_valid | is_over_capacity, fields["count", 0], public_counts)
         outermost_counts = np.maximum(sums.counts - sums.segments[0], sums.segments[-1])
         is_lost = encoding.has_band & (public_counts <= _LOST_SHARE * bands.counts[self.lanes])
-        is_outside = outermost_counts > _MAX_OUTERMOST_SHARE * sums.counts
+        has_enough_inside = sums.segments[0] - sums.segments[-1] >= encoding.contributor_threshold
+        is_outside = outermost_counts > np.maximum(
+            _MAX_OUTERMOST_SHARE * sums.counts, _MAX_CARTEL_SIZE * has_enough_inside
+        )
         self.withheld: dict[WithheldReason, BooleanArray] = {
             "too_many_contributors": is_over_capacity,
             "invalid_totals": is_opened & ~is_valid,
@@ -66,6 +68,16 @@ class OpenedClass:
             "too_few_contributors": ~is_opened,
         }
         self.is_published: BooleanArray = ~np.logical_or.reduce(list(self.withheld.values()))
+
+    def find_lost_bands(self) -> BooleanArray:
+        """Return the lanes that need a grid in the next session."""
+        sums = self.sums
+        distant_counts = sums.lane_class.count_distant_members(sums.means, sums.counts, sums.segments)
+        distant_counts += sums.cancelled_counts / 2
+        is_split = distant_counts > np.maximum(_MAX_DISTANT_COUNT, _MAX_DISTANT_SHARE * sums.counts)
+        return (
+            is_split & self.is_published | self.withheld["outside_band"] | self.withheld["contributors_lost"]
+        )
 
     def compute_weight_units(self, name: WeightName) -> FloatArray:
         """Return the weight that adds 1 to the sums: the cap, or on a grid the mean capped weight."""
@@ -76,7 +88,7 @@ class OpenedClass:
     def compute_next_caps(self, name: WeightName) -> FloatArray:
         sums = self.sums
         if name in sums.tiers:
-            return compute_tier_caps(list_weight_ranges(self.encoding.spec)[name], sums.tiers[name].tiers)
+            return self.encoding.compute_tier_caps(name, sums.tiers[name].tiers)
         changes = sums.weights[name][0, 0] / (sums.counts * compute_target_fills(sums.counts))
         caps: FloatArray = self.encoding.caps[name] * np.clip(changes, 1 / _MAX_CAP_CHANGE, _MAX_CAP_CHANGE)
         return caps
@@ -105,9 +117,7 @@ def compute_next_bands(bands: Bands, classes: Sequence[OpenedClass], turnout: fl
         )
         for name in classes[0].sums.weights
     }
-    is_lost = merge_columns(
-        classes, lambda item: item.withheld["outside_band"] | item.withheld["contributors_lost"]
-    )
+    is_lost = merge_columns(classes, OpenedClass.find_lost_bands)
     return Bands(
         np.where(is_published, np.rint(merge_columns(classes, lambda item: item.sums.means)), bands.centers),
         np.where(is_published, counts + lags, bands.counts),

@@ -4,10 +4,10 @@ On each lane the witness has a bit `counted`, and binary digits for each segment
 shows that all digits are 0 unless the member is counted, and that a segment's digits are 0 unless the
 segment before it is full. A counted member therefore has exactly one level.
 
-A lane's public sums are *counters*. The first decides whether the lane opens. On a band it counts the members
-strictly between the outermost knots. On a grid it counts all of them, or an organizer could locate a lone
-member's cost by moving the range. The other sums are *fields*: mixed-radix digits of the lane's elements,
-which open together.
+A lane's only public sum is its *counter*, which decides whether it opens. On a grid it counts all members, or
+an organizer could locate a lone member's cost by moving the range. It also does on a folded band
+(journal/folding.md has the argument), and on another band only those strictly between the outermost knots.
+The other sums are *fields*: mixed-radix digits of the lane's elements, which open together.
 
 No overflow can reach a published figure, whatever the members contribute:
 
@@ -15,7 +15,7 @@ No overflow can reach a published figure, whatever the members contribute:
 2. A counter's radix is `member_count + 1`, a field's is `capacity * maximum + 1`, and the product of an
    element's radixes is at most the modulus. So counters are always exact, and a lane's fields are exact if it
    has at most `capacity` contributors. No element holds fields of two lanes.
-3. If `capacity` is below `member_count`, the number of all contributors is a counter, which no field can
+3. If `capacity` is below `member_count`, the number of all contributors is the counter, which no field can
    change. `opening` withholds every lane on which it exceeds `capacity`.
 """
 
@@ -32,6 +32,7 @@ from peermean.crypto.field import MODULUS, FieldMatrix, FieldVector
 from peermean.statistics.channels import compute_counter_multipliers
 from peermean.statistics.layout import PUBLIC_GROUP
 from peermean.statistics.protected.bands import WeightName
+from peermean.statistics.protected.folding import fold_segments
 from peermean.statistics.protected.knots import LaneClass, LaneFormat
 from peermean.statistics.protected.tiers import WAVE_AMPLITUDE, compute_waves
 from peermean.statistics.spec import BooleanArray, IntegerArray
@@ -79,17 +80,14 @@ class _Statement:
             if previous_steps > 1:
                 self._block.require_zero(segments[-1] * (previous - previous_steps))
             previous = segments[-1]
-        fields = [
-            (("segment", index), segments[index], steps) for index, steps in enumerate(lane_format.steps)
-        ]
-        self.counters: dict[FieldName, Expression] = {}
-        if lane_format.core:
-            self.counters["inside", 0] = segments[0] - segments[-1]
-            del fields[0]  # It follows from that counter and the last segment.
-        if lane_format.has_public_count:
-            self.counters["count", 0] = counted
-        else:
-            fields.append((("count", 0), counted, 1))
+        parts = list(zip(segments, lane_format.steps, strict=True))
+        if lane_format.is_folded:
+            parts = fold_segments(lane_format, counted, segments)
+        fields = [(("segment", index), *part) for index, part in enumerate(parts)]
+        self.counter: Expression = counted
+        if not lane_format.has_public_count:
+            # The first segment follows from this counter and the last segment.
+            self.counter, fields[0] = segments[0] - segments[-1], (("count", 0), counted, 1)
         # What a weight multiplies, with its maximum: each segment of the core, or the two waves of a grid.
         factors = [(segments[index], lane_format.steps[index]) for index in lane_format.core]
         for wave in compute_waves(len(segments)) if lane_format.cap_counts and not factors else ():
@@ -160,7 +158,7 @@ class ClassVector:
         self._blocks = [
             slice(start, min(start + block_size, lane_count)) for start in range(0, lane_count, block_size)
         ]
-        self._counters = slice(offset, offset + len(self._statement.counters) * block_size)
+        self._counters = slice(offset, offset + block_size)
         self.end = self._counters.stop + len(self._statement.elements) * lane_count
 
     def list_position_groups(self) -> IntegerArray:
@@ -171,10 +169,7 @@ class ClassVector:
         statement, definition, blocks = self._statement, self._statement.definition, []
         for lanes, multiplier in zip(self._blocks, self._multipliers, strict=True):
             offsets = range(self._counters.stop + lanes.start, self.end, len(self._lanes))
-            outputs = [
-                (self._counters.start + index * self._blocks[0].stop, counter * multiplier)
-                for index, counter in enumerate(statement.counters.values())
-            ]
+            outputs = [(self._counters.start, statement.counter * multiplier)]
             outputs += zip(offsets, statement.outputs, strict=True)
             blocks.append(replace(definition, lane_count=lanes.stop - lanes.start, outputs=outputs))
         return blocks
@@ -192,31 +187,28 @@ class ClassVector:
 
     def read_public_counts(self, total: FieldVector) -> IntegerArray:
         """Return the counter that decides whether each lane opens."""
-        counts: IntegerArray = self._read_counters(total)[0]
-        return counts
+        elements = total[self._counters].astype(np.int64)
+        counters = [elements // multiplier % (self._member_count + 1) for multiplier in self._multipliers]
+        return np.concatenate(counters)[: len(self._lanes)]
 
     def read_fields(self, total: FieldVector) -> tuple[dict[FieldName, IntegerArray], BooleanArray]:
-        """Return the counters and fields, and whether every field is possible for `count` members."""
+        """Return the count and the fields, and whether every field is possible for `count` members."""
         rows = total[self._counters.stop : self.end].reshape(-1, len(self._lanes)).astype(np.int64)
-        sums = dict(zip(self._statement.counters, self._read_counters(total), strict=True))
+        sums: dict[FieldName, IntegerArray] = {}
         for remainders, fields in zip(rows, self._statement.elements, strict=True):
             for field in reversed(fields):
                 sums[field.name] = remainders // field.multiplier
                 remainders -= sums[field.name] * field.multiplier
-        if self._format.core:
-            sums["segment", 0] = sums["inside", 0] + sums["segment", len(self._format.steps) - 1]
+        if self._format.has_public_count:
+            sums["count", 0] = self.read_public_counts(total)
+        else:
+            sums["segment", 0] = self.read_public_counts(total) + sums["segment", len(self._format.steps) - 1]
         counts = sums["count", 0]
         is_valid = (sums["segment", 0] <= counts) & (counts <= self._member_count)
         for fields in self._statement.elements:
             for field in fields:
                 is_valid &= sums[field.name] <= counts * field.maximum
         return sums, is_valid
-
-    def _read_counters(self, total: FieldVector) -> IntegerArray:
-        """Return a row per counter."""
-        elements = total[self._counters].reshape(len(self._statement.counters), -1).astype(np.int64)
-        counters = [elements // multiplier % (self._member_count + 1) for multiplier in self._multipliers]
-        return np.concatenate(counters, axis=1)[:, : len(self._lanes)]
 
 
 def _split_digits(values: IntegerArray, maximum: int) -> FieldMatrix:

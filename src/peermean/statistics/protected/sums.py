@@ -11,14 +11,16 @@ from typing import Self
 
 import numpy as np
 
+from peermean.statistics.columns import Interval
 from peermean.statistics.protected.bands import WeightName, compute_half_widths, compute_target_fills
+from peermean.statistics.protected.folding import bound_band_segments, unfold_band, unfold_grid
 from peermean.statistics.protected.knots import LaneClass
 from peermean.statistics.protected.packing import SLOPE_STEPS, FieldName
 from peermean.statistics.protected.tiers import TierEstimate
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
 
 # Between these distances, in half-widths, the subtracted count rises to the smaller of the next two values.
-_NEAR_START, _NEAR_STOP = 0.9, 1.3
+_NEAR_START, _NEAR_STOP = 0.86, 1.24
 _NEAR_COUNT, _NEAR_SHARE = 12, 0.45
 # Between these it rises to almost half of the contributors.
 _FAR_START, _FAR_STOP, _FAR_SHARE = 2.0, 2.5, 0.49
@@ -34,6 +36,7 @@ _MIN_WEIGHT_SHARE = 0.6
 class ClassSums:
     """`counts` is at least 1. `segments` sums the share of each segment that lies below a cost.
 
+    `ambiguous_counts` has the steps of a band, or the members of a grid, that unfolding cannot locate.
     Each of `weights` has a matrix per cap: a row for the sum of the shares of that cap, then one for each of
     their products. A contributor adds from -1 to 1 to each of `slopes`. `tiers` is empty unless it is a grid.
     """
@@ -41,6 +44,7 @@ class ClassSums:
     lane_class: LaneClass
     counts: FloatArray
     segments: FloatArray
+    ambiguous_counts: FloatArray
     weights: dict[WeightName, FloatArray]
     slopes: FloatArray
     tiers: dict[WeightName, TierEstimate]
@@ -49,16 +53,25 @@ class ClassSums:
     def from_fields(
         cls, lane_class: LaneClass, fields: dict[FieldName, IntegerArray], is_read: BooleanArray
     ) -> Self:
-        """The other lanes than `is_read` get one contributor at level 0."""
+        """The other lanes than `is_read` get one contributor whose fields are 0."""
         lane_format = lane_class.format
 
         def read_rows(kind: str) -> FloatArray:
             rows = [fields[name] for name in sorted(fields) if name[0] == kind]
             return np.array(rows, np.float64).reshape(-1, len(is_read)) * is_read
 
-        (counts,), segments = read_rows("count"), read_rows("segment") / lane_class.steps
-        slopes = read_rows("slope") * (2 / SLOPE_STEPS) - counts
-        sums = cls(lane_class, np.maximum(counts, 1), segments, {}, slopes, {})
+        (counts,) = read_rows("count")
+        counts, slopes = np.maximum(counts, 1), read_rows("slope") * (2 / SLOPE_STEPS) - counts
+        segments, ambiguous_counts = read_rows("segment"), np.zeros_like(counts)
+        if not lane_format.is_folded:
+            segments /= lane_class.steps
+        elif lane_format.core:
+            segments, ambiguous_counts = unfold_band(
+                counts, segments, lane_format.steps[lane_format.core.start]
+            )
+        else:
+            segments, ambiguous_counts = unfold_grid(counts, segments)
+        sums = cls(lane_class, counts, segments, ambiguous_counts, {}, slopes, {})
         for name, _ in lane_format.cap_counts:
             rows = read_rows(name) / lane_format.weight_steps
             rows = sums.weights[name] = rows.reshape(-1, 1 + lane_format.count_products(name), len(counts))
@@ -73,14 +86,27 @@ class ClassSums:
         return "volume" in self.weights and bool(self.lane_class.format.core)
 
     @property
+    def cancelled_counts(self) -> FloatArray | float:
+        return 0.0 if self.lane_class.format.core else self.ambiguous_counts
+
+    @property
     def is_consistent(self) -> BooleanArray:
         """Whether segments fill in order, and the core's products are within both of their factors."""
         is_consistent: BooleanArray = np.logical_and.reduce(np.ceil(self.segments[1:]) <= self.segments[:-1])
+        is_consistent &= self.ambiguous_counts >= 0
         if self.has_weighted_core:
             (rows,) = self.weights["volume"]
             limits = np.minimum(self.segments[self.lane_class.core_rows], rows[0])
             is_consistent &= (rows[1:] <= limits + 1e-9).all(axis=0)
         return is_consistent
+
+    @cached_property
+    def segment_bounds(self) -> Interval:
+        """The interval of the true `segments`, which are estimates in a folded format."""
+        if self.lane_class.format.is_folded and self.lane_class.format.core:
+            return bound_band_segments(self.counts, self.segments, self.ambiguous_counts)
+        lower, upper = self.segments - self.ambiguous_counts, self.segments + self.ambiguous_counts
+        return np.maximum(lower, 0), np.minimum(upper, self.counts)
 
     @cached_property
     def winsorized(self) -> FloatArray:
@@ -90,7 +116,7 @@ class ClassSums:
         midpoints = lane_class.knots[:-1] + lane_class.widths / 2
         # The difference over the sum approximates half of the logarithm of the ratio.
         magnitudes = lane_class.compute_magnitudes(midpoints) + lane_class.compute_magnitudes(preliminary)
-        half_widths = compute_half_widths(counts)
+        half_widths = lane_class.width_factor * compute_half_widths(counts)
         distances = np.abs(midpoints - preliminary) / magnitudes * ((2 + half_widths) / half_widths)
         near_counts = np.minimum(_NEAR_COUNT, _NEAR_SHARE * counts)
         removed_counts = near_counts * _compute_ramp(distances, _NEAR_START, _NEAR_STOP)
@@ -137,9 +163,8 @@ class ClassSums:
         """Return the lowest sums (or else the highest) without up to `member_count` contributors."""
         removed = np.minimum(member_count, self.counts - 1)
         counts, signed = self.counts - removed, removed if are_highest else -removed
-        segments = (
-            np.maximum(self.segments - removed, 0) if are_highest else np.minimum(self.segments, counts)
-        )
+        lower, upper = self.segment_bounds
+        segments = np.maximum(lower - removed, 0) if are_highest else np.minimum(upper, counts)
         weights = {name: np.maximum(rows - removed, 0) for name, rows in self.weights.items()}
         if not are_highest:
             weights = {name: np.minimum(rows, weights[name][:, :1]) for name, rows in self.weights.items()}
@@ -147,7 +172,9 @@ class ClassSums:
             name: replace(item, shifts=item.shifts - signed * item.influences)
             for name, item in self.tiers.items()
         }
-        return ClassSums(self.lane_class, counts, segments, weights, self.slopes + signed, tiers)
+        return replace(
+            self, counts=counts, segments=segments, weights=weights, slopes=self.slopes + signed, tiers=tiers
+        )
 
     def _winsorize(self, removed_counts: FloatArray) -> FloatArray:
         counts, segments = self.counts, self.segments

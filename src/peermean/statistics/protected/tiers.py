@@ -12,7 +12,7 @@ from typing import Self
 
 import numpy as np
 
-from peermean.statistics.protected.bands import compute_powers, compute_target_fills, count_tiers
+from peermean.statistics.protected.bands import compute_target_fills
 from peermean.statistics.protected.knots import LaneClass, add_rows
 from peermean.statistics.spec import FloatArray, IntegerArray
 
@@ -20,6 +20,9 @@ WAVE_AMPLITUDE = 7
 _COSINES = np.array([7, 6, 4, 0, -4, -6, -7, -6, -4, 0, 4, 6])
 # A shorter mean wave shows costs that spread over the whole period, and the shift then fades.
 _MIN_WAVE_LENGTH = 0.6
+# Over half a period from the mean, a liar can choose any phase. It adds the difference between its weight and
+# this one, so this is half of the largest.
+_ALIASED_WEIGHT = 0.6
 
 
 def compute_waves(segment_count: int) -> IntegerArray:
@@ -27,14 +30,6 @@ def compute_waves(segment_count: int) -> IntegerArray:
     levels = np.arange(segment_count + 1)
     waves: IntegerArray = WAVE_AMPLITUDE + _COSINES.take([levels, levels - len(_COSINES) // 4], mode="wrap")
     return waves
-
-
-def compute_tier_caps(weight_range: tuple[float, float], tiers: FloatArray) -> FloatArray:
-    """Tier 0 has the smallest weight as its cap, so all members weigh the same. Members do not send it."""
-    minimum, maximum = weight_range
-    return minimum * compute_powers(
-        np.full(tiers.shape, maximum / minimum), tiers / count_tiers(weight_range)
-    )
 
 
 @dataclass(frozen=True)
@@ -57,7 +52,14 @@ class TierEstimate:
     ) -> Self:
         """`tier_sums` has, for each tier from 1, the summed weights and their products with the two waves."""
         waves = compute_waves(len(segments))
-        unweighted = [wave[0] * counts + add_rows(np.diff(wave)[:, np.newaxis] * segments) for wave in waves]
+        rows = (lane_class.prices[1:-1] <= means).sum(axis=0)
+        is_aliased = np.abs(np.arange(len(segments) + 1)[:, np.newaxis] - rows - 0.5) > len(_COSINES) / 2
+        histograms = -np.diff(segments, axis=0, prepend=[counts], append=0)
+        histograms[is_aliased] *= _ALIASED_WEIGHT
+        unweighted = [
+            WAVE_AMPLITUDE * counts + add_rows((wave - WAVE_AMPLITUDE)[:, np.newaxis] * histograms)
+            for wave in waves
+        ]
         tier_sums = np.concatenate([[[counts, *unweighted]], tier_sums])
         fills = np.minimum.accumulate(tier_sums[:, 0] / counts)
         excesses = fills[:-1] - compute_target_fills(counts)
@@ -69,7 +71,6 @@ class TierEstimate:
         )
         lengths = np.maximum(np.sqrt(np.square(cosines) + np.square(sines)), _MIN_WAVE_LENGTH)
         angles = (cosines * weighted_sines - sines * weighted_cosines) / lengths
-        rows = (lane_class.prices[1:-1] <= means).sum(axis=0)
         steps = np.diff(lane_class.prices, axis=0)[rows, np.arange(len(rows))]
         costs_per_radian = steps * (len(_COSINES) / (2 * math.pi))
         lowest, highest = (
