@@ -5,22 +5,23 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from benchmarks.protected_year.run import (
-    JOINING_MONTH,
-    LANE_EVENTS,
-    MONTH_COUNT,
-    SKIPPED_MONTH,
-    SessionRecord,
-    Year,
-    select_event_lanes,
-)
+from benchmarks.protected_year.replay import get_figure_name
+from benchmarks.protected_year.run import JOINING_MONTH, MONTH_COUNT, SKIPPED_MONTH, SessionRecord, Year
+from benchmarks.protected_year.topics import LANE_EVENTS, select_event_lanes
 from peermean.testing.freight import CENTS_PER_DOLLAR
 from tests.statistics.subtraction import read_observations, score_attack
 
 Row = tuple[str, str, str]
 """A description, the measured value and the target."""
 BUSY_CARRIER_SHARE = 0.6
-LIAR_TARGETS = {1: 2.4, 2: 4.8, 3: 7.5, 5: 13, 10: 39}
+CARRIER_COUNTS = {"thin": (6, 9), "bimodal": (100, 200)}
+# For each topic, the description of its figure and the largest shift by the number of liars.
+LIAR_TARGETS = {
+    "drifting": ("the mean", {1: "2.4%", 2: "4.8%", 3: "7.5%", 5: "13%", 10: "39%"}),
+    "thin": ("the mean of 6 to 9 carriers", {1: "6.8%", 2: "14.7%"}),
+    "prices": ("the weighted price", {1: "3.5%"}),
+    "penalty": ("the price with a penalty", {1: "3.5%"}),
+}
 EVENT_TARGETS = {None: "2% (6.5%)", 0.75: "2.8% (7.5%)", 1.3: "2.8% (7.5%)", 1.6: "4% (9.2%)"}
 
 
@@ -33,7 +34,8 @@ def count_carriers(record: SessionRecord) -> np.ndarray:
 
 
 def select_lanes(record: SessionRecord) -> np.ndarray:
-    return (count_carriers(record) >= 10) & (count_carriers(record) <= 30)
+    min_count, max_count = CARRIER_COUNTS.get(record.result.topic, (10, 30))
+    return (count_carriers(record) >= min_count) & (count_carriers(record) <= max_count)
 
 
 def compute_true_means(record: SessionRecord, is_weighted: bool = False) -> np.ndarray:
@@ -63,34 +65,25 @@ def describe_accuracy(
     ]
     means, margins, expected = np.hstack(columns)
     coverage = np.mean(np.abs(means - expected) <= margins, where=~np.isnan(means))
-    measured = f"{format_distances(np.abs(means / expected - 1))}; margin {np.nanmedian(margins / means):.1%}"
+    measured = f"{format_distances(np.abs(means / expected - 1))}; margin {np.nanmedian(margins / means):.2%}"
     measured += f" covers {coverage:.1%}; {np.isnan(means).mean():.1%} withheld"
     return f"Distance from the plain mean {label}", measured, target
 
 
-def list_liar_rows(year: Year, liar_count: int) -> Iterator[Row]:
+def list_liar_rows(year: Year) -> Iterator[Row]:
     """A shift is the distance to a replay of the same sessions without liars, with the same noise."""
-    label = f"with {liar_count} liar{'s' * (liar_count > 1)}"
-
-    for topic, name, target in (
-        ("drifting", "mean", LIAR_TARGETS.get(liar_count)),
-        ("prices", "price", 3.5 * (liar_count == 1)),
-    ):
+    for topic, (label, targets) in LIAR_TARGETS.items():
         for month in (0, MONTH_COUNT - 1):
             record = year.records[topic][month]
-            if record.liar_count != liar_count:
+            if record.liar_count != year.liar_count:
                 raise AssertionError(
-                    f"{topic} counts {record.liar_count} of {liar_count} liars in month {month + 1}"
+                    f"{topic} counts {record.liar_count} of {year.liar_count} liars in month {month + 1}"
                 )
-            references = record.figures_without_liars
-            measured = format_distances(compute_distances(record, name, references))
-            if name == "mean":
-                distances = compute_distances(record, name, compute_true_means(record))
-                measured += f" (from the plain honest mean: {format_distances(distances)})"
+            shifts = compute_distances(record, get_figure_name(record.opened), record.figures_without_liars)
             yield (
-                f"Shift of the {name} {label}, month {month + 1}",
-                measured,
-                f"{target:g}%" if target else "",
+                f"Shift of {label} in month {month + 1}",
+                format_distances(shifts),
+                targets.get(year.liar_count, ""),
             )
 
 
@@ -116,6 +109,8 @@ def list_accuracy_rows(honest: Year) -> Iterator[Row]:
         label = f"on lanes that move by {factor - 1:+.0%}" if factor else "on new lanes"
         selection = records[month], select_event_lanes(honest.settings.lanes, month)
         yield describe_accuracy(label, [selection], f"{EVENT_TARGETS[factor]}; covers 90%")
+    bimodal = [(item, True) for item in honest.records["bimodal"][1:]]
+    yield describe_accuracy("with two modes and 100 carriers or more", bimodal, "3.2%")
     record = honest.records["prices"][-1]
     error = np.nanmedian(compute_distances(record, "price", compute_true_means(record, is_weighted=True)))
     yield "Distance from the uncapped volume-weighted price without a liar", f"{error:.2%}", ""
@@ -136,6 +131,10 @@ def list_accuracy_rows(honest: Year) -> Iterator[Row]:
 
 
 def list_attack_rows(year: Year) -> Iterator[Row]:
+    carriers = year.topics.lone_carriers
+    lone_costs = year.records["collusion"][0].costs[carriers, np.arange(len(carriers))]
+    errors = np.abs(np.nanmean(year.topics.estimates, axis=0) / lone_costs - 1)
+    yield "Error of four colluders on a lone carrier after the year", format_distances(errors), "2.3% or more"
     records = year.records["unchanged"]
     for label, member, months in (
         ("an absent", year.skipping_member, (SKIPPED_MONTH - 1, SKIPPED_MONTH)),
@@ -160,42 +159,31 @@ def list_attack_rows(year: Year) -> Iterator[Row]:
         yield "That member's lanes identified", f"{score.lane_accuracy:.0%} of {lanes.sum()}", "72% or less"
 
 
-def list_coverage_rows(years: list[Year]) -> Iterator[Row]:
-    records = [record for year in years for record in year.records["drifting"] + year.records["unchanged"]]
-    counts = np.array(list(map(count_carriers, records)))
-    is_published = ~np.isnan([get_column(item, "mean") for item in records])
-    yield "Lanes with 8 or more carriers that are published", f"{is_published[counts >= 8].mean():.1%}", "99%"
-    all_counts = counts + [[item.liar_count] for item in records]
-    yield "Published lanes with fewer than 5 counted members", str(is_published[all_counts < 5].sum()), "0"
-    means = np.array(list(map(compute_true_means, records)))
-    lower, upper = (np.array([get_column(item, name) for item in records]) for name in ("lower", "upper"))
-    yield (
-        "True means outside lower and upper",
-        str(((means < lower - 1e-6) | (means > upper + 1e-6)).sum()),
-        "0",
-    )
-    length = years[0].records["drifting"][-1].opened.layout.length
-    yield (
-        f"Field elements for {years[0].settings.lanes:,} lanes with history",
-        f"{length:,}",
-        "3,500 for 2,000",
-    )
-    excluded_count, input_count = (
-        sum(getattr(year, name) for year in years) for name in ("excluded_count", "input_count")
-    )
-    yield (
-        "Standing submissions that were counted",
-        f"{input_count - excluded_count:,} of {input_count:,}",
-        "all",
-    )
+def list_coverage_rows(year: Year) -> Iterator[Row]:
+    records = [record for records in year.records.values() for record in records]
+    withheld_shares, thin_count, unbounded_count = [], 0, 0
+    for record in records:
+        counts, means = count_carriers(record), compute_true_means(record)
+        is_withheld = np.isnan(get_column(record, "mean"))
+        withheld_shares.append(is_withheld[counts >= 8].sum() / max((counts >= 8).sum(), 1))
+        thin_count += np.sum(~is_withheld & (counts + record.liar_count < 5))
+        lower, upper = get_column(record, "lower"), get_column(record, "upper")
+        unbounded_count += np.sum((means < lower - 1e-6) | (means > upper + 1e-6))
+    yield "Most passes of a session", str(max(item.result.protections.pass_count for item in records)), "1"
+    yield "Lanes with 8 or more carriers withheld, in the worst session", f"{max(withheld_shares):.2%}", "1%"
+    yield "Published lanes with fewer than 5 counted members", str(thin_count), "0"
+    yield "True means outside lower and upper", str(unbounded_count), "0"
+    length = year.records["drifting"][-1].opened.layout.length
+    yield f"Field elements for {year.settings.lanes:,} lanes with history", f"{length:,}", "3,500 for 2,000"
+    counted = f"{year.input_count - year.excluded_count:,} of {year.input_count:,}"
+    yield "Standing submissions that were counted", counted, "all"
 
 
-def list_rows(years: dict[int, Year]) -> Iterator[Row]:
-    """`years` is keyed by the number of liars, and has a run without any."""
-    yield describe_lanes(years[0])
-    for liar_count, year in years.items():
-        if liar_count:
-            yield from list_liar_rows(year, liar_count)
-    yield from list_accuracy_rows(years[0])
-    yield from list_attack_rows(years[0])
-    yield from list_coverage_rows(list(years.values()))
+def list_rows(year: Year) -> Iterator[Row]:
+    if year.liar_count:
+        yield from list_liar_rows(year)
+    else:
+        yield describe_lanes(year)
+        yield from list_accuracy_rows(year)
+        yield from list_attack_rows(year)
+    yield from list_coverage_rows(year)

@@ -7,13 +7,14 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
 from benchmarks.protected_year.replay import Replay, get_figure_name
+from benchmarks.protected_year.topics import COLLUDER_COUNT, Settings, Topics
 from peermean.alliance.approvals import assemble_roster
 from peermean.alliance.drafts import RosterChanges, create_next_draft
 from peermean.alliance.member_directory import MemberDirectory, create_member
@@ -24,31 +25,16 @@ from peermean.cluster.plan import LOOPBACK_HOST, allocate_ports, create_plan
 from peermean.cluster.processes import LAUNCHER_ENVIRONMENT, create_cluster
 from peermean.errors import NotFoundError, UnavailableError
 from peermean.protocol.sessions.contributions import OpenedSession
+from peermean.statistics.protected.opening import merge_columns
 from peermean.statistics.results import SessionResult
-from peermean.testing.freight import MAX_VOLUME, Market, generate_market
+from peermean.statistics.submission import Submission
 
 MONTH_COUNT = 12
 # Month indexes start at 0. In these two, only the observed member's attendance changes.
 SKIPPED_MONTH, JOINING_MONTH = 3, 8
 ABSENT_SHARES = {5: 0.05, 10: 0.15}
-# In each of these months, another fifth of the lanes moves by the factor. Those with None are new.
-LANE_EVENTS = {2: 0.75, 4: None, 6: 1.3, 9: 1.6}
-TOPIC_FIELDS = {
-    "unchanged": {},
-    "drifting": {},
-    "prices": {"statistics": [], "objective": {"type": "quadratic"}, "max_volume": MAX_VOLUME},
-}
 TIMEOUT_SECONDS = 300
 _FILE_AGE_SECONDS = 60
-
-
-@dataclass(frozen=True)
-class Settings:
-    nodes: int
-    lanes: int
-    seed: int
-    max_liar_count: int
-    median_carrier_count: int
 
 
 @dataclass(frozen=True)
@@ -60,12 +46,7 @@ class SessionRecord:
     costs: np.ndarray
     volumes: np.ndarray
     liar_count: int
-    duration_seconds: float
     figures_without_liars: np.ndarray
-
-
-def select_event_lanes(lane_count: int, month: int) -> np.ndarray:
-    return np.resize([-1, *LANE_EVENTS], lane_count) == month
 
 
 def wait_until(predicate: Callable[[], bool]) -> None:
@@ -79,34 +60,17 @@ def wait_until(predicate: Callable[[], bool]) -> None:
 
 
 class Year:
-    """Runs with any number of liars have the same honest members, files and absences."""
-
     def __init__(self, settings: Settings, liar_count: int, directory: Path) -> None:
         self.settings, self._directory = settings, directory
         self._plan = create_plan(settings.nodes, cheaters={"max-input": liar_count}, seed=settings.seed)
-        reserved = msgspec.structs.replace(
-            self._plan, cheaters={"max-input": settings.max_liar_count}
-        ).strategies
-        self._submitters = [member for member in range(settings.nodes) if member not in reserved]
-        self.skipping_member, self.new_member = self._submitters[-1], settings.nodes
+        self._submitters = [member for member in range(settings.nodes) if member not in self._plan.strategies]
+        self.liar_count, self.topics = liar_count, Topics(settings, self._submitters, liar_count > 0)
+        self.skipping_member, self.new_member = self.topics.skipping_member, self.topics.new_member
         self._roster, self._added_identities = self._plan.roster, {}
-        self._markets = {
-            topic: generate_market(
-                settings.nodes + 1,
-                settings.lanes,
-                2 * settings.seed + (topic != "unchanged"),
-                median_count=settings.median_carrier_count,
-            )
-            for topic in TOPIC_FIELDS
-        }
         self._generator = np.random.default_rng(settings.seed)
-        self._served_lanes = {
-            member: self._generator.random(settings.lanes) < 0.5
-            for member in (self.skipping_member, self.new_member)
-        }
         self._clients: dict[int, Client] = {}
-        self.records: dict[str, list[SessionRecord]] = {topic: [] for topic in TOPIC_FIELDS}
-        self._replays = {topic: Replay() for topic in TOPIC_FIELDS}
+        self.records: dict[str, list[SessionRecord]] = {topic: [] for topic in self.topics.names}
+        self._replays = {topic: Replay() for topic in self.topics.names}
         self.excluded_count = self.input_count = 0
 
     def run_months(self) -> "Year":
@@ -116,33 +80,14 @@ class Year:
             for member, node in enumerate(self._cluster.nodes):
                 self._clients[member] = resources.enter_context(node.create_client())
                 if member in self._submitters:
-                    _add_standing_submissions(Path(node.config_file))
+                    _add_standing_submissions(Path(node.config_file), self.topics.names)
             self._cluster.start()
             for month in range(MONTH_COUNT):
                 if month == JOINING_MONTH:
                     self._add_member(resources)
                 self._run_month(month)
-                self._advance_markets(month + 1)
+                self.topics.advance_to_month(month + 1)
         return self
-
-    def _advance_markets(self, month: int) -> None:
-        factors = np.where(select_event_lanes(self.settings.lanes, month), LANE_EVENTS.get(month) or 1, 1)
-        for topic in ("drifting", "prices"):
-            market = self._markets[topic].advance_period()
-            self._markets[topic] = replace(market, base_costs=market.base_costs * factors)
-
-    def _get_market(self, topic: str, member: int) -> Market:
-        """The two observed members serve a random half of the lanes, so guessing a lane succeeds in 50%."""
-        market = self._markets[topic]
-        popularity = (
-            np.where(self._served_lanes[member], np.inf, 0)
-            if member in self._served_lanes
-            else market.lane_popularity
-        )
-        for month, factor in LANE_EVENTS.items():
-            if factor is None and topic != "unchanged" and market.period < month:
-                popularity = np.where(select_event_lanes(self.settings.lanes, month), 0, popularity)
-        return replace(market, lane_popularity=popularity)
 
     def _get_member_directory(self, member: int) -> Path:
         return self._directory / "nodes" / self._plan.get_name(member)
@@ -152,20 +97,23 @@ class Year:
         absent = [self.skipping_member] if month == SKIPPED_MONTH else []
         if month in ABSENT_SHARES:
             absent_count = round(ABSENT_SHARES[month] * self.settings.nodes)
-            absent = self._generator.choice(self._submitters[1:-2], absent_count, replace=False).tolist()
+            absent = self._generator.choice(
+                self._submitters[COLLUDER_COUNT:-2], absent_count, replace=False
+            ).tolist()
         for member in absent:
             self._cluster.nodes[member].send_signal(signal.SIGTERM)
             wait_until(lambda node=self._cluster.nodes[member]: node.get_running_pid() is None)
         submitters = [member for member in self._submitters if member not in absent]
-        session_ids = {}
-        for topic, fields in TOPIC_FIELDS.items():
-            for member in submitters:
+        session_ids, submissions = {}, {}
+        for topic in self.topics.names:
+            submissions[topic] = {
+                member: self.topics.create_submission(topic, member) for member in submitters
+            }
+            for member, submission in submissions[topic].items():
                 file = self._get_member_directory(member) / f"{topic}-{period}.csv"
-                file.write_bytes(self._get_market(topic, member).get_csv(member))
+                file.write_text(self.topics.format_csv(topic, submission))
                 os.utime(file, (time.time() - _FILE_AGE_SECONDS,) * 2)
-            document = self._markets[topic].get_spec_document(topic, period, **fields)
-            del document["mode"]
-            session_ids[topic] = organizer.create_session(document)
+            session_ids[topic] = organizer.create_session(self.topics.get_document(topic, period))
         for member in submitters:
             for session_id in session_ids.values():
                 wait_until(
@@ -182,12 +130,21 @@ class Year:
             self._cluster.start([self._plan.get_name(member) for member in absent])
         for topic, result in results.items():
             self._check_agreement(result)
-            self._record_session(topic, result, submitters, duration_seconds)
-        pass_counts = [result.protections.pass_count for result in results.values()]
-        liar_count = len(self._plan.strategies)
-        print(
-            f"{liar_count} liars, {period}: {duration_seconds:.1f} s, passes {pass_counts}", file=sys.stderr
-        )
+            self._record_session(topic, result, submissions[topic])
+        if "collusion" in results:
+            self._estimate_lone_costs(self.records["collusion"][-1])
+        print(f"{self.liar_count} liars, {period}: {duration_seconds:.1f} s", file=sys.stderr)
+
+    def _estimate_lone_costs(self, record: SessionRecord) -> None:
+        """The colluders read their own contributions from their nodes, and subtract them from the sums."""
+        layout, totals = record.opened.layout, record.opened.part.totals
+        classes = layout.open_classes(totals.total, totals.opened_groups)
+        sums = merge_columns(classes, lambda item: item.sums.plain_means * item.counts)
+        is_isolated = merge_columns(classes, lambda item: item.counts == COLLUDER_COUNT + 1)
+        for member in set(self.topics.colluders) & set(record.opened.counted):
+            lanes = self._clients[member].get_contribution(record.result.id).lanes
+            sums -= np.array([lane.cost for lane in lanes]) * record.opened.spec.scale
+        self.topics.estimates.append(np.where(is_isolated, sums, np.nan))
 
     def _check_agreement(self, result: SessionResult) -> None:
         expected = self._clients[0].export_result(result.id)
@@ -196,12 +153,7 @@ class Year:
             if self._clients[member].export_result(result.id) != expected:
                 raise AssertionError(f"member {member} reports another result for session {result.id}")
 
-    def _record_session(
-        self, topic: str, result: SessionResult, submitters: list[int], duration_seconds: float
-    ) -> None:
-        submissions = {
-            member: self._get_market(topic, member).get_submission(member) for member in submitters
-        }
+    def _record_session(self, topic: str, result: SessionResult, submissions: dict[int, Submission]) -> None:
         outcome, records = self._clients[0].get_outcome(result.id), self.records[topic]
         arguments = submissions.__getitem__, self._roster, self._added_identities
         if failures := list(find_session_failures(self._plan, outcome, result, *arguments)):
@@ -209,22 +161,22 @@ class Year:
         if result.history_session != (records[-1].result.id if records else None):
             raise AssertionError(f"{topic} {result.period} does not use the previous period as its history")
         opened = OpenedSession(self._roster, outcome)
-        costs, volumes = np.full((2, self.settings.nodes + 1, self.settings.lanes), np.nan)
+        costs, volumes = np.full((2, self.settings.nodes + 1, opened.spec.lane_count), np.nan)
         for member in submissions.keys() & opened.counted:
             submission = submissions[member]
             costs[member] = np.where(submission.present, submission.costs, np.nan)
             volumes[member] = np.where(submission.present, submission.volumes, np.nan)
         if (
-            self.new_member in submitters
+            self.new_member in submissions
             and not self._clients[self.new_member].get_contribution(result.id).lanes
         ):
             raise AssertionError(f"the new member contributed no lane to {topic} {result.period}")
-        self.input_count += len(submitters)
+        self.input_count += len(submissions)
         self.excluded_count += len(submissions.keys() - opened.counted)
         liar_count = len(self._plan.strategies.keys() & opened.counted)
         identities = {
             member: self._added_identities.get(member) or self._plan.get_identity(member)
-            for member in submitters
+            for member in submissions
         }
         figures = self._replays[topic].replay_session(self._roster, opened, submissions, identities)
         published = np.array([getattr(lane, get_figure_name(opened)) for lane in result.lanes], np.float64)
@@ -232,7 +184,7 @@ class Year:
             raise AssertionError(
                 f"the replay of {topic} {result.period} differs from the result without liars"
             )
-        records.append(SessionRecord(result, opened, costs, volumes, liar_count, duration_seconds, figures))
+        records.append(SessionRecord(result, opened, costs, volumes, liar_count, figures))
 
     def _add_member(self, resources: contextlib.ExitStack) -> None:
         member, port = self.new_member, allocate_ports(2)
@@ -241,7 +193,7 @@ class Year:
             directory, self._plan.get_name(member), address, address, f"{LOOPBACK_HOST}:{port + 1}"
         )
         config_file = directory / CONFIG_FILE_NAME
-        _add_standing_submissions(config_file)
+        _add_standing_submissions(config_file, self.topics.names)
         draft = create_next_draft(self._roster, RosterChanges(added=[request]))
         approvers = [MemberDirectory(Path(node.config_file)) for node in self._cluster.nodes]
         self._roster = assemble_roster(
@@ -264,8 +216,6 @@ class Year:
             wait_until(lambda item=client: (info := item.get_node()).ready and info.rosters[-1].version == 2)
 
 
-def _add_standing_submissions(config_file: Path) -> None:
-    sources = tuple(
-        StandingSubmission(topic=topic, file=Path(f"{topic}-{{period}}.csv")) for topic in TOPIC_FIELDS
-    )
+def _add_standing_submissions(config_file: Path, topics: list[str]) -> None:
+    sources = tuple(StandingSubmission(topic=topic, file=Path(f"{topic}-{{period}}.csv")) for topic in topics)
     save_config(msgspec.structs.replace(load_config(config_file), standing_submissions=sources), config_file)
