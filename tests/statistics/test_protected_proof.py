@@ -13,8 +13,8 @@ from peermean.statistics.protected.knots import LaneClass, LaneFormat
 from peermean.statistics.protected.packing import ClassVector
 from peermean.statistics.protected.sums import ClassSums
 from peermean.statistics.spec import STATISTIC_NAMES, Objective
+from peermean.testing.levels import estimate_levels, is_publishable
 from peermean.testing.topic import Topic, open_groups
-from peermean.testing.winsorizing import estimate_band_levels, estimate_grid_levels
 from tests.statistics.liars import Liar
 from tests.statistics.markets import generate_table
 from tests.statistics.support import create_spec, create_submissions
@@ -145,14 +145,12 @@ def test_any_mix_of_inputs_on_a_folded_lane_is_decoded_within_its_bounds_or_with
             witness = layout.encode_levels([replace(uniform, is_counted=level_counts >> bit & 1 == 1)])
             total += layout.circuit.compute_output(witness).astype(np.int64) << bit
     totals, _ = open_groups(layout, (total % MODULUS).astype(np.uint32))
-    estimate = estimate_band_levels if carrier_count else estimate_grid_levels
     lanes = [np.repeat(np.arange(level_count), histogram).tolist() for histogram in histograms.T]
-    estimated = np.array(
-        [np.bincount(estimate(lane, level_count - 1), minlength=level_count) for lane in lanes]
-    ).T
-    max_counts = np.maximum(0.6 * counts, 12 * (estimated[1:-1].sum(axis=0) >= 5))
+    estimated = np.column_stack(
+        [np.bincount(estimate_levels(lane_class.format, lane), minlength=level_count) for lane in lanes]
+    )
     expected_reasons = np.select(
-        [counts < 5, counts > capacity, estimated[[0, -1]].max(axis=0) > max_counts],
+        [counts < 5, counts > capacity, [not is_publishable(lane_class.format, lane, 5) for lane in lanes]],
         [
             "contributors_lost" if carrier_count else "too_few_contributors",
             "too_many_contributors",
@@ -167,6 +165,7 @@ def test_any_mix_of_inputs_on_a_folded_lane_is_decoded_within_its_bounds_or_with
     shares, sums = lane_class.compute_shares(np.arange(level_count)), item.sums
     (lower, upper), segments = sums.segment_bounds, shares @ histograms
     is_published = item.is_published
+    assert (histograms[[0, -1]] <= np.maximum(0.6 * counts, 12))[:, is_published].all()
     assert np.allclose(sums.segments[:, is_published], (shares @ estimated)[:, is_published])
     assert ((lower <= segments + 1e-6) & (segments <= upper + 1e-6))[:, is_published].all()
     lowest, highest = (lane_class.integrate_shares(shares[:, list(map(end, lanes))]) for end in (min, max))

@@ -49,8 +49,10 @@ def test_liars_have_a_bounded_effect_on_thin_lanes(lane_count, liar_count, max_s
 
 
 @pytest.mark.parametrize("kind", ["weighted price", "penalty price", "curve price"])
-def test_a_liar_barely_moves_a_weighted_price(kind):
-    for shifts in compute_worst_shifts(kind, 1, lane_count=600):
+@pytest.mark.parametrize("lane_count", [600, 800])  # About 400 and 540 of them have 10 to 30 carriers.
+def test_a_liar_barely_moves_a_weighted_price(kind, lane_count):
+    assert (len(generate_table(lane_count=lane_count).ranges) > 500) == (lane_count == 800)
+    for shifts in compute_worst_shifts(kind, 1, lane_count=lane_count):
         assert 1 < np.median(shifts) <= 3.5
 
 
@@ -140,12 +142,37 @@ def test_the_mean_and_its_margin_follow_a_new_topic_and_market_moves(lane_count)
             check_accuracy(moved_topic.run_session(spec, moved.create_submissions(spec)), moved, limits, 0.9)
 
 
-@pytest.mark.parametrize("lane_count", [400, 1200])
+@pytest.mark.parametrize("lane_count", [400, 1600])
 def test_a_busy_lane_counts_a_minority_with_twice_the_costs(lane_count):
     table, topic = split_modes(generate_table(100, 200, lane_count, member_count=6000)), Topic()
     spec = table.create_spec()
     sessions = [topic.run_session(spec, table.create_submissions(spec)) for _ in range(3)]
-    check_accuracy(sessions[-1], table, (3.2, 6), 0.9)
+    for session in sessions:
+        assert session.plan.layout.encodings[0].lane_class.format.is_folded == (lane_count > 400)
+        check_accuracy(session, table, (3.2, 6), 0.9)
+
+
+@pytest.mark.parametrize("minimum_factor", [0.45, -0.2])
+def test_two_modes_do_not_cancel_each_other_on_the_grid_of_a_narrow_range(minimum_factor):
+    table = split_modes(generate_table(100, 200, 1600, member_count=6000))
+    ranges = np.outer(table.compute_statistic(), (minimum_factor, 2.2)).astype(int)
+    table = replace(table, ranges=ranges).scale_costs(1)
+    spec = table.create_spec()
+    assert spec.lane_count > 500
+    check_accuracy(Topic().run_session(spec, table.create_submissions(spec)), table, (3.2, 6), 0.9)
+
+
+@pytest.mark.parametrize("liar_count", [2, 3, 5])
+@pytest.mark.parametrize("factor", [0.15, 8])
+def test_liars_cannot_hide_that_all_costs_left_the_knots(factor, liar_count):
+    table, topic = generate_table().replace_ranges(0, 500_000), Topic()
+    spec, moved = table.create_spec(), table.scale_costs(factor)
+    centers = 100 * topic.run_session(spec, table.create_submissions(spec)).get_column("mean")
+    for liar in (Liar(0.54, references=centers), Liar(1.68, references=centers)):
+        session = replace(topic).run_session(spec, moved.create_submissions(spec), [liar] * liar_count)
+        errors = np.abs(session.get_column("mean") - moved.compute_statistic())
+        assert np.mean(errors > session.get_column("margin")) < 0.01
+        assert liar_count == 5 or np.isnan(errors).mean() > 0.95
 
 
 @pytest.mark.parametrize(("participation", "skipped_count"), [([1, 0], 0), ([0, 1], 0), ([1, 1, 1, 0], 2)])

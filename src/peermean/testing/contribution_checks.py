@@ -21,6 +21,7 @@ from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray
 from peermean.statistics.submission import Submission
 from peermean.testing.contributions import LaneContributions, check_contributions, split_contributions
 from peermean.testing.lane_checks import Failure, find_published_lanes
+from peermean.testing.levels import is_publishable
 from peermean.testing.reference import SOLVER_TOLERANCE, compute_linked_prices
 
 _MARGIN_UNITS = 1e-6
@@ -117,14 +118,9 @@ def check_figures(
 
 
 def _is_publishable(lane: LaneContributions, threshold: int) -> bool:
-    count, levels = len(lane.costs), lane.estimate_levels()
     if lane.format is None:
-        return count >= threshold
-    outermost_counts = levels.count(0), levels.count(sum(lane.format.steps))
-    if count - sum(outermost_counts) >= threshold:
-        return count <= lane.format.capacity and max(outermost_counts) <= max(0.6 * count, 12)
-    is_opened = lane.format.has_public_count and threshold <= count <= lane.format.capacity
-    return is_opened and max(outermost_counts) <= 0.6 * count
+        return len(lane.costs) >= threshold
+    return is_publishable(lane.format, lane.levels, threshold)
 
 
 def _check_linked_prices(

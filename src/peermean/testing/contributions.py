@@ -18,7 +18,8 @@ from peermean.statistics.protected.knots import LaneFormat
 from peermean.statistics.protected.layout import ProtectedLayout
 from peermean.statistics.spec import FloatArray, SessionSpec
 from peermean.testing.lane_checks import ROUNDING_TOLERANCE, Failure, find_published_lanes
-from peermean.testing.winsorizing import WinsorizedLane, estimate_band_levels, estimate_grid_levels
+from peermean.testing.levels import estimate_levels
+from peermean.testing.winsorizing import WinsorizedLane
 
 _QUANTILES = {"first_quartile": 0.25, "median": 0.5, "third_quartile": 0.75}
 
@@ -40,13 +41,6 @@ class LaneContributions:
     volume_shift: float = 0
     steepness_shift: float = 0
 
-    def estimate_levels(self) -> list[int]:
-        """Return the levels at which the contributors count after folding."""
-        if self.format is None or not self.format.is_folded:
-            return self.levels
-        estimate = estimate_band_levels if self.format.core else estimate_grid_levels
-        return estimate(self.levels, sum(self.format.steps))
-
     def compute_figures(self, spec: SessionSpec) -> dict[str, float]:
         """Return every statistic without constraints in fixed-point units, and the lane's `weight`."""
         costs, volumes = self.costs, self.volumes
@@ -61,7 +55,8 @@ class LaneContributions:
             margins = prices[:, np.newaxis] - costs
             slopes = (volumes * margins * np.where(margins < 0, penalty, 1)).sum(axis=1)
         else:
-            levels, knot_levels = np.array(self.estimate_levels()), np.cumsum((0, *self.format.steps))
+            levels = np.array(estimate_levels(self.format, self.levels))
+            knot_levels = np.cumsum((0, *self.format.steps))
             costs = np.where(levels == self.levels, costs, np.interp(levels, knot_levels, self.knots))
             lane = WinsorizedLane(
                 self.knots, self.min_magnitude, self.format.core, costs, volumes, self.volume_cap, penalty

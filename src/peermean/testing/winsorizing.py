@@ -1,37 +1,10 @@
 """A plain reference for the winsorized figures of one lane, as docs/protected-sessions.md defines them."""
 
 import math
-import statistics
 
 import numpy as np
 
 from peermean.statistics.spec import FloatArray
-
-
-def estimate_band_levels(levels: list[int], max_level: int) -> list[int]:
-    """Return the levels at which the members of a folded band count."""
-    low = [index for index, level in enumerate(levels) if level <= 2]
-    high = [index for index, level in enumerate(levels) if level >= max_level - 2]
-    estimates = [min(max(level, 2), max_level - 2) for level in levels]
-    step_count = sum(abs(level - estimate) for level, estimate in zip(levels, estimates, strict=True))
-    for side, other_side, direction in ((low, high, -1), (high, low, 1)):
-        for index in (side * 2)[: max(step_count - 2 * len(other_side), 0)]:
-            estimates[index] += direction
-    return estimates
-
-
-def estimate_grid_levels(levels: list[int], max_level: int) -> list[int]:
-    """Return the levels at which the members of a folded grid count."""
-    members = [
-        [index for index, item in enumerate(levels) if item == level] for level in range(max_level + 1)
-    ]
-    middle = len(members) // 2
-    for lower, upper in zip(members[:middle], members[middle:], strict=True):
-        pair_count = min(len(lower), len(upper))
-        del lower[:pair_count], upper[:pair_count]
-    remaining = {index: level for level, indexes in enumerate(members) for index in indexes}
-    median = min(max(statistics.median_low(remaining.values()), 1), max_level - 1) if remaining else 0
-    return [remaining.get(index, median) for index in range(len(levels))]
 
 
 class WinsorizedLane:
@@ -54,7 +27,7 @@ class WinsorizedLane:
         midpoints = knots[:-1] + self._widths / 2
         magnitudes = np.maximum(np.abs(midpoints), min_magnitude) + max(abs(preliminary), min_magnitude)
         half_width = max(
-            min(0.3 * math.sqrt(self._count / 20), 0.6), np.interp(self._count, (8, 10), (0.41, 0.3))
+            min(0.3 * math.sqrt(self._count / 20), 0.7), np.interp(self._count, (8, 10), (0.41, 0.3))
         )
         half_width *= 1 if penalty == 1 else 0.88
         distances = np.abs(midpoints - preliminary) / magnitudes * (2 + half_width) / half_width

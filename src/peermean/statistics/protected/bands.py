@@ -13,7 +13,7 @@ WeightName = Literal["volume", "steepness"]
 # A band's upper half-width relative to its center. A thin lane's center is uncertain, and a busy lane can
 # afford a wider band.
 BASE_HALF_WIDTH = 0.30
-_THIN_HALF_WIDTH, _MAX_HALF_WIDTH = 0.41, 0.60
+_THIN_HALF_WIDTH, _MAX_HALF_WIDTH = 0.41, 0.70
 _THIN_COUNT, _FIRST_BASE_COUNT, _LAST_BASE_COUNT = 8, 10, 20
 # In fixed-point units. Relative steps would be finer than one unit below this magnitude.
 MIN_MAGNITUDE = 8.0

@@ -12,7 +12,7 @@ from peermean.statistics.columns import LIAR_BOUND_COUNT, Columns, Interval
 from peermean.statistics.protected.encoding import ClassEncoding
 from peermean.statistics.protected.inputs import MAX_PERSISTENT_DEVIATIONS
 from peermean.statistics.protected.knots import add_rows
-from peermean.statistics.protected.sums import ClassSums
+from peermean.statistics.protected.sums import MAX_OUTERMOST_SHARE, ClassSums
 from peermean.statistics.ranks import describe_ranks, select_windows
 from peermean.statistics.spec import FloatArray
 
@@ -108,8 +108,8 @@ def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise:
         tail_excesses = np.maximum(_estimate_tail_lengths(sums) - _OUTERMOST_EXCESS * highest, 0)
         changes = np.maximum(-changes, changes + tail_excesses * upper[-1] / counts)
         # If most costs are beyond an outermost knot, their mean can be anywhere up to the end of the range.
-        has_majority = 2 * np.stack([counts - sums.segments[0], sums.segments[-1]]) > counts
-        changes += add_rows(has_majority * np.abs(lane_class.bounds - lane_class.knots[[0, -1]]))
+        has_majority = sums.outermost_counts > MAX_OUTERMOST_SHARE * counts
+        changes += add_rows(np.abs(lane_class.bounds - lane_class.knots[[0, -1]]) * has_majority)
     # An end of the range cuts off the noise in one direction, by 0.4 deviations on average.
     deviations = np.sqrt(factor_variances) * np.abs(means)
     changes = np.abs(changes) + np.maximum(

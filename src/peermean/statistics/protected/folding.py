@@ -61,8 +61,7 @@ def bound_band_segments(counts: FloatArray, segments: FloatArray, ambiguous_coun
 def unfold_grid(counts: FloatArray, fields: FloatArray) -> tuple[FloatArray, FloatArray]:
     """Estimate the segments, and return the number of cancelled members, which is negative if impossible.
 
-    They count at the median level of the other members, but not at an outermost level. Without other members,
-    they count at level 0, which withholds the lane.
+    They count at the median level of the other members, but not at an outermost level.
     """
     # The members at each level of the lower half, minus those at its opposite level.
     differences = -np.diff(fields, axis=0, prepend=[counts - fields[-1]])
@@ -70,6 +69,6 @@ def unfold_grid(counts: FloatArray, fields: FloatArray) -> tuple[FloatArray, Flo
     suffix_sums = np.cumsum(histograms[::-1], axis=0)[::-1]
     known_counts, known_segments = suffix_sums[0], suffix_sums[1:]
     is_below_median = 2 * known_segments > known_counts
-    is_below_median[0], is_below_median[-1] = known_counts > 0, False
+    is_below_median[0], is_below_median[-1] = True, False
     cancelled_counts = counts - known_counts
     return known_segments + cancelled_counts * is_below_median, cancelled_counts

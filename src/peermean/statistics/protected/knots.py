@@ -171,15 +171,14 @@ def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands) -> list[L
                     lane_format, lanes, prices, bounds.take(lanes, 1), min_magnitudes[lanes], width_factor
                 )
             )
-    # The tolerances of ranks need the exact segments.
-    is_folded = spec.lane_count > _SMALL_LANE_COUNT and not spec.needs_buckets
-    cap_counts = tuple(
-        (name, count_tiers(ends, is_folded)) for name, ends in list_weight_ranges(spec).items()
-    )
-    # On a finer folded grid, honest members would be half of the levels apart and cancel.
-    min_ratio = _GRID_RATIO if is_folded else _MIN_WEIGHTED_GRID_RATIO if cap_counts else 1
     for lanes, even_size in _list_grid_sizes(bounds, np.flatnonzero(~bands.has_band)):
-        size, lane_bounds = even_size - is_folded, bounds.take(lanes, 1)
+        lane_bounds = bounds.take(lanes, 1)
+        # Ranks need the exact segments. On a linear grid or a finer one, honest members would cancel.
+        needs_exact_sums = spec.needs_buckets or _find_signed_ranges(lane_bounds).any()
+        is_folded = spec.lane_count > _SMALL_LANE_COUNT and not needs_exact_sums
+        size, ranges = even_size - is_folded, list_weight_ranges(spec)
+        min_ratio = _GRID_RATIO if is_folded else _MIN_WEIGHTED_GRID_RATIO if ranges else 1
+        cap_counts = tuple((name, count_tiers(ends, is_folded)) for name, ends in ranges.items())
         lane_format = LaneFormat(
             (1,) * size, range(0), member_count, cap_counts, spec.needs_curves, is_folded
         )

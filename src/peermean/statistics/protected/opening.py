@@ -11,13 +11,11 @@ from peermean.crypto.field import FieldVector
 from peermean.statistics.protected.bands import Bands, WeightName, compute_target_fills
 from peermean.statistics.protected.encoding import ClassEncoding
 from peermean.statistics.protected.packing import ClassVector
-from peermean.statistics.protected.sums import ClassSums
+from peermean.statistics.protected.sums import MAX_OUTERMOST_SHARE, ClassSums
 from peermean.statistics.results import WithheldReason
 from peermean.statistics.spec import BooleanArray, FloatArray
 
-# With a larger share of the contributors at an outermost knot, the mean could be anywhere beyond it.
-_MAX_OUTERMOST_SHARE = 0.6
-# This many at such a knot may be liars, and cannot withhold a lane with enough others between the knots.
+# This many members at an outermost knot may be liars, and do not withhold a lane with enough others inside.
 _MAX_CARTEL_SIZE = 12
 # A lane gets no band if more than this number and this share of its contributors are far to one side of the
 # mean. Otherwise liars that outnumber the honest members could move the band away from them.
@@ -54,12 +52,12 @@ class OpenedClass:
         sums = self.sums = ClassSums.from_fields(lane_class, fields, is_valid)
         is_valid &= sums.is_consistent
         self.counts = np.where(is_valid | is_over_capacity, fields["count", 0], public_counts)
-        outermost_counts = np.maximum(sums.counts - sums.segments[0], sums.segments[-1])
+        outermost_counts = sums.outermost_counts.max(axis=0)
         is_lost = encoding.has_band & (public_counts <= _LOST_SHARE * bands.counts[self.lanes])
-        has_enough_inside = sums.segments[0] - sums.segments[-1] >= encoding.contributor_threshold
-        is_outside = outermost_counts > np.maximum(
-            _MAX_OUTERMOST_SHARE * sums.counts, _MAX_CARTEL_SIZE * has_enough_inside
-        )
+        inside_counts = np.minimum(sums.segments[0] - sums.segments[-1], sums.counts - outermost_counts)
+        tolerated_counts = _MAX_CARTEL_SIZE * (inside_counts >= encoding.contributor_threshold)
+        is_outside = outermost_counts > np.maximum(MAX_OUTERMOST_SHARE * sums.counts, tolerated_counts)
+        is_outside |= sums.cancelled_counts == sums.counts
         self.withheld: dict[WithheldReason, BooleanArray] = {
             "too_many_contributors": is_over_capacity,
             "invalid_totals": is_opened & ~is_valid,

@@ -28,6 +28,8 @@ _FAR_START, _FAR_STOP, _FAR_SHARE = 2.0, 2.5, 0.49
 _PRELIMINARY_SHARE = 0.48
 # The rest of a minority is multiplied by at least this, so that a large one counts in full.
 _RECOVERY_SLOPE = 2
+# With a larger share of the contributors at an outermost knot, the mean could be anywhere beyond it.
+MAX_OUTERMOST_SHARE = 0.6
 # Equal weights are added until the total is this share of the intended one, which limits a liar's part of it.
 _MIN_WEIGHT_SHARE = 0.6
 
@@ -107,6 +109,14 @@ class ClassSums:
             return bound_band_segments(self.counts, self.segments, self.ambiguous_counts)
         lower, upper = self.segments - self.ambiguous_counts, self.segments + self.ambiguous_counts
         return np.maximum(lower, 0), np.minimum(upper, self.counts)
+
+    @cached_property
+    def outermost_counts(self) -> FloatArray:
+        """The most members that can be at the lowest knot, and at the highest. No liar can lower these."""
+        lower, upper = self.segment_bounds
+        # At most one member of a cancelled pair is at a given knot.
+        counts: FloatArray = np.stack([self.counts - lower[0], upper[-1]]) - self.cancelled_counts / 2
+        return counts
 
     @cached_property
     def winsorized(self) -> FloatArray:
