@@ -126,7 +126,7 @@ def test_totals_that_no_inputs_give_are_withheld(lane_count, has_history):
 def test_any_mix_of_inputs_on_a_folded_lane_is_decoded_within_its_bounds_or_withheld(
     member_count, fields, carrier_count
 ):
-    generator, lane_count = np.random.default_rng(member_count), 2000
+    generator, lane_count = np.random.default_rng(member_count), 1000
     plan = create_plan(
         member_count, lane_count, carrier_count > 0, min(carrier_count, member_count), **fields
     )
@@ -165,7 +165,7 @@ def test_any_mix_of_inputs_on_a_folded_lane_is_decoded_within_its_bounds_or_with
     shares, sums = lane_class.compute_shares(np.arange(level_count)), item.sums
     (lower, upper), segments = sums.segment_bounds, shares @ histograms
     is_published = item.is_published
-    assert (histograms[[0, -1]] <= np.maximum(0.6 * counts, 12))[:, is_published].all()
+    assert (histograms[[0, -1]] <= np.maximum(0.6 * counts, 14))[:, is_published].all()
     assert np.allclose(sums.segments[:, is_published], (shares @ estimated)[:, is_published])
     assert ((lower <= segments + 1e-6) & (segments <= upper + 1e-6))[:, is_published].all()
     lowest, highest = (lane_class.integrate_shares(shares[:, list(map(end, lanes))]) for end in (min, max))

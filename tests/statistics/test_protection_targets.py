@@ -57,7 +57,7 @@ def test_a_liar_barely_moves_a_weighted_price(kind, lane_count):
 
 
 @pytest.mark.parametrize("lane_count", [400, 1000])
-@pytest.mark.parametrize("factor", [-1, 0.2, 5, 100])
+@pytest.mark.parametrize("factor", [-1, 0.2, 3, 5, 100])
 def test_ten_liars_cannot_withhold_lanes_by_steering_the_band(lane_count, factor):
     table = generate_table(8, 30, lane_count).replace_ranges(0, 100_000)
     assert find_max_withheld_share(table, factor, 10, period_count=4) <= 0.01

@@ -36,7 +36,7 @@ def is_publishable(lane_format: LaneFormat, levels: list[int], threshold: int) -
             return False
         outermost_count += (count - len(remaining)) // 2
     has_enough_inside = min(inside_count, count - outermost_count) >= threshold
-    return outermost_count <= 0.6 * count or (has_enough_inside and outermost_count <= 12)
+    return outermost_count <= 0.6 * count or (has_enough_inside and outermost_count <= 14)
 
 
 def _split_sides(levels: list[int], max_level: int) -> tuple[list[int], list[int], int]:

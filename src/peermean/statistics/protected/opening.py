@@ -16,7 +16,7 @@ from peermean.statistics.results import WithheldReason
 from peermean.statistics.spec import BooleanArray, FloatArray
 
 # This many members at an outermost knot may be liars, and do not withhold a lane with enough others inside.
-_MAX_CARTEL_SIZE = 12
+_MAX_CARTEL_SIZE = 14
 # A lane gets no band if more than this number and this share of its contributors are far to one side of the
 # mean. Otherwise liars that outnumber the honest members could move the band away from them.
 _MAX_DISTANT_COUNT, _MAX_DISTANT_SHARE = 5.5, 0.4
