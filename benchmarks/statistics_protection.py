@@ -72,7 +72,7 @@ SCENARIOS = {
     "new topic, range 0 to 100,000": lambda table: [table.replace_ranges(0, 100_000)],
     **{
         f"move by {factor - 1:+.0%}": lambda table, factor=factor: [table] * 3 + [table.scale_costs(factor)]
-        for factor in (0.4, 0.75, 1.3, 1.6, 2.4, 3)
+        for factor in (0.4, 0.5, 0.75, 1.3, 1.6, 2, 2.4)
     },
     "turnout doubles": lambda table: [thin_out(table, 0.5)] * 3 + [table],
     "turnout halves": lambda table: [table] * 3 + [thin_out(table, 0.5)],
@@ -132,7 +132,7 @@ def print_liars():
 def measure_withholding(catalog, maximum, liar_count):
     table = generate_table(8, 30, CATALOGS[catalog], SEEDS[0])
     table = table.replace_ranges(0, maximum) if maximum else table
-    shares = [find_max_withheld_share(table, factor, liar_count) for factor in (-1, 0.2, 0.4, 3, 5, 100)]
+    shares = [find_max_withheld_share(table, factor, liar_count) for factor in (-1, 0.4, 0.5, 2.3, 3, 100)]
     return f"{max(shares):.1%}"
 
 

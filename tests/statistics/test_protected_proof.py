@@ -37,7 +37,7 @@ def create_plan(member_count, lane_count, has_history, carrier_count=9, **fields
         ((1, 1, 7, 3, 1), range(2, 3), False),
         ((1, 3, 3, 1), range(1, 3), False),
         ((1,) * 6, range(0), False),
-        ((1, 1, 1, 15, 1, 1, 1), range(3, 4), True),
+        ((1, 1, 15, 1, 1), range(2, 3), True),
         ((1,) * 7, range(0), True),
     ],
 )
@@ -75,11 +75,11 @@ def test_no_digit_can_be_forged_or_set_without_the_count(has_history):
     assert not is_verified(layout.circuit, witness)
 
 
-@pytest.mark.parametrize("member_count", [9, 89, 90, 1000, 1402, 100_000])
+@pytest.mark.parametrize("member_count", [9, 106, 107, 1000, 1402, 100_000])
 @pytest.mark.parametrize(("lane_count", "has_history"), [(3, False), (130, True), (600, True)])
 def test_no_sum_wraps_when_every_member_has_the_same_input(member_count, lane_count, has_history):
     fields = {"statistics": ("weighted_mean",), "max_volume": 99}
-    layout = create_plan(member_count, lane_count, has_history, min(member_count, 89), **fields).layout
+    layout = create_plan(member_count, lane_count, has_history, min(member_count, 106), **fields).layout
     for cost in (0, 150_000, 270_000, 330_000, 10**6):
         levels = layout.create_levels(cost)
         total = combine_vectors([member_count], [layout.circuit.compute_output(layout.encode_levels(levels))])
@@ -95,7 +95,7 @@ def test_a_lane_with_more_contributors_than_its_capacity_is_withheld_once():
     spec = table.create_spec()
     topic.run_session(spec, table.create_submissions(spec))
     first, second = (topic.run_session(spec, table.create_submissions(spec) * 7) for _ in range(2))
-    reasons = {(lane.count > 89, lane.withheld_reason) for lane in first.lanes}
+    reasons = {(lane.count > 106, lane.withheld_reason) for lane in first.lanes}
     assert reasons == {(False, None), (True, "too_many_contributors")}
     assert {lane.withheld_reason for lane in second.lanes} == {None}
 
@@ -120,9 +120,9 @@ def test_totals_that_no_inputs_give_are_withheld(lane_count, has_history):
     assert np.mean([lane.withheld_reason == "invalid_totals" for lane in plan.decode_lanes(totals, 2)]) > 0.99
 
 
-@pytest.mark.parametrize("member_count", [60, 89, 90, 1000, 1261, 1262, 16_384])
+@pytest.mark.parametrize("member_count", [60, 106, 107, 1000, 1261, 1262, 16_384])
 @pytest.mark.parametrize("fields", [{}, {"statistics": ("weighted_mean",), "max_volume": 99}])
-@pytest.mark.parametrize("carrier_count", [0, 24, 80])
+@pytest.mark.parametrize("carrier_count", [0, 24, 100])
 def test_any_mix_of_inputs_on_a_folded_lane_is_decoded_within_its_bounds_or_withheld(
     member_count, fields, carrier_count
 ):
@@ -132,7 +132,7 @@ def test_any_mix_of_inputs_on_a_folded_lane_is_decoded_within_its_bounds_or_with
     )
     layout = plan.layout
     (levels,), lane_class = layout.create_levels(0), layout.encodings[0].lane_class
-    level_count, capacity = sum(lane_class.format.steps) + 1, 89 if carrier_count == 24 else member_count
+    level_count, capacity = sum(lane_class.format.steps) + 1, 106 if carrier_count == 24 else member_count
     counts = np.minimum(np.rint((2 * member_count) ** generator.random(lane_count)), member_count).astype(int)
     # Most members of a lane share a few of its levels.
     histograms = generator.multinomial(

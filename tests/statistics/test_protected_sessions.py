@@ -311,7 +311,7 @@ def test_the_owner_sees_which_values_are_limited():
     ("lane_count", "fields", "expected"),
     [
         (9, {"statistics": STATISTIC_NAMES, "objective": Objective("quadratic", 3)}, "2e3b2a7b9f0b7d30"),
-        (600, {"objective": Objective("quadratic")}, "f3c872f0b400d321"),
+        (600, {"objective": Objective("quadratic")}, "9e740ce622cdbc91"),
     ],
 )
 def test_results_and_history_are_bit_identical_on_every_machine(lane_count, fields, expected):

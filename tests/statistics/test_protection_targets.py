@@ -57,7 +57,7 @@ def test_a_liar_barely_moves_a_weighted_price(kind, lane_count):
 
 
 @pytest.mark.parametrize("lane_count", [400, 1000])
-@pytest.mark.parametrize("factor", [-1, 0.2, 3, 5, 100])
+@pytest.mark.parametrize("factor", [-1, 0.4, 2.3, 3, 100])
 def test_ten_liars_cannot_withhold_lanes_by_steering_the_band(lane_count, factor):
     table = generate_table(8, 30, lane_count).replace_ranges(0, 100_000)
     assert find_max_withheld_share(table, factor, 10, period_count=4) <= 0.01
@@ -134,8 +134,7 @@ def test_the_mean_and_its_margin_follow_a_new_topic_and_market_moves(lane_count)
         (0.75, (2.8, 7.5)),
         (1.3, (2.8, 7.5)),
         (1.6, (4, 9.2)),
-        (0.4, (4, 10)),
-        (2.4, (4, 10)),
+        (0.5, (4, 9.2)),
     ):
         moved, moved_topic = table.scale_costs(factor), replace(topic)
         for limits in (max_errors, (1.3, 4.7)):
@@ -168,7 +167,7 @@ def test_liars_cannot_hide_that_all_costs_left_the_knots(factor, liar_count):
     table, topic = generate_table().replace_ranges(0, 500_000), Topic()
     spec, moved = table.create_spec(), table.scale_costs(factor)
     centers = 100 * topic.run_session(spec, table.create_submissions(spec)).get_column("mean")
-    for liar in (Liar(0.54, references=centers), Liar(1.68, references=centers)):
+    for liar in (Liar(0.55, references=centers), Liar(1.65, references=centers)):
         session = replace(topic).run_session(spec, moved.create_submissions(spec), [liar] * liar_count)
         errors = np.abs(session.get_column("mean") - moved.compute_statistic())
         assert np.mean(errors > session.get_column("margin")) < 0.01

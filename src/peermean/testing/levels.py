@@ -14,11 +14,11 @@ def estimate_levels(lane_format: LaneFormat, levels: list[int]) -> list[int]:
         remaining = _cancel_pairs(levels, max_level)
         median = min(max(statistics.median_low(remaining.values() or [0]), 1), max_level - 1)
         return [remaining.get(index, median) for index in range(len(levels))]
-    low, high, step_count = _split_sides(levels, max_level)
-    estimates = [min(max(level, 2), max_level - 2) for level in levels]
-    for side, other_side, direction in ((low, high, -1), (high, low, 1)):
-        for index in (side * 2)[: max(step_count - 2 * len(other_side), 0)]:
-            estimates[index] += direction
+    low, high, outermost_count = _split_sides(levels, max_level)
+    estimates = [min(max(level, 1), max_level - 1) for level in levels]
+    if outermost_count > min(len(low), len(high)):
+        for index in (low + high if len(low) > len(high) else high + low)[:outermost_count]:
+            estimates[index] = 0 if levels[index] <= 1 else max_level
     return estimates
 
 
@@ -29,21 +29,21 @@ def is_publishable(lane_format: LaneFormat, levels: list[int], threshold: int) -
         return False
     outermost_count = max(estimates.count(0), estimates.count(max_level))
     if lane_format.is_folded and lane_format.core:
-        low, high, step_count = _split_sides(levels, max_level)
-        outermost_count = min(step_count // 2, max(len(low), len(high)))
+        low, high, total_count = _split_sides(levels, max_level)
+        outermost_count, inside_count = min(total_count, max(len(low), len(high))), count - total_count
     elif lane_format.is_folded:
         if not (remaining := _cancel_pairs(levels, max_level)):
             return False
-        outermost_count += (count - len(remaining)) // 2
-    has_enough_inside = min(inside_count, count - outermost_count) >= threshold
-    return outermost_count <= 0.6 * count or (has_enough_inside and outermost_count <= 14)
+        pair_count = (count - len(remaining)) // 2
+        outermost_count, inside_count = outermost_count + pair_count, inside_count - pair_count
+    return outermost_count <= 0.6 * count or (inside_count >= threshold and outermost_count <= 14)
 
 
 def _split_sides(levels: list[int], max_level: int) -> tuple[list[int], list[int], int]:
-    """Return the indexes at or beyond the first outer knot of each side, and their steps beyond it."""
-    low = [index for index, level in enumerate(levels) if level <= 2]
-    high = [index for index, level in enumerate(levels) if level >= max_level - 2]
-    return low, high, sum(max(2 - level, level + 2 - max_level, 0) for level in levels)
+    """Return the indexes that reach the first outer knot of each side, and the count at an outermost one."""
+    low = [index for index, level in enumerate(levels) if level <= 1]
+    high = [index for index, level in enumerate(levels) if level >= max_level - 1]
+    return low, high, levels.count(0) + levels.count(max_level)
 
 
 def _cancel_pairs(levels: list[int], max_level: int) -> dict[int, int]:

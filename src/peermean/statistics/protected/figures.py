@@ -109,7 +109,7 @@ def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise:
         changes = np.maximum(-changes, changes + tail_excesses * upper[-1] / counts)
         # If most costs are beyond an outermost knot, their mean can be anywhere up to the end of the range.
         has_majority = sums.outermost_counts > MAX_OUTERMOST_SHARE * counts
-        changes += add_rows(np.abs(lane_class.bounds - lane_class.knots[[0, -1]]) * has_majority)
+        changes += add_rows(np.abs(lane_class.bounds - means) * has_majority)
     # An end of the range cuts off the noise in one direction, by 0.4 deviations on average.
     deviations = np.sqrt(factor_variances) * np.abs(means)
     changes = np.abs(changes) + np.maximum(

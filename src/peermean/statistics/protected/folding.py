@@ -1,6 +1,6 @@
 """Shortens the vector of a large catalog: segments that are rarely occupied together share one field.
 
-On a band, one field adds up the steps in the two outermost segments of both sides. On a grid with `2k`
+On a band, one field counts the members at the lowest and the highest knot together. On a grid with `2k`
 levels, field `i` is segment `i` minus segment `i + k`, as in a Johnson counter. Two members that are `k`
 levels apart therefore cancel, and only the number of such pairs is known.
 
@@ -23,38 +23,36 @@ def fold_segments(
 ) -> list[tuple[Expression, int]]:
     """Return one member's part of each field, and its maximum."""
     if lane_format.core:
-        outer_steps = 2 * counted - segments[0] - segments[1] + segments[-2] + segments[-1]
-        return [*zip(segments[2:-2], lane_format.steps[2:-2], strict=True), (outer_steps, 2)]
+        is_outermost = counted - segments[0] + segments[-1]
+        return [*zip(segments[1:-1], lane_format.steps[1:-1], strict=True), (is_outermost, 1)]
     middle = len(segments) // 2
     pairs = zip(segments[:middle], segments[middle + 1 :], strict=True)
     return [*((lower - upper, 1) for lower, upper in pairs), (segments[middle], 1)]
 
 
 def unfold_band(counts: FloatArray, fields: FloatArray, core_steps: int) -> tuple[FloatArray, FloatArray]:
-    """Estimate the segments, and return the number of steps whose side is unknown (negative if impossible).
+    """Estimate the segments, and return how many outermost members have no side.
 
-    A side gets only the steps for which the other has no room, and fills its inner segment first. So no
+    They go to the side with more members first, but only if the other side has no room for them all. So no
     estimated member is farther out than the farthest true one.
     """
-    side_counts = np.stack([counts - fields[0], fields[2]])
-    steps = np.maximum(fields[3] - 2 * side_counts[::-1], 0)
-    near = np.minimum(steps, side_counts)
-    far, core = steps - near, fields[1] / core_steps
-    segments = np.stack([counts - far[0], counts - near[0], fields[0], core, fields[2], near[1], far[1]])
-    return segments, fields[3] - steps[0] - steps[1]
+    low_counts, high_counts, outermost_counts = counts - fields[0], fields[2], fields[3]
+    assigned = outermost_counts * (outermost_counts > np.minimum(low_counts, high_counts))
+    lowest = np.where(
+        low_counts > high_counts, np.minimum(assigned, low_counts), np.maximum(assigned - high_counts, 0)
+    )
+    segments = np.stack([counts - lowest, fields[0], fields[1] / core_steps, high_counts, assigned - lowest])
+    return segments, outermost_counts - assigned
 
 
 def bound_band_segments(counts: FloatArray, segments: FloatArray, ambiguous_counts: FloatArray) -> Interval:
     """Return the interval of each true segment, given the results of `unfold_band`."""
-    side_counts = np.stack([counts - segments[2], segments[4]])
-    min_steps = np.stack([2 * counts - segments[0] - segments[1], segments[5] + segments[6]])
-    max_steps = min_steps + ambiguous_counts
-    # These are indexed by the segment's distance from the core, and then by the side.
-    min_sums = np.stack([np.ceil(min_steps / 2), np.maximum(min_steps - side_counts, 0)])
-    max_sums = np.stack([np.minimum(max_steps, side_counts), np.floor(max_steps / 2)])
+    side_counts = np.stack([counts - segments[1], segments[3]])
+    outermost_counts = counts - segments[0] + segments[4] + ambiguous_counts
+    max_lowest, max_highest = np.minimum(outermost_counts, side_counts)
     return (
-        np.vstack([counts - max_sums[::-1, 0], segments[2:5], min_sums[:, 1]]),
-        np.vstack([counts - min_sums[::-1, 0], segments[2:5], max_sums[:, 1]]),
+        np.vstack([counts - max_lowest, segments[1:4], outermost_counts - max_lowest]),
+        np.vstack([counts - outermost_counts + max_highest, segments[1:4], max_highest]),
     )
 
 

@@ -26,11 +26,11 @@ from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, Ses
 # A smaller catalog affords more segments, which follow larger moves.
 _SMALL_LANE_COUNT = 500
 # The outer knots, relative to the edge of the core.
-_SHORT_RATIOS = (1.3, 1.85, 2.7)
+_SHORT_RATIOS = (1.27, 1.82)
 _MEDIUM_RATIOS = (1.14, 1.3, 1.55, 1.85, 2.7)
 _LONG_RATIOS = (1.14, 1.3, 1.55, 1.85, 2.4, 3.4)
 # Up to this peak count, a folded band is sized for the contributors that fit in one element.
-_MAX_COMPACT_PEAK_COUNT, _COMPACT_CAPACITY = 64, 89
+_MAX_COMPACT_PEAK_COUNT, _COMPACT_CAPACITY = 80, 106
 _PRICE_SEGMENT_COUNT = 6
 # A penalty multiplies a liar's effect on the price, and a narrower band offsets that.
 _PENALTY_WIDTH_FACTOR = 0.88
@@ -116,11 +116,11 @@ class LaneClass:
             compute_half_widths(counts), _SHORT_RATIOS[:1], 1, _find_signed_ranges(self.bounds)
         )
         ends = centers + offsets * self.compute_magnitudes(centers)
-        # In the segment around the center, members may differ only in their rounding.
-        sides = (counts - segments) * (self.knots[1:] <= centers), segments * (self.knots[:-1] >= centers)
+        # Members in one step around the center may differ only in their rounding.
+        is_counted = (self.steps > 1) | (self.knots[1:] <= centers) | (self.knots[:-1] >= centers)
         below, above = (
-            add_rows(np.diff(np.clip(self.knots, start, stop), axis=0) * rows) / (stop - start)
-            for (start, stop), rows in zip((ends[:2], ends[2:]), sides, strict=True)
+            add_rows(np.diff(np.clip(self.knots, start, stop), axis=0) * rows * is_counted) / (stop - start)
+            for (start, stop), rows in ((ends[:2], counts - segments), (ends[2:], segments))
         )
         distant_counts: FloatArray = np.maximum(below, above)
         return distant_counts

@@ -19,7 +19,7 @@ from peermean.statistics.spec import BooleanArray, FloatArray
 _MAX_CARTEL_SIZE = 14
 # A lane gets no band if more than this number and this share of its contributors are far to one side of the
 # mean. Otherwise liars that outnumber the honest members could move the band away from them.
-_MAX_DISTANT_COUNT, _MAX_DISTANT_SHARE = 5.5, 0.4
+_MAX_DISTANT_COUNT, _MAX_DISTANT_SHARE = 5.5, 0.36
 # A lane that stays closed with at most this share of its contributors inside loses its band.
 _LOST_SHARE = 0.6
 _MAX_CAP_CHANGE = 2
@@ -54,8 +54,7 @@ class OpenedClass:
         self.counts = np.where(is_valid | is_over_capacity, fields["count", 0], public_counts)
         outermost_counts = sums.outermost_counts.max(axis=0)
         is_lost = encoding.has_band & (public_counts <= _LOST_SHARE * bands.counts[self.lanes])
-        inside_counts = np.minimum(sums.segments[0] - sums.segments[-1], sums.counts - outermost_counts)
-        tolerated_counts = _MAX_CARTEL_SIZE * (inside_counts >= encoding.contributor_threshold)
+        tolerated_counts = _MAX_CARTEL_SIZE * (sums.inside_counts >= encoding.contributor_threshold)
         is_outside = outermost_counts > np.maximum(MAX_OUTERMOST_SHARE * sums.counts, tolerated_counts)
         is_outside |= sums.cancelled_counts == sums.counts
         self.withheld: dict[WithheldReason, BooleanArray] = {
@@ -71,7 +70,9 @@ class OpenedClass:
         """Return the lanes that need a grid in the next session."""
         sums = self.sums
         distant_counts = sums.lane_class.count_distant_members(sums.means, sums.counts, sums.segments)
-        distant_counts += sums.cancelled_counts / 2
+        distant_counts = np.maximum(
+            distant_counts + sums.cancelled_counts / 2, sums.outermost_counts.max(axis=0)
+        )
         is_split = distant_counts > np.maximum(_MAX_DISTANT_COUNT, _MAX_DISTANT_SHARE * sums.counts)
         return (
             is_split & self.is_published | self.withheld["outside_band"] | self.withheld["contributors_lost"]

@@ -38,7 +38,7 @@ _MIN_WEIGHT_SHARE = 0.6
 class ClassSums:
     """`counts` is at least 1. `segments` sums the share of each segment that lies below a cost.
 
-    `ambiguous_counts` has the steps of a band, or the members of a grid, that unfolding cannot locate.
+    `ambiguous_counts` has the members that unfolding cannot locate.
     Each of `weights` has a matrix per cap: a row for the sum of the shares of that cap, then one for each of
     their products. A contributor adds from -1 to 1 to each of `slopes`. `tiers` is empty unless it is a grid.
     """
@@ -117,6 +117,12 @@ class ClassSums:
         # At most one member of a cancelled pair is at a given knot.
         counts: FloatArray = np.stack([self.counts - lower[0], upper[-1]]) - self.cancelled_counts / 2
         return counts
+
+    @property
+    def inside_counts(self) -> FloatArray:
+        """The fewest members that can be strictly between the outermost knots."""
+        counts: FloatArray = self.segments[0] - self.segments[-1] - self.ambiguous_counts
+        return counts + self.cancelled_counts / 2
 
     @cached_property
     def winsorized(self) -> FloatArray:
