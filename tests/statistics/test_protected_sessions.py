@@ -174,6 +174,15 @@ def test_influence_covers_what_one_liar_changes_in_a_session(kind, direction, la
     assert np.nanmedian(influences / attacked.get_column(name)) < 0.08
 
 
+def test_influence_covers_a_member_in_the_core_of_a_lane_that_is_split_in_half():
+    spec, topic = create_protected_spec([(0, 25_000)] * 600), Topic()
+    topic.run_session(spec, create_submissions(np.full((11, 600), 190_000)))
+    members = [Liar(-1)] * 18 + [Liar(1, references=np.linspace(130_000, 250_000, 600))] * 13
+    full, reduced = (replace(topic).run_session(spec, [], liars) for liars in (members, members[:-1]))
+    shifts = np.abs(full.get_column("mean") - reduced.get_column("mean"))
+    assert np.all(shifts <= full.get_column("influence") + 1e-9)
+
+
 @pytest.mark.parametrize("kind", ["weighted price", "penalty price", "curve price"])
 @pytest.mark.parametrize("share", [0.95, 0.5])
 def test_linked_prices_meet_their_constraint_even_outside_the_bands(kind, share):

@@ -6,6 +6,8 @@ statistics of the true inputs can lie anywhere in the range, because weights are
 many members omitted themselves, so the range is their interval.
 """
 
+from dataclasses import replace
+
 import numpy as np
 
 from peermean.statistics.columns import LIAR_BOUND_COUNT, Columns, Interval
@@ -54,7 +56,7 @@ def compute_columns(
         return distances
 
     columns = compute_mean_columns(encoding, sums, persistent_noise) | {
-        "influence": compute_distances(sums.means, [item.means for item in without_one]),
+        "influence": compute_distances(sums.means, _list_means_without_one(*without_one)),
         "liar_bound": compute_distances(sums.means, [item.plain_means for item in without_liars]),
     }
     # The fraction by which the noise can have changed a cost.
@@ -78,6 +80,18 @@ def count_limited_members(sums: ClassSums) -> FloatArray:
     above, below = np.ceil(sums.segments * is_lowered), np.ceil((sums.counts - sums.segments) * is_raised)
     counts: FloatArray = above.max(axis=0) + below.max(axis=0) + sums.cancelled_counts
     return np.minimum(counts, sums.counts)
+
+
+def _list_means_without_one(lowest: ClassSums, highest: ClassSums) -> list[FloatArray]:
+    """A lower core can raise the winsorized outer segments, so those are computed with both cores."""
+    means, lane_class, core = [lowest.means, highest.means], lowest.lane_class, lowest.lane_class.core_rows
+    for sums, other in ((lowest, highest), (highest, lowest)) if lane_class.format.core else ():
+        segments = sums.segments.copy()
+        segments[core] = other.segments[core]
+        winsorized = replace(sums, segments=segments).winsorized
+        winsorized[core] = sums.segments[core]
+        means.append(lane_class.integrate_shares(winsorized / sums.counts))
+    return means
 
 
 def _compute_margins(encoding: ClassEncoding, sums: ClassSums, persistent_noise: float) -> FloatArray:

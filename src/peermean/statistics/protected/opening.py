@@ -74,9 +74,9 @@ class OpenedClass:
             distant_counts + sums.cancelled_counts / 2, sums.outermost_counts.max(axis=0)
         )
         is_split = distant_counts > np.maximum(_MAX_DISTANT_COUNT, _MAX_DISTANT_SHARE * sums.counts)
-        return (
-            is_split & self.is_published | self.withheld["outside_band"] | self.withheld["contributors_lost"]
-        )
+        is_lost: BooleanArray = self.withheld["outside_band"] | self.withheld["contributors_lost"]
+        is_lost |= is_split & self.is_published
+        return is_lost
 
     def compute_weight_units(self, name: WeightName) -> FloatArray:
         """Return the weight that adds 1 to the sums: the cap, or on a grid the mean capped weight."""
