@@ -243,6 +243,17 @@ def test_prepared_witness_is_used_only_for_the_same_submission(
     assert encode_submission.call_count == (not is_correction_prepared)
 
 
+def test_retry_uses_the_prepared_witness_again(simulation, monkeypatch):
+    monkeypatch.setattr("peermean.protocol.phases.agreement.phase.should_retry_attempt", lambda *_: True)
+    session = FreightSession(simulation, dense=True)
+    simulation.run_for(1)
+    with patch.object(ExactLayout, "_encode_submission") as encode_submission:
+        session.close()
+        assert_all_counted([session])
+    assert get_slot_number(session) == 1
+    encode_submission.assert_not_called()
+
+
 def test_witness_is_prepared_again_when_the_history_changes_before_the_close(simulation):
     first, second = FreightSession(simulation, 0), FreightSession(simulation, 1)
     first.close()

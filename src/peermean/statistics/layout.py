@@ -75,13 +75,13 @@ class Layout(ABC):
         """
         if submission is None:
             return self.circuit.empty_circuit.create_witness()
-        prepared, self._prepared_witness = self._prepared_witness, None
+        prepared = self._prepared_witness
         if prepared is not None and prepared[0] == (submission.to_bytes(), random_seed, member_secret):
             return prepared[1]
         return self._encode_submission(submission, random_seed, member_secret)
 
     def prepare_witness(self, submission: Submission, random_seed: bytes, member_secret: bytes) -> None:
-        """Do the work of the next `build_witness`, which uses it only if it has the same arguments."""
+        """Do the work of every later `build_witness` with these arguments. Its callers share the result."""
         witness = self.build_witness(submission, random_seed, member_secret)
         witness.narrow_blocks()
         self._prepared_witness = ((submission.to_bytes(), random_seed, member_secret), witness)
