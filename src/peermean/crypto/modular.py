@@ -42,6 +42,9 @@ INPUT_VECTOR = VECTOR.copy(readonly=True)
 INPUT_MATRIX = MATRIX.copy(readonly=True)
 INPUT_BYTES = INPUT_VECTOR.copy(dtype=numba.uint8)
 INPUT_INDEXES = INPUT_VECTOR.copy(dtype=numba.intp)
+INPUT_FLAGS = INPUT_VECTOR.copy(dtype=numba.boolean)
+INPUT_FLOATS = INPUT_VECTOR.copy(dtype=numba.float64)
+INPUT_FLOAT_MATRIX = INPUT_MATRIX.copy(dtype=numba.float64)
 INTEGER = numba.int64
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])

@@ -70,9 +70,9 @@ def compute_powers(bases: FloatArray, exponents: FloatArray | float) -> FloatArr
     """Approximate powers with `exponents` from 0 to 1 from below. `np.power` differs between machines."""
     powers = np.ones_like(bases)
     bits = np.minimum(np.multiply(exponents, 2**_EXPONENT_BIT_COUNT), 2**_EXPONENT_BIT_COUNT - 1).astype(int)
-    for shift in reversed(range(_EXPONENT_BIT_COUNT)):
+    for is_set in np.bitwise_and.outer(1 << np.arange(_EXPONENT_BIT_COUNT)[::-1], bits) > 0:
         bases = np.sqrt(bases)
-        np.multiply(powers, bases, out=powers, where=bits >> shift & 1 == 1)
+        np.multiply(powers, bases, out=powers, where=is_set)
     return powers
 
 

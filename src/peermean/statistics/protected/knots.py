@@ -21,6 +21,13 @@ from peermean.statistics.protected.bands import (
     count_tiers,
     list_weight_ranges,
 )
+from peermean.statistics.protected.geometry import (
+    compute_band_prices,
+    compute_fractional_levels,
+    compute_grid_prices,
+    count_members_beyond,
+    integrate_segments,
+)
 from peermean.statistics.spec import BooleanArray, FloatArray, IntegerArray, SessionSpec
 
 # A smaller catalog affords more segments, which follow larger moves.
@@ -34,13 +41,14 @@ _MAX_COMPACT_PEAK_COUNT, _COMPACT_CAPACITY = 80, 106
 _PRICE_SEGMENT_COUNT = 6
 # A penalty multiplies a liar's effect on the price, and a narrower band offsets that.
 _PENALTY_WIDTH_FACTOR = 0.88
-_RANGE_TOLERANCE = 0.08
 
-# The ratio of adjacent grid knots, and the largest one at the low end of a range with too few knots.
-_GRID_RATIO, _COARSE_GRID_RATIO = 1.18, 2.7
+# The ratio of adjacent grid knots.
+_GRID_RATIO = 1.18
 # The waves of `tiers` need a period that is wider than a lane's costs.
 _MIN_WEIGHTED_GRID_RATIO = 1.12
 _GRID_SIZES = (18, 24, 36, 54, 84, 162)
+# The largest ratio of a range's ends that each size but the last covers.
+_GRID_REACHES = np.cumprod(np.full(_GRID_SIZES[-1], _GRID_RATIO))[np.array(_GRID_SIZES[:-1]) - 3]
 _MAX_GRID_SEGMENTS, _MIN_LIMITED_GRID_SIZE = 84_000, 54
 
 
@@ -105,39 +113,23 @@ class LaneClass:
     def compute_band_ends(self, centers: FloatArray, counts: FloatArray) -> FloatArray:
         """Return the two ends of the core of a band around `centers`."""
         half_widths = self.width_factor * compute_half_widths(counts)
-        offsets = _compute_band_offsets(half_widths, (), 1, _find_signed_ranges(self.bounds))
-        return np.clip(centers + offsets * self.compute_magnitudes(centers), *self.bounds)
+        return np.clip(self._compute_band(centers, half_widths, ()), *self.bounds)
 
     def count_distant_members(
         self, centers: FloatArray, counts: FloatArray, segments: FloatArray
     ) -> FloatArray:
         """Return how many members a band around `centers` would have well outside one end of its core."""
-        offsets = _compute_band_offsets(
-            compute_half_widths(counts), _SHORT_RATIOS[:1], 1, _find_signed_ranges(self.bounds)
-        )
-        ends = centers + offsets * self.compute_magnitudes(centers)
-        # Members in one step around the center may differ only in their rounding.
-        is_counted = (self.steps > 1) | (self.knots[1:] <= centers) | (self.knots[:-1] >= centers)
-        below, above = (
-            add_rows(np.diff(np.clip(self.knots, start, stop), axis=0) * rows * is_counted) / (stop - start)
-            for (start, stop), rows in ((ends[:2], counts - segments), (ends[2:], segments))
-        )
-        distant_counts: FloatArray = np.maximum(below, above)
-        return distant_counts
+        ends = self._compute_band(centers, compute_half_widths(counts), _SHORT_RATIOS[:1])
+        return count_members_beyond(self.knots, self.steps.ravel(), ends, centers, counts, segments)
 
     def compute_magnitudes(self, costs: FloatArray) -> FloatArray:
         return np.maximum(np.abs(costs), self.min_magnitudes)
 
     def locate_costs(self, costs: FloatArray) -> FloatArray:
         """Return the fractional level of each cost."""
-        offsets = costs - self.knots[:-1]
-        is_above = offsets >= self.widths
-        # Where the range cuts an outermost segment, a cost that noise may have taken beyond it is inside.
-        tolerances = _RANGE_TOLERANCE * np.abs(costs)
-        is_above[0] |= (self.widths[0] == 0) & (offsets[0] >= -tolerances)
-        shares = np.maximum(np.minimum(offsets / np.maximum(self.widths, 1e-9), 1), is_above)
-        shares[-1] *= (self.widths[-1] > 0) | (offsets[-1] > tolerances)
-        return add_rows(shares * self.steps)
+        return compute_fractional_levels(
+            self.prices, self.bounds, self.steps.ravel(), np.ascontiguousarray(costs, np.float64)
+        )
 
     def compute_shares(self, levels: IntegerArray) -> FloatArray:
         """Return the share of each segment that lies below `levels`."""
@@ -145,8 +137,17 @@ class LaneClass:
 
     def integrate_shares(self, shares: FloatArray) -> FloatArray:
         """Return the mean of the costs whose mean shares are `shares`."""
-        means: FloatArray = self.knots[0] + add_rows(self.widths * shares)
-        return means
+        if shares.shape != (len(self.steps), len(self.lanes)):
+            raise ValueError(
+                f"shares has shape {shares.shape}, expected a row per segment and a column per lane"
+            )
+        return integrate_segments(self.knots, np.ascontiguousarray(shares))
+
+    def _compute_band(
+        self, centers: FloatArray, half_widths: FloatArray, ratios: tuple[float, ...]
+    ) -> FloatArray:
+        is_signed, factors = _find_signed_ranges(self.bounds), np.array([1.0, *ratios])
+        return compute_band_prices(centers, self.min_magnitudes, half_widths, is_signed, factors, 1)
 
 
 def add_rows(rows: FloatArray) -> FloatArray:
@@ -160,12 +161,11 @@ def classify_lanes(spec: SessionSpec, member_count: int, bands: Bands) -> list[L
     has_penalty = spec.objective is not None and spec.objective.below_cost_penalty != 1
     width_factor = _PENALTY_WIDTH_FACTOR if has_penalty else 1
     half_widths = width_factor * compute_half_widths(bands.counts)
-    classes = []
+    is_signed, classes = _find_signed_ranges(bounds), []
     for is_selected, ratios, lane_format in _list_band_formats(spec, member_count, bands):
         if len(lanes := np.flatnonzero(is_selected & bands.has_band)):
-            centers, is_signed = bands.centers[lanes], _find_signed_ranges(bounds)[lanes]
-            offsets = _compute_band_offsets(half_widths[lanes], ratios, len(lane_format.core), is_signed)
-            prices = centers + offsets * np.maximum(np.abs(centers), min_magnitudes[lanes])
+            columns = bands.centers[lanes], min_magnitudes[lanes], half_widths[lanes], is_signed[lanes]
+            prices = compute_band_prices(*columns, np.array([1.0, *ratios]), len(lane_format.core))
             classes.append(
                 LaneClass(
                     lane_format, lanes, prices, bounds.take(lanes, 1), min_magnitudes[lanes], width_factor
@@ -220,28 +220,12 @@ def _find_signed_ranges(bounds: FloatArray) -> BooleanArray:
     return is_signed
 
 
-def _compute_band_offsets(
-    half_widths: FloatArray, ratios: tuple[float, ...], core_count: int, is_signed: BooleanArray
-) -> FloatArray:
-    """Return each knot's relative distance from the center. Costs that can be negative get symmetric ones."""
-    upper_edges = 1 + half_widths
-    roots = np.sqrt(np.sqrt(upper_edges))
-    # The power -11/8 makes the core about symmetric, and keeps it positive.
-    lower_edges = 1 / (upper_edges * roots * np.sqrt(roots))
-    factors = np.array([1, *ratios])[:, np.newaxis]
-    upper = upper_edges * factors - 1
-    lower = np.where(is_signed, -upper, lower_edges / factors - 1)
-    fractions = np.arange(1, core_count)[:, np.newaxis] / core_count
-    return np.vstack([lower[::-1], lower[0] + fractions * (upper[0] - lower[0]), upper])
-
-
 def _list_grid_sizes(bounds: FloatArray, lanes: IntegerArray) -> Iterator[tuple[IntegerArray, int]]:
     """Yield at most two classes, because each takes its own rows of the proof."""
     if not len(lanes):
         return
     minimums, maximums = bounds[:, lanes]
-    reaches = np.cumprod(np.full(_GRID_SIZES[-1], _GRID_RATIO))[np.array(_GRID_SIZES[:-1]) - 3]
-    indexes = np.searchsorted(reaches, (maximums + MIN_MAGNITUDE) / (np.abs(minimums) + MIN_MAGNITUDE))
+    indexes = np.searchsorted(_GRID_REACHES, (maximums + MIN_MAGNITUDE) / (np.abs(minimums) + MIN_MAGNITUDE))
     indexes[_find_signed_ranges(bounds)[lanes]] = 2
     if (indexes == 0).any():
         yield lanes[indexes == 0], _GRID_SIZES[0]
@@ -257,19 +241,4 @@ def _compute_grid(bounds: FloatArray, size: int, min_ratio: float) -> FloatArray
     starts = minimums + offsets
     stops = starts + (maximums - minimums)
     ratios = np.clip(compute_powers(stops / starts, 1 / (size - 2)), min_ratio, _GRID_RATIO)
-    coarse_powers = np.cumprod(np.full(size, _COARSE_GRID_RATIO))
-    prices = np.zeros((size + 1, len(starts)))
-    for row in range(size - 2, 1, -1):
-        stops = stops / ratios
-        prices[row] = np.minimum(stops, starts * coarse_powers[row - 2]) - offsets
-    if is_linear.any():
-        fractions = np.arange(-1, size)[:, np.newaxis] / (size - 2)
-        prices[:, is_linear] = minimums[is_linear] + fractions * (maximums - minimums)[is_linear]
-    prices[1], prices[-2] = minimums, maximums
-    # Knots that `min_ratio` has pushed below the range.
-    is_below, substitutes = prices <= minimums, minimums.copy()
-    for row in np.flatnonzero(is_below.any(axis=1))[::-1].tolist():
-        np.copyto(prices[row], substitutes, where=is_below[row])
-        substitutes -= is_below[row]
-    prices[0], prices[-1] = 2 * prices[1] - prices[2], 2 * prices[-2] - prices[-3]
-    return prices
+    return compute_grid_prices(minimums, maximums, offsets, ratios, is_linear, size)

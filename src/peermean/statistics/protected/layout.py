@@ -106,9 +106,8 @@ class ProtectedLayout(Layout):
         """Return the ends of each band. A lane without one has its range, or a band around its mean."""
         ends = self.spec.bounds.astype(np.float64)
         for lane_class in (encoding.lane_class for encoding in self.encodings if encoding.has_band):
-            ends[:, lane_class.lanes] = lane_class.knots[
-                [lane_class.format.core.start, lane_class.format.core.stop]
-            ]
+            prices = lane_class.prices[[lane_class.format.core.start, lane_class.format.core.stop]]
+            ends[:, lane_class.lanes] = np.clip(prices, *lane_class.bounds)
         for item in (item for item in classes if not item.encoding.has_band):
             applied_ends = item.sums.lane_class.compute_band_ends(item.sums.means, item.sums.counts)
             ends[:, item.lanes[item.is_published]] = applied_ends[:, item.is_published]

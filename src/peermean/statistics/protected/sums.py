@@ -11,9 +11,11 @@ from typing import Self
 
 import numpy as np
 
+from peermean.crypto.modular import INPUT_FLOAT_MATRIX, INPUT_FLOATS, INTEGER, compile_inline, compile_kernel
 from peermean.statistics.columns import Interval
 from peermean.statistics.protected.bands import WeightName, compute_half_widths, compute_target_fills
 from peermean.statistics.protected.folding import bound_band_segments, unfold_band, unfold_grid
+from peermean.statistics.protected.geometry import clip_value
 from peermean.statistics.protected.knots import LaneClass
 from peermean.statistics.protected.packing import SLOPE_STEPS, FieldName
 from peermean.statistics.protected.tiers import TierEstimate
@@ -127,19 +129,17 @@ class ClassSums:
     @cached_property
     def winsorized(self) -> FloatArray:
         """`segments` after moving the outlying members inward."""
-        lane_class, counts = self.lane_class, self.counts
-        preliminary = lane_class.integrate_shares(self._winsorize(_PRELIMINARY_SHARE * counts) / counts)
-        midpoints = lane_class.knots[:-1] + lane_class.widths / 2
-        # The difference over the sum approximates half of the logarithm of the ratio.
-        magnitudes = lane_class.compute_magnitudes(midpoints) + lane_class.compute_magnitudes(preliminary)
-        half_widths = lane_class.width_factor * compute_half_widths(counts)
-        distances = np.abs(midpoints - preliminary) / magnitudes * ((2 + half_widths) / half_widths)
-        near_counts = np.minimum(_NEAR_COUNT, _NEAR_SHARE * counts)
-        removed_counts = near_counts * _compute_ramp(distances, _NEAR_START, _NEAR_STOP)
-        removed_counts += (_FAR_SHARE * counts - near_counts) * _compute_ramp(
-            distances, _FAR_START, _FAR_STOP
+        lane_class, counts, core = self.lane_class, self.counts, self.lane_class.format.core
+        removed_counts = np.tile(_PRELIMINARY_SHARE * counts, (len(self.segments), 1))
+        segments = _winsorize_segments(counts, self.segments, removed_counts, core.start, core.stop)
+        removed_counts = _compute_removed_counts(
+            lane_class.knots,
+            lane_class.min_magnitudes,
+            lane_class.integrate_shares(segments / counts),
+            lane_class.width_factor * compute_half_widths(counts),
+            counts,
         )
-        return self._winsorize(removed_counts)
+        return _winsorize_segments(counts, self.segments, removed_counts, core.start, core.stop)
 
     @cached_property
     def means(self) -> FloatArray:
@@ -192,15 +192,47 @@ class ClassSums:
             self, counts=counts, segments=segments, weights=weights, slopes=self.slopes + signed, tiers=tiers
         )
 
-    def _winsorize(self, removed_counts: FloatArray) -> FloatArray:
-        counts, segments = self.counts, self.segments
-        minorities = np.minimum(segments, counts - segments)
-        slopes = np.maximum(_RECOVERY_SLOPE, counts / (counts - 2 * removed_counts))
-        moved = np.maximum(minorities - np.maximum(slopes * (minorities - removed_counts), 0), 0)
-        moved[self.lane_class.core_rows] = 0
-        winsorized: FloatArray = segments + np.copysign(moved, segments - counts / 2)
-        return winsorized
+
+@compile_kernel(INPUT_FLOATS, INPUT_FLOAT_MATRIX, INPUT_FLOAT_MATRIX, INTEGER, INTEGER)
+def _winsorize_segments(
+    counts: FloatArray, segments: FloatArray, removed_counts: FloatArray, core_start: int, core_stop: int
+) -> FloatArray:
+    winsorized = np.empty(segments.shape)
+    for row in range(len(segments)):
+        is_outer = not core_start <= row < core_stop
+        for lane in range(len(counts)):
+            count, total, removed_count = counts[lane], segments[row, lane], removed_counts[row, lane]
+            minority = min(total, count - total)
+            slope = max(_RECOVERY_SLOPE, count / (count - 2 * removed_count))
+            moved = max(minority - max(slope * (minority - removed_count), 0.0), 0.0)
+            winsorized[row, lane] = total + np.copysign(moved * is_outer, total - count / 2)
+    return winsorized
 
 
-def _compute_ramp(values: FloatArray, start: float, stop: float) -> FloatArray:
-    return np.minimum(np.maximum((values - start) / (stop - start), 0), 1)
+@compile_inline
+def _compute_ramp(value: float, start: float, stop: float) -> float:
+    return clip_value((value - start) / (stop - start), 0.0, 1.0)
+
+
+@compile_kernel(INPUT_FLOAT_MATRIX, INPUT_FLOATS, INPUT_FLOATS, INPUT_FLOATS, INPUT_FLOATS)
+def _compute_removed_counts(
+    knots: FloatArray,
+    min_magnitudes: FloatArray,
+    centers: FloatArray,
+    half_widths: FloatArray,
+    counts: FloatArray,
+) -> FloatArray:
+    """Return how many members each segment loses, given its distance from the lane's center."""
+    removed_counts = np.empty((len(knots) - 1, len(counts)))
+    for row in range(len(removed_counts)):
+        for lane in range(len(counts)):
+            center, half_width, min_magnitude = centers[lane], half_widths[lane], min_magnitudes[lane]
+            midpoint = knots[row, lane] + (knots[row + 1, lane] - knots[row, lane]) / 2
+            # The difference over the sum approximates half of the logarithm of the ratio.
+            magnitude = max(abs(midpoint), min_magnitude) + max(abs(center), min_magnitude)
+            distance = abs(midpoint - center) / magnitude * ((2 + half_width) / half_width)
+            near_count = min(_NEAR_COUNT, _NEAR_SHARE * counts[lane])
+            near = near_count * _compute_ramp(distance, _NEAR_START, _NEAR_STOP)
+            far = (_FAR_SHARE * counts[lane] - near_count) * _compute_ramp(distance, _FAR_START, _FAR_STOP)
+            removed_counts[row, lane] = near + far
+    return removed_counts
