@@ -91,7 +91,7 @@ def test_certificate_that_follows_a_disclosure_changes_no_request():
 @pytest.mark.parametrize("restarted", [[MEMBER], range(16)], ids=["one", "all"])
 def test_members_that_are_killed_and_restarted_are_counted(message_type, restarted):
     simulation = Simulation(16, seed=MESSAGE_TYPES.index(message_type))
-    session = FreightSession(simulation, grace_seconds=5 if len(restarted) == 1 else 0)
+    session = FreightSession(simulation)
 
     def restart_members():
         for member in restarted:

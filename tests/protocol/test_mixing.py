@@ -29,7 +29,7 @@ from peermean.protocol.phases.mixing.messages import (
 )
 from peermean.protocol.phases.mixing.state_filter import hash_state
 from peermean.protocol.phases.opening.messages import ShareRequest
-from peermean.protocol.phases.opening.summing_step import MAX_ANSWERS, MAX_EARLY_BYTES
+from peermean.protocol.phases.opening.summing_step import MAX_ANSWERS, MAX_EARLY_BYTES, MAX_EARLY_MESSAGES
 from tests.protocol.mixing_harness import (
     create_network,
     deliver_message,
@@ -214,6 +214,16 @@ def test_distinct_early_messages_have_a_byte_quota_per_sender():
     for sender in (1, 2, 1):
         assert not deliver_message(network, sender, 0, MixingState(StateKey(0, 1, 0), payload))
     assert "too many early" in deliver_message(network, 1, 0, MixingState(StateKey(0, 2, 0), payload))
+
+
+def test_early_messages_have_a_count_quota_per_sender():
+    network = create_network()
+    *messages, last_message = (
+        MixingState(StateKey(0, 1, block), b"") for block in range(MAX_EARLY_MESSAGES + 1)
+    )
+    assert not any(deliver_message(network, 1, 0, message) for message in messages)
+    assert "too many early" in deliver_message(network, 1, 0, last_message)
+    assert not deliver_message(network, 2, 0, last_message)
 
 
 def test_each_request_is_answered_a_bounded_number_of_times(network):
