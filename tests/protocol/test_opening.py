@@ -9,6 +9,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from peermean.crypto.expansions import expand_shared_seed
+from peermean.crypto.field import MODULUS
 from peermean.protocol.core.certificates import compute_dealing_statement
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.phases.audit.messages import ClaimVector, ValueChallenge
@@ -23,6 +25,7 @@ from peermean.protocol.phases.contribution.messages import (
 )
 from peermean.protocol.phases.opening.assembler import ValueAssembler
 from peermean.protocol.phases.opening.messages import DealingShares, Share, ShareRequest, ValueShares
+from peermean.protocol.phases.opening.partial_values import PartialValue
 from peermean.protocol.phases.opening.summing_step import MAX_ANSWERS
 from tests.protocol.contribution_harness import SESSION_ID, Member, Network, mutate_message
 from tests.protocol.mixing_harness import (
@@ -85,6 +88,15 @@ def test_prepared_values_send_nothing_and_need_no_second_read_of_a_difference():
         member.contribution.records.load_difference = pytest.fail
     mix_exactly(network)
     assert list_blamed(network) == []
+
+
+def test_wrong_guess_of_a_partial_value_leaves_no_trace():
+    seeds = [bytes([index]) * 32 for index in range(4)]
+    value = PartialValue(b"", None, 50)
+    value.set_seeds(seeds[:2], seeds[2:])
+    value.set_seeds([seeds[2] * 2], seeds[:1])
+    first, _, third, _ = (expand_shared_seed(seed, 50).astype(np.int64) for seed in seeds)
+    assert np.array_equal(value.vector, (2 * third - first) % MODULUS)
 
 
 def test_only_the_items_that_the_manifest_opens_are_sent():

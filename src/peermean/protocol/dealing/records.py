@@ -83,6 +83,7 @@ class Holding:
     def compute_binding(self, user: int, challenge_seed: bytes) -> FieldMatrix:
         """Return the fingerprint of each held block of the mask of `user`."""
         scheme = self.dealing.scheme
+        scheme.late_bound_masks.add((self.dealing.dealer, user))
         challenge, length = scheme.create_challenge(challenge_seed), scheme.layout.length
         seeds = self.get_seeds(FIRST_MASK_ITEM + self.dealing.users.index(user)).values()
         return np.stack([challenge.compute_fingerprint(expand_shared_seed(seed, length)) for seed in seeds])

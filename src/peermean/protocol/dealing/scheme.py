@@ -46,6 +46,8 @@ class Scheme:
         self.roster = roster
         self.instance_id = instance_id
         self.layout = layout
+        self.late_bound_masks: set[tuple[int, int]] = set()
+        """The issuer and user of each late binding that this process has computed."""
 
     @cached_property
     def lane_geometry(self) -> LaneGeometry:

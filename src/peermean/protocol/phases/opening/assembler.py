@@ -9,14 +9,13 @@ without an entry, and the used masks of a dealing with one, are never opened. A 
 gave to several guests is subtracted once more for each further one.
 """
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 from contextlib import suppress
 from functools import cached_property, partial
 
 import numpy as np
 
-from peermean.crypto.expansions import add_expansions, subtract_expansions
-from peermean.crypto.field import FieldVector, decode_vector, encode_vector, reduce_integers
+from peermean.crypto.field import FieldVector, encode_vector, reduce_integers
 from peermean.protocol.core.dealers import is_guest
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.dealing.entries import compute_seeds_fingerprint
@@ -146,17 +145,18 @@ class ValueAssembler:
 
     def compute_value(self) -> FieldVector:
         """Return v. The assembler must be complete."""
-        total, pad_blocks = self._take_first_terms()
+        value, self.partial_value = self.partial_value, None
+        if value is None or value.dealing_digest != self._entry_digest:
+            difference = self._load_difference() if self._load_difference else None
+            value = PartialValue(self._entry_digest, difference, self._scheme.layout.length)
         added_seeds: list[bytes] = []
         subtracted_seeds = list(self._disclosed_seeds or ())
         for assembler in self._dealings.values():
             for share in assembler.shares.values():
-                if share.item != PAD_ITEM or share.block not in pad_blocks:
-                    factor = assembler.items[share.item]
-                    (added_seeds if factor > 0 else subtracted_seeds).append(share.seed * abs(factor))
-        add_expansions(total, b"".join(added_seeds))
-        subtract_expansions(total, b"".join(subtracted_seeds))
-        return total
+                factor = assembler.items[share.item]
+                (added_seeds if factor > 0 else subtracted_seeds).append(share.seed * abs(factor))
+        value.set_seeds(added_seeds, subtracted_seeds)
+        return value.vector
 
     def export_shares(self, request: ShareRequest | None = None) -> ValueShares:
         """Return the answer to `request`, or else what a holder of the header and the difference needs."""
@@ -174,15 +174,6 @@ class ValueAssembler:
             for digest, assembler in self._dealings.items()
         )
         return ValueShares(self.dealer, dealings, self._disclosed_seeds or (), bool(self._load_difference))
-
-    def _take_first_terms(self) -> tuple[FieldVector, Collection[int]]:
-        """Return a writable sum of the difference, if any, and some blocks of the pad, and those blocks."""
-        prepared, self.partial_value, length = self.partial_value, None, self._scheme.layout.length
-        if prepared is not None and prepared.dealing_digest == self._entry_digest:
-            return prepared.vector, prepared.pad_blocks
-        if self._load_difference is not None and (difference := self._load_difference()):
-            return decode_vector(difference, length).copy(), ()
-        return np.zeros(length, np.uint32), ()
 
     def _add_dealing(self, dealing: PublicDealing) -> _DealingAssembler:
         assembler = _DealingAssembler(dealing, list_opened_items(self._manifest, dealing))
