@@ -266,7 +266,7 @@ class Network:
                 ) not in omitted and not find_guest_violation(draft, entry):
                     entries[index] = entry
         self.manifest = build_manifest(self.roster, entries.values(), issuers)
-        self.graph = MixingGraph(self.roster, self.manifest.entry_mask)
+        self.graph = MixingGraph(self.roster, self.manifest.input_mask)
         for member in self.members:
             member.contribution.stop()
         return self.manifest

@@ -99,7 +99,7 @@ class Instance(Endpoint):
         self.contribution.stop()
         self.context.layout.circuit.release_constraints()
         self.contribution.backups.restore_roles(manifest)
-        graph = MixingGraph(manifest.roster, manifest.entry_mask)
+        graph = MixingGraph(manifest.roster, manifest.input_mask)
         for step in (self.opening, self.audit, self.lane_opening, self.mixing):
             step.start(manifest, graph)
 

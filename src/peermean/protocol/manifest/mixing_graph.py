@@ -31,7 +31,7 @@ MIN_RADICES = (2, 2)
 TWO_ROUND_MEMBER_COUNT = MEMBERS_PER_VERTEX * MAX_RADIX**2
 """In larger rosters the vertices grow too, so that further rounds add no bytes per member."""
 
-_IDLE_WEIGHT, _REPLICA_WEIGHT, _OUTBOUND_ONLY_WEIGHT = 100, 60, 1
+_IDLE_WEIGHT, _HEAD_WEIGHT, _REPLICA_WEIGHT, _OUTBOUND_ONLY_WEIGHT = 100, 90, 60, 1
 """How suitable a member is for a further role."""
 
 _Indexes = NDArray[np.intp]
@@ -59,16 +59,15 @@ class MixingGraph:
         self.round_count = len(self.strides) - 1
         self.home_vertices = defaults.home_vertices
         """Per member, the vertex that gets its cluster sum and lane mask, and sends it the totals."""
-        ranks = (defaults.head_ranks + roster.member_count * ~is_usable)[defaults.neighborhoods]
+        self.replicas = _select_replicas(roster, defaults, is_usable)
+        is_busy = np.zeros(roster.member_count, np.bool_)
+        is_busy[np.concatenate(self.replicas)] = True
+        is_busy[defaults.heads] = False
+        ranks = (defaults.head_ranks + roster.member_count * (is_busy + 2 * ~is_usable))[
+            defaults.neighborhoods
+        ]
         substitutes = defaults.neighborhoods[np.arange(roster.member_count), ranks.argmin(axis=1)]
         self.heads = np.where(is_usable[defaults.heads], defaults.heads, substitutes)
-        self.replicas: list[tuple[int, ...]] = []
-        for vertex, center in enumerate(defaults.centers):
-            if np.count_nonzero(is_usable[roster.neighbor_array[center]]) <= RECEIPT_THRESHOLD:
-                center = _select_center(roster, vertex, self.strides[-1], is_usable)
-            candidates = sorted(roster.neighbors[center], key=lambda member: not is_usable[member])
-            count = np.clip(np.count_nonzero(is_usable[candidates]), RECEIPT_THRESHOLD, REPLICA_COUNT)
-            self.replicas.append(tuple(candidates[:count]))
         self._sender_offsets = defaults.home_offsets.copy()
         for replicas in self.replicas:
             self._sender_offsets[list(replicas)] = range(len(replicas))
@@ -129,6 +128,9 @@ class _Defaults:
             self.centers.append(_select_center(roster, vertex, vertex_count, weights))
             np.minimum.at(weights, roster.neighbor_array[self.centers[-1]], _REPLICA_WEIGHT)
         heads = _find_dominating_set(self.neighborhoods, weights)
+        self.weights = np.full(member_count, _IDLE_WEIGHT)
+        self.weights[heads] = _HEAD_WEIGHT
+        self.weights[roster.neighbor_array[self.centers]] = _REPLICA_WEIGHT
         self.head_ranks = np.argsort([*heads, *np.setdiff1d(range(member_count), heads)])
         self.heads = _assign_heads(self.neighborhoods, heads, self.has_address)
         self.home_vertices = self.head_ranks[self.heads] % vertex_count
@@ -144,6 +146,21 @@ def _select_usable(is_present: MemberMask, has_address: MemberMask) -> MemberMas
     scores = 2 * is_present + has_address
     is_usable: MemberMask = scores == scores.max()
     return is_usable
+
+
+def _select_replicas(roster: Roster, defaults: _Defaults, is_usable: MemberMask) -> list[tuple[int, ...]]:
+    """Move each vertex that lacks a spare replica, if possible to members without a role."""
+    offset = _IDLE_WEIGHT * len(roster.neighbors[0])  # The number of usable neighbors decides first.
+    weights = is_usable * (defaults.weights + offset)
+    replicas = []
+    for vertex, center in enumerate(defaults.centers):
+        if np.count_nonzero(is_usable[roster.neighbor_array[center]]) <= RECEIPT_THRESHOLD:
+            center = _select_center(roster, vertex, len(defaults.centers), weights)
+            np.minimum.at(weights, roster.neighbor_array[center], _REPLICA_WEIGHT + offset)
+        candidates = sorted(roster.neighbors[center], key=lambda member: not is_usable[member])
+        count = min(max(int(is_usable[candidates].sum()), RECEIPT_THRESHOLD), REPLICA_COUNT)
+        replicas.append(tuple(candidates[:count]))
+    return replicas
 
 
 def _select_center(roster: Roster, vertex: int, vertex_count: int, weights: _Indexes | MemberMask) -> int:
