@@ -1,6 +1,7 @@
 """The opening of values, with and without the dealers' help."""
 
 import random
+from collections import Counter
 from contextlib import suppress
 from functools import partial
 
@@ -9,6 +10,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from peermean.crypto import expansions
 from peermean.crypto.expansions import expand_shared_seed
 from peermean.crypto.field import MODULUS
 from peermean.protocol.core.certificates import compute_dealing_statement
@@ -27,6 +29,7 @@ from peermean.protocol.phases.opening.assembler import ValueAssembler
 from peermean.protocol.phases.opening.messages import DealingShares, Share, ShareRequest, ValueShares
 from peermean.protocol.phases.opening.partial_values import PartialValue
 from peermean.protocol.phases.opening.summing_step import MAX_ANSWERS
+from tests.protocol.absence_support import LIVE, create_session
 from tests.protocol.contribution_harness import SESSION_ID, Member, Network, mutate_message
 from tests.protocol.mixing_harness import (
     create_network,
@@ -338,3 +341,28 @@ def test_lying_issuer_and_holder_change_no_value(seed):
     network.add_liars([issuer, network.roster.neighbors[issuer][0]])
     mix_exactly(network)
     assert list_blamed(network) == sorted(network.liars)
+
+
+def test_prepared_values_halve_the_expansions_after_the_manifest_with_a_quarter_absent(monkeypatch):
+    expand_seed, counts = expansions._Expander.expand_seed, Counter()
+    for is_prepared in (False, True):
+        session = create_session()
+        slots = [session.simulation.nodes[member].engine.chain.head for member in LIVE]
+
+        def count_expansion(*arguments, key=is_prepared):
+            counts[key] += 1
+            return expand_seed(*arguments)
+
+        session.close()
+        session.simulation.run_until(
+            lambda slots=slots: slots[0].agreement.consensus.voter.lock, step_seconds=0.001
+        )
+        for slot in slots if is_prepared else ():
+            slot.instance.opening.prepare_values()
+        session.simulation.run_until(
+            lambda slots=slots: any(slot.decided for slot in slots), step_seconds=0.001
+        )
+        with monkeypatch.context() as patch:
+            patch.setattr(expansions._Expander, "expand_seed", count_expansion)
+            session.wait_for_result(LIVE)
+    assert 0 < counts[True] < counts[False] / 2
