@@ -28,3 +28,15 @@ so it acts like a [slow member](cheaters.md) until its neighbors remember it as 
 That takes the first burst from 14.7, 16.7 and 11.9 s to 11.3, 10.3 and 11.2 s, against 6.5 s without flooders (all run at the same time).
 
 Handshakes are charged only after they have been computed, and those of strangers not at all; `max_inbound_handshakes` bounds only their number at a time.
+
+## Relayed frames
+
+A model-made review found that one cheater could exclude any member. It sent each of the victim's neighbors 800 relayed frames a second with a wrong authenticator, well within its own limit.
+The victim charged every one to the honest relay as a violation. On 10 node processes, it had stopped reading all seven honest neighbors after 15 s, and was not counted.
+
+| Option | Verdict |
+|---|---|
+| Charge the relay nothing | Any peer could flood by posing as a relay |
+| Only stop charging the violation | Several cheaters, or one through several relays, still fill the link |
+| A quota per incoming peer | Their sum exceeds the link's limit |
+| **Also a quota per next hop, at under half of the lowest limit** | Chosen. Nobody is throttled. A flood displaces relayed reports and votes, which the collector then polls |

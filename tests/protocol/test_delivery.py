@@ -7,6 +7,8 @@ from blake3 import blake3
 from msgspec import Raw
 from msgspec.structs import replace
 
+from peermean.network.limits import TransportLimits
+from peermean.network.rate_limiter import RateLimiter
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.frames import (
     Direct,
@@ -14,6 +16,7 @@ from peermean.protocol.core.frames import (
     GossipOffer,
     GossipRequest,
     LazyFrame,
+    Relayed,
     RouteUpdate,
     decode_frame,
     encode,
@@ -46,7 +49,7 @@ class RecordingMember:
         self.neighbors = ROSTER.neighbors[index]
         self.peers = {neighbor: PeerState(is_connected=True) for neighbor in self.neighbors}
         self.sent, self.timers, self.watched_peers = [], [], []
-        self.round_trip_count = 0
+        self.round_trip_count = self.now_seconds = 0
         detector = self.failure_detector = SimpleNamespace(
             peers=self.peers, watch_peer=self.watched_peers.append
         )
@@ -57,6 +60,9 @@ class RecordingMember:
 
     def send_frame(self, peer, frame):
         self.sent.append((peer, frame))
+
+    def get_monotonic_seconds(self):
+        return self.now_seconds
 
     def count_round_trips(self):
         return self.round_trip_count
@@ -167,11 +173,35 @@ def test_relay_routes_recent_frames_again_once_on_advice(member, round_count, re
 
 
 @pytest.mark.parametrize(
+    "changes", [{}, {"body": Raw(encode("other"))}, {"source": NEIGHBORS[0]}, {"instance_id": b"\1" * 32}]
+)
+def test_destination_drops_a_changed_frame_without_blaming_the_relay(member, changes):
+    member.relay.send(SESSION_ID, DISTANT_MEMBER, encode("vote"))
+    [(hop, frame)] = member.pop_frames()
+    assert RecordingMember(DISTANT_MEMBER).relay.handle_frame(hop, replace(frame, **changes)) == (not changes)
+
+
+@pytest.mark.parametrize("destination", [NEIGHBORS[0], DISTANT_MEMBER])
+@pytest.mark.parametrize(("source", "id_size"), [(0, 32), (NEIGHBORS[1], 32), (NEIGHBORS[1], 2**17)])
+def test_relayed_flood_neither_throttles_the_relay_nor_blocks_its_own_frames(
+    member, destination, source, id_size
+):
+    rate_limiter = RateLimiter(TransportLimits())
+    frame = Relayed(bytes(id_size), source, destination, MAX_HOPS, b"", Raw(encode(None)))
+    for _ in range(15_000):
+        member.now_seconds += 1 / TransportLimits().peer_frames_per_second
+        member.relay.handle_frame(NEIGHBORS[1], frame)
+        if member.sent:
+            assert not rate_limiter.charge_peer(
+                "relay", False, 2, len(member.sent.pop()[1]), member.now_seconds
+            )
+    member.relay.send(SESSION_ID, destination, encode("vote"))
+    assert len(member.pop_frames()) == 1
+
+
+@pytest.mark.parametrize(
     ("changes", "message"),
     [
-        ({"body": Raw(encode("other"))}, "authenticator"),
-        ({"source": NEIGHBORS[0]}, "authenticator"),
-        ({"instance_id": b"\1" * 32}, "authenticator"),
         ({"source": -1}, "outside the roster"),
         ({"remaining_hops": MAX_HOPS + 1}, "limit"),
         ({"body": Raw(encode(bytes(MAX_RELAYED_BYTES)))}, "limit"),

@@ -6,11 +6,14 @@ which members beyond them are down.
 A relay cannot forge a message: source and destination authenticate it with their pairwise key. Each hop
 probes the next, and routes its recent frames again if that is suspected. If a relay drops frames, the
 collector polls their sources.
+
+A relay cannot authenticate what it forwards, yet the next hop charges it to the relay's rate limit. So it
+drops other members' frames beyond a quota per hop, or a cheater could have any honest link throttled.
 """
 
 import hmac
 import itertools
-from collections import deque
+from collections import defaultdict, deque
 
 import msgspec
 import numpy as np
@@ -32,6 +35,10 @@ RETENTION_ROUND_TRIPS = 2 * DOWN_ROUND_TRIPS
 MAX_RETAINED_FRAME_COUNT = 2048
 MAX_RETAINED_FRAME_BYTES = 4096
 KEYS_PER_IDLE_ROUND = 256
+HOP_FRAMES_PER_SECOND = 500
+HOP_BYTES_PER_SECOND = 2**20
+HOP_BURST_SECONDS = 4.0
+"""The quota per hop is under half of the transport's limit for an unpinned peer."""
 
 _relayed_decoder = msgspec.msgpack.Decoder(Relayed)
 
@@ -69,6 +76,8 @@ class Relay:
         self._route_updates = dict.fromkeys((self._own_index, *self._neighbors), RouteUpdate(()))
         self._recent_frames: deque[_SentFrame] = deque(maxlen=MAX_RETAINED_FRAME_COUNT)
         self._members_without_key = iter(roster.members)
+        self._refill_times: defaultdict[int, float] = defaultdict(float)
+        """Per hop, the monotonic time at which its quota is whole again."""
 
     def send(self, instance_id: bytes, destination: int, body: bytes) -> None:
         authenticator = self._compute_authenticator(instance_id, self._own_index, destination, body)
@@ -83,14 +92,13 @@ class Relay:
         if frame.remaining_hops > MAX_HOPS or len(frame.body) > MAX_RELAYED_BYTES:
             raise ProtocolViolationError("relayed frame exceeds the hop or size limit")
         if frame.destination != self._own_index:
-            self._relay_frame(frame, peer)
+            if frame.source != self._own_index:  # That source would be exempt from the quota.
+                self._relay_frame(frame, peer)
             return False
         expected = self._compute_authenticator(
             frame.instance_id, frame.source, frame.destination, bytes(frame.body)
         )
-        if not hmac.compare_digest(expected, frame.authenticator):
-            raise ProtocolViolationError("relayed frame has a wrong authenticator")
-        return True
+        return hmac.compare_digest(expected, frame.authenticator)  # A mismatch is no violation of `peer`.
 
     def handle_route_update(self, peer: int, update: RouteUpdate) -> None:
         if peer not in self._neighbors or len(update.unusable_members) > len(self._neighbors):
@@ -154,13 +162,23 @@ class Relay:
     def _forward_frame(self, frame: Relayed, excluded_hop: int | None) -> None:
         data = encode(frame)
         if frame.destination in self._route_reporters:
-            self._host.send_frame(frame.destination, data)
+            self._send_within_quota(frame.source, frame.destination, data)
             return
         hop_counts = (self._roster.get_distances(frame.destination)[self._linked_members] + 1) // 2
         for hop in self._linked_members[hop_counts.argsort(kind="stable")].tolist():
             if hop != excluded_hop and self._is_usable(hop):
-                if len(data) <= MAX_RETAINED_FRAME_BYTES:
+                if self._send_within_quota(frame.source, hop, data) and len(data) <= MAX_RETAINED_FRAME_BYTES:
                     self._recent_frames.append(_SentFrame(self._clock.count_round_trips(), hop, data))
-                self._host.send_frame(hop, data)
                 self._failure_detector.watch_peer(hop)
                 return
+
+    def _send_within_quota(self, source: int, hop: int, data: bytes) -> bool:
+        if source != self._own_index:
+            now_seconds = self._host.get_monotonic_seconds()
+            cost_seconds = 1 / HOP_FRAMES_PER_SECOND + len(data) / HOP_BYTES_PER_SECOND
+            refill_time = max(self._refill_times[hop], now_seconds) + cost_seconds
+            if refill_time > now_seconds + HOP_BURST_SECONDS:
+                return False
+            self._refill_times[hop] = refill_time
+        self._host.send_frame(hop, data)
+        return True
