@@ -43,7 +43,8 @@ A superseded entry names its replacement in its first line.
 | [organizer-queries](organizer-queries.md) | A signed policy, and one range check per file, limit what an organizer learns | In part |
 | [protected-sessions](protected-sessions.md) | Bands, caps and noise became the default | In part |
 | [protection-tuning](protection-tuning.md) | A circular search located first bands | Yes |
-| [one-pass](one-pass.md) | Knots beyond the band, winsorizing and a persistent factor answer every session in one pass | |
+| [one-pass](one-pass.md) | Knots beyond the band, winsorizing and a persistent factor answer every session in one pass | In part |
+| [folding](folding.md) | Distant segments share fields, and a split lane keeps its grid so that liars cannot withhold it | |
 | [exposure-budget](exposure-budget.md) | The same costs may go to 60 sessions a year, instead of one in 144 hours | |
 
 ## Node and interfaces

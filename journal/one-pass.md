@@ -1,5 +1,7 @@
 # One pass for every protected session
 
+Superseded in part: [folding](folding.md) has the present vector formats, withholding rules and figures.
+
 ## Problem
 
 A band that missed cost further runs of the whole protocol. On 1,000 nodes a calm burst took 7.8 s, 17.5 s with 1% new lanes, and 45.5 s in five passes when 3% of the lanes rose by 60%.
@@ -126,7 +128,7 @@ Omissions withheld the only lane of five carriers in 18% of first sessions, and 
 
 ## A year on node processes
 
-`python -m benchmarks.protected_year --liars 1 2 3 5 10` (13 minutes) runs 12 months of 2,000 lanes on clusters of 64 node processes, with standing submissions, absences of up to 15%
+`benchmarks.protected_year` ran 12 months of 2,000 lanes on clusters of 64 node processes, with standing submissions, absences of up to 15%
 and a new member. Four times, a fifth of the lanes moves or is new. It checks every figure against the files.
 
 | Measure, in percent | Figure |
