@@ -49,6 +49,9 @@ In return, six colluders can keep a lane with up to 10 honest members on a grid,
 
 Without liars a lane has 1.4 elements, and with ten in a range from 0 to 100,000 it has 7. Never withholding a band would need no grid, but would publish a mean far from every true cost after a real jump.
 
+**So does a lane with over 60% at an end of its range.** The first year on processes withheld 12% in the month with new lanes: `max-input` liars had been alone on them, and had planted bands at the range's end.
+Five liars that claim another distant cost on a lane without carriers can still do that once. Nothing tells it from a real lane whose prices jump.
+
 **Five carriers.** Omissions withheld about 6% of these lanes in every period, and now 2%, at the lowest omission rate. An absent member's lanes of that size are identified in 98% of the cases instead of 96%.
 A first period still withholds 18%, because the count is not known yet. Only lanes with about 10 carriers or more hide who serves them: with 7 it is 83%.
 
@@ -112,3 +115,7 @@ A model-made review checked the decoding exhaustively for 5 and 6 members, and t
 | Withholding used the estimate. After a jump by a factor of 8, two liars on the other side got half of the lanes published, 62% off | It uses the bounds |
 | A lane whose members all cancelled published the range's minimum | It is withheld |
 | On a lane split in half, one member changed the mean by 1.5 times `influence`, also without folding | Winsorizing is evaluated with both extreme cores |
+
+## A year on node processes
+
+`python -m benchmarks.protected_year` runs 12 months on one cluster of 128 node processes for each number of liars.

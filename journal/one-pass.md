@@ -1,6 +1,6 @@
 # One pass for every protected session
 
-Superseded in part: [folding](folding.md) has the present vector formats, withholding rules and figures.
+**Superseded in part:** [folding](folding.md) has the present vector formats, withholding rules and figures.
 
 ## Problem
 

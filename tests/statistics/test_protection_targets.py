@@ -63,6 +63,18 @@ def test_ten_liars_cannot_withhold_lanes_by_steering_the_band(lane_count, factor
     assert find_max_withheld_share(table, factor, 10, period_count=4) <= 0.01
 
 
+@pytest.mark.parametrize("liar_count", [5, 10])
+@pytest.mark.parametrize("end_index", [0, 1])
+def test_liars_at_an_end_of_the_range_do_not_withhold_a_lane_that_gets_its_first_carriers(
+    end_index, liar_count
+):
+    table, topic = generate_table(), Topic()
+    spec, liars = table.create_spec(), [Liar(1, references=100.0 * table.ranges[:, end_index])] * liar_count
+    topic.run_session(spec, [], liars)
+    means = topic.run_session(spec, table.create_submissions(spec), liars).get_column("mean")
+    assert np.isnan(means).mean() <= 0.01
+
+
 @pytest.mark.parametrize(
     ("kind", "min_error"), [("mean", 10), ("weighted price", 50), ("penalty price", 50), ("curve price", 25)]
 )

@@ -76,6 +76,12 @@ class OpenedClass:
         is_split = distant_counts > np.maximum(_MAX_DISTANT_COUNT, _MAX_DISTANT_SHARE * sums.counts)
         is_lost: BooleanArray = self.withheld["outside_band"] | self.withheld["contributors_lost"]
         is_lost |= is_split & self.is_published
+        if not self.encoding.has_band:
+            # Costs at an end of the range were limited or are lies, so they do not locate later contributors.
+            inner_counts = np.stack([sums.segments, sums.counts - sums.segments]) * (
+                sums.lane_class.widths > 0
+            )
+            is_lost |= inner_counts.max(axis=1).min(axis=0) < (1 - MAX_OUTERMOST_SHARE) * sums.counts
         return is_lost
 
     def compute_weight_units(self, name: WeightName) -> FloatArray:
