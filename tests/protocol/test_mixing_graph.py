@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -11,9 +12,11 @@ from peermean.protocol.manifest.mixing_graph import (
     MEMBERS_PER_VERTEX,
     MixingGraph,
     choose_radices,
+    get_mixing_graph,
     list_preferred_holders,
     list_standing_peers,
 )
+from peermean.protocol.phases.mixing.phase import Mixing
 from peermean.testing.simulator import create_members
 
 
@@ -73,3 +76,21 @@ def test_roles_are_spread_and_use_standing_links():
         assert {
             (replica, peer) for other in others for peer in graph.replicas[other] for replica in replicas
         } <= links
+
+
+@pytest.mark.parametrize("absent_share", [0, 0.3])
+def test_proposal_opens_exactly_the_missing_links_to_replicas(absent_share):
+    roster = create_members(300, 8, 0)[1]
+    manifest = SimpleNamespace(roster=roster, input_mask=np.random.default_rng(0).random(300) >= absent_share)
+    graph, probed_count = get_mixing_graph(manifest), 0
+    assert len(set().union(*graph.replicas)) == sum(map(len, graph.replicas))
+    for member in range(300):
+        probed, standing = [], set(list_standing_peers(roster, member))
+        context = SimpleNamespace(roster=roster, own_index=member, is_suspected=probed.append)
+        Mixing.open_links(SimpleNamespace(context=context), manifest)
+        vertices = [graph.home_vertices[member]]
+        for vertex in graph.list_vertices(member):
+            vertices += graph.list_adjacent_vertices(vertex, 0) + graph.list_adjacent_vertices(vertex, 1)
+        assert set(probed) == {peer for vertex in vertices for peer in graph.replicas[vertex]} - standing
+        probed_count += len(set(probed) - {member})
+    assert bool(probed_count) == bool(absent_share)

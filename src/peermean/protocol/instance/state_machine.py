@@ -13,7 +13,7 @@ from peermean.protocol.instance.endpoint import Endpoint
 from peermean.protocol.instance.results import SessionOpening
 from peermean.protocol.instance.session_part import Batch, SessionPart
 from peermean.protocol.instance.transitions import Event, Phase, get_next_phase
-from peermean.protocol.manifest.mixing_graph import MixingGraph
+from peermean.protocol.manifest.mixing_graph import get_mixing_graph
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.agreement.phase import ManifestAgreement
 from peermean.protocol.phases.audit.phase import Audit
@@ -70,6 +70,7 @@ class Instance(Endpoint):
         self.audit = self.audit_class(context, self.opening)
         self.lane_opening = self.lane_opening_class(context, self.contribution.records, self.audit)
         self.mixing = self.mixing_class(context, self.audit, self.lane_opening, self._handle_totals)
+        self.agreement.on_proposal = self.mixing.open_links
         self.certification = self.certification_class(context, self._finish_if_certified)
         self._add_steps(*self.contribution.steps, *self.agreement.steps, self.opening, self.lane_opening)
         self._add_steps(self.audit, self.mixing)
@@ -99,7 +100,7 @@ class Instance(Endpoint):
         self.contribution.stop()
         self.context.layout.circuit.release_constraints()
         self.contribution.backups.restore_roles(manifest)
-        graph = MixingGraph(manifest.roster, manifest.input_mask)
+        graph = get_mixing_graph(manifest)
         for step in (self.opening, self.audit, self.lane_opening, self.mixing):
             step.start(manifest, graph)
 

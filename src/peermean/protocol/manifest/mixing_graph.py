@@ -13,7 +13,7 @@ standing links for the graph in which nobody is absent.
 
 import math
 from functools import lru_cache
-from itertools import accumulate
+from itertools import accumulate, product
 from operator import mul
 
 import numpy as np
@@ -23,6 +23,7 @@ from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.dealers import get_holders, get_vertex
 from peermean.protocol.core.quorum import MemberMask
+from peermean.protocol.manifest.model import Manifest
 
 REPLICA_COUNT = 3 * FAULT_BOUND + 1
 MEMBERS_PER_VERTEX = 64
@@ -84,10 +85,27 @@ class MixingGraph:
     def list_vertices(self, replica: int) -> list[int]:
         return [vertex for vertex, replicas in enumerate(self.replicas) if replica in replicas]
 
+    def list_partners(self, member: int) -> set[int]:
+        """Return the replicas of the home vertex of `member`, and of the vertices adjacent to its own."""
+        vertices = {int(self.home_vertices[member])}
+        for vertex, round_index in product(self.list_vertices(member), range(self.round_count)):
+            vertices.update(self.list_adjacent_vertices(vertex, round_index))
+        return {replica for vertex in vertices for replica in self.replicas[vertex]}
+
     def list_adjacent_vertices(self, vertex: int, round_index: int) -> list[int]:
         stride, next_stride = self.strides[round_index : round_index + 2]
         first = vertex - vertex % next_stride + vertex % stride
         return [other for other in range(first, first + next_stride, stride) if other != vertex]
+
+
+def get_mixing_graph(manifest: Manifest) -> MixingGraph:
+    """Return the roles of the members with an entry, guests included."""
+    return _get_cached_graph(manifest.roster, manifest.input_mask.tobytes())
+
+
+@lru_cache(maxsize=1)
+def _get_cached_graph(roster: Roster, is_present: bytes) -> MixingGraph:
+    return MixingGraph(roster, np.frombuffer(is_present, np.bool_))
 
 
 def list_preferred_holders(roster: Roster, dealer: int) -> list[int]:
@@ -98,7 +116,8 @@ def list_preferred_holders(roster: Roster, dealer: int) -> list[int]:
     )
 
 
-def list_standing_peers(roster: Roster, member: int) -> list[int]:
+@lru_cache(maxsize=8)
+def list_standing_peers(roster: Roster, member: int) -> tuple[int, ...]:
     """Return the members with which `member` exchanges sums and states if few members are absent."""
     graph, centers = (
         MixingGraph(roster, np.ones(roster.member_count, np.bool_)),
@@ -110,7 +129,7 @@ def list_standing_peers(roster: Roster, member: int) -> list[int]:
         for round_index in range(graph.round_count):
             for other in graph.list_adjacent_vertices(vertex, round_index):
                 peers.update(roster.neighbors[centers[other]])
-    return sorted(peers - {member})
+    return tuple(sorted(peers - {member}))
 
 
 class _Defaults:

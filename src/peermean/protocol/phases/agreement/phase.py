@@ -33,6 +33,7 @@ class ManifestAgreement:
         self.context = context
         self.omitted_entries: list[EntryCertificate] = []
         """The entries of this member, its neighbors and its guests that the decided manifest lacks."""
+        self.on_proposal: Callable[[Manifest], None] = lambda _: None
         self._contribution = contribution
         self.store = CertificateStore(context, contribution, self._handle_evidence)
         self._objections = Objections(context, self.store)
@@ -93,6 +94,7 @@ class ManifestAgreement:
 
     def validate_entries(self, manifest: Manifest, on_valid: Callback) -> None:
         """Call `on_valid` once the neighbors' entries in `manifest` are certified, unless one is omitted."""
+        self.context.call_soon(partial(self.on_proposal, manifest))
         check_entries = partial(self._check_entries, manifest, on_valid)
         if manifest.entry_count < (1 - MAX_UNATTESTED_ABSENT_SHARE) * self.context.roster.member_count:
             self.reporter.call_when_reported(check_entries)

@@ -22,7 +22,7 @@ from peermean.protocol.core.step import Callback, Context, Message, ProtocolViol
 from peermean.protocol.core.terms import Term
 from peermean.protocol.dealing.items import decode_peer_vector
 from peermean.protocol.dealing.lane_masks import GroupMask
-from peermean.protocol.manifest.mixing_graph import MixingGraph
+from peermean.protocol.manifest.mixing_graph import MixingGraph, get_mixing_graph, list_standing_peers
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.audit.phase import Audit
 from peermean.protocol.phases.lane_opening.phase import LaneOpening
@@ -61,6 +61,13 @@ class Mixing(SummingStep):
         self._replies: dict[StateRequest, Message] = {}
         self._computed_keys: set[StateKey] = set()
         self._has_totals = False
+
+    def open_links(self, manifest: Manifest) -> None:
+        """Probe the replicas of vertices that the proposed `manifest` moves, which connects to them."""
+        roster, own_index = self.context.roster, self.context.own_index
+        partners = get_mixing_graph(manifest).list_partners(own_index)
+        for peer in sorted(partners.difference(list_standing_peers(roster, own_index))):
+            self.context.is_suspected(peer)
 
     def start(self, manifest: Manifest, graph: MixingGraph) -> None:
         super().start(manifest, graph)
