@@ -10,7 +10,7 @@
 | `deadline` | A node accepts a new file that was sent after `closes_at` or after the final status |
 | `schedule` | A session closes before its `closes_at`, or only once its organizer has returned |
 | `grace` | A session with a long grace period excludes a submitter that was back in time |
-| `exposure` | A node reports fewer uses of unchanged costs than the results that have counted them |
+| `exposure` | A node reports fewer uses of an unchanged file or lane than the results that counted it |
 """
 
 from collections import Counter, defaultdict
@@ -142,20 +142,24 @@ def _check_grace_periods(replay: Replay, availability: Availability) -> Iterator
 
 def _check_exposure(replay: Replay) -> Iterator[Violation]:
     """It holds across lost disks. A correcting member's files have other costs."""
-    counted_ids: defaultdict[int, set[str]] = defaultdict(set)
+    counted_ids: defaultdict[tuple[int, str], set[str]] = defaultdict(set)
     max_versions: Counter[tuple[int, str]] = Counter()
     for event in replay.select_honest_events(
         record.Status | record.SubmissionRequest | record.SubmissionReply
     ):
         key = event.member, event.session_id
-        if replay.sessions[event.session_id].kind != "unchanged costs" or max_versions[key]:
+        session = replay.sessions[event.session_id]
+        if session.kind not in ("unchanged costs", "shared lane") or max_versions[key]:
             continue
         match event:
             case record.SubmissionRequest(version=version):
                 max_versions[key] = version
             case record.Status(is_counted=True):
-                counted_ids[event.member].add(event.session_id)
+                counted_ids[event.member, session.kind].add(event.session_id)
             case record.SubmissionReply(used_count=int(used_count)):
-                if used_count < (expected_count := len(counted_ids[event.member] | {event.session_id})):
+                if session.kind == "shared lane" and not session.market.get_submission(key[0]).present[0]:
+                    continue
+                expected_count = len(counted_ids[event.member, session.kind] | {event.session_id})
+                if used_count < expected_count:
                     description = f"member {event.member} reports {used_count} uses of {expected_count}"
                     yield Violation("exposure", event.session_id, description)

@@ -17,6 +17,7 @@ from benchmarks.fault_load.settings import Settings
 from benchmarks.fault_load.workload import (
     CANCELLATION_OFFSETS_SECONDS,
     LATE_VERSION,
+    RACING_VERSION,
     REVISED_VERSION,
     PlannedSession,
     plan_sessions,
@@ -126,6 +127,8 @@ class Owner:
         self._cancelled_ids: set[str] = set()
         self._late_submission_ids: set[str] = set()
         self._pending_revision_ids: set[str] = set()
+        self._racing_revision_ids: set[str] = set()
+        self.has_running_copy = False
         self._is_organizer = member < context.plan.organizer_count
 
     @property
@@ -170,7 +173,10 @@ class Owner:
                 if state.status == "open" and not state.has_input and state.id not in self._submitted_ids:
                     tasks.create_task(_attempt_request(self._submit_files(state.id)))
                 elif state.id in self._pending_revision_ids:
-                    tasks.create_task(_attempt_request(self._revise_input(state.id)))
+                    tasks.create_task(_attempt_request(self._revise_input(state.id, REVISED_VERSION)))
+                elif self._is_racing_revision_due(state):
+                    self._racing_revision_ids.add(state.id)
+                    tasks.create_task(_attempt_request(self._revise_input(state.id, RACING_VERSION)))
                 elif self._is_late_submission_due(state):
                     tasks.create_task(_attempt_request(self._submit_late_file(state.id)))
         if self._member not in self._context.plan.strategies:
@@ -188,6 +194,18 @@ class Owner:
         for state in unread[-1:] if is_burst_running else unread:
             if context.recorder.get_seconds() < deadline_seconds:
                 await self._read_answer(state)
+
+    def _is_racing_revision_due(self, state: ListedSession) -> bool:
+        """Once per process. A revision does not reach a running copy of the node, which may still deal."""
+        session = self._context.sessions[state.id]
+        return (
+            state.has_input
+            and state.status not in FINAL_STATUSES
+            and self._member in session.racing_members
+            and self._context.recorder.get_seconds() >= session.close_seconds
+            and state.id not in self._racing_revision_ids
+            and not self.has_running_copy
+        )
 
     def _is_late_submission_due(self, state: ListedSession) -> bool:
         """One member submits after the result. With `closes_at`, all correcting members submit after it."""
@@ -281,12 +299,12 @@ class Owner:
             await self._withdraw_input(session_id)
         self._submitted_ids.add(session_id)
 
-    async def _revise_input(self, session_id: str) -> None:
+    async def _revise_input(self, session_id: str, version: int) -> None:
         session = self._context.sessions[session_id]
         if session.number % 2:
             await self._withdraw_input(session_id)
         elif self._member in session.submitters:
-            await self._submit_file(session_id, REVISED_VERSION)
+            await self._submit_file(session_id, version)
         self._pending_revision_ids.discard(session_id)
 
     async def _submit_late_file(self, session_id: str) -> None:

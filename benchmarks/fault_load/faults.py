@@ -26,6 +26,11 @@ DURATION_RANGE_SECONDS = (0.5, 8.0)
 BRIEF_PAUSE_SHARE = 0.01
 BRIEF_PAUSE_SECONDS = 1.0
 """It starts at the close."""
+RUNNING_COPY = "running-copy"
+"""A second process runs on a copy of the node's directory."""
+RUNNING_COPY_SHARE = 0.003
+RUNNING_COPY_OFFSETS_SECONDS = (-5.0, 8.0)
+"""Its start and end, from the close."""
 ORGANIZER_OUTAGE = "organizer-off"
 ORGANIZER_OUTAGE_MARGIN_SECONDS = 5.0
 """The scheduling organizer stops this long before `closes_at`, and starts this long before the next wave."""
@@ -78,6 +83,11 @@ def plan_faults(settings: Settings, plan: ClusterPlan) -> list[Fault]:
         ):
             faults.append(Fault(close_seconds, close_seconds + BRIEF_PAUSE_SECONDS, member, "pause-brief"))
     for wave, mass_fault in enumerate(settings.mass_faults):
+        interval = [settings.get_close_seconds(wave) + offset for offset in RUNNING_COPY_OFFSETS_SECONDS]
+        copy_count = min(math.ceil(RUNNING_COPY_SHARE * len(members)), len(damaged_members))
+        faults += [
+            Fault(*interval, item, RUNNING_COPY) for item in generator.sample(damaged_members, copy_count)
+        ]
         if mass_fault == SUSTAINED_PAUSE:
             faults = _sustain_pause(settings, plan, wave, faults)
     faults = [fault for fault in faults if fault.member != settings.scheduling_organizer]

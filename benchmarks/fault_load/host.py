@@ -4,22 +4,28 @@ import asyncio
 import contextlib
 import math
 import os
+import re
 import shutil
 import signal
+import sys
 from collections.abc import Collection
 from pathlib import Path
 
 import aiohttp
+import msgspec
 
 from benchmarks.fault_load import record
 from benchmarks.fault_load.client import HostContext, Owner
-from benchmarks.fault_load.faults import Fault, get_faults_end_seconds, plan_faults
+from benchmarks.fault_load.faults import RUNNING_COPY, Fault, get_faults_end_seconds, plan_faults
+from peermean.api.config import load_config, save_config
 from peermean.cluster.nodes import ClusterNode
+from peermean.cluster.plan import LOOPBACK_HOST
 from peermean.cluster.processes import Cluster
 from peermean.errors import UnavailableError
 
 PROCESS_POLL_SECONDS = 0.05
 MAX_LOG_ERRORS_PER_NODE = 2
+DUPLICATE_KEY_ERROR = re.compile("another node has run with this member's key|two nodes run with one key")
 
 
 class Launcher:
@@ -59,10 +65,12 @@ class NodeDriver:
         self._recorder = context.recorder
         self._backup_directory = Path(f"{node.state_directory}.backup")
         shutil.rmtree(self._backup_directory, ignore_errors=True)  # A power loss may have damaged it.
+        self._is_copied = False
         self._start_owner()
 
     async def apply_faults(self, faults: list[Fault]) -> None:
-        """A pause ends early if another fault is due. Faults that ended before this call are skipped."""
+        """A pause or copy ends early if another fault is due. Faults that have already ended are skipped."""
+        self._is_copied = any(fault.kind == RUNNING_COPY for fault in faults)
         faults = [fault for fault in faults if fault.end_seconds > self._recorder.get_seconds()]
         if self._node.get_running_pid() is None:
             await self._launch_node()
@@ -71,6 +79,8 @@ class NodeDriver:
             await self._sleep_until(fault.start_seconds)
             if fault.kind == "backup":
                 await self._back_up_disk()
+            elif fault.kind == RUNNING_COPY:
+                await self._run_copy(min(fault.end_seconds, next_start_seconds))
             elif fault.kind.startswith("pause"):
                 await self._pause_node(fault.kind, min(fault.end_seconds, next_start_seconds))
             elif fault.kind != "old-disk" or self._backup_directory.exists():
@@ -91,6 +101,7 @@ class NodeDriver:
         if not self.has_all_answers:
             self._recorder.write_event(record.NodeError(self._member, "answers are missing at the timeout"))
         lines = self._node.log_file.read_text(errors="replace").splitlines()
+        lines = [line for line in lines if not (self._is_copied and DUPLICATE_KEY_ERROR.search(line))]
         for line in [line for line in lines if '"level": "error"' in line][:MAX_LOG_ERRORS_PER_NODE]:
             self._recorder.write_event(record.NodeError(self._member, line))
 
@@ -113,16 +124,50 @@ class NodeDriver:
 
     async def _back_up_disk(self) -> None:
         self._recorder.write_event(record.FaultStart(self._member, "backup"))
-        self._node.send_signal(signal.SIGSTOP)
-        await asyncio.sleep(10 * PROCESS_POLL_SECONDS)  # A write in progress ends before the copy.
-        shutil.rmtree(self._backup_directory, ignore_errors=True)
-        Path(self._node.state_directory).mkdir(0o700, exist_ok=True)  # It may have just been lost.
-        await asyncio.to_thread(
-            shutil.copytree, self._node.state_directory, self._backup_directory, copy_function=_copy_durably
-        )
-        self._node.send_signal(signal.SIGCONT)
+        await self._copy_disk(self._backup_directory)
         self._recorder.write_event(record.FaultEnd(self._member))
         self._owner.request_revisions()
+
+    async def _copy_disk(self, destination: Path) -> None:
+        self._node.send_signal(signal.SIGSTOP)
+        await asyncio.sleep(10 * PROCESS_POLL_SECONDS)  # A write in progress ends before the copy.
+        shutil.rmtree(destination, ignore_errors=True)
+        Path(self._node.state_directory).mkdir(0o700, exist_ok=True)  # It may have just been lost.
+        await asyncio.to_thread(
+            shutil.copytree, self._node.state_directory, destination, copy_function=_copy_durably
+        )
+        self._node.send_signal(signal.SIGCONT)
+
+    async def _run_copy(self, end_seconds: float) -> None:
+        """The copy only dials out. Its actions make the original's disk old, so they count as a disk loss."""
+        self._recorder.write_event(record.FaultStart(self._member, RUNNING_COPY))
+        self._owner.has_running_copy = True
+        config_file = Path(self._node.config_file).with_name("copy.toml")
+        config = msgspec.structs.replace(
+            load_config(Path(self._node.config_file)),
+            state_directory=config_file.with_suffix(""),
+            listen_address=None,
+            api_address=f"{LOOPBACK_HOST}:0",
+        )
+        config_file.unlink(missing_ok=True)
+        save_config(config, config_file)
+        await self._copy_disk(config.state_directory)
+        self._recorder.write_event(record.DiskLoss(self._member))
+        with config_file.with_suffix(".log").open("ab") as log_file:
+            process = await asyncio.create_subprocess_exec(
+                sys.executable, "-m", "peermean", "node", "run", "--config", config_file, stderr=log_file
+            )
+        try:
+            await self._sleep_until(end_seconds)
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+        if await process.wait() != -signal.SIGKILL:
+            self._recorder.write_event(record.NodeError(self._member, "the copy exited without a fault"))
+        self.stop_owner()
+        self._recorder.write_event(record.DiskLoss(self._member))
+        self._recorder.write_event(record.FaultEnd(self._member))
+        self._start_owner()
 
     async def _restart_node(self, fault: Fault) -> None:
         self._check_process()

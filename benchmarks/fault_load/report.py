@@ -8,7 +8,7 @@ from benchmarks.fault_load import record
 from benchmarks.fault_load.availability import Availability
 from benchmarks.fault_load.faults import get_faults_end_seconds
 from benchmarks.fault_load.replay import Interval, Replay
-from benchmarks.fault_load.workload import REVISED_VERSION
+from benchmarks.fault_load.workload import RACING_VERSION, REVISED_VERSION
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, find_slot_number
 from peermean.protocol.sessions.outcome import decode_outcome
 
@@ -43,6 +43,7 @@ def build_report(replay: Replay, availability: Availability) -> dict[str, Any]:
         "faults": faults,
         "replies": _count_replies(replay),
         "inputs_revised_between_backup_and_restore": _count_stale_inputs(replay),
+        "revisions_after_close_seconds": _count_racing_revisions(replay),
         "lanes": _count_figures(replay),
         "seconds_after_faults": round(last_seconds - get_faults_end_seconds(replay.settings), 1),
     }
@@ -128,6 +129,22 @@ def _count_stale_inputs(replay: Replay) -> Counter[str]:
                 revisions[member].clear()
             case record.FaultStart(member, "old-disk"):
                 counters += revisions[member]
+    return counters
+
+
+def _count_racing_revisions(replay: Replay) -> Counter[str]:
+    versions: dict[tuple[int, str], int] = {}
+    counters: Counter[str] = Counter()
+    for event in replay.events:
+        match event:
+            case record.SubmissionRequest(member, session_id, version):
+                versions[member, session_id] = version
+            case record.SubmissionReply(member, session_id) if versions[member, session_id] == RACING_VERSION:
+                counters[f"correction {event.http_status}"] += 1
+            case record.Withdrawal(_, session_id) if (
+                event.seconds >= replay.sessions[session_id].close_seconds
+            ):
+                counters["withdrawal 200" if event.is_acknowledged else "withdrawal sent"] += 1
     return counters
 
 

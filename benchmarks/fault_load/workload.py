@@ -20,6 +20,8 @@ LATE_VERSION = 2
 """The version of a file that is submitted after the close."""
 REVISED_VERSION = 3
 """The version of a file that is submitted after a backup."""
+RACING_VERSION = 4
+"""The version of a file that is submitted at the close, or when a node returns during the session."""
 CORRECTING_SHARE = 0.03
 INSUFFICIENT_INPUT_COUNT = 4
 CHEATING_ORGANIZER_SESSION_COUNT = 2
@@ -44,6 +46,11 @@ class PlannedSession:
     submitters: frozenset[int]
     correcting_members: list[int]
     """They submit two files. The first of them submits a third after the close, and the last withdraws."""
+
+    @property
+    def racing_members(self) -> list[int]:
+        """They correct or withdraw their input after `close_seconds`."""
+        return self.correcting_members[1:-1:3]
 
     @cached_property
     def document(self) -> bytes:
@@ -73,6 +80,7 @@ def plan_sessions(settings: Settings) -> list[PlannedSession]:
     for wave in range(settings.waves):
         planner.add_burst(wave)
         planner.add_probes(wave)
+    planner.add_shared_lane_probes()
     return planner.sessions
 
 
@@ -121,6 +129,14 @@ class _SessionPlanner:
         self._add_session(wave, "scheduled", "scheduled", organizer=settings.scheduling_organizer)
         fields = {"mode": "protected", "grace_seconds": settings.grace_seconds}
         self._add_session(wave, "long grace", "long grace", fields=fields)
+
+    def add_shared_lane_probes(self) -> None:
+        """Add one session per wave. Their catalogs share only the first lane, whose costs never change."""
+        market = self._create_probe_market("shared lane", "shared lane")
+        shared_name, *other_names = market.lane_names
+        for wave in range(self._settings.waves):
+            names = [shared_name, *(f"{name}{wave}" for name in other_names)]
+            self._add_session(wave, "shared lane", "shared lane", replace(market, lane_names=names))
 
     def _add_session(
         self, wave: int, kind: str, topic: str, market: Market | None = None, **changes: Any

@@ -147,8 +147,8 @@ def test_run_passes_and_reports_what_it_exercised(records):
     close_seconds = select_events(records[0], record.Closed)[0].seconds
     partitions = [Partition(0.0, 0.1, (0,)), Partition(close_seconds, close_seconds, (0,))]
     report = build_report(replay, Availability(replay, partitions))
-    assert report["sessions"] == 16
-    assert report["done"] >= 12
+    assert report["sessions"] == 17
+    assert report["done"] >= 13
     assert report["refused"]
     assert report["faults"].keys() == {"backup", "old-disk", "kill", "power-loss", "partition"}
     assert report["faults"]["partition"] == {"total": MEMBER_COUNT, "while_running": MEMBER_COUNT // 2}
@@ -300,11 +300,16 @@ def test_exclusion_is_reported_only_within_the_grace_period(records, pause_secon
     assert ("grace" in {violation.check for violation in list_violations(replay)}) == is_reported
 
 
-def test_exposure_below_the_number_of_counted_sessions_is_reported(records):
+@pytest.mark.parametrize("kind", ["unchanged costs", "shared lane"])
+def test_exposure_below_the_number_of_counted_sessions_is_reported(records, kind):
     replay = Replay(records)
     earlier_id = get_organizer_result(records).session_id
-    session_id = next(key for key in replay.sessions if key != earlier_id)
-    replay.sessions[earlier_id].kind = replay.sessions[session_id].kind = "unchanged costs"
+    session_id = next(
+        key
+        for key, session in replay.sessions.items()
+        if key != earlier_id and session.market.get_submission(0).present[0]
+    )
+    replay.sessions[earlier_id].kind = replay.sessions[session_id].kind = kind
     status = record.Status(0, earlier_id, "done", None, True, is_counted=True)
     reply = record.SubmissionReply(0, session_id, 200, None, used_count=2)
     replay.events = select_events(replay.events, record.Start | record.Announced)
@@ -337,7 +342,7 @@ def test_schedule_has_every_fault_kind_and_keeps_lost_disks_within_the_bound():
     plan = settings.plan
     schedule = faults.plan_faults(settings, plan)
     expected_kinds = {"pause", "pause-brief", "backup", faults.ORGANIZER_OUTAGE, *faults.SHARES_PER_WAVE}
-    expected_kinds |= faults.MASS_FAULT_SHARES.keys() - {"none"}
+    expected_kinds |= faults.MASS_FAULT_SHARES.keys() - {"none"} | {faults.RUNNING_COPY}
     assert {fault.kind for fault in schedule} == expected_kinds
     assert max(fault.end_seconds for fault in schedule) <= faults.get_faults_end_seconds(settings)
     faulty = {fault.member for fault in schedule if fault.kind.endswith("disk")}.union(plan.strategies)
