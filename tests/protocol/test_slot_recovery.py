@@ -68,3 +68,18 @@ def test_certified_member_that_restarts_a_second_after_everybody_else_is_counted
     simulation.call_later(1.5, lambda: simulation.restart(late_member))
     assert_all_counted(sessions)
     assert get_slot_number(sessions[0]) == 0
+
+
+def test_member_without_an_entry_at_a_restart_of_everybody_is_counted_in_a_retry():
+    simulation, slow_member = create_simulation(), 5
+    sessions = create_sessions(simulation, 1)
+    stop_dropping = simulation.drop_frames(
+        lambda source, _, data: (source, describe_frame(data)[0]) == (slow_member, "EntryRequest")
+    )
+    sessions[0].close()
+    simulation.run_for(0.2)
+    for member in MEMBERS:
+        simulation.restart(member)
+    stop_dropping()
+    assert_all_counted(sessions)
+    assert get_slot_number(sessions[0]) == 1

@@ -51,18 +51,18 @@ class GracePeriod:
         """`downtime_seconds` is the shortest time for which a member without an entry has been down."""
         if self.attempt_seconds < self.duration_seconds:
             return downtime_seconds < self.get_closed_seconds() + self.duration_seconds
-        return self.is_extended and not _find_missed_members(manifest) <= self.missed_members
+        return self.is_extended and not find_missed_members(manifest) <= self.missed_members
 
     def record_deferral(self, manifest: Manifest) -> float:
         """Return the seconds until the next attempt."""
         if self.is_extended:
-            self.missed_members |= _find_missed_members(manifest)
+            self.missed_members |= find_missed_members(manifest)
         closed_seconds = self.get_closed_seconds()
         remaining_seconds = self.duration_seconds + RETRY_DELAY_SECONDS - closed_seconds  # Clocks differ.
         return max(min(closed_seconds / 2, remaining_seconds, MAX_DEFERRAL_SECONDS), RETRY_DELAY_SECONDS)
 
 
-def _find_missed_members(manifest: Manifest) -> set[int]:
+def find_missed_members(manifest: Manifest) -> set[int]:
     """Return the members that `manifest` lacks, although they are neither down nor accused."""
     columns = manifest.columns
     return set(np.flatnonzero(~manifest.input_mask).tolist()).difference(

@@ -18,13 +18,13 @@ from msgspec.structs import replace
 from peermean.decoding import decode_peer_data
 from peermean.protocol.chain.checkpoint import ChainRecord
 from peermean.protocol.chain.eligibility import Eligibility
-from peermean.protocol.chain.grace import MAX_IN_SLOT_GRACE_SECONDS, GracePeriod
+from peermean.protocol.chain.grace import MAX_IN_SLOT_GRACE_SECONDS, GracePeriod, find_missed_members
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT, encode_sessions
 from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.core.step import Context
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.manifest.planning import RETRY_ABSENT_SHARE, create_retry
+from peermean.protocol.manifest.planning import RETRY_ABSENT_SHARE, TOLERATED_LOSS_SHARE, create_retry
 from peermean.protocol.phases.composition.messages import Composition
 from peermean.protocol.sessions.announcement import verify_close
 from peermean.protocol.sessions.registry import Registry
@@ -51,7 +51,10 @@ class SlotRules:
         registry: Registry,
         eligibility: Eligibility,
         get_grace_period: Callable[[bytes], GracePeriod],
+        is_resumed: bool,
     ) -> None:
+        self.is_resumed = is_resumed
+        """Whether this member has restarted during the slot."""
         self._context = context
         self._registry = registry
         self._eligibility = eligibility
@@ -79,6 +82,10 @@ class SlotRules:
     def complete_manifest(self, manifest: Manifest, downtime_seconds: float, is_first_view: bool) -> Manifest:
         if not manifest.is_retry and not self._is_composition_allowed():
             manifest = create_retry(manifest.roster, manifest.coordinator, entry_count=None)
+        # After a restart of many, those that had no entry yet can deal only in another slot.
+        missed_members = find_missed_members(manifest) if self.is_resumed and not manifest.is_retry else ()
+        if missed_members and len(missed_members) > TOLERATED_LOSS_SHARE * manifest.entry_count:
+            manifest = create_retry(manifest.roster, manifest.coordinator, manifest.entry_count)
         deferred_ids = [
             session_id
             for session_id, period in self.grace_periods.items()

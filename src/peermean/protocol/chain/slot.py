@@ -84,7 +84,11 @@ class Slot(Endpoint):
         choose_composition = partial(environment.queue.choose_composition, eligibility)
         self.exchange = self.exchange_class(self.context, choose_composition, self.update_state)
         self.rules = SlotRules(
-            self.context, environment.registry, eligibility, environment.queue.get_grace_period
+            self.context,
+            environment.registry,
+            eligibility,
+            environment.queue.get_grace_period,
+            is_resumed=bool(self.exchange.proposals),
         )
         self.agreement = self.agreement_class(
             self.context, self.rules, partial(environment.on_decision, number)
@@ -94,7 +98,6 @@ class Slot(Endpoint):
         self._refusals: list[SessionProgress] = []
         self._awaited_composition: Composition | None = None
         self._has_contributed = False
-        self._is_resumed = bool(self.exchange.proposals)
 
     @property
     def composition(self) -> Composition:
@@ -206,9 +209,7 @@ class Slot(Endpoint):
     def _start_grace_period(self, instance: Instance) -> None:
         periods = self.rules.grace_periods.values()
         grace_seconds = min(max(period.duration_seconds for period in periods), MAX_IN_SLOT_GRACE_SECONDS)
-        if (
-            self._is_resumed
-        ):  # Others may be restarting too, and their neighbors have forgotten their entries.
+        if self.rules.is_resumed:  # Others may be restarting too, and only they still have their entries.
             grace_seconds = MAX_IN_SLOT_GRACE_SECONDS
         # An attempt in the extension may be the last, so it also awaits slow members that appear down.
         closed_seconds = min(0.0 if period.is_extended else period.attempt_seconds for period in periods)
