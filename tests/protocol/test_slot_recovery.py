@@ -10,6 +10,7 @@ from tests.protocol.chain_support import (
     assert_all_counted,
     create_sessions,
     create_simulation,
+    filter_frames,
     get_slot_leader,
     get_slot_number,
 )
@@ -83,3 +84,17 @@ def test_member_without_an_entry_at_a_restart_of_everybody_is_counted_in_a_retry
     stop_dropping()
     assert_all_counted(sessions)
     assert get_slot_number(sessions[0]) == 1
+
+
+def test_later_coordinator_repeats_a_retry_without_waiting_for_reports(monkeypatch):
+    simulation = create_simulation()
+    sessions = create_sessions(simulation, 1)
+    filter_frames(simulation, monkeypatch, lambda _, __, name, ___: name == "Report")
+    sessions[0].close()
+    wait_for_dealing(simulation, MEMBERS)
+    node = simulation.nodes[get_slot_leader(simulation, 0, "manifest")]
+    node.execute(node.host, node.engine.chain.head.agreement.handle_dispute)
+    simulation.pause(node.index)
+    simulation.run_until(lambda: simulation.nodes[1].engine.chain.head.number == 1)
+    monkeypatch.undo()
+    assert_all_counted(sessions, simulation.list_live_members())

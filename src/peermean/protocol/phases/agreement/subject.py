@@ -14,7 +14,7 @@ from peermean.protocol.consensus.subject import Subject
 from peermean.protocol.core.quorum import MemberMask, QuorumCertificate
 from peermean.protocol.core.step import Callback, Context, ProtocolViolationError
 from peermean.protocol.manifest.encoding import decode_manifest, encode_manifest
-from peermean.protocol.manifest.model import Manifest
+from peermean.protocol.manifest.model import Manifest, Retry
 from peermean.protocol.manifest.planning import create_retry
 from peermean.protocol.phases.agreement.phase import ManifestAgreement
 from peermean.protocol.phases.agreement.validation import ManifestValidator
@@ -52,6 +52,8 @@ class SlotAgreement(Subject[Manifest]):
         self.agreement: ManifestAgreement | None = None
         self.is_disputed = False
         self._is_instance_overdue = False
+        self._earlier_retry: Retry | None = None
+        """That of an earlier view. Collecting the reports of an interrupted dealing again rarely succeeds."""
         self._propose: Callable[[bytes | None], None] | None = None
         self._pending_validation: Callback | None = None
 
@@ -130,7 +132,9 @@ class SlotAgreement(Subject[Manifest]):
         context, propose = self.context, self._propose
         if propose is None:
             return
-        if self.agreement is not None and not self.is_disputed:
+        if (retry := self._earlier_retry) is not None:
+            propose(self.encode_proposal(create_retry(context.roster, context.own_index, retry.entry_count)))
+        elif self.agreement is not None and not self.is_disputed:
             self.agreement.plan_manifest(lambda manifest: propose(self.encode_proposal(manifest)))
         elif self.is_disputed or self._is_instance_overdue:
             propose(self.encode_proposal(create_retry(context.roster, context.own_index, entry_count=None)))
@@ -144,6 +148,7 @@ class SlotAgreement(Subject[Manifest]):
         if not self.rules.is_allowed(manifest):
             self._pending_validation = partial(self._validate_record, manifest, on_valid)
         elif manifest.is_retry:
+            self._earlier_retry = manifest.columns.retry
             on_valid()
         elif self.agreement is not None:
             self.agreement.validate_entries(manifest, vote_unless_disputed)
