@@ -56,6 +56,18 @@ zstd finds repeated bytes, but a cost that moved by 2% repeats none. `storage/co
 
 The price is CPU. Archiving takes 8 to 9 ms per session on a loaded host, about twice as much. A pass therefore moves 8 sessions, unless the backlog is large.
 
+The attempt to return to 4 ms failed, because no part dominates: SQL, encoding, decompressing bases and verifying each take 10 to 30%, and each large saving costs bytes.
+Concurrent runs at a load of 80, with 900 served lanes:
+
+| Change | CPU per session, ms | KB per session | Verdict |
+|---|---|---|---|
+| No planning for retained sessions, fewer sorts and searches, a second encoding only for repeated rows, level 3, batches of 16; with the new repeat filters | 10.3 to 8.8 | | Kept, except for the batches |
+| zstd level 3 instead of 6; level 1 | -0.4; -0.8 | +0.1; +1.2 | Level 3 |
+| Batches of 16 instead of 8 | -0.5 | 0 | Rejected: it doubles an idle pass, and sustained load has larger batches anyway |
+| Every 8th version as the base of the next 7 | -0.6 | +4.3 | Rejected |
+| Pages of 2 KB | -0.6 | +1.0 | Rejected |
+| A cache of 600 bases across commits | -0.7 | 0 | Rejected: over 10 MB of memory |
+
 ## CPU
 
 An outcome is stored without its catalog and history, and a history has one copy, so finishing a session writes about 20 KB instead of 146.
@@ -104,12 +116,37 @@ Three of those verdicts missed the goals, and were revised. Times are from a hos
 
 Deriving only the requested lane was the first plan. It cannot reach 50 ms: a lane's position depends on the classes of all lanes, so each period needs the history (1.3 ms),
 the classes (1.1), the reads (1.2) and numpy's overhead for one class (1.4). Storing every result's figures would exceed the goal for bytes.
-The figures are precomputed only once the owner has requested a comparison, because even looking for work took 0.7 ms per node and session in a burst.
-So the very first history takes 180 ms. Precomputation also waits for the archive's repair, since each read of a lost value restarts the node.
+The figures were precomputed only once the owner had requested a comparison, because even looking for work took 0.7 ms per node and session in a burst.
+So the very first history took 180 ms.
+
+That cache file and its background task are gone. A session's history already has the layout and the opened classes, so the figures now come with it, and
+each topic's last 13 stay in the store's log, at 42 KB each. That adds 1.9 ms to the history's 2.7 to 4.4 at a load of 100, of which the margins take half.
+
+- **Figures in every history record** were not built. Members must agree on that record, and means, margins and counts need an estimated 7 KB per session.
+- **Ranks and prices** took 32 and 21 ms to decode, so their figures are stored at the first request. So are those of a topic's first period.
+- **An old result** is derived by column, without an object per lane. A process's first comparison takes 20 ms more than its second, 7 of them to compile lane statements. No warm-up hides that now.
 
 Verifying the archive took 25 CPU-seconds after each start, and takes 49 with the smaller pages and the new indexes. It now runs weekly, never in the first 10 minutes,
 and sleeps in SQLite's progress handler: 12% of a core, and the event loop was at most 9 ms late. An archive under 20 MB, or a store with a lost key, is still verified after each start.
 Verifying in slices was not built, because SQLite's integrity check has none. Nothing is archived during the 7 minutes.
+
+## The repeat check
+
+The first exact submission after a start loaded every summary: about a minute and 675 MB at 150,000 sessions of 900 lanes (computed). Now the archiver appends each summary
+to a stored filter, in the transaction that drops it from the log. A check reads the filters, 256 KB at a time, and then only their candidates.
+
+| Option | Verdict |
+|---|---|
+| Only the newest summaries, or samples of old ones | Not built. One equal cost on the only shared lane is a repeat, so every record matters |
+| An index by lane and cost | Not built. It takes 900 random inserts and an estimated 10 KB per session |
+| Stored filters with 255 buckets | An estimated 2.1 KB per session, which exceeds the goal for bytes |
+| 15 buckets of 0.3% | Up to 4.3 candidates per repeat, where the test allows 3 |
+| 31 buckets of 0.21%, of which a cost matches two | Chosen. An unrelated cost matches with a probability of 6% |
+
+The scan is still linear in time, but not in memory or in its longest step. An earlier summary that shares only one lane costs a read in 6% of cases.
+
+- **A false 0.4 KB per session:** the benchmark gave all topics equal summaries, which zstd found within a filter. Each topic now has its own.
+- **A missed repeat:** a withdrawal reset the revision in a summary's key, so the filter in memory kept the withdrawn data and never loaded the next submission. The key now ends with a digest of the data.
 
 ## Outcomes that are fetched while the totals are in transit
 
@@ -150,7 +187,6 @@ The test of archived sessions failed once after SIGKILL. Two differences were th
 - The checks end with the last skipped announcement. Up to 256 outcomes per organizer can then be uncharged. A cheating organizer's second announcement
   hides the real one until forks have spread. Both windows also exist without skipping.
 - Sessions that finished before the upgrade are in no checkpoint, so an empty disk still fetches them in order.
-- The first exact submission after a start loads every summary into the repeat filter, at 0.24 ms each, or 0.34 to read one of 900 lanes. It yields to the event loop, and the filter's memory is linear.
 - The first run at 150,000 sessions showed 70 MB of memory and 100 MB per checkpoint. Its generator had put two keys per session under a prefix that is never archived.
   A new kind of per-session key needs its prefix in `node/archiver.py`.
 - Linux's `write_bytes` counted 5 MB for a small session whose write calls had 0.85 MB, probably because it counts each dirtied large folio whole. The benchmark counts the calls' bytes.

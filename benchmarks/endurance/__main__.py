@@ -8,6 +8,7 @@ share hard links to the archive, which they only read: too few sessions run for 
 """
 
 import argparse
+import contextlib
 import json
 import shutil
 import signal
@@ -19,16 +20,19 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import httpx
+import msgspec
+import numpy as np
 import psutil
 
-from benchmarks.endurance.past import archive_all_sessions, store_latest_figures, write_past
+from benchmarks.endurance.past import archive_all_sessions, write_past
 from peermean.cluster.plan import create_plan
 from peermean.cluster.processes import create_cluster
+from peermean.errors import ConflictError
 from peermean.node.archiver import INTERVAL_SECONDS, MIN_BATCH_SESSION_COUNT, RETAINED_SESSION_COUNT
+from peermean.statistics.submission import Submission
 from peermean.storage.database import DATABASE_FILE_NAME
 from peermean.storage.store import CHECKPOINT_DELAY_SECONDS
 from peermean.storage.store_format import ARCHIVE_FILE_NAMES
-from peermean.storage.topic_cache import CACHE_FILE_NAME
 from peermean.testing.freight import generate_market
 
 MEASURED_INDEX = 1
@@ -81,7 +85,7 @@ def measure_requests(node, lane):
             "comparison of an old result": f"/v1/sessions/{old_id}/comparison",
             "comparison of the latest result": f"/v1/sessions/{latest_id}/comparison",
             "history of a lane": f"/v1/history?topic=topic-3&periods=12&lane={lane}",
-            "history without stored figures": f"/v1/history?topic=topic-0&periods=12&lane={lane}",
+            "history of all lanes": "/v1/history?topic=topic-4&periods=12",
             "outcome": f"/v1/sessions/{old_id}/outcome",
         }
         for name, path in paths.items():
@@ -98,34 +102,68 @@ def measure_health_response_size(node):
     return len(b"\r\n".join(lines))
 
 
+@contextlib.contextmanager
+def poll_health(node, name):
+    """Yield the growing list of latencies, and print the longest ones at the end."""
+    latencies, has_ended = [], threading.Event()
+
+    def send_requests():
+        with open_http_client(node) as http:
+            while not has_ended.wait(0.005):
+                latencies.append(http.get("/health").elapsed.total_seconds())
+
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(send_requests)
+        try:
+            yield latencies
+        finally:
+            has_ended.set()
+    future.result()
+    print_figure(
+        f"longest health checks during {name}, ms", [round(1000 * item) for item in sorted(latencies)[-5:]]
+    )
+
+
+def measure_exact_submissions(cluster, node, period):
+    """Submit new costs twice, and then the costs of an archived session."""
+    client, process = node.create_client(), psutil.Process(node.get_running_pid())
+    lanes = msgspec.to_builtins(list(period.spec.catalog))
+    session_id = (
+        cluster.nodes[0]
+        .create_client()
+        .create_session({"topic": "exact", "period": "1", "mode": "exact", "lanes": lanes})
+    )
+    client.wait_for_announcement(session_id, 60)
+    stored, start_bytes = Submission.from_bytes(period.submission), process.memory_info().rss
+    with poll_health(node, "exact submissions"):
+        for seed, (name, deviation) in enumerate([("first", 0.02), ("second", 0.02), ("repeated", 0)]):
+            factors = np.random.default_rng(seed).lognormal(0, deviation, len(lanes))
+            costs = np.clip((stored.costs * factors).astype(np.int64), *period.spec.bounds)
+            start_seconds, is_accepted = time.monotonic(), False
+            with contextlib.suppress(ConflictError):
+                is_accepted = bool(client.submit_input(session_id, Submission(stored.present, costs)))
+            assert is_accepted == bool(deviation)
+            print_figure(f"{name} exact submission, ms", round(1000 * (time.monotonic() - start_seconds)))
+    print_figure("memory added by them, MB", round((process.memory_info().rss - start_bytes) / 1e6, 1))
+    cluster.nodes[0].create_client().cancel_session(session_id)
+    time.sleep(CHECKPOINT_DELAY_SECONDS + 1)
+
+
 def measure_small_sessions(cluster, node):
     """Each session gets its own checkpoint, as at one session in a few minutes.
 
     The bytes are those of all write calls, to sockets too, except the answers to the health checks.
     `write_bytes` counts each dirtied folio whole.
     """
-    process, has_ended = psutil.Process(node.get_running_pid()), threading.Event()
-
-    def list_latencies():
-        with open_http_client(node) as http:
-            return [
-                http.get("/health").elapsed.total_seconds() for _ in iter(lambda: has_ended.wait(0.005), True)
-            ]
-
-    with ThreadPoolExecutor(1) as executor:
-        latencies, start_bytes = executor.submit(list_latencies), process.io_counters().write_chars
-        try:
-            for number in range(MIN_BATCH_SESSION_COUNT):
-                run_small_session(cluster, number)
-                time.sleep(CHECKPOINT_DELAY_SECONDS + 1)
-        finally:
-            has_ended.set()
-    health_bytes = len(latencies.result()) * measure_health_response_size(node)
+    process = psutil.Process(node.get_running_pid())
+    start_bytes = process.io_counters().write_chars
+    with poll_health(node, "small sessions") as latencies:
+        for number in range(MIN_BATCH_SESSION_COUNT):
+            run_small_session(cluster, number)
+            time.sleep(CHECKPOINT_DELAY_SECONDS + 1)
+    health_bytes = len(latencies) * measure_health_response_size(node)
     written_bytes = process.io_counters().write_chars - start_bytes - health_bytes
     print_figure("written per small session, MB", round(written_bytes / MIN_BATCH_SESSION_COUNT / 1e6, 2))
-    print_figure(
-        "longest health checks, ms", [round(1000 * item) for item in sorted(latencies.result())[-5:]]
-    )
 
 
 def measure_empty_disk(cluster, node):
@@ -146,14 +184,12 @@ def measure_empty_disk(cluster, node):
 
 
 def measure_store(plan, directory, options):
-    """Return a lane of the latest period."""
+    """Return the latest period."""
     archived_count = options.sessions - RETAINED_SESSION_COUNT
-    write_past(plan, directory, options.sessions, options.lanes, options.submitted_lanes)
-    lane = store_latest_figures(plan, directory)
+    period = write_past(plan, directory, options.sessions, options.lanes, options.submitted_lanes)
     size = sum((directory / name).stat().st_size for name in ARCHIVE_FILE_NAMES)
     print_figure("stored per session, KB", round(size / archived_count / 1000, 1))
-    print_figure("cached figures, MB", round((directory / CACHE_FILE_NAME).stat().st_size / 1e6, 1))
-    return lane
+    return period
 
 
 def measure_empty_node_memory(plan, directory):
@@ -170,7 +206,7 @@ def measure_cluster(plan, directory, options):
     empty_memory = measure_empty_node_memory(plan, directory / "empty")
     cluster = create_cluster(directory / "cluster", plan)
     node = cluster.nodes[MEASURED_INDEX]
-    lane = measure_store(plan, Path(node.state_directory), options)
+    period = measure_store(plan, Path(node.state_directory), options)
     shared_directory = shutil.copytree(node.state_directory, directory / "shared")
     archive_all_sessions(plan, shared_directory)
     for other_directory in (Path(item.state_directory) for item in cluster.nodes if item is not node):
@@ -186,7 +222,8 @@ def measure_cluster(plan, directory, options):
         print_figure(
             "memory above an empty node's, MB", round((process.memory_info().rss - empty_memory) / 1e6, 1)
         )
-        measure_requests(node, lane)
+        measure_requests(node, period.spec.lane_names[0])
+        measure_exact_submissions(cluster, node, period)
         measure_small_sessions(cluster, node)
         measure_empty_disk(cluster, node)
     finally:

@@ -10,6 +10,7 @@ import json
 import random
 from pathlib import Path
 from typing import NamedTuple
+from unittest import mock
 
 import numpy as np
 from msgspec.structs import replace
@@ -18,8 +19,7 @@ from peermean.crypto.multisignatures import aggregate_signatures
 from peermean.node.archiver import Archiver
 from peermean.node.host import NodeHost
 from peermean.node.node import SOFTWARE_VERSION
-from peermean.node.result_figures import STORED_PERIOD_COUNT, extract_figures
-from peermean.node.session_index import create_row, read_recent_records
+from peermean.node.result_figures import STORED_PERIOD_COUNT, FigureCache
 from peermean.protocol.chain.checkpoint import ChainRecord, Checkpoint, SequenceRange
 from peermean.protocol.chain.replica import NumberedDecision
 from peermean.protocol.consensus.decision import Decision, compute_value_digest, compute_vote_statement
@@ -36,21 +36,22 @@ from peermean.protocol.phases.certification.messages import ResultCertificate, c
 from peermean.protocol.phases.composition.messages import Composition
 from peermean.protocol.sessions.announcement import sign_announcement, sign_close
 from peermean.protocol.sessions.history import HistoryRecord, HistoryStore
-from peermean.protocol.sessions.outcome import Outcome, compute_result, describe_outcome, read_announcement
+from peermean.protocol.sessions.outcome import Outcome, describe_outcome
 from peermean.protocol.sessions.outcome_store import OutcomeStore
 from peermean.protocol.sessions.registry import Registry
 from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.statistics.differencing import summarize_submission
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec, decode_spec, encode_spec
+from peermean.statistics.submission import Submission
 from peermean.storage.archive_file import SERIES_LENGTH
+from peermean.storage.compression import Codec
 from peermean.storage.migrations import open_database
-from peermean.storage.session_table import SessionFilter
 from peermean.storage.store import Store
-from peermean.storage.topic_cache import TopicCache
 from peermean.testing.freight import generate_market
 from peermean.testing.topic import Topic
 
 TOPIC_COUNT = 40
+CODEC_RESULT_COUNT = 3000
 ABSENT_SHARE = 0.05
 REPLACED_LANE_SHARE = 0.01
 
@@ -61,7 +62,6 @@ class Period(NamedTuple):
     previous_history: bytes
     history: bytes
     submission: bytes
-    summary: bytes
 
 
 def run_cycle(roster, lane_count, submitted_lane_count, period_count):
@@ -102,7 +102,6 @@ def run_cycle(roster, lane_count, submitted_lane_count, period_count):
                 previous_history,
                 topic.history,
                 submission.to_bytes(),
-                summarize_submission(spec, submission),
             )
         )
     return periods
@@ -115,11 +114,12 @@ class PastWriter:
         self._identities = [plan.get_identity(index) for index in range(plan.node_count)]
         host = self._host = NodeHost(roster, store, scheduler=None, send_frame=None)
         self._registry, self._histories = Registry(roster, host), HistoryStore(host, (), lambda: None)
-        self.outcomes = OutcomeStore(roster, host, self._registry, self._histories)
+        self._outcomes = OutcomeStore(roster, host, self._registry, self._histories)
+        self._figures = FigureCache(None, store, SOFTWARE_VERSION)
         self._submissions = SubmissionStore(host, roster)
         self._submissions.migrate_locks(self._registry)
 
-    def write_slot(self, number, period):
+    def write_slot(self, number, period, stores_figures):
         """Write one session of each topic."""
         roster, consensus_id = self._roster, compute_consensus_id(self._roster, number)
         period_name = str(np.datetime64("2020-01-01") + number)
@@ -142,7 +142,9 @@ class PastWriter:
                 number,
             )
             self._registry.finish_session(record, refusal=None)
-            self.outcomes.add_outcome(record, verified)
+            self._outcomes.add_outcome(record, verified)
+            if stores_figures:
+                verified.compute_summary(roster, listener=self._figures.create_writer)
             self._histories.add_history(
                 record.topic, HistoryRecord(verified.find_history_rank(roster), period.history)
             )
@@ -173,7 +175,13 @@ class PastWriter:
         self._store.write(f"node/checked-files/{record.session_id[:16].hex()}", record.session_id[16:])
         self._store.write(f"node/approved-terms/{spec.topic:32}/{record.session_id[:16].hex()}", b"1")
         self._host.write(f"submission/{record.session_id.hex()}", period.submission)
-        self._submissions._write_lock(record, period.summary, allow_repeat=False)
+        # Equal summaries would compress in the repeat filters, so each topic has the costs on other lanes.
+        submission = Submission.from_bytes(period.submission)
+        submission.costs[submission.present] = np.roll(
+            submission.costs[submission.present], sequence % TOPIC_COUNT
+        )
+        summary = summarize_submission(spec, submission)
+        self._submissions._write_lock(record, summary, allow_repeat=False)
         history = history_id * bool(period.previous_history), period.previous_history, sequence // TOPIC_COUNT
         return record, announcement, SessionProgress(record.session_id, *history, period.opening)
 
@@ -183,6 +191,7 @@ class PastWriter:
 
 
 def write_past(plan, directory: Path, session_count, lane_count, submitted_lane_count):
+    """Return the last period."""
     slot_count = session_count // TOPIC_COUNT
     periods = run_cycle(plan.roster, lane_count, submitted_lane_count, min(slot_count, SERIES_LENGTH))
 
@@ -190,14 +199,19 @@ def write_past(plan, directory: Path, session_count, lane_count, submitted_lane_
         store = Store(open_database(directory), on_corruption=print)
         writer, archiver = PastWriter(plan, store), Archiver(store)
         for number in range(slot_count):
-            writer.write_slot(number, periods[number % len(periods)])
+            writer.write_slot(
+                number, periods[number % len(periods)], number >= slot_count - STORED_PERIOD_COUNT
+            )
             store.call_when_durable((is_durable := asyncio.Event()).set)
             await is_durable.wait()
             await archiver.archive_sessions([plan.roster])
         writer.write_decision(slot_count)
         await store.close()
 
-    asyncio.run(write_slots())
+    # The topics have equal values, so one codec for all commits saves time.
+    with mock.patch("peermean.storage.archive.Codec", return_value=Codec(CODEC_RESULT_COUNT)):
+        asyncio.run(write_slots())
+    return periods[(slot_count - 1) % len(periods)]
 
 
 def archive_all_sessions(plan, directory: Path):
@@ -207,27 +221,3 @@ def archive_all_sessions(plan, directory: Path):
         await store.close()
 
     asyncio.run(run_archiver())
-
-
-def store_latest_figures(plan, directory: Path):
-    """Fill the cache as a running node does, except for topic 0. Return the last session's first lane."""
-
-    async def derive_figures():
-        store, cache = (
-            Store(open_database(directory), on_corruption=print),
-            TopicCache(directory, SOFTWARE_VERSION),
-        )
-        outcomes = PastWriter(plan, store).outcomes
-        rows = [
-            create_row(plan.roster, record) for record in read_recent_records(store, plan.roster, "finished")
-        ]
-        rows += store.archive.select_sessions(SessionFilter(TOPIC_COUNT * STORED_PERIOD_COUNT - len(rows)))
-        for row in sorted(rows):
-            result = compute_result(plan.roster, outcome := outcomes.read_outcome(row.id))
-            if row.topic != "topic-0":
-                figures = extract_figures(result, decode_encoded_spec(read_announcement(outcome)[1]))
-                cache.write_value(row.topic, row.id, figures.encode_tables())
-        await store.close()
-        return result.lanes[0].lane
-
-    return asyncio.run(derive_figures())

@@ -146,3 +146,15 @@ def test_correction_under_another_roster_version_moves_the_lock_to_the_new_data(
     with pytest.raises(ConflictError, match="mostly repeats the submission to session 01"):
         save_submission(new_version, 3, data_index=2)
     save_submission(new_version, 3, data_index=0)
+
+
+def test_data_submitted_after_a_withdrawal_is_locked(simulation):
+    market = generate_market(3, 20, seed=1, dense=True)
+    store, spec = SubmissionStore(simulation.nodes[MEMBER].host, simulation.roster), create_spec(market, "0")
+    records = [SessionRecord(bytes([index]), 0, index, "topic", str(index), 0, None) for index in range(3)]
+    for index in range(2):
+        store.save_submission(records[index], spec, market.get_submission(index), False)
+    store.withdraw_submission(records[0])
+    store.save_submission(records[0], spec, market.get_submission(2), False)
+    with pytest.raises(ConflictError, match="mostly repeats the submission to session 00"):
+        store.save_submission(records[2], spec, market.get_submission(2), False)

@@ -14,6 +14,7 @@ from peermean.cluster.processes import create_cluster
 from peermean.errors import UnavailableError
 from peermean.node.archiver import Archiver
 from peermean.node.roster_watcher import RosterWatcher
+from peermean.protocol.sessions.repeats import FILTER_PREFIX
 from peermean.storage.migrations import open_database
 from peermean.storage.store import Store
 from peermean.testing.freight import generate_market
@@ -56,7 +57,11 @@ def archive_sessions(cluster, node):
         assert not [
             key for key in store.list_recent_keys("") if re.search("/(finished|outcome|history)/", key)
         ]
-        later_values = {key: store.read(key) for key in store.list_keys("") if not key.startswith("store/")}
+        later_values = {
+            key: store.read(key)
+            for key in store.list_keys("")
+            if not key.startswith(("store/", FILTER_PREFIX))
+        }
         await store.close()
         return values, later_values
 

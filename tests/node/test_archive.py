@@ -125,7 +125,6 @@ def test_store_equals_a_dictionary_despite_concurrent_moves_failures_and_crashes
             shutil.copytree(directory, next_directory, ignore=shutil.ignore_patterns("*-shm"))
 
     monkeypatch.setattr(ArchiveFile, "commit_changes", commit_or_fail)
-    monkeypatch.setattr("peermean.storage.store.MIN_CACHED_LISTING_SIZE", 2 if seed % 2 else 1000)
     for index in range(25):
         asyncio.run(run_until_crash(tmp_path / str(index), tmp_path / str(index + 1)))
 

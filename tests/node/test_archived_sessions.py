@@ -9,6 +9,7 @@ import pytest
 from peermean.api.documents import SessionListQuery
 from peermean.errors import ConflictError
 from peermean.node.archiver import MIN_BATCH_SESSION_COUNT, RETAINED_SESSION_COUNT
+from peermean.node.result_figures import FIGURES_PREFIX
 from peermean.storage.store_format import ARCHIVE_FILE_NAMES
 from peermean.testing.freight import generate_market
 from tests.node.support import TIMEOUT_SECONDS, run_cluster, wait_until
@@ -54,6 +55,8 @@ def test_archived_sessions_stay_the_same_also_after_the_loss_of_a_file(tmp_path)
 
         wait_until(lambda: not any(item in key for key in read_index(directory) for item in session_ids))
         assert describe_sessions(node, session_ids) == expected
+        other_keys = read_index(Path(cluster.nodes[4].state_directory))  # Nobody has requested its figures.
+        assert [key[-32:] for key in other_keys if key.startswith(FIGURES_PREFIX)] == [session_ids[1][:32]]
         page = client.get_session_page(SessionListQuery(id_prefix=session_ids[0][:9]))
         assert [session.id for session in page.sessions] == session_ids[:1]
 

@@ -1,7 +1,6 @@
 """The fields that a comparison takes from a result."""
 
 import asyncio
-import random
 from unittest import mock
 
 import numpy as np
@@ -9,16 +8,40 @@ import pytest
 
 from peermean.api.documents import ComparisonQuery
 from peermean.files.comparisons import tabulate_comparison
+from peermean.node import result_figures
 from peermean.node.comparisons import ComparisonService
-from peermean.node.result_figures import FigureCache, round_figures
+from peermean.node.result_figures import FIGURES_PREFIX, FigureCache, extract_figures, round_figures
 from peermean.node.sessions import SessionService
 from peermean.statistics.catalog import LaneSpec
 from peermean.statistics.results import LaneResult, SessionResult
 from peermean.statistics.spec import SessionSpec
-from peermean.storage import topic_cache
-from peermean.storage.compression import TabularValue
+from peermean.storage.database import DATABASE_FILE_NAME
 from peermean.storage.session_table import SessionRow
-from peermean.storage.topic_cache import TopicCache
+from tests.node.test_archive import open_store
+from tests.node.test_database_damage import flip_bit, read_index
+
+
+def compare_after_restart(directory, spec, period_lanes, query, software_version="1"):
+    """Return the history of `spec.topic`, and the number of results that were derived for it."""
+    rows = [
+        SessionRow(1, index, bytes([index] * 32), spec.topic, str(index), "done", index, "")
+        for index in range(len(period_lanes))
+    ]
+    sessions = mock.create_autospec(SessionService, instance=True)
+    sessions.find_periods.side_effect = lambda query: query.sort_and_limit(rows)
+    sessions.get_spec.return_value, sessions.get_outcome.side_effect = spec, bytes.fromhex
+
+    def derive_figures(_roster, outcome):
+        return outcome[0], extract_figures(SessionResult("", "", "", [], {}, period_lanes[outcome[0]]), spec)
+
+    async def compare_topic():
+        async with open_store(directory) as store:
+            service = ComparisonService(sessions, FigureCache(sessions, store, software_version))
+            assert store.list_lost_keys("") == []
+            return await service.compare_topic(spec.topic, 12, query)
+
+    with mock.patch.object(result_figures, "derive_figures", side_effect=derive_figures) as derivation:
+        return asyncio.run(compare_topic()), derivation.call_count
 
 
 @pytest.mark.parametrize(("statistic", "expected_margins"), [("mean", [12.5, None]), ("median", None)])
@@ -27,90 +50,49 @@ def test_table_has_the_margin_of_the_mean_and_the_withheld_reason(tmp_path, stat
         LaneResult("A-B", 9, 1000.0, median=990.0, margin=12.5, withheld_reason=None),
         LaneResult("B-A", 2, median=None, margin=None, withheld_reason="too_few_contributors"),
     ]
-    session = SessionRow(1, 0.0, b"\0", "van", "1", "done", 1.0, "van/1")
-    sessions = mock.create_autospec(SessionService, instance=True)
-    sessions.find_periods.return_value = [session]
-    sessions.compute_result.return_value = SessionResult("00", "van", "1", [], {}, lanes)
-    sessions.get_spec.return_value = SessionSpec(
+    spec = SessionSpec(
         "van", "1", [LaneSpec(lane.lane, 100, 5000) for lane in lanes], statistics=("mean", "median")
     )
     query = ComparisonQuery(statistic, own_costs=False)
-    service = ComparisonService(sessions, FigureCache(sessions, TopicCache(tmp_path, "1")))
-    table = tabulate_comparison(asyncio.run(service.compare_topic("van", 1, query)))
+    table = tabulate_comparison(compare_after_restart(tmp_path, spec, [lanes], query)[0])
     columns = {title: values for title, *values in zip(*table, strict=True)}
     assert columns.get("margin") == expected_margins
     assert columns["withheld_reason"] == [None, "too_few_contributors"]
 
 
-def create_topic_sessions(period_count):
-    """Period `n` has the mean `n + 0.25`."""
-    rows = [
-        SessionRow(1, index, bytes([index]), "van", str(index), "done", index, "")
-        for index in range(period_count)
-    ]
-    sessions = mock.create_autospec(SessionService, instance=True)
-    sessions.find_periods.side_effect = lambda query: query.sort_and_limit(rows)
-    sessions.find_finished_rows.return_value = rows
-    sessions.get_spec.return_value = SessionSpec("van", "1", [LaneSpec("A-B", 0, 5000)])
-    sessions.compute_result.side_effect = lambda key, **_: SessionResult(
-        key, "van", "1", [], {}, [LaneResult("A-B", 9, int(key, 16) + 0.25)]
-    )
-    return sessions
-
-
-def count_precomputed_results(sessions, disk_cache):
-    figures, count = FigureCache(sessions, disk_cache), 0
-    while asyncio.run(figures.precompute_next_result()):
-        count += 1
+def count_derivations(directory, period_count, topic="van", software_version="1"):
+    """Request a history in which period `n` has the mean `n + 0.25`, and check it."""
+    spec, query = SessionSpec(topic, "1", [LaneSpec("A-B", 0, 5000)]), ComparisonQuery(own_costs=False)
+    period_lanes = [[LaneResult("A-B", 9, index + 0.25)] for index in range(period_count)]
+    history, count = compare_after_restart(directory, spec, period_lanes, query, software_version)
+    expected = [(index + 0.25, index - 0.75) for index in range(period_count)][-12:]
+    assert [(lane.benchmark, lane.previous_benchmark) for lane in history.lanes] == expected
     return count
 
 
-def count_derivations_of_history(period_count, disk_cache):
-    """Request a history as after a restart, and check it."""
-    sessions = create_topic_sessions(period_count)
-    service = ComparisonService(sessions, FigureCache(sessions, disk_cache))
-    lanes = asyncio.run(service.compare_topic("van", 12, ComparisonQuery(own_costs=False, lane="A-B"))).lanes
-    expected = [(index + 0.25, index - 0.75) for index in range(period_count)][-12:]
-    assert [(lane.benchmark, lane.previous_benchmark) for lane in lanes] == expected
-    return sessions.compute_result.call_count
+def list_figure_keys(directory):
+    return [key for key in read_index(directory) if key.startswith(FIGURES_PREFIX)]
 
 
-def test_history_uses_the_precomputed_figures_of_the_latest_periods(tmp_path):
-    disk_cache = TopicCache(tmp_path, "1")
-    assert count_precomputed_results(create_topic_sessions(20), disk_cache) == 0  # Nobody has compared yet.
-    assert count_derivations_of_history(20, disk_cache) == 13
-    assert count_precomputed_results(create_topic_sessions(3), disk_cache) == 0
-    assert count_precomputed_results(create_topic_sessions(20), disk_cache) == 13
-    assert count_derivations_of_history(20, disk_cache) == 0
-    assert count_derivations_of_history(22, disk_cache) == 2
-    assert count_precomputed_results(create_topic_sessions(22), disk_cache) == 2
-    assert len(disk_cache.read_values([bytes([index]) for index in range(22)])) == 13
-    assert count_derivations_of_history(22, TopicCache(tmp_path, "2")) == 13
+def test_store_keeps_the_figures_of_the_latest_periods_and_software_version(tmp_path):
+    assert [count_derivations(tmp_path, count) for count in (20, 20, 22, 13, 22)] == [13, 0, 2, 9, 0]
+    assert count_derivations(tmp_path, 22, software_version="2") == 13
+    assert len(list_figure_keys(tmp_path)) == 13
 
 
-def test_damaged_or_unwritable_cache_changes_no_answer(tmp_path):
-    disk_cache, path = TopicCache(tmp_path, "1"), tmp_path / topic_cache.CACHE_FILE_NAME
-    path.touch()
-    count_precomputed_results(create_topic_sessions(13), disk_cache)
-    content, counts = path.read_bytes(), set()
-    for offset in random.Random(1).sample([offset for offset, byte in enumerate(content) if byte], 40):
-        path.write_bytes(content[:offset] + bytes([content[offset] ^ 4]) + content[offset + 1 :])
-        counts.add(count_derivations_of_history(13, disk_cache))
-    assert 13 in counts
-    path.write_bytes(b"damaged" * 1000)
-    assert count_precomputed_results(create_topic_sessions(13), disk_cache) == 13
-    path.unlink()
-    path.mkdir()
-    assert count_precomputed_results(create_topic_sessions(13), disk_cache) == 0
-    assert count_derivations_of_history(13, disk_cache) == 13
+def test_damaged_figures_are_derived_again(tmp_path):
+    count_derivations(tmp_path, 13)
+    with mock.patch("peermean.storage.database.MAX_INLINE_SIZE", 0):
+        count_derivations(tmp_path, 14)
+    flip_bit(tmp_path / DATABASE_FILE_NAME, read_index(tmp_path)[max(list_figure_keys(tmp_path))].offset)
+    assert [count_derivations(tmp_path, 14) for _ in range(2)] == [1, 0]
 
 
-def test_full_cache_evicts_the_oldest_topic(tmp_path, monkeypatch):
-    monkeypatch.setattr(topic_cache, "MAX_CACHE_BYTES", 250_000)
-    disk_cache, value = TopicCache(tmp_path, "1"), TabularValue(random.Random(1).randbytes(100_000))
+def test_full_store_evicts_another_topic(tmp_path, monkeypatch):
+    monkeypatch.setattr(result_figures, "MAX_STORED_RESULTS", 30)
     for topic in "abcd":
-        assert disk_cache.write_value(topic, topic.encode(), value)
-    assert disk_cache.read_values([b"a", b"b", b"c", b"d"]) == {b"c": value.data, b"d": value.data}
+        assert [count_derivations(tmp_path, 13, topic) for _ in range(2)] == [13, 0]
+    assert len(list_figure_keys(tmp_path)) == 26
 
 
 def test_figures_are_rounded_as_by_the_builtin():

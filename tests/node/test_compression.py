@@ -1,11 +1,13 @@
 """Archived values come back bit for bit, and similar numbers take less space than under zstd alone."""
 
+from unittest import mock
+
 import msgspec
 import numpy as np
 import pytest
 
 from peermean.node import archive_tables
-from peermean.node.result_figures import extract_figures
+from peermean.node.result_figures import describe_figures, extract_figures
 from peermean.protocol.sessions.history import HistoryRecord
 from peermean.statistics.differencing import summarize_submission
 from peermean.statistics.plan import PassTotals
@@ -21,6 +23,7 @@ SPECIAL_FLOATS = [np.nan, np.inf, -np.inf, -0.0, 1e30, 1e-30]
 SESSION_KINDS = [
     {},
     {"statistics": ["mean", "median"]},
+    {"statistics": ["weighted_mean", "quartiles"], "max_volume": 50},
     {"objective": {"type": "quadratic"}, "max_volume": 50},
 ]
 ARRAY_LISTERS = [
@@ -111,11 +114,15 @@ def test_outcome_keeps_no_mask_of_a_withheld_lane_and_gives_the_same_result_and_
         assert session.totals.total[is_masked].any()
         assert not total[is_masked].any()
         assert session.plan.decode_lanes(PassTotals(total, is_opened), topic.byzantine_bound) == session.lanes
-        assert session.plan.summarize_history(PassTotals(total, is_opened), 10) == topic.history
-        results = [
-            SessionResult("", "van", "1", [], {}, lanes)
-            for lanes in (session.lanes, session.plan.layout.decode_statistics(total, is_opened))
-        ]
-        assert extract_figures(results[0], session.plan.spec) == extract_figures(
-            results[1], session.plan.spec
+        statistics = [session.plan.layout.decode_statistics(total, is_opened)]
+        assert (
+            session.plan.summarize_history(PassTotals(total, is_opened), 10, b"", statistics.append)
+            == topic.history
         )
+        part = mock.Mock(plan=session.plan, totals=session.totals, opening=mock.Mock(prices=b""))
+        result = SessionResult(
+            "", "van", "1", [], {}, session.lanes, session.plan.describe_protections(session.totals)
+        )
+        assert [describe_figures(part, item) for item in statistics] == 2 * [
+            extract_figures(result, session.plan.spec)
+        ]

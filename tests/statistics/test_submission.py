@@ -5,7 +5,8 @@ import pytest
 from peermean.errors import InvalidInputError
 from peermean.files.submissions import read_submission
 from peermean.statistics.curves import tabulate_curves
-from peermean.statistics.differencing import RepeatFilter, is_repeat, summarize_submission
+from peermean.statistics.differencing import is_repeat, summarize_submission
+from peermean.statistics.repeat_filter import RepeatFilter, decode_filter
 from peermean.statistics.spec import Objective
 from peermean.statistics.submission import Submission, validate_submission
 from tests.statistics.support import create_spec, create_submissions
@@ -155,6 +156,7 @@ def test_repeat_filter_finds_every_repeat_and_few_other_summaries(seed):
         repeat_count, candidate_count = repeat_count + len(expected), candidate_count + len(candidates)
         summaries[str(index)] = summary
         repeat_filter.add_summary(str(index), summary)
+        repeat_filter = decode_filter(msgspec.msgpack.encode(repeat_filter))
     assert 0 < candidate_count < 3 * repeat_count
 
 

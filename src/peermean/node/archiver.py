@@ -22,9 +22,12 @@ from peermean.node.session_index import (
     read_recent_earlier_rows,
     read_recent_records,
 )
+from peermean.protocol.core.frames import encode
 from peermean.protocol.core.host import LOCK_PREFIX
 from peermean.protocol.sessions.history import HISTORY_PREFIX
 from peermean.protocol.sessions.registry import get_announcement_key
+from peermean.protocol.sessions.repeats import FILTER_PREFIX, SUMMARY_PREFIX, get_filter_key
+from peermean.statistics.repeat_filter import RepeatFilter, decode_filter
 from peermean.storage.archive_file import ArchivedValue
 from peermean.storage.session_table import SessionRow
 from peermean.storage.store import Store
@@ -50,7 +53,6 @@ VERIFICATION_MIN_UPTIME_SECONDS = 600
 _VERIFICATION_TIME_KEY = "node/archive-verified-at"
 _SHARED_PREFIXES = (LOCK_PREFIX, "node/checked-files/", "node/approved-terms/", "webhook/")
 _ROSTER_PREFIXES = ("submission/", "announced-spec/", "period/", "result-count/")
-_SUMMARY_PREFIX = f"{LOCK_PREFIX}summary/"
 _DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 
 logger = logging.getLogger(__name__)
@@ -72,11 +74,6 @@ class Archiver:
         self._start_seconds = time.monotonic()
         self._is_first_pass = True
         self._follows_damage = bool(store.list_lost_keys(""))
-
-    @property
-    def may_need_repair(self) -> bool:
-        """Until then, each read of a damaged value restarts the node, whereas the repair reports all."""
-        return self._is_first_pass or bool(self._store.archive.damaged_names)
 
     async def run(self, list_rosters: Callable[[], Sequence[Roster]], is_busy: Callable[[], bool]) -> None:
         """Verify, repair and extend the archive until cancelled."""
@@ -114,9 +111,32 @@ class Archiver:
                 values[move.key] = ArchivedValue(value, move.series, move.session, tables)
                 size += len(value)
             if size > MAX_COMMIT_BYTES or len(values) >= MAX_COMMIT_KEY_COUNT:
-                await self._store.archive_values(values)
+                await self._commit_values(values)
                 values, size = {}, 0
+        await self._commit_values(values)
+
+    async def _commit_values(self, values: dict[str, ArchivedValue]) -> None:
+        """A summary enters a stored filter in the transaction in which it leaves the log."""
+        summaries = {key: item.value or b"" for key, item in values.items() if key.startswith(SUMMARY_PREFIX)}
+        filters = self._extend_filters(summaries) if summaries else {}
         await self._store.archive_values(values)
+        for number, repeat_filter in filters.items():
+            self._store.write(get_filter_key(number), encode(repeat_filter))
+
+    def _extend_filters(self, summaries: dict[str, bytes]) -> dict[int, RepeatFilter]:
+        """Return the changed filters by number. A lost one stays lost, for the repeat check to report."""
+        store, filters = self._store, {}
+        last_key = max(
+            [get_filter_key(0), *store.list_recent_keys(FILTER_PREFIX), *store.list_lost_keys(FILTER_PREFIX)]
+        )
+        number, stored = int(last_key.removeprefix(FILTER_PREFIX)), store.read(last_key)
+        last = decode_filter(stored) if stored else RepeatFilter(is_full=bool(store.list_lost_keys(last_key)))
+        for key, summary in summaries.items():
+            if last.is_full:
+                number, last = number + 1, RepeatFilter()
+            last.add_summary(key, summary)
+            filters[number] = last
+        return filters
 
     async def _repair_archive(self) -> None:
         store, uptime_seconds = self._store, time.monotonic() - self._start_seconds
@@ -139,37 +159,40 @@ class Archiver:
         store = self._store
         if retained_count and count_recent_results(store, rosters) < retained_count + MIN_BATCH_SESSION_COUNT:
             return []
-        sessions = self._plan_sessions(rosters)
+        sessions = self._list_sessions(rosters)
         rows = sorted(sessions, key=lambda row: row.finished_at)[: len(sessions) - retained_count]
-        moves_by_id = {row.id.hex(): moves for row, moves in sessions.items()}
-        topics = {row.id.hex(): row.topic for row in sessions}
-        prefixes, other_moves = list(_SHARED_PREFIXES), list[_Move]()
+        keys_by_id: dict[str, list[str]] = {row.id.hex(): [] for row in sessions}
+        prefixes, other_keys = list(_SHARED_PREFIXES), list[str]()
         for roster in rosters:
             prefixes += [get_key_prefix(roster) + prefix for prefix in _ROSTER_PREFIXES]
             unfinished = read_recent_records(store, roster, "unfinished")
-            moves_by_id |= {record.session_id.hex(): [] for record in unfinished}
+            keys_by_id |= {record.session_id.hex(): [] for record in unfinished}
         for key in (key for prefix in prefixes for key in store.list_recent_keys(prefix)):
             *_, session_id = "", *_DIGEST_PATTERN.findall(key)
-            moves_by_id.get(session_id, other_moves).append(_plan_move(key, topics.get(session_id, "")))
-        return [move for row in rows for move in sessions[row]] + other_moves
+            keys_by_id.get(session_id, other_keys).append(key)
+        moves = []
+        for row in rows:
+            moves += _plan_session(row, *sessions[row])
+            moves += [_plan_move(key, row.topic) for key in keys_by_id[row.id.hex()]]
+        last_filter_keys = store.list_recent_keys(FILTER_PREFIX)[-1:]
+        return moves + [_plan_move(key, "") for key in other_keys if key not in last_filter_keys]
 
-    def _plan_sessions(self, rosters: Sequence[Roster]) -> dict[SessionRow, list[_Move]]:
-        sessions = {
-            row: _plan_session(
-                row, [prefix + row.id.hex() for prefix in (SPEC_PREFIX, OUTCOME_PREFIX, SESSION_PREFIX)]
-            )
+    def _list_sessions(self, rosters: Sequence[Roster]) -> dict[SessionRow, tuple[list[str], int | None]]:
+        """Return the arguments of `_plan_session` for each finished session in the log."""
+        sessions: dict[SessionRow, tuple[list[str], int | None]] = {
+            row: ([prefix + row.id.hex() for prefix in (SPEC_PREFIX, OUTCOME_PREFIX, SESSION_PREFIX)], None)
             for row in read_recent_earlier_rows(self._store)
         }
         for roster in rosters:
+            prefix = get_key_prefix(roster)
             for record in read_recent_records(self._store, roster, "finished"):
-                row, session_id = create_row(roster, record), record.session_id.hex()
+                session_id = record.session_id.hex()
                 names = get_announcement_key(record), f"outcome/{session_id}", f"finished/{session_id}"
-                keys = [get_key_prefix(roster) + name for name in names]
-                sessions[row] = _plan_session(row, keys, record.slot_number)
+                sessions[create_row(roster, record)] = [prefix + name for name in names], record.slot_number
         return sessions
 
 
-def _plan_session(row: SessionRow, keys: Sequence[str], slot_number: int | None = None) -> list[_Move]:
+def _plan_session(row: SessionRow, keys: Sequence[str], slot_number: int | None) -> list[_Move]:
     spec_key, outcome_key, record_key = keys
     # A compact outcome shares its certificate with its slot, and a whole one its catalog with its topic.
     outcome_series = (
@@ -186,7 +209,7 @@ def _plan_session(row: SessionRow, keys: Sequence[str], slot_number: int | None 
 def _plan_move(key: str, topic: str) -> _Move:
     if key.startswith(HISTORY_PREFIX):
         return _Move(key, _compute_series("history", key.split("/")[2]), archive_tables.list_history_arrays)
-    if key.startswith(_SUMMARY_PREFIX):
+    if key.startswith(SUMMARY_PREFIX):
         return _Move(key, _compute_series("summary", topic), archive_tables.list_summary_arrays)
     if "/submission/" in key:
         return _Move(key, _compute_series("submission", topic), archive_tables.list_submission_arrays)

@@ -8,7 +8,7 @@ import re
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import repeat
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 
@@ -59,7 +59,8 @@ class ComparisonService:
     async def compare_session(self, session_id: str, query: ComparisonQuery) -> Comparison:
         """Compare one done session with the period before it."""
         session = self._sessions.get_session(session_id)
-        await self._figures.load_figures([bytes.fromhex(session.id)])  # Raises unless it has a result.
+        if session.status != "done":
+            await self._sessions.compute_result(session.id)  # Raises the reason why it has none.
         (row,) = self._sessions.find_rows(SessionFilter(id_prefix=session.id))
         return await self._compare_periods(
             self._sessions.find_periods(PeriodRange(row.topic, 2, row)), 1, query
@@ -75,9 +76,9 @@ class ComparisonService:
     async def _compare_periods(
         self, history: Sequence[SessionRow], period_count: int, query: ComparisonQuery
     ) -> Comparison:
-        all_figures = await self._figures.load_figures([session.id for session in history])
         periods = []
-        for session, figures in zip(history, all_figures, strict=True):
+        for session in history:
+            figures = await self._figures.load_figures(session.topic, session.id.hex())
             periods.append(self._load_period(session, figures, query.own_costs))
             await asyncio.sleep(0)
         return await asyncio.to_thread(_build_comparison, periods, period_count, query)
@@ -137,11 +138,11 @@ def _compare_lanes(
 ) -> Iterator[ComparedLane]:
     spec, figures = period.spec, period.figures
     names = list(map(spec.lane_names.__getitem__, indexes.tolist()))
-    attributes = list(map(spec.catalog.get_attributes, indexes.tolist()))
-    quantities = (item.get(per or "") for item in attributes)
-    unit_counts = np.array(
-        [item if isinstance(item, float) and item > 0 else math.nan for item in quantities]
-    )
+    catalog, unit_counts = spec.catalog, np.full(len(names), np.nan)
+    attributes = map(catalog.get_attributes, indexes.tolist()) if catalog.attributes else repeat({})
+    if column := catalog.attributes.get(per or ""):
+        quantities = map(column.__getitem__, indexes.tolist())
+        unit_counts[:] = [item if isinstance(item, float) and item > 0 else math.nan for item in quantities]
     benchmarks, own_costs = costs = period.select_costs(indexes, statistic)
     previous_benchmarks, previous_costs = (
         previous.select_costs(previous.find_lanes(names), statistic) if previous else costs * math.nan
@@ -152,7 +153,7 @@ def _compare_lanes(
         columns: dict[str, Iterable[Any]] = {
             "period": repeat(period.session.period),
             "lane": names,
-            "count": figures.read_column("count")[indexes].astype(int).tolist(),
+            "count": figures.list_counts(indexes),
             "attributes": attributes,
             "benchmark": _list_figures(benchmarks, decimals),
             "margin": _list_figures(margins, decimals),
@@ -170,10 +171,10 @@ def _compare_lanes(
 
 
 def _list_figures(values: FloatArray, decimals: int) -> list[float | None]:
-    figures: list[float | None] = np.where(
-        np.isfinite(values), round_figures(values, decimals), np.array(None)
-    ).tolist()
-    return figures
+    figures, indexes = np.empty(len(values), object), np.flatnonzero(np.isfinite(values))
+    if len(indexes):
+        figures[indexes] = round_figures(values[indexes], decimals)
+    return cast(list[float | None], figures.tolist())
 
 
 def _list_percentages(values: FloatArray, references: FloatArray) -> list[float | None]:

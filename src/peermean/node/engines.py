@@ -26,6 +26,7 @@ from peermean.protocol.core.frames import encode
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
 from peermean.protocol.manifest.mixing_graph import list_standing_peers
+from peermean.protocol.sessions.outcome import StatisticsListener
 from peermean.protocol.status import LossCause, SessionStatus
 from peermean.storage.store import NEW_MEMBER_KEY, Store
 
@@ -64,6 +65,7 @@ class EngineGroup:
         engine_class: type[Engine],
     ) -> None:
         self.versions: list[RosterEngine] = []
+        self.statistics_listener: StatisticsListener | None = None
         self.status_listeners: list[Callable[[str], None]] = []
         self.loss_listeners: list[Callable[[LossCause], None]] = []
         self.transport = Transport(
@@ -182,6 +184,7 @@ class EngineGroup:
         engine.owner.add_status_listener(
             lambda key: self.session_log.log_change(engine.owner.get_status(key))
         )
+        engine.owner.set_statistics_listener(self.statistics_listener)
         for listener in self.status_listeners:
             engine.owner.add_status_listener(listener)
         version = RosterEngine(roster, engine, is_drained=host.read(DRAINED_KEY) is not None)

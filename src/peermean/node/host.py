@@ -43,12 +43,13 @@ class NodeHost:
         return self._store.read(self._get_namespace(key) + key)
 
     def list_keys(self, prefix: str) -> list[str]:
-        namespace = self._get_namespace(prefix)
-        return [key.removeprefix(namespace) for key in self._store.list_keys(namespace + prefix)]
+        return self._list_namespace(self._store.list_keys, prefix)
+
+    def list_recent_keys(self, prefix: str) -> list[str]:
+        return self._list_namespace(self._store.list_recent_keys, prefix)
 
     def list_lost_keys(self, prefix: str) -> list[str]:
-        namespace = self._get_namespace(prefix)
-        return [key.removeprefix(namespace) for key in self._store.list_lost_keys(namespace + prefix)]
+        return self._list_namespace(self._store.list_lost_keys, prefix)
 
     def call_when_durable(self, callback: Callable[[], None]) -> None:
         self._store.call_when_durable(lambda: self._scheduler.run_callback(callback))
@@ -69,6 +70,10 @@ class NodeHost:
 
     def generate_random_bytes(self, size: int) -> bytes:
         return os.urandom(size)
+
+    def _list_namespace(self, list_keys: Callable[[str], list[str]], prefix: str) -> list[str]:
+        namespace = self._get_namespace(prefix)
+        return [key.removeprefix(namespace) for key in list_keys(namespace + prefix)]
 
     def _get_namespace(self, key: str) -> str:
         return "" if key.startswith(LOCK_PREFIX) else self._key_prefix

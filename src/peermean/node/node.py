@@ -28,7 +28,6 @@ from peermean.protocol.engine.engine import Engine
 from peermean.storage.database import Database
 from peermean.storage.store import Store
 from peermean.storage.store_format import CorruptionError
-from peermean.storage.topic_cache import TopicCache
 
 MAINTENANCE_INTERVAL_SECONDS = 2.0
 SOFTWARE_VERSION = version("peermean")
@@ -53,8 +52,8 @@ class Node:
         self.store = Store(database, on_corruption)
         self.engines = EngineGroup(identity, config.listen_address, self.store, engine_class)
         self.sessions = SessionService(self.engines, self.store)
-        self.figures = FigureCache(self.sessions, TopicCache(database.path.parent, SOFTWARE_VERSION))
-        self.engines.status_listeners.append(self.figures.handle_status_change)
+        self.figures = FigureCache(self.sessions, self.store, SOFTWARE_VERSION)
+        self.engines.statistics_listener = self.figures.create_writer
         self.turnout = TurnoutPoll(self.engines, self.sessions, identity.name)
         self.schedules = ScheduleStore(self.store, self.sessions, identity.name)
         self.earlier_results = EarlierResultExchange(
@@ -89,9 +88,6 @@ class Node:
 
     async def run_archiver(self) -> None:
         await self._archiver.run(lambda: [version.roster for version in self.engines.versions], self._is_busy)
-
-    async def run_precomputation(self) -> None:
-        await self.figures.run_precomputation(lambda: self._is_busy() or self._archiver.may_need_repair)
 
     async def close(self) -> None:
         """Stop the engines, disconnect, and commit what is queued."""

@@ -1,47 +1,43 @@
-"""The figures of results by column, cached in memory and, for each topic's latest periods, on disk.
+"""The figures of results by column, cached in memory and, for a topic's latest periods, in the store.
 
-Deriving a result takes about 10 ms, and even one of its lanes half of that (journal/archive.md).
+Deriving them from an outcome takes about 7 ms, but only 1 ms together with the history (journal/archive.md).
 """
 
 import asyncio
-import logging
-import operator
-from collections.abc import Callable, Sequence
-from typing import Any, get_args
+from collections.abc import Callable
+from functools import partial
+from typing import get_args
 
 import msgspec
 import numpy as np
 
 from peermean.api.documents import DEFAULT_PERIOD_COUNT
-from peermean.errors import PeermeanError
-from peermean.files.results import describe_protections, label_protections
-from peermean.node.archive_tables import locate_tables
+from peermean.crypto.hashing import compute_digest
+from peermean.files.results import ResultDocument, describe_protections, label_protections
+from peermean.membership.roster import Roster
 from peermean.node.sessions import SessionService
+from peermean.protocol.instance.session_part import SessionPart
+from peermean.protocol.sessions.outcome import Outcome, compute_result, decode_outcome, read_announcement
+from peermean.statistics.columns import LaneColumns
 from peermean.statistics.results import SessionResult, WithheldReason
-from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec
-from peermean.storage.compression import Similarity, TabularValue
-from peermean.storage.session_table import PeriodRange
-from peermean.storage.topic_cache import TopicCache
+from peermean.statistics.spec import FloatArray, IntegerArray, SessionSpec, decode_encoded_spec
+from peermean.storage.store import Store
 
 EXTRA_DECIMALS = 2
 """A compared figure has this many more decimals than a cost."""
 MAX_CACHED_RESULTS = 32
 STORED_PERIOD_COUNT = DEFAULT_PERIOD_COUNT + 1
-MIN_STORED_PERIOD_COUNT = 4
-"""A shorter history is derived fast enough."""
-PRECOMPUTATION_INTERVAL_SECONDS = 2.0
-"""One result per interval takes under 1% of a core."""
-_MAX_TOPICS_PER_INTERVAL = 4
-_RECENT_SESSION_COUNT = 1000
-"""After a start, the topics of this many sessions are checked for missing figures."""
+MAX_STORED_RESULTS = 64 * STORED_PERIOD_COUNT
+"""Each checkpoint of the store rewrites their keys."""
+FIGURES_PREFIX = "node/figures/"
 _WITHHELD_REASONS = (None, *get_args(WithheldReason))
-
-logger = logging.getLogger(__name__)
 
 
 class ResultFigures(msgspec.Struct, frozen=True):
     """The part of a result that comparisons use."""
 
+    counts: bytes
+    reason_indexes: bytes
     columns: dict[str, bytes]
     statistics: list[str]
     """The columns that hold a statistic, the default one first."""
@@ -49,115 +45,138 @@ class ResultFigures(msgspec.Struct, frozen=True):
     notes: list[str]
 
     def read_column(self, name: str) -> FloatArray:
-        """`name` is `count`, `margin` or one of `statistics`. A withheld figure is NaN."""
+        """`name` is `margin` or one of `statistics`. A withheld figure is NaN."""
         return np.frombuffer(self.columns[name], "<f8")
 
-    def encode_tables(self) -> TabularValue:
-        data = msgspec.msgpack.encode(self)
-        arrays = [(column, np.dtype("<f8"), Similarity.NONE) for column in self.columns.values()]
-        return TabularValue(data, locate_tables(data, lambda _: arrays))
+    def list_counts(self, indexes: IntegerArray) -> list[int]:
+        counts: list[int] = np.frombuffer(self.counts, "<i4")[indexes].tolist()
+        return counts
 
     def list_withheld_reasons(self, indexes: IntegerArray) -> list[str | None]:
-        return [_WITHHELD_REASONS[code] for code in self.read_column("reason")[indexes].astype(int).tolist()]
+        return [_WITHHELD_REASONS[self.reason_indexes[index]] for index in indexes.tolist()]
 
 
 class FigureCache:
-    """Results never change, so no entry is ever invalid."""
+    """Results never change, so an entry is invalid only for another `software_version`."""
 
-    def __init__(self, sessions: SessionService, disk_cache: TopicCache) -> None:
+    def __init__(self, sessions: SessionService, store: Store, software_version: str) -> None:
         self._sessions = sessions
-        self._disk_cache = disk_cache
-        self._cached_figures: dict[bytes, ResultFigures] = {}
-        self._pending_topics: dict[str, None] = {}
-        self._last_finish_seconds = 0.0
-        self._is_first_pass = True
-        self._is_in_use = disk_cache.has_file()
-        """Whether the owner has ever requested a comparison. Other nodes spend no CPU on figures."""
-        self._has_status_changed = True
+        self._store = store
+        self._prefix = f"{FIGURES_PREFIX}{software_version}/"
+        self._cached_figures: dict[str, ResultFigures] = {}
+        for key in store.list_recent_keys(FIGURES_PREFIX):
+            if not key.startswith(self._prefix):
+                store.delete_prefix(key)
+        for key in store.list_lost_keys(FIGURES_PREFIX):
+            store.delete_prefix(key)
+        self._topic_prefixes = {
+            key[: key.rindex("/") + 1]: None for key in store.list_recent_keys(self._prefix)
+        }
+        """Those with stored figures, the least recently written first."""
 
-    def handle_status_change(self, _session_id: str) -> None:
-        self._has_status_changed = True
+    def create_writer(self, part: SessionPart) -> Callable[[LaneColumns], None] | None:
+        """Ranks and prices take 10 to 30 ms, and a topic may have only one period. Both await a request."""
+        spec, progress = part.plan.spec, part.progress
+        if spec.needs_buckets or spec.objective is not None or not progress.history_generation:
+            return None
+        store_figures = partial(
+            self._store_figures, spec.topic, progress.session_id.hex(), progress.history_generation
+        )
+        return lambda lanes: store_figures(describe_figures(part, lanes))
 
-    async def load_figures(self, session_ids: Sequence[bytes]) -> list[ResultFigures]:
+    async def load_figures(self, topic: str, session_id: str) -> ResultFigures:
         """Raise the error of a session without a result."""
-        cache, self._is_in_use = self._cached_figures, True
-        figures = {key: cache[key] for key in session_ids if key in cache}
-        if missing_ids := [key for key in session_ids if key not in figures]:
-            stored = await asyncio.to_thread(self._disk_cache.read_values, missing_ids)
-            for key in missing_ids:
-                figures[key] = (
-                    msgspec.msgpack.decode(stored[key], type=ResultFigures)
-                    if key in stored
-                    else await self._derive_figures(key.hex())
-                )
-        for key in session_ids:
-            cache[key] = cache.pop(key, figures[key])
-            if len(cache) > MAX_CACHED_RESULTS:
-                del cache[next(iter(cache))]
-        return [figures[key] for key in session_ids]
+        cache = self._cached_figures
+        figures = cache.pop(session_id, None) or self._read_figures(topic, session_id)
+        if figures is None:
+            roster, outcome = self._sessions.get_roster(session_id), self._sessions.get_outcome(session_id)
+            generation, figures = await asyncio.to_thread(derive_figures, roster, outcome)
+            self._store_figures(topic, session_id, generation, figures)
+        cache[session_id] = figures
+        if len(cache) > MAX_CACHED_RESULTS:
+            del cache[next(iter(cache))]
+        return figures
 
-    async def run_precomputation(self, is_busy: Callable[[], bool]) -> None:
-        """Store the latest figures of each topic with a new result, until cancelled."""
-        while True:
-            await asyncio.sleep(PRECOMPUTATION_INTERVAL_SECONDS)
-            try:
-                if not is_busy():
-                    await self.precompute_next_result()
-            except PeermeanError:
-                pass  # The node is starting, or fetching a lost outcome.
-            except Exception:  # One result must not stop every node that derives it.
-                logger.exception("cannot precompute the figures of a result")
+    def _read_figures(self, topic: str, session_id: str) -> ResultFigures | None:
+        for key in self._store.list_recent_keys(self._get_topic_prefix(topic)):
+            if key.endswith(session_id[:32]) and (stored := self._store.read(key)):
+                return msgspec.msgpack.decode(stored, type=ResultFigures)
+        return None
 
-    async def precompute_next_result(self) -> bool:
-        """Return whether one was stored."""
-        if not self._is_in_use:
-            return False
-        if self._has_status_changed:
-            rows = self._sessions.find_finished_rows(self._last_finish_seconds, _RECENT_SESSION_COUNT)
-            self._pending_topics |= dict.fromkeys(row.topic for row in rows)
-            self._last_finish_seconds, self._has_status_changed = rows[-1].finished_at if rows else 0.0, False
-            result_ids = [row.id for row in rows if row.status == "done"] if self._is_first_pass else []
-            self._is_first_pass = False
-            if result_ids:  # A process's first derivation also compiles layouts and hashes lane names.
-                await self._derive_figures(result_ids[-1].hex())
-        for _ in range(min(len(self._pending_topics), _MAX_TOPICS_PER_INTERVAL)):
-            topic = self._pending_topics.popitem()[0]
-            if await self._store_missing_period(topic):
-                self._pending_topics[topic] = None
-                return True
-        return False
+    def _store_figures(self, topic: str, session_id: str, generation: int, figures: ResultFigures) -> None:
+        """A topic keeps the figures with the highest history generations."""
+        store, prefix = self._store, self._get_topic_prefix(topic)
+        store.write(f"{prefix}{generation:08x}-{session_id[:32]}", msgspec.msgpack.encode(figures))
+        for key in store.list_recent_keys(prefix)[:-STORED_PERIOD_COUNT]:
+            store.delete_prefix(key)
+        self._topic_prefixes[prefix] = self._topic_prefixes.pop(prefix, None)
+        if len(store.list_recent_keys(self._prefix)) > MAX_STORED_RESULTS:
+            store.delete_prefix(evicted_prefix := next(iter(self._topic_prefixes)))
+            del self._topic_prefixes[evicted_prefix]
 
-    async def _store_missing_period(self, topic: str) -> bool:
-        """Return whether one was stored."""
-        session_ids = [row.id for row in self._sessions.find_periods(PeriodRange(topic, STORED_PERIOD_COUNT))]
-        if len(session_ids) < MIN_STORED_PERIOD_COUNT:
-            return False
-        missing_ids = await asyncio.to_thread(self._disk_cache.retain_values, topic, session_ids)
-        if not missing_ids:
-            return False
-        value = (await self._derive_figures(missing_ids[-1].hex())).encode_tables()
-        return await asyncio.to_thread(self._disk_cache.write_value, topic, missing_ids[-1], value)
+    def _get_topic_prefix(self, topic: str) -> str:
+        return f"{self._prefix}{compute_digest('topic', topic)[:6].hex()}/"
 
-    async def _derive_figures(self, session_id: str) -> ResultFigures:
-        result = await self._sessions.compute_result(session_id, has_bounds=False)
-        return await asyncio.to_thread(extract_figures, result, self._sessions.get_spec(session_id))
+
+def derive_figures(roster: Roster, encoded_outcome: bytes) -> tuple[int, ResultFigures]:
+    """Return the outcome's history generation and its figures."""
+    outcome = decode_outcome(encoded_outcome)
+    generation = outcome.progress.history_generation if outcome else 0
+    if not isinstance(outcome, Outcome):
+        spec = decode_encoded_spec(read_announcement(encoded_outcome)[1])
+        return generation, extract_figures(compute_result(roster, encoded_outcome), spec)
+    totals = (part := outcome.create_part(roster)).totals
+    lanes = part.layout.decode_statistics(totals.total, totals.opened_groups, part.opening.prices)
+    return generation, describe_figures(part, lanes)
+
+
+def describe_figures(part: SessionPart, lanes: LaneColumns) -> ResultFigures:
+    protections = msgspec.to_builtins(part.plan.describe_protections(part.totals, part.opening.prices))
+    return _encode_figures(
+        part.plan.spec, lanes, {"protections": protections, "lanes": [{"withheld_reason": None}]}
+    )
 
 
 def extract_figures(result: SessionResult, spec: SessionSpec) -> ResultFigures:
-    def list_values(name: str) -> list[Any]:
-        values = list(map(operator.attrgetter(name), result.lanes))
-        return [None] * len(values) if values[0] is msgspec.UNSET else values
+    """Like `describe_figures`, for every outcome format, but slower."""
+    lanes = (document := msgspec.to_builtins(result))["lanes"]
+    columns = {
+        name: np.array([lane.get(name) for lane in lanes], float)
+        for name in ("margin", *_list_statistics(spec))
+    }
+    counts, reasons = ([lane.get(name) for lane in lanes] for name in ("count", "withheld_reason"))
+    return _encode_figures(
+        spec, LaneColumns(np.array(counts), np.ones(len(lanes), bool), columns, reasons), document
+    )
 
+
+def _list_statistics(spec: SessionSpec) -> list[str]:
     statistics = ["price"] if spec.objective is not None else []
     for name in spec.statistics:
         statistics += ["first_quartile", "third_quartile"] if name == "quartiles" else [name]
-    columns = {name: np.array(list_values(name), "<f8") for name in ("count", "margin", *statistics)}
-    columns["margin"] = round_figures(columns["margin"], spec.decimals + EXTRA_DECIMALS)
-    columns["reason"] = np.array(list(map(_WITHHELD_REASONS.index, list_values("withheld_reason"))), "<f8")
-    document = msgspec.to_builtins(msgspec.structs.replace(result, lanes=result.lanes[:1]))
-    encoded_columns = {name: column.tobytes() for name, column in columns.items()}
+    return statistics
+
+
+def _encode_figures(spec: SessionSpec, lanes: LaneColumns, document: ResultDocument) -> ResultFigures:
+    """`document` needs only the result's protections and the fields of its first lane."""
+    statistics = _list_statistics(spec)
+    columns = {
+        name: np.where(lanes.is_published, lanes.columns.get(name, np.nan) + 0.0, np.nan)
+        .astype("<f8")
+        .tobytes()
+        for name in ("margin", *statistics)
+    }
+    counts, reason_indexes = (
+        lanes.counts.astype("<i4").tobytes(),
+        bytes(map(_WITHHELD_REASONS.index, lanes.withheld_reasons)),
+    )
     return ResultFigures(
-        encoded_columns, statistics, label_protections(document), describe_protections(document)
+        counts,
+        reason_indexes,
+        columns,
+        statistics,
+        label_protections(document),
+        describe_protections(document),
     )
 
 

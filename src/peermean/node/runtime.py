@@ -121,7 +121,6 @@ class _Supervisor:
             tasks = [
                 asyncio.create_task(node.run_maintenance()),
                 asyncio.create_task(node.run_archiver()),
-                asyncio.create_task(node.run_precomputation()),
                 *(asyncio.create_task(webhook.run()) for webhook in node.webhooks),
                 asyncio.create_task(self._wait_until_interrupted(node)),
             ]

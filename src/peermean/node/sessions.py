@@ -131,7 +131,7 @@ class SessionService:
         """Raise what `submit_file` would, and submit nothing."""
         spec = self.get_spec(session_id)
         parsed = await self.uploads.parse_upload(data, self._consent.select_limits(data, spec), options)
-        await self._prepare_locks(session_id, allow_repeat)
+        await self._prepare_locks(session_id, parsed.submission, allow_repeat, None)
         self._check_storage()
         owner = self._find_version(session_id).engine.owner
         exposure = owner.submit_input(session_id, parsed.submission, allow_repeat, is_dry_run=True)
@@ -270,9 +270,9 @@ class SessionService:
         roster = self.get_roster(session_id)
         return await asyncio.to_thread(render_result, roster, self.get_outcome(session_id))
 
-    async def compute_result(self, session_id: str, has_bounds: bool = True) -> SessionResult:
+    async def compute_result(self, session_id: str) -> SessionResult:
         return await asyncio.to_thread(
-            compute_result, self.get_roster(session_id), self.get_outcome(session_id), has_bounds
+            compute_result, self.get_roster(session_id), self.get_outcome(session_id)
         )
 
     async def compute_contribution(self, session_id: str) -> ContributionReport:
@@ -295,7 +295,7 @@ class SessionService:
         request_number: int,
         standing: StandingRequest | None = None,
     ) -> SubmissionReceipt:
-        await self._prepare_locks(session_id, allow_repeat)
+        await self._prepare_locks(session_id, parsed.submission, allow_repeat, standing)
         owner = self._check_request_order(session_id, request_number)
         is_replacement = owner.may_have_earlier_input(session_id)
         exposure = owner.submit_input(session_id, parsed.submission, allow_repeat, standing=standing)
@@ -312,13 +312,15 @@ class SessionService:
             session_id, int(parsed.submission.present.sum()), exposure, **msgspec.structs.asdict(report)
         )
 
-    async def _prepare_locks(self, session_id: str, allow_repeat: bool) -> None:
+    async def _prepare_locks(
+        self, session_id: str, submission: Submission, allow_repeat: bool, standing: StandingRequest | None
+    ) -> None:
         """While old sessions are being fetched, a new one takes inputs one round trip after it arrives."""
         deadline = time.monotonic() + PERIOD_CHECK_TIMEOUT_SECONDS
         owner = self._find_version(session_id).engine.owner
         while owner.is_period_unchecked(session_id) and time.monotonic() < deadline:
             await asyncio.sleep(_PERIOD_POLL_SECONDS)
-        for _ in () if allow_repeat else owner.prepare_repeat_check(session_id):
+        for _ in () if allow_repeat else owner.prepare_repeat_check(session_id, submission, standing):
             await asyncio.sleep(0)
 
     async def _wait_until_witnessed(self, session_id: str) -> None:

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from itertools import repeat
+from typing import NamedTuple
 
 import numpy as np
 
@@ -12,6 +13,15 @@ Interval = tuple[FloatArray, FloatArray]
 Columns = dict[str, FloatArray]
 
 LIAR_BOUND_COUNT = 2
+
+
+class LaneColumns(NamedTuple):
+    """The arguments of `build_lane_results` after `names`."""
+
+    counts: IntegerArray
+    is_published: BooleanArray
+    columns: Columns
+    withheld_reasons: list[WithheldReason | None]
 
 
 def describe_statistic(

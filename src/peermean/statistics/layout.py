@@ -13,7 +13,13 @@ from numpy.typing import NDArray
 from peermean.crypto.circuit import Circuit, CircuitBuilder, Witness
 from peermean.crypto.field import FieldVector
 from peermean.statistics.channels import Placement
-from peermean.statistics.columns import LIAR_BOUND_COUNT, Columns, build_lane_results, describe_statistic
+from peermean.statistics.columns import (
+    LIAR_BOUND_COUNT,
+    Columns,
+    LaneColumns,
+    build_lane_results,
+    describe_statistic,
+)
 from peermean.statistics.component import Component, Inputs, LayoutDraft, Totals
 from peermean.statistics.constraints import PriceConstraints, find_exposing_couplings
 from peermean.statistics.contribution import Contribution, Limit
@@ -114,11 +120,11 @@ class Layout(ABC):
         `prices` is the agreed proposal. Without one, the prices of linked lanes are withheld.
         """
 
+    @abstractmethod
     def decode_statistics(
         self, total: FieldVector, opened_groups: BooleanArray, prices: bytes = b""
-    ) -> list[LaneResult]:
-        """Like `decode_lanes`, but only the counts, statistics, margins and withheld reasons are valid."""
-        return self.decode_lanes(total, opened_groups, 0, prices)
+    ) -> LaneColumns:
+        """Return the counts, statistics, margins and withheld reasons of `decode_lanes`."""
 
     @abstractmethod
     def create_extreme_contribution(self) -> Contribution:
@@ -237,6 +243,13 @@ class ExactLayout(Layout):
     def decode_lanes(
         self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes = b""
     ) -> list[LaneResult]:
+        return build_lane_results(
+            self.spec.lane_names, *self.decode_statistics(total, opened_groups, prices, byzantine_bound)
+        )
+
+    def decode_statistics(
+        self, total: FieldVector, opened_groups: BooleanArray, prices: bytes = b"", byzantine_bound: int = 0
+    ) -> LaneColumns:
         totals, counts = self._read_totals(total, opened_groups), self.read_counts(total)
         columns = self._compute_columns(totals, byzantine_bound, prices)
         if (mean := self._read_averages(totals).get("mean")) is not None:
@@ -245,9 +258,7 @@ class ExactLayout(Layout):
             columns["margin"] = 2 * self.spec.noise_amplitudes / np.sqrt(3 * totals.counts) / self.spec.scale
         reasons = np.where(counts < self._contributor_threshold, "too_few_contributors", "exposing_coupling")
         reasons = np.where(totals.is_published, np.array(None), reasons)
-        return build_lane_results(
-            self.spec.lane_names, counts, totals.is_published, columns, reasons.tolist()
-        )
+        return LaneColumns(counts, totals.is_published, columns, reasons.tolist())
 
     def decode_legacy_lanes(
         self, total: FieldVector, opened_groups: BooleanArray, byzantine_bound: int, prices: bytes

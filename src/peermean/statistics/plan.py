@@ -1,11 +1,13 @@
 """Which vector a session adds up, given its topic's history, and what follows from the sum."""
 
+from collections.abc import Callable
 from dataclasses import replace
 from functools import cached_property
 
 import msgspec
 import numpy as np
 
+from peermean.statistics.columns import LaneColumns
 from peermean.statistics.component import PassTotals as PassTotals
 from peermean.statistics.contribution import Limit
 from peermean.statistics.layout import ExactLayout
@@ -69,12 +71,26 @@ class Plan:
             substitute_prices=constraints.describe_substitutes(),
         )
 
-    def summarize_history(self, totals: PassTotals, input_count: int, prices: bytes = b"") -> bytes:
-        """Return the `history` for the topic's next session. `input_count` members were counted."""
+    def summarize_history(
+        self,
+        totals: PassTotals,
+        input_count: int,
+        prices: bytes = b"",
+        on_statistics: Callable[[LaneColumns], None] | None = None,
+    ) -> bytes:
+        """Return the `history` for the topic's next session. `input_count` members were counted.
+
+        `on_statistics` gets the value of `Layout.decode_statistics`, which shares half of its work with this.
+        """
         layout, turnout = self.layout, max(input_count, 1) / self._member_count
+        total, opened_groups = totals.total, totals.opened_groups
         if isinstance(layout, ProtectedLayout):
-            bands = layout.read_next_bands(totals.total, totals.opened_groups, prices, turnout)
-            return self._history.encode_update(bands, totals.opened_groups)
+            arguments = layout.open_classes(total, opened_groups), total, opened_groups, prices
+            if on_statistics:
+                on_statistics(layout.compute_statistics(*arguments))
+            return self._history.encode_update(layout.read_next_bands(*arguments, turnout), opened_groups)
+        if on_statistics:
+            on_statistics(layout.decode_statistics(total, opened_groups, prices))
         return self._history.encode_update(*self._read_exact_bands(layout, totals, prices, turnout))
 
     def preview_limits(self, submission: Submission) -> list[Limit]:

@@ -15,7 +15,7 @@ import numpy as np
 import zstandard
 from numpy.typing import NDArray
 
-_COMPRESSION_LEVEL = 6
+_COMPRESSION_LEVEL = 3
 _MAX_SCALED_MAGNITUDE = 2.0**40
 _SAMPLE_SIZE = 32
 _MAX_DISTINCT_SHARE = 0.75
@@ -104,7 +104,7 @@ def compress_value(value: TabularValue, base: TabularValue) -> bytes:
     # The log drops the value after this, so a defect of the column encoding would lose it.
     if value.tables and decompress_value(by_column := _compress_columns(value, base), base) == value:
         encodings.append(by_column)
-    if not encodings or any(table.similarity == Similarity.REPEATED_ROWS for table in value.tables):
+    if not encodings or any(_has_repeated_rows(value, table, base) for table in value.tables):
         frame = zstandard.ZstdCompressor(_COMPRESSION_LEVEL, _create_dictionary(base.data)).compress(
             value.data
         )
@@ -125,15 +125,15 @@ def decompress_value(data: bytes, base: TabularValue) -> TabularValue:
     def read_integers(count: int) -> _Integers:
         return _join_planes([content.read(count) for _ in range(next(plane_counts))], count)
 
-    def read_column(reference: NDArray[Any]) -> NDArray[Any]:
+    def read_column(reference: NDArray[Any], is_keyed: bool) -> NDArray[Any]:
         scale, distinct_count = next(formats)
         distinct = read_integers(distinct_count).cumsum() if distinct_count else None
         differences = read_integers(len(reference))
         if distinct is not None:
             differences = distinct[differences]
-        return _convert_from_integers(
-            differences + _convert_to_integers(reference, scale), scale, reference.dtype
-        )
+        if is_keyed:
+            differences += _convert_to_integers(reference, scale)
+        return _convert_from_integers(differences, scale, reference.dtype)
 
     value = bytearray()
     for table in compressed.tables:
@@ -145,7 +145,7 @@ def decompress_value(data: bytes, base: TabularValue) -> TabularValue:
             keys, is_new = rows["f0"], indexes == 0
             keys[is_new] = np.frombuffer(content.read(keys[is_new].nbytes), keys.dtype)
         for name in table.list_value_fields():
-            rows[name] = read_column(rows[name])
+            rows[name] = read_column(rows[name], table.is_keyed)
         value += rows.tobytes()
     return TabularValue(bytes(value + content.read()), compressed.tables)
 
@@ -158,19 +158,20 @@ def _compress_columns(value: TabularValue, base: TabularValue) -> bytes:
         plane_counts.append(len(planes))
         parts.extend(planes)
 
-    def write_column(column: NDArray[Any], reference: NDArray[Any]) -> None:
+    def write_column(column: NDArray[Any], reference: NDArray[Any] | None) -> None:
         scale = _find_scale(column)
-        differences = _convert_to_integers(column, scale) - _convert_to_integers(reference, scale)
-        distinct = _find_distinct_integers(differences)
+        differences = _convert_to_integers(column, scale)
+        if reference is not None:
+            differences -= _convert_to_integers(reference, scale)
+        distinct, integers = _index_distinct_integers(differences)
         formats.append(_ColumnFormat(scale, len(distinct)))
         if len(distinct):
             write_integers(np.diff(distinct, prepend=0))
-        write_integers(distinct.searchsorted(differences) if len(distinct) else differences)
+        write_integers(integers)
 
     for table in value.tables:
         parts.append(value.data[offset : table.offset])
         rows, offset = value.read_rows(table), table.offset + table.size
-        references = np.zeros(len(rows), rows.dtype)
         if table.is_keyed:
             base_rows = _read_base_rows(base, table)
             indexes = _find_indexes(base_rows["f0"], rows["f0"])
@@ -178,7 +179,7 @@ def _compress_columns(value: TabularValue, base: TabularValue) -> bytes:
             parts.append(rows["f0"][indexes == 0].tobytes())
             references = base_rows.take(indexes)
         for name in table.list_value_fields():
-            write_column(rows[name], references[name])
+            write_column(rows[name].copy(), references[name] if table.is_keyed else None)
     # Each block of a frame has its own entropy code.
     compressor = zstandard.ZstdCompressor(_COMPRESSION_LEVEL, _create_dictionary(base.remove_tables()))
     stream = compressor.compressobj(sum(map(len, parts)) + len(value.data[offset:]))
@@ -198,6 +199,14 @@ def _create_dictionary(data: bytes) -> zstandard.ZstdCompressionDict | None:
     return zstandard.ZstdCompressionDict(data, zstandard.DICT_TYPE_RAWCONTENT) if data else None
 
 
+def _has_repeated_rows(value: TabularValue, table: Table, base: TabularValue) -> bool:
+    """Return whether `base` has one of a few samples of `table`."""
+    offsets = range(table.offset, table.offset + table.size, table.size // 3 + 1)
+    return table.similarity == Similarity.REPEATED_ROWS and any(
+        value.data[offset : offset + _SAMPLE_SIZE] in base.data for offset in offsets
+    )
+
+
 def _read_base_rows(base: TabularValue, table: Table) -> NDArray[Any]:
     """Return a row of zeros, as the reference of new keys, and then the rows of the type of `table`."""
     arrays = [
@@ -208,18 +217,26 @@ def _read_base_rows(base: TabularValue, table: Table) -> NDArray[Any]:
 
 def _find_indexes(base_keys: NDArray[Any], keys: NDArray[Any]) -> _Integers:
     """Return the index of each of `keys` in `base_keys`, or 0."""
-    order = base_keys.argsort()
-    indexes = order.take(base_keys[order].searchsorted(keys), mode="clip")
+    indexes, order = np.minimum(np.arange(1, len(keys) + 1), len(base_keys) - 1), base_keys.argsort()
+    moved = np.flatnonzero(base_keys[indexes] != keys)
+    indexes[moved] = order.take(base_keys[order].searchsorted(keys[moved]), mode="clip")
     return np.where(base_keys[indexes] == keys, indexes, 0).astype(np.int64)
 
 
-def _find_distinct_integers(integers: _Integers) -> _Integers:
-    """Return none unless the integers are wide and repeated, as elements with several packed sums are."""
+def _index_distinct_integers(integers: _Integers) -> tuple[_Integers, _Integers]:
+    """Return the distinct integers and each one's index in them, or none and `integers` itself.
+
+    Indexing pays only for wide, repeated integers, such as elements with several packed sums.
+    """
     if integers.max(initial=0) < 2**16:
-        return integers[:0]
+        return integers[:0], integers
     ascending = np.sort(integers)  # `np.unique` takes ten times as long.
-    distinct = ascending[np.append(True, ascending[1:] != ascending[:-1])]
-    return distinct if len(distinct) < _MAX_DISTINCT_SHARE * len(integers) else integers[:0]
+    is_first = np.append(True, ascending[1:] != ascending[:-1])
+    if is_first.sum() >= _MAX_DISTINCT_SHARE * len(integers):
+        return integers[:0], integers
+    indexes = np.empty_like(integers)
+    indexes[integers.argsort()] = is_first.cumsum() - 1
+    return ascending[is_first], indexes
 
 
 def _find_scale(column: NDArray[Any]) -> int:
@@ -263,7 +280,10 @@ def _split_planes(integers: _Integers) -> list[bytes]:
 
 
 def _join_planes(planes: list[bytes], count: int) -> _Integers:
-    encoded = np.zeros(count, "<u8")
+    size = 1 << max(len(planes) - 1, 0).bit_length()
+    data = np.zeros(count * size, np.uint8)
     for index, plane in enumerate(planes):
-        encoded.view(np.uint8)[index::8] = np.frombuffer(plane, np.uint8)
-    return (encoded >> 1).astype(np.int64) ^ -(encoded & 1).astype(np.int64)
+        data[index::size] = np.frombuffer(plane, np.uint8)
+    encoded = data.view(f"<u{size}")
+    integers: _Integers = ((encoded >> 1) ^ -(encoded & 1)).view(f"i{size}").astype(np.int64)
+    return integers

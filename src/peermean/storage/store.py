@@ -36,7 +36,6 @@ NEW_MEMBER_KEY = "node/new-member"
 
 RETRY_DELAY_SECONDS = 1.0
 CHECKPOINT_DELAY_SECONDS = 30.0
-MIN_CACHED_LISTING_SIZE = 1000
 _GENERATION_KEY = "store/archive-generation"
 _TOMBSTONE_PREFIX = "store/deleted/"
 
@@ -90,7 +89,6 @@ class Store:
         """The keys that the worker may be adding to the archive."""
         self._unchanged_keys: set[str] = set()
         """Those of `_moving_keys` that have been neither written nor deleted since the worker began."""
-        self._cached_listings: dict[str, set[str]] = {}
         self._queued = _Batch()
         self._committing = _Batch()
         self._idle_event = asyncio.Event()
@@ -167,7 +165,7 @@ class Store:
         """Move `values`, which are the current ones of their keys, and apply the tombstones.
 
         The log drops a value only once both archive files have it, so a crash leaves it in one tier or both.
-        Calls must not overlap.
+        The caller's writes before its next `await` commit atomically with that drop. Calls must not overlap.
         """
         tombstones = self.list_recent_keys(_TOMBSTONE_PREFIX)
         changes: dict[str, ArchivedValue | None] = {
@@ -182,9 +180,6 @@ class Store:
         self.call_when_durable(is_durable.set)
         await is_durable.wait()
         await self._run_on_worker(lambda: self.archive.commit_changes(changes))
-        for prefix, keys in self._cached_listings.items():
-            keys.difference_update(changes)
-            keys.update(key for key in values if key.startswith(prefix))
         for key in self._unchanged_keys:
             self._delete_recent_key(key if key in values else _TOMBSTONE_PREFIX + key)
         self._moving_keys.difference_update(changes)
@@ -232,14 +227,8 @@ class Store:
         return not self.has_recent_key(key) and not self.has_recent_key(_TOMBSTONE_PREFIX + key)
 
     def _list_archived_keys(self, prefix: str) -> set[str]:
-        """A long listing is cached, because the repeat check lists all summaries for each submission."""
-        keys = self._cached_listings.get(prefix)
-        if keys is None:
-            with self._report_errors():
-                keys = self.archive.list_keys(prefix) if self.archive.generation else set()
-            if len(keys) >= MIN_CACHED_LISTING_SIZE:
-                self._cached_listings[prefix] = keys
-        return keys
+        with self._report_errors():
+            return self.archive.list_keys(prefix) if self.archive.generation else set()
 
     def _delete_recent_key(self, key: str) -> None:
         if self.has_recent_key(key):

@@ -34,8 +34,8 @@ MAX_INLINE_SIZE = 512
 CIPHER_KEY_SIZE = 16
 MARKER_SIZE = 16
 TAG_SIZE = 16
-REPLACEABLE_KEY_SEGMENTS = frozenset({"scratch", "outcome", "record"})
-"""Most bytes are under such keys. Peers resupply outcomes and history records, and shares are dispensable."""
+REPLACEABLE_KEY_SEGMENTS = frozenset({"scratch", "outcome", "record", "figures"})
+"""Most bytes are under such keys. Peers resupply outcomes and histories, and the others are dispensable."""
 
 _HEADER_MARKER = b"peermean store\n\0"
 _RECORD_PREFIX = struct.Struct(f"<{MARKER_SIZE}sII")  # The marker, and the payload's size and CRC-32.

@@ -85,6 +85,9 @@ class SimulatedHost:
     def list_keys(self, prefix: str) -> list[str]:
         return sorted(key for key in self._records if key.startswith(prefix))
 
+    def list_recent_keys(self, prefix: str) -> list[str]:
+        return self.list_keys(prefix)
+
     def list_lost_keys(self, prefix: str) -> list[str]:
         return sorted(key for key in self._lost_keys if key.startswith(prefix))
 

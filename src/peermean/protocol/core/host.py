@@ -37,6 +37,9 @@ class Host(Protocol):
     def list_keys(self, prefix: str) -> list[str]:
         """Return the sorted keys that start with `prefix`, including queued writes and deletions."""
 
+    def list_recent_keys(self, prefix: str) -> list[str]:
+        """Like `list_keys`, without the keys that the host has archived."""
+
     def list_lost_keys(self, prefix: str) -> list[str]:
         """Return the sorted keys that start with `prefix` and whose value was damaged at the engine's start.
 

@@ -33,7 +33,13 @@ from peermean.protocol.sessions.backfill import MIN_SKIPPED_COUNT, Backfill
 from peermean.protocol.sessions.catch_up import CatchUp
 from peermean.protocol.sessions.history import HistoryStore
 from peermean.protocol.sessions.migration import migrate_sessions
-from peermean.protocol.sessions.outcome import Outcome, VerifiedOutcome, describe_outcome, verify_outcome
+from peermean.protocol.sessions.outcome import (
+    Outcome,
+    StatisticsListener,
+    VerifiedOutcome,
+    describe_outcome,
+    verify_outcome,
+)
 from peermean.protocol.sessions.outcome_poll import OutcomePoll
 from peermean.protocol.sessions.outcome_store import OutcomeStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord
@@ -52,6 +58,7 @@ class SessionLifecycle:
         self._maintenance_due_at_seconds = host.get_monotonic_seconds()
         self._maintenance_count = 0
         self.status_listeners: list[Callable[[str], None]] = []
+        self.statistics_listener: StatisticsListener | None = None
         registry = self.registry = Registry(roster, host)
         migrate_sessions(roster, services.identity, host, registry)
         self.unreported_ids = set(registry.unfinished)
@@ -283,7 +290,9 @@ class SessionLifecycle:
         """The history counts as the topic's at once, but computing it must not delay a batch's results."""
         roster, host = self._services.roster, self._services.host
         if rank := verified.find_history_rank(roster):
-            summarize = partial(replace(verified, encoded=b"").compute_summary, roster, part)
+            summarize = partial(
+                replace(verified, encoded=b"").compute_summary, roster, part, self.statistics_listener
+            )
             self.histories.defer_history(record.topic, rank, summarize)
             write_history = partial(self.histories.write_deferred_history, record.session_id)
             add_job = partial(self._services.job_queue.add_job, HISTORY_PRIORITY, write_history)

@@ -20,10 +20,12 @@ from peermean.protocol.instance.context import Services
 from peermean.protocol.sessions.announcement import sign_announcement
 from peermean.protocol.sessions.contributions import build_contribution_report
 from peermean.protocol.sessions.exposure import StandingRequest
+from peermean.protocol.sessions.outcome import StatisticsListener
 from peermean.protocol.sessions.registry import MAX_UNFINISHED_SESSIONS, SessionRecord
 from peermean.protocol.status import LossCause, SessionStatus
 from peermean.statistics.contribution import Limit
 from peermean.statistics.contribution_report import ContributionReport
+from peermean.statistics.differencing import summarize_submission
 from peermean.statistics.exposure_report import Exposure, ExposureReport
 from peermean.statistics.policy import check_policy
 from peermean.statistics.spec import SessionSpec, encode_spec
@@ -79,6 +81,9 @@ class OwnerApi:
     def add_status_listener(self, listener: Callable[[str], None]) -> None:
         """Call `listener` with a session's ID when it is announced, closed or finished."""
         self._lifecycle.status_listeners.append(listener)
+
+    def set_statistics_listener(self, listener: StatisticsListener | None) -> None:
+        self._lifecycle.statistics_listener = listener
 
     def add_loss_listener(self, listener: Callable[[LossCause], None]) -> None:
         """Call `listener` if the disk fails its check. Its writes commit atomically with that verdict."""
@@ -147,9 +152,13 @@ class OwnerApi:
         record = self._find_record(session_id)
         return not self._registry.is_period_checked(record) and self._is_input_mutable(record)
 
-    def prepare_repeat_check(self, session_id: str) -> Iterator[None]:
-        """Do in steps what the first exact submission after a start would otherwise do at once."""
-        return self._submissions.load_summaries() if self.get_spec(session_id).mode == "exact" else iter(())
+    def prepare_repeat_check(
+        self, session_id: str, submission: Submission, standing: StandingRequest | None
+    ) -> Iterator[None]:
+        """Do in steps what an exact `submit_input` right after them would otherwise do at once."""
+        if (spec := self.get_spec(session_id)).mode == "exact":
+            summary = standing.summary if standing else summarize_submission(spec, submission)
+            yield from self._submissions.repeats.prepare_search(bytes.fromhex(session_id), summary)
 
     def has_owner_request(self, session_id: str) -> bool:
         return self._submissions.has_owner_request(self._find_record(session_id))

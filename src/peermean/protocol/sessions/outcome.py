@@ -1,5 +1,6 @@
 """The final outcome of a session with its certificate, as members store, exchange and export it."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import msgspec
@@ -22,10 +23,14 @@ from peermean.protocol.sessions.history import (
     is_usable_history,
 )
 from peermean.protocol.sessions.omissions import list_proven_omissions
+from peermean.statistics.columns import LaneColumns
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import decode_encoded_spec
 
 OUTCOME_FORMAT_VERSION = 3
+
+StatisticsListener = Callable[[SessionPart], Callable[[LaneColumns], None] | None]
+"""Returns the `on_statistics` of `Plan.summarize_history` for a finished session."""
 
 
 class Outcome(msgspec.Struct):
@@ -84,13 +89,16 @@ class VerifiedOutcome:
             outcome.progress.history_generation + 1, outcome.announcement.sequence, self.session_id
         )
 
-    def compute_summary(self, roster: Roster, part: SessionPart | None = None) -> bytes:
+    def compute_summary(
+        self, roster: Roster, part: SessionPart | None = None, listener: StatisticsListener | None = None
+    ) -> bytes:
         """Return that history's summary. Passing the session's `part` saves building its layout."""
         if isinstance(self.decoded, version2.Outcome):
             return self.decoded.read_session(roster).summarize_history()
         assert self.decoded is not None
         part = part or self.decoded.create_part(roster)
-        return part.plan.summarize_history(part.totals, part.opening.input_count, part.opening.prices)
+        opening, on_statistics = part.opening, listener(part) if listener else None
+        return part.plan.summarize_history(part.totals, opening.input_count, opening.prices, on_statistics)
 
     def summarize_history(self, roster: Roster) -> HistoryRecord | None:
         rank = self.find_history_rank(roster)
@@ -150,8 +158,8 @@ def list_counted(roster: Roster, opening: SessionOpening) -> list[int]:
     return counted
 
 
-def compute_result(roster: Roster, data: bytes, has_bounds: bool = True) -> SessionResult:
-    """Derive the result from a verified outcome. Without `has_bounds`, see `Layout.decode_statistics`."""
+def compute_result(roster: Roster, data: bytes) -> SessionResult:
+    """Derive the result from a verified outcome."""
     outcome = decode_outcome(data)
     if outcome is None:
         return version1.compute_result(roster, data)
@@ -165,10 +173,7 @@ def compute_result(roster: Roster, data: bytes, has_bounds: bool = True) -> Sess
     else:
         part, openings = outcome.create_part(roster), (opening,)
         totals = part.totals
-        if has_bounds:
-            lanes = part.plan.decode_lanes(totals, roster.byzantine_bound, opening.prices)
-        else:
-            lanes = part.layout.decode_statistics(totals.total, totals.opened_groups, opening.prices)
+        lanes = part.plan.decode_lanes(totals, roster.byzantine_bound, opening.prices)
         protections = part.plan.describe_protections(totals, opening.prices)
     spec, names = (
         decode_encoded_spec(outcome.announcement.encoded_spec),

@@ -11,9 +11,6 @@ excludes this member.
 | The same topic, in `min_period_hours`    | Refused                | Refused                    |
 """
 
-from collections import deque
-from collections.abc import Iterator
-
 import msgspec
 
 from peermean.crypto.hashing import compute_digest
@@ -24,14 +21,14 @@ from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.sessions.exposure import Charge, ExposureLedger, StandingRequest
 from peermean.protocol.sessions.history import HISTORY_PREFIX
 from peermean.protocol.sessions.registry import Registry, SessionRecord
-from peermean.statistics.differencing import RepeatFilter, is_repeat, summarize_submission
+from peermean.protocol.sessions.repeats import SUMMARY_PREFIX, RepeatSearch
+from peermean.statistics.differencing import summarize_submission
 from peermean.statistics.exposure_report import Exposure
 from peermean.statistics.names import normalize_name
 from peermean.statistics.policy import check_policy
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission
 
-_SUMMARY_PREFIX = f"{LOCK_PREFIX}summary/"
 _RECENT_PREFIX = f"{LOCK_PREFIX}recent/"
 _MIGRATED_KEY = "locks-normalized"
 _WITHDRAWN = b"withdrawn"
@@ -64,8 +61,7 @@ class SubmissionStore:
         self._host = host
         self._policy = roster.policy.session_policy
         self._member_count = roster.member_count
-        self._repeat_filter = RepeatFilter()
-        self._loaded_keys: set[str] = set()
+        self.repeats = RepeatSearch(host)
         self.exposure = ExposureLedger(host, self._policy.exposure_budget)
 
     def migrate_locks(self, registry: Registry) -> None:
@@ -124,14 +120,6 @@ class SubmissionStore:
             prefix = b"" if submission.present.any() else _EMPTY
             self._host.write(_get_submission_key(record), prefix + submission.to_bytes())
         return exposure
-
-    def load_summaries(self) -> Iterator[None]:
-        """Add the stored summaries to the filter of the repeat check, one per step."""
-        for key in self._host.list_keys(_SUMMARY_PREFIX):
-            if key not in self._loaded_keys:
-                self._repeat_filter.add_summary(key, self._host.read(key) or b"")
-                self._loaded_keys.add(key)
-                yield
 
     def withdraw_submission(self, record: SessionRecord) -> None:
         self.release_lock(record)
@@ -199,9 +187,9 @@ class SubmissionStore:
         lock_key, summary_prefix = _get_lock_key(record), _get_summary_prefix(record)
         revision = (self._read_lock(lock_key) or _Lock()).revision + 1
         self._host.write(lock_key, encode(_Lock(revision, allow_repeat, charge)))
-        # A correction gets a new key, which the filters of all roster versions then load.
+        # Other data gets another key, which the filters of all roster versions then load.
         self._host.delete_prefix(summary_prefix)
-        self._host.write(f"{summary_prefix}{revision}", summary)
+        self._host.write(summary_prefix + compute_digest("summary", summary)[:8].hex(), summary)
 
     def _check_period(self, record: SessionRecord, hint: str) -> None:
         for session_id in map(_get_session_id, self._host.list_keys(_get_period_prefix(record))):
@@ -230,17 +218,10 @@ class SubmissionStore:
             raise ConflictError(
                 f"a lock is damaged on this node's disk, so the data may be a repeat. {_OVERRIDE_HINT}"
             )
-        deque(self.load_summaries(), maxlen=0)
-        for key in self._repeat_filter.find_candidates(summary):
-            session_id, earlier_summary = _get_session_id(key), self._host.read(key)
-            if (
-                session_id != record.session_id.hex()
-                and earlier_summary
-                and is_repeat(summary, earlier_summary)
-            ):
-                raise RepeatedDataError(
-                    f"the data mostly repeats the submission to session {session_id}. {_OVERRIDE_HINT}"
-                )
+        if key := self.repeats.find_repeat(record.session_id, summary):
+            raise RepeatedDataError(
+                f"the data mostly repeats the submission to session {_get_session_id(key)}. {_OVERRIDE_HINT}"
+            )
 
     def _read_lock(self, key: str) -> _Lock | None:
         stored = self._host.read(key)
@@ -264,7 +245,7 @@ def _get_lock_key(record: SessionRecord) -> str:
 
 
 def _get_summary_prefix(record: SessionRecord) -> str:
-    return f"{_SUMMARY_PREFIX}{record.session_id.hex()}/"
+    return f"{SUMMARY_PREFIX}{record.session_id.hex()}/"
 
 
 def _get_session_id(key: str) -> str:

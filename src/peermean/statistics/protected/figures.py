@@ -35,11 +35,16 @@ _DOUBLING_SPREAD = 0.33
 _LOWEST_EXCESS = 0.5
 
 
-def compute_mean_columns(encoding: ClassEncoding, sums: ClassSums, persistent_noise: float) -> Columns:
-    return {
-        "mean": np.clip(sums.means, *sums.lane_class.bounds),
+def compute_statistic_columns(encoding: ClassEncoding, sums: ClassSums, persistent_noise: float) -> Columns:
+    """Like `compute_columns`, without the bounds of the means."""
+    spec, bounds = encoding.spec, sums.lane_class.bounds
+    columns = {
+        "mean": np.clip(sums.means, *bounds),
         "margin": _compute_margins(encoding, sums, persistent_noise),
     }
+    if "weighted_mean" in spec.statistics:
+        columns["weighted_mean"] = np.clip(sums.weighted_means, *bounds)
+    return columns | (_compute_rank_columns(encoding, sums) if spec.needs_buckets else {})
 
 
 def compute_columns(
@@ -55,7 +60,7 @@ def compute_columns(
         distances: FloatArray = np.abs(np.array(alternatives) - values).max(axis=0)
         return distances
 
-    columns = compute_mean_columns(encoding, sums, persistent_noise) | {
+    columns = compute_statistic_columns(encoding, sums, persistent_noise) | {
         "influence": compute_distances(sums.means, _list_means_without_one(*without_one)),
         "liar_bound": compute_distances(sums.means, [item.plain_means for item in without_liars]),
     }
@@ -66,10 +71,9 @@ def compute_columns(
     )
     if "weighted_mean" in spec.statistics:
         alternatives = [item.weighted_means for item in without_one]
-        columns["weighted_mean"] = np.clip(sums.weighted_means, *bounds)
         columns["weighted_mean_influence"] = compute_distances(sums.weighted_means, alternatives)
         columns["weighted_mean_lower"], columns["weighted_mean_upper"] = bounds
-    return columns | (_compute_rank_columns(encoding, sums) if spec.needs_buckets else {})
+    return columns
 
 
 def count_limited_members(sums: ClassSums) -> FloatArray:

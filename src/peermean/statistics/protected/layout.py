@@ -8,7 +8,7 @@ import numpy as np
 
 from peermean.crypto.circuit import BLINDING_LENGTH, Circuit, Witness
 from peermean.crypto.field import FieldVector
-from peermean.statistics.columns import Columns, build_lane_results
+from peermean.statistics.columns import Columns, LaneColumns, build_lane_results
 from peermean.statistics.component import Totals
 from peermean.statistics.contribution import Contribution, Limit
 from peermean.statistics.layout import BLINDING_GROUP, Layout
@@ -16,7 +16,11 @@ from peermean.statistics.prices import SummedCost
 from peermean.statistics.protected.bands import Bands, WeightName, list_weight_ranges
 from peermean.statistics.protected.costs import build_cost
 from peermean.statistics.protected.encoding import ClassEncoding
-from peermean.statistics.protected.figures import compute_columns, compute_mean_columns, count_limited_members
+from peermean.statistics.protected.figures import (
+    compute_columns,
+    compute_statistic_columns,
+    count_limited_members,
+)
 from peermean.statistics.protected.inputs import MemberInputs
 from peermean.statistics.protected.knots import classify_lanes
 from peermean.statistics.protected.opening import OpenedClass, compute_next_bands, merge_columns
@@ -157,18 +161,22 @@ class ProtectedLayout(Layout):
             classes, lambda item: compute_columns(item.encoding, item.sums, *arguments)
         )
         outside_counts = merge_columns(classes, lambda item: count_limited_members(item.sums).astype(int))
-        return self._build_results(classes, columns, outside_count=outside_counts)
+        return build_lane_results(
+            self.spec.lane_names, *self._build_columns(classes, columns, outside_count=outside_counts)
+        )
 
     def decode_statistics(
         self, total: FieldVector, opened_groups: BooleanArray, prices: bytes = b""
-    ) -> list[LaneResult]:
-        if self.spec.objective is not None or self.spec.statistics != ("mean",):
-            return super().decode_statistics(total, opened_groups, prices)
-        classes, noise = self.open_classes(total, opened_groups), self.persistent_noise
-        figures = self._merge_figures(
-            classes, lambda item: compute_mean_columns(item.encoding, item.sums, noise)
+    ) -> LaneColumns:
+        return self.compute_statistics(self.open_classes(total, opened_groups), total, opened_groups, prices)
+
+    def compute_statistics(
+        self, classes: list[OpenedClass], total: FieldVector, opened_groups: BooleanArray, prices: bytes
+    ) -> LaneColumns:
+        figures = self._compute_price_columns(total, opened_groups, 0, prices) | self._merge_figures(
+            classes, lambda item: compute_statistic_columns(item.encoding, item.sums, self.persistent_noise)
         )
-        return self._build_results(classes, figures)
+        return self._build_columns(classes, figures)
 
     def _merge_figures(
         self, classes: list[OpenedClass], compute: Callable[[OpenedClass], Columns]
@@ -179,9 +187,9 @@ class ProtectedLayout(Layout):
                 columns.setdefault(name, np.empty(self.spec.lane_count))[item.lanes] = column
         return columns
 
-    def _build_results(
+    def _build_columns(
         self, classes: list[OpenedClass], figures: Columns, **columns: FloatArray
-    ) -> list[LaneResult]:
+    ) -> LaneColumns:
         """`figures` are in fixed-point units."""
         columns |= {name: column / self.spec.scale for name, column in figures.items()}
         reasons = np.full(self.spec.lane_count, None)
@@ -191,13 +199,17 @@ class ProtectedLayout(Layout):
         counts, is_published = (
             merge_columns(classes, attrgetter(name)) for name in ("counts", "is_published")
         )
-        return build_lane_results(self.spec.lane_names, counts, is_published, columns, reasons.tolist())
+        return LaneColumns(counts, is_published, columns, reasons.tolist())
 
     def read_next_bands(
-        self, total: FieldVector, opened_groups: BooleanArray, prices: bytes, turnout: float
+        self,
+        classes: list[OpenedClass],
+        total: FieldVector,
+        opened_groups: BooleanArray,
+        prices: bytes,
+        turnout: float,
     ) -> Bands:
         """Return the bands for the topic's next session. `turnout` is the share of members with an input."""
-        classes = self.open_classes(total, opened_groups)
         bands = compute_next_bands(self.bands, classes, turnout)
         if self.spec.objective is None:
             return bands

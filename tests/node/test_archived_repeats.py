@@ -1,0 +1,116 @@
+"""The repeat check finds a summary in either tier of the store, without reading the archived ones."""
+
+import asyncio
+from collections import deque
+from unittest import mock
+
+import numpy as np
+import pytest
+
+from peermean.node.archiver import Archiver
+from peermean.node.host import NodeHost
+from peermean.protocol.sessions.repeats import FILTER_PREFIX, SUMMARY_PREFIX, RepeatSearch
+from peermean.statistics.catalog import LaneSpec
+from peermean.statistics.differencing import is_repeat, summarize_submission
+from peermean.statistics.spec import SessionSpec
+from peermean.statistics.submission import Submission
+from peermean.storage.database import DATABASE_FILE_NAME
+from peermean.storage.store_format import StorageError
+from tests.node.test_archive import open_store
+from tests.node.test_database_damage import flip_bit, read_index
+
+SPEC = SessionSpec("van", "1", [LaneSpec(f"lane {index}", 0, 99_999) for index in range(200)])
+NEW_SESSION_ID = b"\xff" * 32
+RECORD_SIZE = 16
+
+
+@pytest.fixture(autouse=True)
+def limit_filter_size(monkeypatch):
+    monkeypatch.setattr("peermean.statistics.repeat_filter.MAX_FILTER_BYTES", 2500)
+
+
+def generate_summary(seed):
+    generator = np.random.default_rng(seed)
+    return summarize_submission(
+        SPEC, Submission(generator.random(200) < 0.3, generator.integers(10**5, 10**6, 200))
+    )
+
+
+def write_summaries(store, seeds):
+    summaries = {f"{SUMMARY_PREFIX}{seed:064x}/1": generate_summary(seed) for seed in seeds}
+    for key, summary in summaries.items():
+        store.write(key, summary)
+    return summaries
+
+
+def create_search(store):
+    return RepeatSearch(NodeHost(mock.Mock(roster_id=b""), store, None, None))
+
+
+async def archive_summaries(store):
+    await Archiver(store).archive_sessions([], retained_count=0)
+
+
+def test_every_repeat_is_found_after_a_restart_and_new_data_reads_no_archived_summary(tmp_path):
+    async def run_test():
+        summaries = {}
+        for start in range(0, 60, 4):
+            async with open_store(tmp_path) as store:
+                await archive_summaries(store)
+                summaries |= write_summaries(store, range(start, start + 4))
+        async with open_store(tmp_path) as store:
+            assert len(store.list_keys(FILTER_PREFIX)) > 5
+            assert len(store.list_recent_keys(FILTER_PREFIX)) <= 2
+            search = create_search(store)
+            with mock.patch.object(store, "read", wraps=store.read) as read:
+                assert search.find_repeat(NEW_SESSION_ID, generate_summary(99)) is None
+            assert [call.args[0] for call in read.mock_calls if call.args[0] in summaries] == [*summaries][
+                -4:
+            ]
+            for index, (key, summary) in enumerate(summaries.items()):
+                assert search.find_repeat(index.to_bytes(32), summary) is None
+                assert search.find_repeat(NEW_SESSION_ID, summary) == key
+                single_lane = summary[-RECORD_SIZE:]
+                deque(search.prepare_search(NEW_SESSION_ID, single_lane))
+                assert is_repeat(single_lane, summaries[search.find_repeat(NEW_SESSION_ID, single_lane)])
+
+    asyncio.run(run_test())
+
+
+@pytest.mark.parametrize("step_count", range(12))
+def test_summary_that_is_archived_between_the_steps_is_found(tmp_path, step_count):
+    async def run_test():
+        async with open_store(tmp_path) as store:
+            write_summaries(store, range(19))
+            await archive_summaries(store)
+            (key, summary), *_ = write_summaries(store, range(19, 40)).items()
+            steps = (search := create_search(store)).prepare_search(NEW_SESSION_ID, summary)
+            for _ in range(step_count):
+                next(steps)
+            await archive_summaries(store)
+            deque(steps)
+            assert search.find_repeat(NEW_SESSION_ID, summary) == key
+
+    asyncio.run(run_test())
+
+
+def test_failed_pass_changes_no_filter_and_a_lost_filter_is_not_overwritten(tmp_path):
+    async def run_test():
+        async with open_store(tmp_path) as store:
+            write_summaries(store, range(2))
+            with (
+                mock.patch.object(store.archive, "commit_changes", side_effect=StorageError),
+                pytest.raises(StorageError),
+            ):
+                await archive_summaries(store)
+            assert store.list_keys(FILTER_PREFIX) == []
+            await archive_summaries(store)
+            lost_keys = store.list_keys(FILTER_PREFIX)
+        for copy in read_index(tmp_path)[lost_keys[0]].extent.split_copies():
+            flip_bit(tmp_path / DATABASE_FILE_NAME, copy.offset)
+        async with open_store(tmp_path) as store:
+            write_summaries(store, [2])
+            await archive_summaries(store)
+            assert store.list_lost_keys(FILTER_PREFIX) == lost_keys != []
+
+    asyncio.run(run_test())
