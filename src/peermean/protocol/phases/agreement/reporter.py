@@ -5,6 +5,7 @@ that answers probes, but has not begun to deal long after this member has finish
 """
 
 from peermean.protocol.core.certificates import Entry
+from peermean.protocol.core.dealers import get_member
 from peermean.protocol.core.hedge_timer import HedgeTimer
 from peermean.protocol.core.step import Callback, Context, Handlers, Step
 from peermean.protocol.core.timeouts import MAX_HEDGE_SECONDS
@@ -12,7 +13,7 @@ from peermean.protocol.phases.agreement.attestation import compute_attestation
 from peermean.protocol.phases.agreement.evidence import CertificateStore, ContributionView
 from peermean.protocol.phases.agreement.messages import CertificateSet, Report
 from peermean.protocol.phases.agreement.objections import Objections
-from peermean.protocol.phases.contribution.messages import EntryCertified
+from peermean.protocol.phases.contribution.messages import EntryCertified, GuestMessage
 
 UNAWAITED_NEIGHBOR_COUNT = 1
 
@@ -43,7 +44,7 @@ class Reporter(Step):
         """A summary of the parts of the last report that can change, other than the attestations."""
 
     def get_handlers(self) -> Handlers:
-        return {EntryCertified: lambda *_: self.send_report()}
+        return dict.fromkeys((EntryCertified, GuestMessage), lambda *_: self.send_report())
 
     def handle_peer_change(self) -> None:
         self.send_report()
@@ -80,14 +81,17 @@ class Reporter(Step):
         if self._refresh_count > 1 and self._timer.get_elapsed_seconds() > MAX_HEDGE_SECONDS:
             self._suspects.update(contribution.list_silent_neighbors())
         certified = set(filter(contribution.get_entry_certificate, context.neighbors))
-        awaited_count = len(context.neighbors) - len(certified | self._suspects)
+        guests = [
+            get_member(context.roster, item.entry.member) for item in contribution.list_guest_certificates()
+        ]
+        awaited_count = len(set(context.neighbors).difference(certified, guests, self._suspects))
         self._is_awaiting_neighbors &= awaited_count > UNAWAITED_NEIGHBOR_COUNT
         state = (
             contribution.own_entry_certificate is not None,
             contribution.is_in_progress,
             len(self._suspects & certified),
             len(contribution.complaints),
-            len(contribution.list_guest_certificates()),
+            len(guests),
             *sorted(self._suspects),
         )
         if state == self._reported_state or self._is_awaiting_neighbors:
