@@ -73,6 +73,9 @@ class TableContribution:
     def get_entry_certificate(self, member):
         return self.entries.get(member)
 
+    def set_suspended(self, is_suspended):
+        pass
+
     def list_silent_neighbors(self):
         return []
 

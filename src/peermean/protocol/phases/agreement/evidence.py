@@ -17,7 +17,7 @@ MAX_REQUESTS_PER_PEER = 256
 
 
 class ContributionView(Protocol):
-    """What agreement reads from the contribution step. All certificates in it are verified."""
+    """What agreement needs of the contribution step. All certificates in it are verified."""
 
     @property
     def own_entry_certificate(self) -> EntryCertificate | None: ...
@@ -29,6 +29,8 @@ class ContributionView(Protocol):
     def complaints(self) -> dict[int, Receipt]: ...
 
     def get_entry_certificate(self, member: int) -> EntryCertificate | None: ...
+
+    def set_suspended(self, is_suspended: bool) -> None: ...
 
     def list_silent_neighbors(self) -> list[int]: ...
 

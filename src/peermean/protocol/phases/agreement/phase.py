@@ -65,6 +65,11 @@ class ManifestAgreement:
         self.collector.cancel()
         self._plan = self._pending_vote = None
         self.reporter.set_leader(leader)
+        self._contribution.set_suspended(False)
+
+    def suspend_dealing(self) -> None:
+        """For the rest of a view that proposes a retry. Its proposal is flooded, so it targets nobody."""
+        self._contribution.set_suspended(True)
 
     def plan_manifest(self, on_manifest: Callable[[Manifest], None]) -> None:
         """As the coordinator, collect the reports and call `on_manifest`, unless the view changes first."""

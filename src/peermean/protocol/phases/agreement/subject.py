@@ -149,6 +149,9 @@ class SlotAgreement(Subject[Manifest]):
             self._pending_validation = partial(self._validate_record, manifest, on_valid)
         elif manifest.is_retry:
             self._earlier_retry = manifest.columns.retry
+            if self.agreement is not None:
+                self.agreement.suspend_dealing()
+                self.consensus.set_ready()
             on_valid()
         elif self.agreement is not None:
             self.agreement.validate_entries(manifest, vote_unless_disputed)

@@ -65,6 +65,7 @@ from peermean.protocol.phases.contribution.progress import ProgressTimer
 from peermean.protocol.phases.contribution.receipts import ReceiptCollector
 from peermean.protocol.phases.contribution.role_assigner import RoleAssigner
 from peermean.protocol.phases.contribution.rounds import Round, is_isolated, require_dealer, require_member
+from peermean.protocol.phases.contribution.suspension import Suspension
 from peermean.statistics.submission import Submission
 
 Submissions = Sequence[Submission | None]
@@ -87,6 +88,7 @@ class Dealer(Step):
         self.holders = scheme.get_holders(context.own_index)
         self.masks = MaskIssuer(context, scheme)
         self.issuers = scheme.get_mask_issuers(context.own_index)
+        self.suspension = Suspension(context)
         self.on_blocked: Callback = lambda: None
         self._is_guest = is_guest(context.roster, context.own_index)
         self._active_issuers = self.issuers if context.is_retry else self.holders
@@ -261,7 +263,7 @@ class Dealer(Step):
         prover = self.create_prover(circuit, submissions, compute_digest("prover seed", builder.master_seed))
         builder.subtract_items()
         self._progress.record_progress()
-        self._offer_round.begin(partial(self._commit_input, builder, prover, empty_sessions))
+        self._offer_round.begin(self._guard_callback(self._commit_input, builder, prover, empty_sessions))
 
     def _commit_input(self, builder: DealingBuilder, prover: Prover, empty_sessions: bytes) -> None:
         context, offers = self.context, tuple(map(self._offers.get, self.issuers))
@@ -373,7 +375,9 @@ class Dealer(Step):
 
     def _guard_callback(self, function: Callable[[*Arguments], None], *arguments: *Arguments) -> Callback:
         """Return a callback that calls `function` unless this step has been stopped by then."""
-        return lambda: None if self._is_stopped else function(*arguments)
+        return partial(
+            self.suspension.run_job, function, lambda: None if self._is_stopped else function(*arguments)
+        )
 
     def _handle_mask_request(self, guest_id: int, _message: MaskRequest) -> None:
         require_dealer(self.context, guest_id, ())

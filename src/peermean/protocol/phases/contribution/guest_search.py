@@ -75,6 +75,9 @@ class GuestSearch(Step):
         self.update_search()
 
     def update_search(self) -> None:
+        self._own_dealer.suspension.run_job(self, self._choose_parent)
+
+    def _choose_parent(self) -> None:
         """Take a parent with a margin at once, and one without after a hedge."""
         context = self.context
         if not self._is_needed():
@@ -124,6 +127,7 @@ class GuestSearch(Step):
         guest_id = create_guest_id(context.roster, context.own_index, parent, nonce)
         dealer = self._create_dealer(create_guest_context(context, guest_id, self._has_spare))
         self.dealers[guest_id], dealer.on_blocked = dealer, self.update_search
+        dealer.suspension = self._own_dealer.suspension
         dealer.start(self._submissions or ())
 
     def _handle_witnesses(self) -> None:

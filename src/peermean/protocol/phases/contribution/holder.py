@@ -7,7 +7,7 @@ that dealing. An invalid request yields a signed complaint, and the neighbor's f
 """
 
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
 
 from peermean.protocol.core.certificates import (
@@ -34,11 +34,17 @@ from peermean.protocol.phases.contribution.messages import (
     EntryReceipt,
 )
 from peermean.protocol.phases.contribution.rounds import require_dealer, require_member
+from peermean.protocol.phases.contribution.suspension import Suspension
 
 
 class Holder(Step):
     def __init__(
-        self, context: Context, records: DealingStore, directory: CertificateDirectory, backups: RoleBackups
+        self,
+        context: Context,
+        records: DealingStore,
+        directory: CertificateDirectory,
+        backups: RoleBackups,
+        suspension: Suspension,
     ) -> None:
         super().__init__(context)
         self.records = records
@@ -46,6 +52,7 @@ class Holder(Step):
         self.complaints: dict[int, Receipt] = {}
         self._directory = directory
         self._backups = backups
+        self._suspension = suspension
         self._answered_dealing_senders: set[int] = set()
         self._answered_entry_senders: set[int] = set()
         self._early_requests: dict[int, EntryRequest] = {}
@@ -86,6 +93,9 @@ class Holder(Step):
         require_member(context.own_index, self.scheme.get_holders(sender))
         if sender in self._answered_dealing_senders or sender in self.complaints:
             return
+        if self._suspension.is_active:
+            self._suspension.run_job(sender, partial(self._handle_deferred_dealing, sender, message))
+            return
         dealing, role = self.records.load_dealing(sender), self.records.load_record(sender, HeldRole)
         if dealing is None or role is None:
             with self._complain_on_violation(sender, "dealing"):
@@ -101,6 +111,10 @@ class Holder(Step):
             context.call_when_durable(partial(self._send_receipt, sender, DealingReceipt, statement))
         if sender in self._early_requests:
             self._handle_entry_request(sender, self._early_requests.pop(sender))
+
+    def _handle_deferred_dealing(self, sender: int, message: Dealing) -> None:
+        with suppress(ProtocolViolationError):  # The complaint records it.
+            self._handle_dealing(sender, message)
 
     def _decrypt_role(self, dealer: int, message: Dealing) -> HeldRole:
         keys = decrypt_payload(self.context, KEYS_PURPOSE, dealer, message.encrypted_keys)

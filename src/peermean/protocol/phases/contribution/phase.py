@@ -32,7 +32,9 @@ class Contribution:
         self._directory = CertificateDirectory(context)
         self.dealer = self.create_dealer(context)
         self.backups = RoleBackups(context, self.records)
-        self.holder = self.holder_class(context, self.records, self._directory, self.backups)
+        self.holder = self.holder_class(
+            context, self.records, self._directory, self.backups, self.dealer.suspension
+        )
         self.search = GuestSearch(context, self.dealer, self.create_dealer, self._repeat_report)
         handlers = {**self.dealer.get_handlers(), **self.holder.get_handlers()}
         self._router = GuestRouter(context, handlers, self.dealer, self.search.dealers)
@@ -55,6 +57,9 @@ class Contribution:
         """Announce the stored entry, or abstain. Unlike `start`, it needs no rollback check."""
         self.dealer.resume()
         self._router.start()
+
+    def set_suspended(self, is_suspended: bool) -> None:
+        self.dealer.suspension.set_active(is_suspended)
 
     def stop(self) -> None:
         """Free what is useless once the manifest is final."""
