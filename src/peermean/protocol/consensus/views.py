@@ -23,7 +23,7 @@ from peermean.protocol.core.quorum import format_member_names, get_leader
 from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
 from peermean.protocol.core.timeouts import (
     HEDGE_SHARE,
-    MAX_HEDGE_SECONDS,
+    IDLE_ROUND_SECONDS,
     MAX_PREPARATION_SECONDS,
     VIEW_ROUND_TRIPS,
 )
@@ -157,7 +157,7 @@ class ViewClock(Step):
         elif self._suspicion is None:
             self._suspicion = object()
             round_trip_count = 2 ** min(self.view, MAX_BACKOFF_FACTOR.bit_length())
-            hedge_seconds = min(HEDGE_SHARE * self._preparation_seconds, MAX_HEDGE_SECONDS)
+            hedge_seconds = min(HEDGE_SHARE * self._preparation_seconds, IDLE_ROUND_SECONDS)
             round_trip_count += int(hedge_seconds / self.context.get_round_trip_seconds())
             self.context.call_after_round_trips(
                 round_trip_count, partial(self._report_silent_leader, self._suspicion)

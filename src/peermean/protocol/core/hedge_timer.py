@@ -3,7 +3,12 @@
 from peermean.crypto.field import ELEMENT_SIZE
 from peermean.protocol.core.certificates import ROLE_COUNT
 from peermean.protocol.core.step import Callback, Context
-from peermean.protocol.core.timeouts import HEDGE_SHARE, MAX_HEDGE_SECONDS, MIN_UPLINK_BYTES_PER_SECOND
+from peermean.protocol.core.timeouts import (
+    HEDGE_SHARE,
+    IDLE_ROUND_SECONDS,
+    MAX_HEDGE_SECONDS,
+    MIN_UPLINK_BYTES_PER_SECOND,
+)
 
 
 class HedgeTimer:
@@ -18,7 +23,7 @@ class HedgeTimer:
 
     def get_min_hedge_seconds(self) -> float:
         """The round trip follows the peak of the load, which is over when the last answers are due."""
-        return min(self._context.get_round_trip_seconds(), MAX_HEDGE_SECONDS / 4)
+        return min(self._context.get_round_trip_seconds(), IDLE_ROUND_SECONDS / 4)
 
     def get_hedge_seconds(self) -> float:
         round_trip_seconds = self._context.get_round_trip_seconds()

@@ -9,7 +9,8 @@ DOWN_ROUND_TRIPS = 4
 
 # Contribution and reports. See `HedgeTimer`.
 HEDGE_SHARE = 0.15
-MAX_HEDGE_SECONDS = 1.0
+MAX_HEDGE_SECONDS = 0.4
+"""Unless a round trip is longer."""
 STALL_HEDGES = 16
 """Without progress for this long, a member reports without an entry, and stops waiting for certificates."""
 SLOW_MEMBER_SECONDS_PER_PERCENT = 5.0

@@ -8,7 +8,7 @@ from peermean.protocol.core.certificates import Entry
 from peermean.protocol.core.dealers import get_member
 from peermean.protocol.core.hedge_timer import HedgeTimer
 from peermean.protocol.core.step import Callback, Context, Handlers, Step
-from peermean.protocol.core.timeouts import MAX_HEDGE_SECONDS
+from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
 from peermean.protocol.phases.agreement.attestation import compute_attestation
 from peermean.protocol.phases.agreement.evidence import CertificateStore, ContributionView
 from peermean.protocol.phases.agreement.messages import CertificateSet, Report
@@ -78,7 +78,7 @@ class Reporter(Step):
             self._is_refresh_scheduled = True
             self._timer.call_after_hedges(1, self._refresh_report)
         self._suspects = {*context.list_down_neighbors(), *contribution.complaints}
-        if self._refresh_count > 1 and self._timer.get_elapsed_seconds() > MAX_HEDGE_SECONDS:
+        if self._refresh_count > 1 and self._timer.get_elapsed_seconds() > IDLE_ROUND_SECONDS:
             self._suspects.update(contribution.list_silent_neighbors())
         certified = set(filter(contribution.get_entry_certificate, context.neighbors))
         guests = [
