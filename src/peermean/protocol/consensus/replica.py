@@ -53,6 +53,7 @@ class Consensus(Step, Generic[Value]):
         self._on_decision = on_decision
         self._is_started = False
         self._proposals: dict[int, Proposal] = {}
+        self._disputed_views: set[int] = set()
         self._values: dict[bytes, tuple[bytes, Value]] = {}
         """Per digest of a proposed or certified value: its encoded and decoded forms."""
         self._pending_certificate: Certificate | None = None
@@ -120,7 +121,10 @@ class Consensus(Step, Generic[Value]):
         view = proposal.view
         if proposal.role != self.role or self.is_decided or self._proposals.get(view) == proposal:
             return
-        if not max(self.clock.view - 1, 0) <= view <= self.clock.view + VIEW_WINDOW:
+        if (
+            view in self._disputed_views
+            or not max(self.clock.view - 1, 0) <= view <= self.clock.view + VIEW_WINDOW
+        ):
             return
         context, leader = self.context, self.clock.get_leader(view)
         digest = compute_value_digest(proposal.value)
@@ -143,9 +147,12 @@ class Consensus(Step, Generic[Value]):
                 self._adopt_certificate(CertifiedValue(pending, proposal.value))
 
     def _accept_proposal(self, proposal: Proposal, value_digest: bytes) -> None:
-        if proposal.view in self._proposals:
-            raise ProtocolViolationError("two proposals in one view")
         value = self._decode_value(value_digest, proposal.value)
+        if proposal.view in self._proposals:
+            # Forwarded once, so that the leader's neighbors see both and skip the view.
+            self._disputed_views.add(proposal.view)
+            self.context.broadcast(proposal, self.clock.get_leader(proposal.view))
+            raise ProtocolViolationError("two proposals in one view")
         justification = proposal.justification
         if justification is not None:
             if justification.view >= proposal.view or justification.value_digest != value_digest:

@@ -68,7 +68,7 @@ class ManifestAgreement:
         self._contribution.set_suspended(False)
 
     def suspend_dealing(self) -> None:
-        """For the rest of a view that proposes a retry. Its proposal is flooded, so it targets nobody."""
+        """For the rest of a view that proposes a retry. All see it, or two proposals that end the view."""
         self._contribution.set_suspended(True)
 
     def plan_manifest(self, on_manifest: Callable[[Manifest], None]) -> None:
