@@ -10,7 +10,9 @@ from peermean.protocol.dealing.items import PAD_ITEM
 from peermean.protocol.dealing.structures import EntryRequest
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.phases.contribution.messages import (
+    Abstention,
     Dealing,
+    DealingCertified,
     DealingReceipt,
     EntryReceipt,
     GuestMessage,
@@ -74,6 +76,30 @@ def test_member_is_counted_if_a_cheater_is_one_of_its_five_live_neighbors(withhe
     )
     finish_with_guest(recording)
     assert recording.manifest.entry_mask[cheater]
+
+
+def test_member_with_three_masks_is_counted_if_one_of_their_issuers_gets_no_entry():
+    recording, issuer = create_recording(), NEIGHBORS[0]
+    simulation = recording.simulation
+    for neighbor in NEIGHBORS[3:]:
+        drop_frames(
+            simulation, neighbor, lambda peer, item: peer == MEMBER and isinstance(item, DealingCertified)
+        )
+    drop_frames(simulation, MEMBER, lambda _, item: isinstance(item, DealingCertified))
+
+    def send_abstentions(_):
+        instance = simulation.nodes[MEMBER].engine.chain.list_instances()[0]
+        for neighbor in NEIGHBORS[3:]:
+            instance.context.call_soon(partial(instance.dispatch, neighbor, Abstention()))
+
+    holders = [peer for peer in ROSTER.neighbors[issuer] if peer != MEMBER][-4:]
+    call_on_first_message(simulation, Dealing, send_abstentions, MEMBER)
+    call_on_first_message(simulation, EntryRequest, lambda _: list(map(simulation.pause, holders)), issuer)
+    late_member = int(ROSTER.get_distances(MEMBER).argmax())  # It keeps the coordinator waiting.
+    drop_frames(simulation, late_member, lambda _, item: isinstance(item, EntryRequest))
+    recording.session.close()
+    recording.session.wait_for_result([0])
+    assert {get_member(ROSTER, guest_id) for guest_id in recording.manifest.guests} >= {MEMBER, issuer}
 
 
 def test_two_holders_of_each_dealing_learn_no_secret_of_the_other():

@@ -15,6 +15,7 @@ abstains. A member whose dealing is blocked starts another; see `guest_search`.
 
 from collections.abc import Callable, Sequence
 from functools import partial
+from itertools import compress
 from typing import TypeVarTuple
 
 from peermean.crypto.circuit import Circuit, Witness
@@ -114,6 +115,8 @@ class Dealer(Step):
         self._pending_submissions: Submissions | None = None
         self._mask_count = len(self.holders)
         """How many masks of holders the entry uses, or may yet use."""
+        self._used_holders: set[int] = set()
+        """The issuers of those masks, unless they have abstained since, and so may get no entry."""
         self._has_entry = False
         self.is_in_progress = False
         self.is_abandoned = False
@@ -323,7 +326,8 @@ class Dealer(Step):
     def _send_request(self, justifier: MaskJustifier, certificate: DealingCertificate) -> None:
         context, dealing, justifications = self.context, justifier.dealing, justifier.justify_masks()
         entry = create_entry(dealing, justifications)
-        self._set_mask_count(sum(map(bool, entry.used_dealings[: len(self.holders)])))
+        self._used_holders = set(compress(self.holders, entry.used_dealings))
+        self._set_mask_count(len(self._used_holders))
         if self._is_stopped:
             return
         statement = compute_entry_statement(context.instance_id, entry)
@@ -440,6 +444,10 @@ class Dealer(Step):
         self._offer_round.record_answer(sender)
         self._challenge_round.record_answer(sender)
         self._select_awaited_issuers(self._certificate_round.peers)
+        if sender in self._used_holders:
+            self._used_holders.remove(sender)
+            self._mask_count = len(self._used_holders)
+            self.on_blocked()
 
     def _select_awaited_issuers(self, issuers: set[int]) -> None:
         self._certificate_round.peers = issuers - self._abstainers

@@ -61,6 +61,9 @@ class GuestSearch(Step):
 
     def stop(self) -> None:
         self._submissions = None
+        self.stop_dealers()
+
+    def stop_dealers(self) -> None:
         for dealer in self.dealers.values():
             dealer.stop()
 

@@ -109,7 +109,7 @@ class Contribution:
 
     def _handle_report(self) -> None:
         if self.own_entry_certificate is not None and not self.dealer.is_blocked:
-            self.search.stop()
+            self.search.stop_dealers()
         self._reported_progress = self.is_in_progress
         self._on_report()
 
