@@ -68,6 +68,8 @@ Concurrent runs at a load of 80, with 900 served lanes:
 | Pages of 2 KB | -0.6 | +1.0 | Rejected |
 | A cache of 600 bases across commits | -0.7 | 0 | Rejected: over 10 MB of memory |
 
+Those runs gave a slot's topics one submission, which each commit compressed once. With a submission per topic, at a load of 73, the kept changes take 12.8 ms to 10.8, and 11.8 to 10.2 in batches of 40.
+
 ## CPU
 
 An outcome is stored without its catalog and history, and a history has one copy, so finishing a session writes about 20 KB instead of 146.
@@ -125,6 +127,7 @@ each topic's last 13 stay in the store's log, at 42 KB each. That adds 1.9 ms to
 - **Figures in every history record** were not built. Members must agree on that record, and means, margins and counts need an estimated 7 KB per session.
 - **Ranks and prices** took 32 and 21 ms to decode, so their figures are stored at the first request. So are those of a topic's first period.
 - **An old result** is derived by column, without an object per lane. A process's first comparison takes 20 ms more than its second, 7 of them to compile lane statements. No warm-up hides that now.
+  Ten new processes with 150,000 sessions, at a load of 88: 42 to 68 ms (median 50), and 26 to 41 for the next old result.
 
 Verifying the archive took 25 CPU-seconds after each start, and takes 49 with the smaller pages and the new indexes. It now runs weekly, never in the first 10 minutes,
 and sleeps in SQLite's progress handler: 12% of a core, and the event loop was at most 9 ms late. An archive under 20 MB, or a store with a lost key, is still verified after each start.
@@ -143,7 +146,7 @@ to a stored filter, in the transaction that drops it from the log. A check reads
 | 15 buckets of 0.3% | Up to 4.3 candidates per repeat, where the test allows 3 |
 | 31 buckets of 0.21%, of which a cost matches two | Chosen. An unrelated cost matches with a probability of 6% |
 
-The scan is still linear in time, but not in memory or in its longest step. An earlier summary that shares only one lane costs a read in 6% of cases.
+The scan is still linear in time, 0.8 s for 655 filters, but added 0.1 MB and delayed a health check by at most 8 ms. An earlier summary that shares only one lane costs a read in 6% of cases.
 
 - **A false 0.4 KB per session:** the benchmark gave all topics equal summaries, which zstd found within a filter. Each topic now has its own.
 - **A missed repeat:** a withdrawal reset the revision in a summary's key, so the filter in memory kept the withdrawn data and never loaded the next submission. The key now ends with a digest of the data.
@@ -192,4 +195,6 @@ The test of archived sessions failed once after SIGKILL. Two differences were th
 - Linux's `write_bytes` counted 5 MB for a small session whose write calls had 0.85 MB, probably because it counts each dirtied large folio whole. The benchmark counts the calls' bytes.
   At first it included its own health checks, up to 0.7 MB per session. They rose as the host's load fell, which hid the gain from the checkpoints.
 - A stall of 130 ms in the first run did not recur at a load of 9 to 50, where the longest was 20 ms, nor with 150,000 sessions, where it was 44. Its cause is unknown.
-- A member that serves far more than 900 lanes exceeds 40 KB, by 14 bytes a lane.
+- Summaries that were archived after an old copy of the log was taken are in none of its filters, as after a lost disk.
+- The last store of 150,000 sessions was generated in 5 parallel parts and merged with SQL, because one process needs over 20 minutes.
+- A member that serves more than about 930 lanes exceeds 40 KB, by 14 bytes a lane.
