@@ -6,7 +6,7 @@ Times are virtual seconds from the first mask offer. Each job costs its measured
 30 ns. Members are paused at the rate of `benchmarks.burst`, and the cheaters are new to their neighbors.
 `lost` classifies the live honest members that are not counted by their last round. For a regional outage:
 
-    python -m benchmarks.dealing --members 1000 --sessions 1 --lanes 50 --cost-factor 8 --outage 0.25 --skew 1
+    python -m benchmarks.dealing --members 400 --sessions 1 --lanes 5 --cost-factor 6 --outage 0.25 --skew 1
 """
 
 import argparse

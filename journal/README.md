@@ -18,7 +18,8 @@ A superseded entry names its replacement in its first line.
 | [absence-design](absence-design.md) | Degree 8 stays; ring masks and guests count members whose neighbors are absent | |
 | [dealing](dealing.md) | Shamir shares of whole vectors, 46 per member | Yes |
 | [seed-dealing](seed-dealing.md) | Replicated shares of seeds, with 5 roles and 10 blocks | In part |
-| [late-bindings](late-bindings.md) | A slow member keeps its masks, so only the coordinator waits; a double ring covers a third absent | |
+| [late-bindings](late-bindings.md) | A slow member keeps its masks, so only the coordinator waits; a double ring covers a third absent | In part |
+| [guests](guests.md) | A blocked member deals again at distance 2, on spare masks, in any attempt | |
 | [mixing](mixing.md) | Quantized Laplacian consensus on the neighbor graph took 22 rounds | Yes |
 | [blame](blame.md) | A replay of a few positions named the liar after a failed audit | Yes |
 | [lane-opening](lane-opening.md) | The sum of the lane masks was flooded in stripes | Yes |

@@ -131,14 +131,14 @@ def test_honest_coordinator_gets_a_quorum_with_hidden_certificates_and_a_quarter
     assert set(cheaters) <= set(manifest.list_counted())
 
 
-def test_parents_object_to_the_omission_of_their_guests():
+def test_neighbors_object_to_the_omission_of_guests():
     class OmittingAgreement(ManifestAgreement):
         def create_plan(self, entries, accusations):
             own_entries = [entry for entry in entries if not is_guest(ROSTER, entry.member)]
             return super().create_plan(own_entries, accusations)
 
     class AbstainingAgreement(ManifestAgreement):
-        """Uses up the spare votes, so that those of the parents decide."""
+        """Uses up the spare votes, so that those of the guests' neighbors decide."""
 
         def validate_entries(self, manifest, on_valid):
             if manifest.guests:

@@ -29,7 +29,7 @@ class Checkpoint(msgspec.Struct, array_like=True, frozen=True):
     retry_count: int = 0
     """The number of consecutive retries. A slot for cancellations alone is none."""
     has_many_absences: bool = False
-    """Whether the latest manifest lacked so many entries that the next needs ring masks and guests too."""
+    """Whether the latest manifest lacked so many entries that the next needs ring masks too."""
 
     def has_sequence(self, record: SessionRecord) -> bool:
         return any(

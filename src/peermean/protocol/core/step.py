@@ -42,7 +42,7 @@ class Context(Protocol):
     rotation_seed: bytes
     """Public randomness that the organizer cannot choose. It selects coordinators and committees."""
     is_retry: bool
-    """Whether an earlier attempt failed. Only then are there ring masks and guests."""
+    """Whether an earlier attempt failed. Only then are there ring masks, and more spare masks."""
 
     @property
     def layout(self) -> "BatchLayout":

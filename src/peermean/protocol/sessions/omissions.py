@@ -1,6 +1,6 @@
 """Proofs that a session did not count a member although 2F + 1 others had certified its entry.
 
-A member adds the proofs for itself, its neighbors and its guests to its copy of the outcome. A proof shows
+A member adds the proofs for itself and its neighbors to its copy of the outcome. A proof shows
 the omission, but not that the entry reached the coordinator in time. An outcome is valid without them.
 """
 

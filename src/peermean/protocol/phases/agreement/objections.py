@@ -1,6 +1,6 @@
 """A member withholds its vote from a manifest that needlessly omits an entry that it has attested.
 
-Each omitted entry then costs up to `degree` votes, and each omitted guest its parent's, in every view. An
+Each omitted entry, a guest's too, then costs the votes of up to `degree` neighbors in every view. An
 entry is *proven* if the member holds the certificate of each dealing that it uses. Only proven entries count.
 
 Cheaters must not be able to provoke objections to honest coordinators for good:

@@ -1,8 +1,8 @@
 """The part of the agreement on a manifest that depends on the dealings of one instance.
 
 Members report to the coordinator (`reporter`), which collects certified entries (`collection`) and plans a
-manifest (`planning`). It plans a retry if it finds no valid one, or if a retry, with its ring masks and
-guests, would count many more. Voters check the entries as `validation` and `objections` describe. The slot's
+manifest (`planning`). It plans a retry if it finds no valid one, or if a retry, with its ring and spare
+masks, would count many more. Voters check the entries as `validation` and `objections` describe. The slot's
 `subject` connects this to the consensus.
 """
 
@@ -32,7 +32,7 @@ class ManifestAgreement:
     def __init__(self, context: Context, contribution: ContributionView) -> None:
         self.context = context
         self.omitted_entries: list[EntryCertificate] = []
-        """The entries of this member, its neighbors and its guests that the decided manifest lacks."""
+        """The entries of this member and its neighbors that the decided manifest lacks."""
         self.on_proposal: Callable[[Manifest], None] = lambda _: None
         self._contribution = contribution
         self.store = CertificateStore(context, contribution, self._handle_evidence)
