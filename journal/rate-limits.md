@@ -40,3 +40,7 @@ The victim charged every one to the honest relay as a violation. On 10 node proc
 | Only stop charging the violation | Several cheaters, or one through several relays, still fill the link |
 | A quota per incoming peer | Their sum exceeds the link's limit |
 | **Also a quota per next hop, at under half of the lowest limit** | Chosen. Nobody is throttled. A flood displaces relayed reports and votes, which the collector then polls |
+
+The same review found a second reflection. A replayed decision made its receiver send its inventory to all neighbors, and an unknown close reset the delay between inventories.
+The neighbors counted those beyond their quota as violations, and the victim was excluded. Now only a new decision causes an inventory.
+The rule for new code: a frame that a peer can repeat at will must cause no frame to a third member.

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.protocol.core import frames
+from peermean.protocol.core.slots import compute_consensus_id
 from peermean.protocol.engine.engine import MAX_REQUESTS_PER_ROUND
 from peermean.protocol.liveness.rollback_detector import Progress
 from peermean.protocol.liveness.witness import MAX_RECORD_BYTES
@@ -11,6 +12,8 @@ from peermean.protocol.sessions.announcement import sign_announcement, sign_clos
 from peermean.protocol.sessions.catch_up import MAX_LISTED_SESSIONS
 from peermean.protocol.sessions.registry import MAX_FORKED_SESSIONS
 from peermean.statistics.spec import encode_spec
+from peermean.testing.scenario import FreightSession
+from peermean.testing.simulator import Simulation
 from tests.protocol.injection_harness import (
     IDENTITIES,
     NEIGHBOR,
@@ -54,6 +57,20 @@ def test_gossip_offer_needs_a_digest_of_the_right_size():
     assert not injector.inject_frame(NEIGHBOR, frames.GossipOffer(injector.instance_id, 0, bytes(32)))
     assert injector.inject_frame(NEIGHBOR, frames.GossipOffer(injector.instance_id, 0, bytes(33)))
     injector.assert_exact_result()
+
+
+def test_replayed_decision_makes_no_honest_member_exceed_the_quota_of_its_neighbors():
+    simulation = Simulation(ROSTER.member_count, seed=1)
+    session, engine = FreightSession(simulation), simulation.nodes[RECEIVER].engine
+    session.close()
+    session.wait_for_result(simulation.list_live_members())
+    head_id = engine.chain.head.context.consensus_id
+    decision = engine.chain.read_decision(compute_consensus_id(simulation.roster, 0))
+    replay = frames.Finished(head_id), frames.OutcomeReply(head_id, decision), frames.Close(UNKNOWN_ID)
+    for _ in range(4 * MAX_REQUESTS_PER_ROUND):
+        engine.receive_frames(NON_NEIGHBOR, map(frames.encode, replay))
+        simulation.run_for(0.001)
+    assert not any(node.engine.counters["protocol_violations"] for node in simulation.nodes)
 
 
 def test_catch_up_requests_have_a_quota():

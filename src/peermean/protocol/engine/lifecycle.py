@@ -137,7 +137,10 @@ class SessionLifecycle:
         if not self.catch_up.accept_reply(peer, frame.result_id):
             return
         if self.chain.needs_decision(frame.result_id):
+            slot_numbers = self.chain.list_slot_numbers()
             self.chain.add_fetched_decision(frame.outcome)
+            if self.chain.list_slot_numbers() == slot_numbers:
+                return  # An inventory per replayed decision would make the neighbors throttle this member.
             self._update_backfill()
             self.catch_up.cancel_obsolete_fetches()
             self.catch_up.publish_inventory()  # The neighbors may have further decisions.
