@@ -7,10 +7,16 @@ import sys
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
+from benchmarks.burst.checks import compute_outcome_digest
 from benchmarks.burst.options import parse_run
 from benchmarks.burst.workload import Workload
 from peermean.cluster.plan import create_plan
+from peermean.protocol.core.frames import encode
+from peermean.protocol.sessions.outcome import decode_outcome
+from peermean.testing.scenario import FreightSession
+from peermean.testing.simulator import Simulation
 
 
 def test_realistic_burst_has_new_lanes_rises_new_topics_and_prices():
@@ -57,3 +63,21 @@ def test_runs_report_a_timeline_and_the_traffic_by_type(tmp_path):
     assert kilobytes == pytest.approx(1000 * first["megabytes_sent"], rel=0.25)
     assert not any(name.rpartition("/")[2].isdecimal() for name in first["traffic"])
     assert first["busiest_node"]["links"]["max"] >= 8
+
+
+def test_outcome_digest_covers_the_totals_but_not_the_certificate():
+    simulation = Simulation(member_count=12, seed=1)
+    session = FreightSession(simulation)
+    session.close()
+    session.wait_for_result([0])
+    outcome = decode_outcome(simulation.nodes[0].engine.owner.get_outcome(session.id))
+    opening = replace(outcome.progress.opening, total=bytes(len(outcome.progress.opening.total)))
+    original, recertified, altered = (
+        compute_outcome_digest(encode(replace(outcome, **changes)))
+        for changes in (
+            {},
+            {"certificate": replace(outcome.certificate, digests=())},
+            {"progress": replace(outcome.progress, opening=opening)},
+        )
+    )
+    assert original == recertified != altered
