@@ -263,3 +263,21 @@ def test_witness_is_prepared_again_when_the_history_changes_before_the_close(sim
         second.close()
         assert second.wait_for_result(MEMBERS).history_session == first.id
     encode_submission.assert_not_called()
+
+
+def test_proposer_stops_building_layouts_after_the_batch_window(simulation, monkeypatch):
+    create_sessions(simulation, 3)
+    engine = simulation.nodes[0].engine
+    chain, records = engine.lifecycle.chain, list(engine.lifecycle.registry.unfinished.values())
+    for record in records:
+        record.is_closed = True
+    assert len(chain.queue.choose_composition(chain.eligibility).participants) == 3
+    with patch.object(
+        chain.queue.parts, "build_latest_part", wraps=chain.queue.parts.build_latest_part
+    ) as build:
+        monkeypatch.setattr(
+            engine.services.host,
+            "get_monotonic_seconds",
+            lambda: 0.6 * BATCH_WINDOW_SECONDS * build.call_count,
+        )
+        assert len(chain.queue.choose_composition(chain.eligibility).participants) == 2

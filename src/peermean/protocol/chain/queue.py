@@ -110,7 +110,10 @@ class SessionQueue:
         self, eligibility: Eligibility, records: list[SessionRecord]
     ) -> tuple[Participant, ...]:
         parts: dict[Participant, SessionPart] = {}
+        deadline_seconds = self._host.get_monotonic_seconds() + BATCH_WINDOW_SECONDS
         for index, record in enumerate(self._interleave_organizers(records, eligibility.slot_number)):
+            if parts and self._host.get_monotonic_seconds() > deadline_seconds:
+                break  # Building further layouts could outlast the view, and a late proposal forces a retry.
             part = self.parts.build_latest_part(record)
             if can_share_instance([*parts.values(), part]):
                 parts[Participant(record.session_id, part.progress.history_id)] = part
