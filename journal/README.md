@@ -79,8 +79,10 @@ A superseded entry names its replacement in its first line.
 | [speed-memory](speed-memory.md) | Freeing states early lowered the peak by a tenth | In part |
 | [speed-realistic-burst](speed-realistic-burst.md) | One pass and fewer waits cut the realistic burst to a fifth; the roofline and the rejected designs | |
 | [speed-runtime](speed-runtime.md) | Small gains in the frame path, the store and the garbage collector | |
+| [speed-session](speed-session.md) | Page faults and small numpy calls cost more than the proof's arithmetic | |
 | [speed-startup](speed-startup.md) | Six processes compile the kernels at a first start | |
 | [speed-store](speed-store.md) | A log with reused extents replaced SQLite | In part |
+| [sustained-load](sustained-load.md) | Obsolete layouts, late compositions and one long archive pass grew with the backlog | |
 
 ## Tests and reviews
 
