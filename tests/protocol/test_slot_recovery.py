@@ -98,3 +98,16 @@ def test_later_coordinator_repeats_a_retry_without_waiting_for_reports(monkeypat
     simulation.run_until(lambda: simulation.nodes[1].engine.chain.head.number == 1)
     monkeypatch.undo()
     assert_all_counted(sessions, simulation.list_live_members())
+
+
+def test_coordinator_retries_if_an_outage_has_taken_a_certified_member_and_its_holders(monkeypatch):
+    simulation = create_simulation(member_count=60)
+    sessions, coordinator = create_sessions(simulation, 1), get_slot_leader(simulation, 0, "manifest")
+    filter_frames(
+        simulation, monkeypatch, lambda source, _, name, __: (source, name) == (coordinator, "Proposal")
+    )
+    sessions[0].close()
+    simulation.run_for(0.2)
+    for member in {coordinator, 30, *simulation.roster.neighbors[30][:6], *range(55, 60)}:
+        simulation.pause(member)
+    assert_all_counted(sessions, simulation.list_live_members())

@@ -312,7 +312,7 @@ class ReportCollector(Step):
             yield from ((peer, CertificateRequest(member, ())) for peer in peers)
 
     def _evaluate_attempt(self, attempt: _Attempt) -> None:
-        if self._is_hopeless():
+        if self._is_hopeless() or (attempt.deadline.is_expired and self._list_members_without_holders()):
             self.cancel()
             attempt.on_complete([], [])
             return
@@ -320,7 +320,8 @@ class ReportCollector(Step):
             attempt.had_outage = False
             self._await_absent_members(self._timer.get_hedge_seconds(), math.inf)
         if attempt.fetch_round_trips is None:
-            if not attempt.deadline.is_expired and (awaited_members := self._list_awaited_members()):
+            awaited_members = self._list_awaited_members() or self._list_members_without_holders()
+            if awaited_members and not attempt.deadline.is_expired:
                 attempt.deadline.update_deadline(len(awaited_members), self._grace_end_seconds)
                 return
             attempt.fetch_round_trips = 0
@@ -344,6 +345,15 @@ class ReportCollector(Step):
             del entries[user]
         self.cancel()
         attempt.on_complete(list(entries.values()), self._list_accusations(entries))
+
+    def _list_members_without_holders(self) -> list[int]:
+        """Return those that an outage since the dealing may have made unopenable (journal/late-outage.md)."""
+        roster, is_up = self.context.roster, self._has_reported & ~self._is_suspected
+        lost = [member for member in np.flatnonzero(~is_up).tolist() if member in self._store.entries]
+        if self.context.is_retry or len(lost) <= RETRY_ABSENT_SHARE * roster.member_count:
+            return []
+        has_holders = compute_coverage(roster, is_up)
+        return [member for member in lost if not has_holders[member]]
 
     def _find_uncertified_dealings(self, entries: dict[int, Entry]) -> dict[tuple[int, bytes], list[int]]:
         """Return the users of each used dealing, as (issuer, digest), that has no known certificate."""
