@@ -28,6 +28,9 @@ A superseded entry names its replacement in its first line.
 | [clock](clock.md) | Timeouts follow measured round trips, instead of a clock that load suspends | |
 | [rollback](rollback.md) | A counter at 5 neighbors exposes an old or empty disk | In part |
 | [fencing](fencing.md) | The disk check fences earlier processes; a start of everybody keeps its limit of 15% absent | |
+| [mass-faults](mass-faults.md) | A retry reuses the failed slot's layout, and a restarted coordinator waits for the others | |
+| [grace-period](grace-period.md) | The last attempt is repeated, for at most 30 s, if it misses a live member for the first time | |
+| [late-outage](late-outage.md) | An outage around the manifest makes a large batch wait; the coordinator retries if it sees one | |
 | [stale-inputs](stale-inputs.md) | Every change of an input raises that counter | |
 | [substitute-witnesses](substitute-witnesses.md) | Two other neighborhoods may witness a vote, which tolerates 33% absent instead of 26% | |
 | [range-proof](range-proof.md) | A Ligero variant with one response and stratified queries | |

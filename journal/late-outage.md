@@ -28,7 +28,12 @@ The share of waiting batches, from 1,000 random sets on each graph with the defa
 
 ## Remedies
 
-None was built. The figures are computed for a quarter of 1,000 members.
+In five of the six waiting runs the outage began before the commit, and in four of them over 2 s before the decided manifest was planned. So the coordinator now waits if over 10% of the members are certified but silent or suspected,
+and one of them has under 5 live neighbors. At its deadline it proposes a retry. It does so only in a first attempt, so cheaters cannot repeat it.
+In the simulator, with the outage just before the last reports, two of three runs that had waited now ended after 9 to 10 s. This was not measured on processes.
+A first version retried at once. It failed three tests without any outage, because neighbors' reports can supply an entry before the member's own arrives.
+
+Nothing helps once the manifest is prepared. These remedies were not built; the figures are computed for a quarter of 1,000 members.
 
 | Remedy | Batches that still wait | Cost |
 |---|---|---|
@@ -36,6 +41,3 @@ None was built. The figures are computed for a quarter of 1,000 members.
 | Any 3 of 8 holders suffice | 65% | Four times the dealing's kernel time, or a second, unverified sharing |
 | Also share each item's seeds 3 of 7 in a second neighborhood, unverified | 5% for roles, and 22% for the difference | 7 frames. Three cheaters in either neighborhood then read the member's secrets |
 | That, and the difference at 7 holders | 7% | 40% more bytes in the dealing |
-| The coordinator leaves out members that can no longer be opened | Those with an outage during the votes | Their neighbors have used their masks, which need the same holders. So it takes a whole retry |
-
-The last is the cheapest. In five of the six waiting runs the outage began before the commit, in three of them over 2 s before the decided manifest was planned.
