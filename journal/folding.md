@@ -118,4 +118,27 @@ A model-made review checked the decoding exhaustively for 5 and 6 members, and t
 
 ## A year on node processes
 
-`python -m benchmarks.protected_year` runs 12 months on one cluster of 128 node processes for each number of liars.
+`python -m benchmarks.protected_year --seed 201` runs 12 months on a cluster of 128 node processes for each number of liars, in about 6 minutes each. Members use standing submissions, up to 15% are absent,
+and one joins. Four times, a fifth of the lanes moves or is new. Every figure is checked against the files. The liars use `max-input`; `benchmarks.statistics_protection` has the other strategies.
+The rows without liars give the range over seeds 201 to 203, on which nothing was tuned. The commit is 354002a.
+
+| Measure, in percent | Measured | Required |
+|---|---|---|
+| Passes | 1 | 1 |
+| Distance from the plain mean, calm | 1.1 to 1.2 (4.0 to 4.3) | 1.3 (4.7) |
+| New topic or lane | 1.6 to 1.8 (5.2 to 6.0) | 2 (6.5) |
+| Lanes that move by -25% or +30% | 1.3 to 1.8 (4.4 to 6.1) | 2.8 (7.5) |
+| By +60% | 2.2 to 2.5 (7.4, 8.3 and **9.5**) | 4 (9.2) |
+| Two modes, 100 carriers or more | 1.8 to 2.2 | 3.2 |
+| Shift by 1, 2, 3, 5 and 10 liars in month 12 | 1.9, 3.8, 6.0, 10.7, 23 | 2.4, 4.8, 7.5, 13, 39 |
+| By 1 and 2 liars, 6 to 9 carriers | 6.3, 12.8 | 6.8, 14.7 |
+| Of a weighted price by one liar; with a penalty | 2.4; 3.0 | 3.5 |
+| Error of four colluders on a lone carrier | 2.8 to 3.0 | 2.3 or more |
+| Margin when calm; its coverage | 3.5 to 3.6; 97 | 3.8; 95 |
+| Its coverage for new lanes and moves | 95 to 99 | 90 |
+| Lanes with 8 or more carriers withheld, in the worst session of any run | 0.4 | 1 |
+| An absent or new member's lanes identified | 61 to 65 | 72 |
+| Elements for 2,000 lanes with history; with ten liars | 2,799 to 2,897; 4,822 | 4,700 |
+
+A move's 95th percentile rests on about 230 lanes. On 4,000 directly added ones it is 8.6 at +60%. With few members their common factors do not average out:
+of 12 simulated alliances of 54, the worst had a calm error of 1.75 and 90% coverage.
