@@ -4,12 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from peermean.crypto.hashing import compute_digest
-from peermean.protocol.chain.eligibility import RECENT_HISTORY_SECONDS
 from peermean.protocol.core.frames import (
     HistoryReply,
     HistoryRequest,
     decode_frame,
 )
+from peermean.protocol.core.timeouts import MAX_LAG_SECONDS
 from peermean.protocol.engine.engine import MAX_REQUESTS_PER_ROUND
 from peermean.statistics.names import normalize_name
 from peermean.testing.scenario import FreightSession
@@ -50,7 +50,7 @@ def test_next_period_uses_the_history_and_a_member_without_it_fetches_it(simulat
 def test_proposer_cannot_choose_an_old_or_empty_history(simulation, has_old_history, is_announced_early):
     early_session = FreightSession(simulation, 2) if is_announced_early else None
     first, second = run_period(simulation, 0), run_period(simulation, 1)
-    simulation.run_for(RECENT_HISTORY_SECONDS * is_announced_early)
+    simulation.run_for(MAX_LAG_SECONDS * is_announced_early)
     third = early_session or FreightSession(simulation, 2)
     send_composition(
         simulation, create_composition(third, history=first if has_old_history else None), MEMBERS

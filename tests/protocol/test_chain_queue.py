@@ -6,8 +6,12 @@ import pytest
 
 from peermean.errors import ConflictError
 from peermean.protocol.chain import parts, replica
-from peermean.protocol.core.timeouts import BATCH_IDLE_SECONDS, BATCH_WINDOW_SECONDS
-from peermean.protocol.engine.lifecycle import HISTORY_DELAY_SECONDS
+from peermean.protocol.core.timeouts import (
+    BATCH_IDLE_SECONDS,
+    BATCH_WINDOW_SECONDS,
+    OUTAGE_SECONDS,
+    PROPAGATION_SECONDS,
+)
 from peermean.statistics.layout import ExactLayout
 from peermean.testing.cheaters import get_engine_class
 from peermean.testing.instance_recorder import InstanceRecorder
@@ -78,9 +82,9 @@ def test_slots_overlap_up_to_the_limit_of_running_instances(simulation, monkeypa
     monkeypatch.setattr("peermean.protocol.phases.certification.phase.Certification.start", lambda *_: None)
     for session in create_sessions(simulation, 4):
         session.close()
-    simulation.run_for(0.5 * replica.STALLED_INSTANCE_SECONDS)
+    simulation.run_for(0.5 * OUTAGE_SECONDS)
     assert simulation.nodes[0].engine.chain.head.number == limit
-    simulation.run_for(replica.STALLED_INSTANCE_SECONDS)
+    simulation.run_for(OUTAGE_SECONDS)
     assert simulation.nodes[0].engine.chain.head.number > limit
 
 
@@ -258,7 +262,7 @@ def test_witness_is_prepared_again_when_the_history_changes_before_the_close(sim
     first, second = FreightSession(simulation, 0), FreightSession(simulation, 1)
     first.close()
     assert_all_counted([first])
-    simulation.run_for(2 * HISTORY_DELAY_SECONDS)
+    simulation.run_for(2 * PROPAGATION_SECONDS)
     with patch.object(ExactLayout, "_encode_submission") as encode_submission:
         second.close()
         assert second.wait_for_result(MEMBERS).history_session == first.id

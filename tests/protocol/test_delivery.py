@@ -24,9 +24,10 @@ from peermean.protocol.core.frames import (
 from peermean.protocol.core.host import DeferrableFrame
 from peermean.protocol.core.quorum import QuorumCertificate
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.core.timeouts import STALL_ROUND_TRIPS
 from peermean.protocol.delivery import gossip
 from peermean.protocol.delivery.outbox import Outbox
-from peermean.protocol.delivery.relay import MAX_HOPS, MAX_RELAYED_BYTES, RETENTION_ROUND_TRIPS, Relay
+from peermean.protocol.delivery.relay import MAX_HOPS, MAX_RELAYED_BYTES, Relay
 from peermean.protocol.liveness.failure_detector import PeerState
 from peermean.protocol.phases.certification.messages import ResultAnnouncement, ResultCertificate
 from peermean.testing.simulator import create_members
@@ -159,7 +160,7 @@ def test_relay_routes_around_an_unusable_neighbor_and_advises_the_others(member)
 
 
 @pytest.mark.parametrize(
-    ("round_count", "resend_count"), [(RETENTION_ROUND_TRIPS, 1), (RETENTION_ROUND_TRIPS + 1, 0)]
+    ("round_count", "resend_count"), [(STALL_ROUND_TRIPS, 1), (STALL_ROUND_TRIPS + 1, 0)]
 )
 def test_relay_routes_recent_frames_again_once_on_advice(member, round_count, resend_count):
     member.relay.send(SESSION_ID, DISTANT_MEMBER, encode("vote"))

@@ -9,6 +9,7 @@ from peermean.decoding import ProtocolViolationError
 from peermean.errors import LimitExceededError
 from peermean.protocol.core.frames import Poll, Resend, encode
 from peermean.protocol.core.slots import compute_consensus_id
+from peermean.protocol.core.timeouts import MIN_ROUND_TRIP_SECONDS
 from peermean.protocol.instance import router
 from peermean.protocol.instance.context import InstanceContext
 from peermean.protocol.instance.endpoint import MAX_RESENDS_PER_PEER
@@ -65,9 +66,9 @@ def test_sender_of_many_invalid_frames_is_delayed_and_loses_none(simulation, mon
     assert handle_poll.call_count == free_count + 1
     node.execute(node.host, lambda: node.engine.receive_frames(2, polls[:1]))
     assert handle_poll.call_args.args == (2,)
-    simulation.run_for(1.5 * router.VIOLATION_PAUSE_SECONDS)
+    simulation.run_for(1.5 * MIN_ROUND_TRIP_SECONDS)
     assert handle_poll.call_args_list.count(call(1)) == free_count + 2
-    simulation.run_for(router.VIOLATION_PAUSE_SECONDS)
+    simulation.run_for(MIN_ROUND_TRIP_SECONDS)
     assert handle_poll.call_args_list.count(call(1)) == free_count + 3
 
 

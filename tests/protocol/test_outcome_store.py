@@ -4,7 +4,7 @@ import pytest
 
 from peermean.errors import UnavailableError
 from peermean.protocol.core.frames import HistoryReply, decode_frame
-from peermean.protocol.engine.lifecycle import HISTORY_DELAY_SECONDS
+from peermean.protocol.core.timeouts import PROPAGATION_SECONDS
 from peermean.protocol.sessions.outcome import decode_outcome
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulated_node import DAMAGED_VALUE
@@ -64,7 +64,7 @@ def test_history_is_computed_after_a_crash_that_follows_the_result(simulation, i
         assert (
             simulation.nodes[MEMBER].engine.lifecycle.histories.get_latest_id("freight").hex() == session.id
         )
-    simulation.run_for(10 * HISTORY_DELAY_SECONDS)
+    simulation.run_for(10 * PROPAGATION_SECONDS)
     key = find_history_key(simulation, session, member=0)
     assert simulation.nodes[MEMBER].disk[key] == simulation.nodes[0].disk[key]
     assert not [key for key in simulation.nodes[MEMBER].disk if key.startswith("deferred-history/")]

@@ -6,13 +6,9 @@ from peermean.protocol.chain.checkpoint import Checkpoint
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.frames import Close
 from peermean.protocol.core.host import Host
+from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, PROPAGATION_SECONDS
 from peermean.protocol.sessions.history import HistoryStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord
-
-RECENT_ANNOUNCEMENT_SECONDS = 1.0
-"""Voters may lack an announcement that this member has had for less time, so its cancellation waits."""
-RECENT_HISTORY_SECONDS = 5.0
-"""An honest proposer may lack a result that this member has stored so recently."""
 
 
 class Eligibility:
@@ -75,8 +71,7 @@ class Eligibility:
             if record.signed_cancellation is not None
             and self.may_propose(record, bool(record.signed_cancellation.denial))
             and (
-                session_id in composition_ids
-                or abs(now_seconds - record.announced_at) > RECENT_ANNOUNCEMENT_SECONDS
+                session_id in composition_ids or abs(now_seconds - record.announced_at) > PROPAGATION_SECONDS
             )
         ]
         return sorted(cancellations, key=lambda item: item.session_id not in composition_ids)[
@@ -103,4 +98,4 @@ class Eligibility:
         finished_at = latest_record.finished_at if latest_record else None
         age_seconds = self._host.get_unix_seconds() - (finished_at or 0.0)
         is_predecessor = rank.generation >= latest_rank.generation - 1 and rank >= announced_rank
-        return rank >= latest_rank or (is_predecessor and age_seconds < RECENT_HISTORY_SECONDS)
+        return rank >= latest_rank or (is_predecessor and age_seconds < MAX_LAG_SECONDS)

@@ -14,11 +14,12 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from peermean.protocol.core.host import Host
-from peermean.protocol.core.timeouts import MAX_DEFERRAL_SECONDS, RETRY_DELAY_SECONDS
+from peermean.protocol.core.timeouts import (
+    MAX_DEFERRAL_SECONDS,
+    MAX_IN_SLOT_GRACE_SECONDS,
+    RETRY_DELAY_SECONDS,
+)
 from peermean.protocol.manifest.model import AbsenceCause, Manifest
-
-MAX_IN_SLOT_GRACE_SECONDS = 2.0
-"""A session with a longer grace period is deferred to a later slot, so that it delays no other."""
 
 
 @dataclass

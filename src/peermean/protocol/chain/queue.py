@@ -20,7 +20,7 @@ from peermean.protocol.core.timeouts import (
     BATCH_IDLE_SECONDS,
     BATCH_WINDOW_SECONDS,
     MAX_DEFERRAL_SECONDS,
-    MAX_RETRY_DELAY_SECONDS,
+    MAX_ROUND_TRIP_SECONDS,
     RETRY_DELAY_SECONDS,
 )
 from peermean.protocol.instance.session_part import SessionPart
@@ -158,4 +158,4 @@ class SessionQueue:
 
 
 def _compute_retry_delay(failure_count: int) -> float:
-    return min(RETRY_DELAY_SECONDS * 2.0 ** (min(failure_count, 16) - 1), MAX_RETRY_DELAY_SECONDS)
+    return min(RETRY_DELAY_SECONDS * 2.0 ** (min(failure_count, 16) - 1), MAX_ROUND_TRIP_SECONDS)

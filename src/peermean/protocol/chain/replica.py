@@ -20,7 +20,7 @@ from peermean.protocol.core.frames import Finished, encode
 from peermean.protocol.core.host import DeferrableFrame
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, compute_consensus_id, find_slot_number
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.core.timeouts import LINGER_ROUND_TRIPS
+from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS, OUTAGE_SECONDS
 from peermean.protocol.instance.context import SCRATCH_PREFIX, Services, get_scratch_prefix
 from peermean.protocol.instance.router import FrameRouter
 from peermean.protocol.instance.state_machine import Instance
@@ -36,8 +36,6 @@ from peermean.protocol.sessions.submissions import SubmissionStore
 MAX_RUNNING_INSTANCES = 16
 MAX_RUNNING_ELEMENTS = 400_000
 """No slot is proposed while the unfinished instances have this many vector elements together."""
-STALLED_INSTANCE_SECONDS = 120.0
-"""An instance that stays in one phase for this long no longer counts toward the two limits."""
 UPDATE_PRIORITY = -1
 _DECISION_PREFIX = "decision/"
 
@@ -233,7 +231,7 @@ class Chain:
         return bool(slot.decided.manifest.get_counted_mask(index)[self._services.own_index])
 
     def _has_capacity(self) -> bool:
-        cutoff_seconds = self._services.host.get_unix_seconds() - STALLED_INSTANCE_SECONDS
+        cutoff_seconds = self._services.host.get_unix_seconds() - OUTAGE_SECONDS
         lengths = [
             instance.context.layout.length
             for instance in self.list_instances()
@@ -282,10 +280,10 @@ class Chain:
         round_trip_count = self._services.clock.count_round_trips()
         if slot.number not in self._finish_round_trips:
             self._finish_round_trips[slot.number] = round_trip_count
-            self._services.clock.call_after_round_trips(LINGER_ROUND_TRIPS + 0.5, self.queue_update)
+            self._services.clock.call_after_round_trips(ANSWER_ROUND_TRIPS + 0.5, self.queue_update)
             if slot.instance is not None:
                 slot.instance.mark_finished()
-        elif round_trip_count - self._finish_round_trips[slot.number] > LINGER_ROUND_TRIPS:
+        elif round_trip_count - self._finish_round_trips[slot.number] > ANSWER_ROUND_TRIPS:
             del self._finish_round_trips[slot.number]
             self._save_observations(slot)
             self.slots.pop(slot.number).stop()

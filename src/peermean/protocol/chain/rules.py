@@ -18,10 +18,11 @@ from msgspec.structs import replace
 from peermean.decoding import decode_peer_data
 from peermean.protocol.chain.checkpoint import ChainRecord
 from peermean.protocol.chain.eligibility import Eligibility
-from peermean.protocol.chain.grace import MAX_IN_SLOT_GRACE_SECONDS, GracePeriod, find_missed_members
+from peermean.protocol.chain.grace import GracePeriod, find_missed_members
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT, encode_sessions
 from peermean.protocol.core.frames import Close, encode
 from peermean.protocol.core.step import Context
+from peermean.protocol.core.timeouts import MAX_IN_SLOT_GRACE_SECONDS
 from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.manifest.planning import RETRY_ABSENT_SHARE, TOLERATED_LOSS_SHARE, create_retry

@@ -10,13 +10,12 @@ from functools import cached_property, partial
 
 from peermean.protocol.chain.checkpoint import ChainRecord
 from peermean.protocol.chain.eligibility import Eligibility
-from peermean.protocol.chain.grace import MAX_IN_SLOT_GRACE_SECONDS
 from peermean.protocol.chain.parts import PartLoader
 from peermean.protocol.chain.queue import SessionQueue
 from peermean.protocol.chain.rules import SlotRules, decode_chain_record
 from peermean.protocol.consensus.decision import Decision
 from peermean.protocol.core.slots import compute_consensus_id
-from peermean.protocol.core.timeouts import PROPOSAL_ROUND_TRIPS
+from peermean.protocol.core.timeouts import MAX_IN_SLOT_GRACE_SECONDS, PROPOSAL_ROUND_TRIPS
 from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.endpoint import Endpoint
 from peermean.protocol.instance.results import SessionProgress

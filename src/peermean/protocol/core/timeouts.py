@@ -1,59 +1,81 @@
-"""The timeouts of the protocol. `liveness.clock` measures the round trips."""
+"""All timeouts of the protocol. They count measured round trips, hedges, or multiples of two base durations.
+
+`liveness.clock` measures the round trips, and `HedgeTimer` defines a hedge.
+"""
+
+MIN_ROUND_TRIP_SECONDS = 0.1
+"""Also the length of a round of the clock while sessions run."""
+IDLE_ROUND_SECONDS = 1.0
+
+# Requests, and the collection of answers
+SOURCE_ROUND_TRIPS = 1
+"""Before a further source is asked for something that should arrive unasked."""
+REQUEST_ROUND_TRIPS = 2
+"""Before further members are asked for something that was requested."""
+ANSWER_ROUND_TRIPS = REQUEST_ROUND_TRIPS + 1
+"""For an answer that needs a request of its own. A finished instance keeps serving for this long."""
+STALL_ROUND_TRIPS = 4 * REQUEST_ROUND_TRIPS
+"""Without progress for this long, a collector polls or stops waiting, and voters try another collector."""
+FETCH_ROUND_TRIPS = 6 * REQUEST_ROUND_TRIPS
+"""For something that has several sources: a certificate, a lane mask, or the state of a vertex."""
 
 # Clock and failure detector
-MIN_ROUND_TRIP_SECONDS = 0.1
-"""Also the length of a round while sessions run."""
-MAX_ROUND_TRIP_SECONDS = 40 * MIN_ROUND_TRIP_SECONDS
-IDLE_ROUND_SECONDS = 10 * MIN_ROUND_TRIP_SECONDS
-DOWN_ROUND_TRIPS = 4
+MAX_ROUND_TRIP_SECONDS = 4 * IDLE_ROUND_SECONDS
+TOLERATED_LATENESS_SECONDS = MIN_ROUND_TRIP_SECONDS / 10
+PEAK_HALF_LIFE_SECONDS = 5 * MIN_ROUND_TRIP_SECONDS
+DOWN_ROUND_TRIPS = 2 * REQUEST_ROUND_TRIPS
+PROBE_INTERVAL_SECONDS = 3 * IDLE_ROUND_SECONDS
+"""Between the probes of a silent peer. A nearly complete disk check waits as long for the last answer."""
 
-# Contribution and reports. See `HedgeTimer`.
+# Hedges
 HEDGE_SHARE = 0.15
-MAX_HEDGE_SECONDS = 0.4
+SOURCE_HEDGE_SHARE = 0.4
+"""Replaces `HEDGE_SHARE` after the manifest, and adds to a round trip."""
+MAX_HEDGE_SECONDS = 4 * MIN_ROUND_TRIP_SECONDS
 """Unless a round trip is longer."""
 STALL_HEDGES = 16
 """Without progress for this long, a member reports without an entry, and stops waiting for certificates."""
-SLOW_MEMBER_SECONDS_PER_PERCENT = 5.0
-MAX_SLOW_MEMBER_SECONDS = 4.0
+VICTIM_DELAY_HEDGES = 2.5
+"""By how much F cheating neighbors can delay the entry of an honest member."""
+
+# Reports and consensus
+SLOW_MEMBER_SECONDS_PER_PERCENT = 5 * IDLE_ROUND_SECONDS
+MAX_SLOW_MEMBER_SECONDS = MAX_ROUND_TRIP_SECONDS
 MIN_UPLINK_BYTES_PER_SECOND = 2.5e6
 """A live member has this long to deal for each percent of the roster that it is, plus time to upload."""
-
-# Requests, and the collection of votes and reports
-REQUEST_ROUND_TRIPS = 2
-"""Before further members are asked for something that is missing."""
-STALL_ROUND_TRIPS = 4 * REQUEST_ROUND_TRIPS
-"""Without progress for this long, a collector polls or stops waiting, and voters try another collector."""
-CERTIFICATE_FETCH_ROUND_TRIPS = 6 * REQUEST_ROUND_TRIPS
-OMISSION_PROOF_ROUND_TRIPS = REQUEST_ROUND_TRIPS + 1
-
-# Consensus
 REPORT_ROUND_TRIPS = 5 * STALL_ROUND_TRIPS
 VIEW_ROUND_TRIPS = 2 * REPORT_ROUND_TRIPS
 """A coordinator has one half for the reports, and the other to fetch, plan and propose."""
 MAX_PREPARATION_SECONDS = 5 * MAX_ROUND_TRIP_SECONDS
 """A member's time to become ready extends its view timeouts. More than this is taken for an outage."""
 
-# From the manifest to the totals
-SOURCE_ROUND_TRIPS = 1
-"""Before a further source is asked for a vector."""
-CLAIM_ROUND_TRIPS = 3 * SOURCE_ROUND_TRIPS
-"""For a claim and its attestations, and for the last replicas of a vertex."""
-VERTEX_ROUND_TRIPS = 4 * CLAIM_ROUND_TRIPS
-"""Before the silent replicas of a vertex are probed."""
-SOURCE_HEDGE_SHARE = 0.4
-"""The share of the time since the manifest that a hedge adds to its round trips."""
-
 # Chain
-BATCH_IDLE_SECONDS = 0.15
+BATCH_IDLE_SECONDS = 1.5 * MIN_ROUND_TRIP_SECONDS
 """While other sessions are open, a proposer waits this long after the last close."""
 BATCH_WINDOW_SECONDS = 6 * BATCH_IDLE_SECONDS
 """The longest that a session waits for further closes."""
 PROPOSAL_ROUND_TRIPS = REPORT_ROUND_TRIPS // 2
 """For a composition, and again for the announcements and histories that it names."""
-RETRY_DELAY_SECONDS = 0.5
-"""Before the second consecutive retry. It doubles with each further one."""
-MAX_RETRY_DELAY_SECONDS = 8 * RETRY_DELAY_SECONDS
-MAX_DEFERRAL_SECONDS = 30.0
+RETRY_DELAY_SECONDS = 5 * MIN_ROUND_TRIP_SECONDS
+"""Before the second consecutive retry. It doubles with each further one, up to `MAX_ROUND_TRIP_SECONDS`."""
+MAX_IN_SLOT_GRACE_SECONDS = 2 * IDLE_ROUND_SECONDS
+"""A session with a longer grace period is deferred to a later slot, so that it delays no other."""
+MAX_DEFERRAL_SECONDS = 30 * IDLE_ROUND_SECONDS
 """Between two attempts of a session that waits for absent members."""
-LINGER_ROUND_TRIPS = REQUEST_ROUND_TRIPS + 1
-"""How long a finished instance keeps serving, so that slower neighbors need not fetch its outcomes."""
+
+# Catch-up and outages
+PROPAGATION_SECONDS = 10 * MIN_ROUND_TRIP_SECONDS
+"""For an announcement or result to reach the others. Its cancellation or history waits for this long."""
+MAX_LAG_SECONDS = 5 * IDLE_ROUND_SECONDS
+"""An honest proposer may lack a result for this long. A phase that takes longer is reported as delayed."""
+INVENTORY_INTERVAL_SECONDS = 15 * IDLE_ROUND_SECONDS
+GROUPED_INVENTORY_INTERVAL_SECONDS = 2 * MIN_ROUND_TRIP_SECONDS
+"""In a long series, announcements share their messages and commits."""
+STORAGE_CHECK_ROUNDS = 4
+"""How long the disk check waits for neighbors that still have their records."""
+OUTAGE_SECONDS = 120 * IDLE_ROUND_SECONDS
+"""After this, neither a stalled instance nor an unreachable witness holds up later slots."""
+WITNESS_REFRESH_SECONDS = 5 * OUTAGE_SECONDS
+"""A substitute witness that was restored from a backup has discarded this member's record."""
+SUBSTITUTE_AFTER_SECONDS = 10 * MIN_ROUND_TRIP_SECONDS
+"""For witnesses that answer probes but acknowledge nothing. Otherwise substitutes are asked at once."""

@@ -24,14 +24,13 @@ from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import Relayed, RouteUpdate, encode
 from peermean.protocol.core.host import DeferrableFrame, Host
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.core.timeouts import DOWN_ROUND_TRIPS
+from peermean.protocol.core.timeouts import STALL_ROUND_TRIPS
 from peermean.protocol.liveness.clock import Clock
 from peermean.protocol.liveness.failure_detector import FailureDetector
 
 MAX_HOPS = 8
 MAX_RELAYED_BYTES = 65_536
 AUTHENTICATOR_SIZE = 16
-RETENTION_ROUND_TRIPS = 2 * DOWN_ROUND_TRIPS
 MAX_RETAINED_FRAME_COUNT = 2048
 MAX_RETAINED_FRAME_BYTES = 4096
 KEYS_PER_IDLE_ROUND = 256
@@ -110,7 +109,7 @@ class Relay:
 
     def handle_round(self) -> None:
         frames = self._recent_frames
-        cutoff_round_trips = self._clock.count_round_trips() - RETENTION_ROUND_TRIPS
+        cutoff_round_trips = self._clock.count_round_trips() - STALL_ROUND_TRIPS
         while frames and frames[0].sent_at_round_trips < cutoff_round_trips:
             frames.popleft()
         update = RouteUpdate(tuple(self._failure_detector.list_down_neighbors()))

@@ -19,7 +19,7 @@ from peermean.protocol.core.frames import (
 from peermean.protocol.core.host import DeferrableFrame
 from peermean.protocol.core.slots import find_slot_number
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS
+from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, PROPAGATION_SECONDS
 from peermean.protocol.engine.guest_check import GuestCheck
 from peermean.protocol.engine.repair import StoreRepair
 from peermean.protocol.instance.context import Services
@@ -46,7 +46,6 @@ from peermean.protocol.sessions.registry import Registry, SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.statistics.spec import SessionSpec
 
-HISTORY_DELAY_SECONDS = 1.0
 HISTORY_PRIORITY = 2**63
 """After the jobs of every slot."""
 
@@ -299,7 +298,7 @@ class SessionLifecycle:
             self.histories.defer_history(record.topic, rank, summarize)
             write_history = partial(self.histories.write_deferred_history, record.session_id)
             add_job = partial(self._services.job_queue.add_job, HISTORY_PRIORITY, write_history)
-            host.call_later(HISTORY_DELAY_SECONDS, add_job)
+            host.call_later(PROPAGATION_SECONDS, add_job)
 
     def _resume_deferred_histories(self) -> None:
         for session_id in self.histories.list_interrupted_ids():

@@ -6,13 +6,12 @@ from peermean.protocol.chain.slot import Slot
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.dealers import get_member
 from peermean.protocol.core.quorum import format_member_names
+from peermean.protocol.core.timeouts import MAX_LAG_SECONDS, OUTAGE_SECONDS
 from peermean.protocol.instance.context import Services
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.status import SessionStatus, Status
 
 MAX_AWAITED_MEMBER_COUNT = 20
-DELAYED_AFTER_SECONDS = 5.0
-UNEXPLAINED_DELAY_SECONDS = 120.0
 _HALF_OPENED_REASON = (
     "an earlier release had begun to open or cancel it, so a second run could reveal costs or change its "
     "outcome. It ends when a member supplies that outcome, or all have told its organizer that they have none"
@@ -81,7 +80,7 @@ def _describe_delay(services: Services, slot: Slot, closed_seconds: float) -> st
     instance, elapsed_seconds = slot.instance, closed_seconds
     if instance is not None:
         elapsed_seconds = services.host.get_unix_seconds() - instance.phase_started_at_seconds
-    if elapsed_seconds < DELAYED_AFTER_SECONDS:
+    if elapsed_seconds < MAX_LAG_SECONDS:
         return None
     neighbors = services.neighbors
     absent = services.failure_detector.list_down_neighbors()
@@ -89,6 +88,6 @@ def _describe_delay(services: Services, slot: Slot, closed_seconds: float) -> st
     if len(absent) > FAULT_BOUND:
         names = format_member_names(services.roster, absent)
         reasons.append(f"{len(absent)} of {len(neighbors)} neighbors are unreachable: {names}")
-    if not any(reasons) and elapsed_seconds > UNEXPLAINED_DELAY_SECONDS:
+    if not any(reasons) and elapsed_seconds > OUTAGE_SECONDS:
         reasons.append("it is waiting for members that are not neighbors of this node")
     return "; ".join(filter(None, reasons)) or None

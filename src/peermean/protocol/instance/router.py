@@ -7,6 +7,7 @@ from functools import partial
 from peermean.protocol.core.frames import Gossip, InstanceFrame, Relayed, Resend, encode
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, INSTANCE_ID_SIZE
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.core.timeouts import MIN_ROUND_TRIP_SECONDS
 from peermean.protocol.instance.context import Services
 from peermean.protocol.instance.endpoint import Endpoint
 
@@ -16,8 +17,7 @@ QUEUED_FRAME_OVERHEAD_BYTES = 512
 MAX_REMEMBERED_INSTANCES_PER_PEER = 1024
 MAX_FRAMES_PER_JOB = 16
 MAX_FREE_VIOLATIONS = 32
-VIOLATION_PAUSE_SECONDS = 0.05
-"""An invalid frame can cost a pairing. After each further one, its sender's frames wait for this long."""
+"""An invalid frame can cost a pairing. After each further one, its sender's frames wait for a round."""
 
 _Inbox = deque[tuple[int, InstanceFrame | Relayed, int]]
 """Sender, frame, and the size that is charged to the sender's quota."""
@@ -130,7 +130,7 @@ class FrameRouter:
 
     def _pause_sender(self, sender: int, inbox: _Inbox) -> None:
         if sender not in self._paused_inboxes:
-            self._services.host.call_later(VIOLATION_PAUSE_SECONDS, partial(self._resume_sender, sender))
+            self._services.host.call_later(MIN_ROUND_TRIP_SECONDS, partial(self._resume_sender, sender))
         self._paused_inboxes[sender] = inbox
 
     def _resume_sender(self, sender: int) -> None:

@@ -18,11 +18,15 @@ from functools import partial
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.step import Callback
-from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, MAX_ROUND_TRIP_SECONDS, MIN_ROUND_TRIP_SECONDS
+from peermean.protocol.core.timeouts import (
+    IDLE_ROUND_SECONDS,
+    MAX_ROUND_TRIP_SECONDS,
+    MIN_ROUND_TRIP_SECONDS,
+    PEAK_HALF_LIFE_SECONDS,
+    TOLERATED_LATENESS_SECONDS,
+)
 
 TIMER_PRECISION_SECONDS = 0.001
-TOLERATED_LATENESS_SECONDS = MIN_ROUND_TRIP_SECONDS / 10
-PEAK_HALF_LIFE_SECONDS = 5 * MIN_ROUND_TRIP_SECONDS
 ANSWER_MARGIN_FACTOR = 1.5
 MAX_GROWTH_FACTOR = 3
 """One sample is at most this many times the estimate, because it may be a pause rather than load."""

@@ -16,11 +16,11 @@ from peermean.protocol.core.timeouts import (
     DOWN_ROUND_TRIPS,
     IDLE_ROUND_SECONDS,
     MIN_ROUND_TRIP_SECONDS,
+    PROBE_INTERVAL_SECONDS,
+    TOLERATED_LATENESS_SECONDS,
 )
-from peermean.protocol.liveness.clock import TOLERATED_LATENESS_SECONDS, Clock
+from peermean.protocol.liveness.clock import Clock
 
-PROBE_INTERVAL_SECONDS = 3 * IDLE_ROUND_SECONDS
-"""For a neighbor that nobody waits for, and for a peer that has not answered."""
 PROBE_INTERVAL_SHARE = 0.2
 """Of the time for which a peer has been watched. Probes must not add much to an overload."""
 INCARNATION_SIZE = 8

@@ -43,6 +43,7 @@ from peermean.protocol.core.frames import (
 from peermean.protocol.core.host import DeferrableFrame, Host
 from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.core.step import Callback, ProtocolViolationError
+from peermean.protocol.core.timeouts import OUTAGE_SECONDS, PROBE_INTERVAL_SECONDS
 from peermean.protocol.liveness.epoch import Epoch
 from peermean.protocol.liveness.witness import (
     COMPLETE_KEY,
@@ -54,8 +55,6 @@ from peermean.protocol.status import LossCause
 
 _OWN_KEY = "witness/own"
 RECORD_PRIORITY = -1
-UNREACHABLE_WITNESS_TIMEOUT_SECONDS = 120.0
-LAST_ANSWER_SECONDS = 3.0
 
 
 class Progress(msgspec.Struct, array_like=True):
@@ -136,7 +135,7 @@ class RollbackDetector:
     @property
     def has_settled(self) -> bool:
         """Whether every live witness has had the time to answer."""
-        return self._host.get_monotonic_seconds() - self._started_at_seconds > LAST_ANSWER_SECONDS
+        return self._host.get_monotonic_seconds() - self._started_at_seconds > PROBE_INTERVAL_SECONDS
 
     @property
     def is_probably_current(self) -> bool:
@@ -220,7 +219,7 @@ class RollbackDetector:
             return
         lost_count = sum(answer is None for answer in self._answers.values())
         elapsed_seconds = self._host.get_monotonic_seconds() - self._started_at_seconds
-        if lost_count > FAULT_BOUND or elapsed_seconds > UNREACHABLE_WITNESS_TIMEOUT_SECONDS:
+        if lost_count > FAULT_BOUND or elapsed_seconds > OUTAGE_SECONDS:
             self._finish_check(begun_slot_number)
 
     def _get_required_answer_count(self) -> int:

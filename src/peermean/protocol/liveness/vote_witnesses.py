@@ -14,14 +14,10 @@ from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.frames import WitnessAcknowledgement, WitnessAnswer, WitnessConflict
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.step import Callback, ProtocolViolationError
+from peermean.protocol.core.timeouts import SUBSTITUTE_AFTER_SECONDS, WITNESS_REFRESH_SECONDS
 from peermean.protocol.liveness.epoch import Epoch
 from peermean.protocol.liveness.failure_detector import FailureDetector
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
-
-SUBSTITUTE_AFTER_SECONDS = 1.0
-"""For neighbors that answer probes but acknowledge nothing. Otherwise substitutes are asked at once."""
-REFRESH_INTERVAL_SECONDS = 600.0
-"""A substitute that was restored from a backup has discarded this member's record."""
 
 
 @dataclass(eq=False)
@@ -85,7 +81,7 @@ class VoteWitnesses:
 
     def handle_round(self) -> None:
         if (now_seconds := self._host.get_monotonic_seconds()) >= self._refresh_at_seconds:
-            self._refresh_at_seconds = now_seconds + REFRESH_INTERVAL_SECONDS
+            self._refresh_at_seconds = now_seconds + WITNESS_REFRESH_SECONDS
             self._unsynchronized_peers.update(self._substitutes)
         for peer in sorted(self._unsynchronized_peers):
             state = self._failure_detector.watch_peer(peer)

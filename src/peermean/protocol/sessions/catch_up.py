@@ -28,7 +28,11 @@ from peermean.protocol.core.frames import (
     encode,
 )
 from peermean.protocol.core.step import ProtocolViolationError
-from peermean.protocol.core.timeouts import REQUEST_ROUND_TRIPS
+from peermean.protocol.core.timeouts import (
+    GROUPED_INVENTORY_INTERVAL_SECONDS,
+    INVENTORY_INTERVAL_SECONDS,
+    REQUEST_ROUND_TRIPS,
+)
 from peermean.protocol.instance.context import Services
 from peermean.protocol.sessions.announcement import Announcement, decode_announcement, verify_announcement
 from peermean.protocol.sessions.outcome_store import OutcomeStore
@@ -37,10 +41,7 @@ from peermean.statistics.spec import SessionSpec
 
 ANNOUNCEMENT_BATCH_BYTES = 262_144
 MAX_OUTCOME_FETCHES = 8
-INVENTORY_INTERVAL_SECONDS = 15.0
 INVENTORY_BURST_COUNT = 4
-GROUPED_INVENTORY_INTERVAL_SECONDS = 0.2
-"""After INVENTORY_BURST_COUNT of a long series, announcements share their messages and commits."""
 MAX_LISTED_SESSIONS = 2 * (MAX_UNFINISHED_SESSIONS + MAX_FORKED_SESSIONS)
 """Per organizer, in an inventory."""
 

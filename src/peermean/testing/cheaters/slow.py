@@ -10,20 +10,20 @@ from functools import cached_property, partial
 from peermean.protocol.consensus.messages import Certificate, Proposal
 from peermean.protocol.consensus.proposer import Proposer
 from peermean.protocol.consensus.views import VOTING_TIMEOUT_SHARE
-from peermean.protocol.core import timeouts
 from peermean.protocol.core.hedge_timer import HedgeTimer
 from peermean.protocol.core.quorum import Vote
 from peermean.protocol.core.step import Message
 from peermean.protocol.core.timeouts import (
+    ANSWER_ROUND_TRIPS,
     REPORT_ROUND_TRIPS,
     STALL_ROUND_TRIPS,
+    VICTIM_DELAY_HEDGES,
     VIEW_ROUND_TRIPS,
 )
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.context import InstanceContext
 from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.manifest.model import Manifest
-from peermean.protocol.phases.agreement.deadline import VICTIM_DELAY_HEDGES
 from peermean.protocol.phases.agreement.messages import Report
 from peermean.protocol.phases.audit.messages import Attestation, ClaimCertificate
 from peermean.protocol.phases.contribution import messages
@@ -61,7 +61,7 @@ class SlowContext(InstanceContext):
             elif peer != self.own_index and (delay_round_trips := self.get_delay_round_trips(message)) > 0:
                 self.call_after_round_trips(delay_round_trips, partial(super().multicast, [peer], message))
             elif isinstance(message, Attestation | ClaimCertificate | MixingState):
-                delay_seconds = (timeouts.CLAIM_ROUND_TRIPS - 1) * self.get_round_trip_seconds()
+                delay_seconds = (ANSWER_ROUND_TRIPS - 1) * self.get_round_trip_seconds()
                 self.call_later(delay_seconds, partial(super().multicast, [peer], message))
             else:
                 super().multicast([peer], message)

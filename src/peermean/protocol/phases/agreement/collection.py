@@ -32,11 +32,7 @@ from peermean.protocol.core.dealers import get_member
 from peermean.protocol.core.hedge_timer import HedgeTimer
 from peermean.protocol.core.quorum import compute_coverage, describe_missing_quorum
 from peermean.protocol.core.step import Context, Handlers, Message, ProtocolViolationError, Step
-from peermean.protocol.core.timeouts import (
-    CERTIFICATE_FETCH_ROUND_TRIPS,
-    REPORT_ROUND_TRIPS,
-    REQUEST_ROUND_TRIPS,
-)
+from peermean.protocol.core.timeouts import FETCH_ROUND_TRIPS, REPORT_ROUND_TRIPS, REQUEST_ROUND_TRIPS
 from peermean.protocol.delivery.collector import Collector
 from peermean.protocol.delivery.fetcher import MessageFetcher, create_message_fetcher
 from peermean.protocol.manifest.model import AbsenceCause, Accusation, Manifest, find_dealings_without_entry
@@ -329,9 +325,7 @@ class ReportCollector(Step):
         entries = {member: certificates[0].entry for member, certificates in self._store.entries.items()}
         uncertified = self._find_uncertified_dealings(entries)
         attempt.missing_entries = self._unverified.find_missing_certificates()
-        if (
-            uncertified or attempt.missing_entries
-        ) and attempt.fetch_round_trips < CERTIFICATE_FETCH_ROUND_TRIPS:
+        if (uncertified or attempt.missing_entries) and attempt.fetch_round_trips < FETCH_ROUND_TRIPS:
             attempt.uncertified_dealings = uncertified
             if attempt.fetcher is None:
                 attempt.fetcher = create_message_fetcher(

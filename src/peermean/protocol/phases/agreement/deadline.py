@@ -5,9 +5,8 @@ import math
 from peermean.protocol.core import timeouts
 from peermean.protocol.core.hedge_timer import HedgeTimer
 from peermean.protocol.core.step import Callback, Context
+from peermean.protocol.core.timeouts import VICTIM_DELAY_HEDGES
 
-VICTIM_DELAY_HEDGES = 2.5
-"""By how much F cheating neighbors can delay the entry of an honest member."""
 SHARE_PER_HEDGE = 0.01
 """For each such share of awaited members, the deadline is one hedge later."""
 

@@ -16,7 +16,7 @@ from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.certificates import Entry
 from peermean.protocol.core.dealers import get_mask_issuers, get_member, is_guest
 from peermean.protocol.core.step import Callback, Context
-from peermean.protocol.core.timeouts import OMISSION_PROOF_ROUND_TRIPS
+from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS
 from peermean.protocol.manifest.guest_rule import find_guest_violation
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.agreement.evidence import CertificateStore
@@ -39,7 +39,7 @@ class Objections:
         self._store = store
         self._requested_entries: set[Entry] = set()
         self._pending_entries: set[Entry] = set()
-        """The requested entries for which `OMISSION_PROOF_ROUND_TRIPS` have not passed yet."""
+        """The requested entries for which `ANSWER_ROUND_TRIPS` have not passed yet."""
         self.has_seen_manifest = False
 
     def select_attested_entries(self, entries: list[Entry], on_timeout: Callback) -> list[Entry] | None:
@@ -56,7 +56,7 @@ class Objections:
                 self._pending_entries.difference_update(new_entries)
                 on_timeout()
 
-            self._context.call_after_round_trips(OMISSION_PROOF_ROUND_TRIPS, handle_timeout)
+            self._context.call_after_round_trips(ANSWER_ROUND_TRIPS, handle_timeout)
         if unproven_entries & self._pending_entries:
             return None
         return [entry for entry in entries if entry not in unproven_entries]
@@ -80,7 +80,7 @@ class Objections:
             if not any(map(is_binding, entries)):
                 vote()
 
-        self._context.call_after_round_trips(OMISSION_PROOF_ROUND_TRIPS, vote_unless_binding)
+        self._context.call_after_round_trips(ANSWER_ROUND_TRIPS, vote_unless_binding)
 
     def _request_proofs(self, entries: list[Entry], manifest: Manifest | None = None) -> None:
         for entry in entries:

@@ -10,7 +10,7 @@ A needless bypass costs only traffic, so nothing is remembered across instances.
 
 from collections.abc import Sequence
 
-from peermean.protocol.core.timeouts import CLAIM_ROUND_TRIPS, SOURCE_ROUND_TRIPS
+from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS, SOURCE_ROUND_TRIPS
 from peermean.protocol.phases.audit.messages import ClaimCertificate, ClaimMessage, ClaimVector
 from peermean.protocol.phases.audit.transfer import ClaimReceiver
 from peermean.protocol.phases.opening.summing_step import SummingStep
@@ -28,11 +28,11 @@ class ClaimGroup:
         self._notice_round_trips = SOURCE_ROUND_TRIPS + needs_requests
         self._started_at_seconds = step.context.get_monotonic_seconds()
         self._has_most_notices = self._has_most_claims = False
-        step.context.call_after_round_trips(CLAIM_ROUND_TRIPS, self._bypass_silent_sources)
+        step.context.call_after_round_trips(ANSWER_ROUND_TRIPS, self._bypass_silent_sources)
         if receivers[-1].claim.stage > 0:
-            step.call_after_hedge(CLAIM_ROUND_TRIPS, self._bypass_sources)
+            step.call_after_hedge(ANSWER_ROUND_TRIPS, self._bypass_sources)
         else:
-            step.call_after_uploads(CLAIM_ROUND_TRIPS, 1, self._bypass_sources)
+            step.call_after_uploads(ANSWER_ROUND_TRIPS, 1, self._bypass_sources)
 
     def add_message(self, receiver: ClaimReceiver, message: ClaimMessage) -> None:
         if type(message) not in receiver.received_types:

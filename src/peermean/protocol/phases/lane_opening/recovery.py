@@ -5,7 +5,7 @@ from functools import partial
 
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.terms import Term
-from peermean.protocol.core.timeouts import SOURCE_ROUND_TRIPS, VERTEX_ROUND_TRIPS
+from peermean.protocol.core.timeouts import FETCH_ROUND_TRIPS, SOURCE_ROUND_TRIPS
 from peermean.protocol.phases.lane_opening.block_shares import MaskAssembler
 from peermean.protocol.phases.lane_opening.messages import BlockOffer, BlockQuery, BlockRequest, BlockShare
 from peermean.protocol.phases.lane_opening.stage import Stage
@@ -29,7 +29,7 @@ class Recovery:
         self._awaited_sources: dict[int, int] = {}
         """By block."""
         step.context.multicast((issuer, *stage.scheme.get_holders(issuer)), BlockQuery(stage.index, issuer))
-        step.call_after_hedge(VERTEX_ROUND_TRIPS, partial(setattr, self, "is_overdue", True))
+        step.call_after_hedge(FETCH_ROUND_TRIPS, partial(setattr, self, "is_overdue", True))
 
     def add_offer(self, source: int, offer: BlockOffer) -> None:
         self._unrequested_blocks.setdefault(source, self._assembler.missing_segments.keys() & offer.blocks)

@@ -23,14 +23,14 @@ from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
 from peermean.protocol.core.step import Callback
-from peermean.protocol.core.timeouts import CLAIM_ROUND_TRIPS, SOURCE_ROUND_TRIPS, VERTEX_ROUND_TRIPS
+from peermean.protocol.core.timeouts import ANSWER_ROUND_TRIPS, FETCH_ROUND_TRIPS, SOURCE_ROUND_TRIPS
 from peermean.protocol.delivery.fetcher import Fetcher
 from peermean.protocol.manifest.mixing_graph import REPLICA_COUNT
 from peermean.protocol.phases.mixing.messages import MixingState, StateDigest, StateKey, StateRequest
 from peermean.protocol.phases.opening.summing_step import SummingStep
 
 LONG_TIMEOUT_FACTOR = 8
-"""The long timeout allows this many times `VERTEX_ROUND_TRIPS`, and as many uploads in sequence."""
+"""The long timeout allows this many times `FETCH_ROUND_TRIPS`, and as many uploads in sequence."""
 
 
 def hash_state(payload: bytes) -> bytes:
@@ -70,8 +70,8 @@ class StateFilter:
         if needs_requests:
             self._payload_sender = None
             context.multicast(self._replica_sets[self._attempt], StateRequest(self._key, False))
-        context.call_after_round_trips(VERTEX_ROUND_TRIPS, self._start_probing)
-        self._step.call_after_uploads(LONG_TIMEOUT_FACTOR * VERTEX_ROUND_TRIPS, LONG_TIMEOUT_FACTOR, abandon)
+        context.call_after_round_trips(FETCH_ROUND_TRIPS, self._start_probing)
+        self._step.call_after_uploads(LONG_TIMEOUT_FACTOR * FETCH_ROUND_TRIPS, LONG_TIMEOUT_FACTOR, abandon)
         self.check_progress()
 
     def stop(self) -> None:
@@ -109,7 +109,7 @@ class StateFilter:
                 self._context.call_soon(partial(self._abandon_vertex, attempt))
             elif has_honest_answer:
                 self._context.call_after_round_trips(SOURCE_ROUND_TRIPS / 2, self._start_probing)
-                self._step.call_after_hedge(CLAIM_ROUND_TRIPS / 2, partial(self._abandon_vertex, attempt))
+                self._step.call_after_hedge(ANSWER_ROUND_TRIPS / 2, partial(self._abandon_vertex, attempt))
 
     def _start_probing(self) -> None:
         if not self._is_probing:
