@@ -14,7 +14,7 @@ from peermean.protocol.consensus.replica import Consensus
 from peermean.protocol.consensus.subject import Subject
 from peermean.protocol.consensus.views import SkipNotice, ViewNotice
 from peermean.protocol.consensus.voter import Voter
-from peermean.protocol.core.quorum import QuorumCertificate, encode_bitmap
+from peermean.protocol.core.quorum import QuorumCertificate, compute_coverage, encode_bitmap
 from peermean.protocol.manifest.encoding import encode_manifest
 from peermean.protocol.manifest.model import (
     Accusation,
@@ -250,9 +250,8 @@ def test_verifier_checks_the_accusations_if_no_committee_signed():
     centers = [network.get_leader(index, "committee") for index in range(COMMITTEE_COUNT)]
     abstainers = {member for center in centers for member in network.roster.neighbors[center][:4]}
     signers = [member for member in network.members if member not in abstainers]
-    certificates = tuple(
-        contribution.own_entry_certificate for contribution in network.contributions.values()
-    )
+    uncovered = np.flatnonzero(~compute_coverage(network.roster, np.isin(network.members, signers)))
+    certificates = tuple(network.contributions[member].own_entry_certificate for member in uncovered)
     evidence = msgspec.msgpack.encode(CertificateSet(certificates))
     for candidate, is_adopted in [(forge_accusation(context, manifest), False), (manifest, True)]:
         message = sign_certificate(network, signers, 0, Phase.PREPARE, encode_manifest(candidate), evidence)

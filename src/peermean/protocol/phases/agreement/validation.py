@@ -87,6 +87,9 @@ class ManifestValidator:
             certificates.add_certificates(decode_peer_data(data, _evidence_decoder, "certificates"))
         except ProtocolViolationError:
             return False
+        # Later proposals must fit into a frame with the lock. An honest leader may list an entry twice.
+        if len(data) > 2 * len(certificates.build_evidence(manifest, certificate)):
+            return False
         coverage = compute_coverage(roster, decode_bitmap(certificate.signers, roster.member_count))
         uncovered_vertices = np.flatnonzero(manifest.vertex_mask & ~coverage).tolist()
         if certificates.list_uncertified_dealers(manifest, uncovered_vertices):
