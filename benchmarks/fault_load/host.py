@@ -24,6 +24,7 @@ from peermean.cluster.processes import Cluster
 from peermean.errors import UnavailableError
 
 PROCESS_POLL_SECONDS = 0.05
+LOG_POLL_SECONDS = 1.0
 MAX_LOG_ERRORS_PER_NODE = 2
 DUPLICATE_KEY_ERROR = re.compile("another node has run with this member's key|two nodes run with one key")
 
@@ -66,6 +67,7 @@ class NodeDriver:
         self._backup_directory = Path(f"{node.state_directory}.backup")
         shutil.rmtree(self._backup_directory, ignore_errors=True)  # A power loss may have damaged it.
         self._is_copied = False
+        self._log_offset = self._log_error_count = 0
         self._start_owner()
 
     async def apply_faults(self, faults: list[Fault]) -> None:
@@ -100,10 +102,19 @@ class NodeDriver:
         self._check_process()
         if not self.has_all_answers:
             self._recorder.write_event(record.NodeError(self._member, "answers are missing at the timeout"))
-        lines = self._node.log_file.read_text(errors="replace").splitlines()
-        lines = [line for line in lines if not (self._is_copied and DUPLICATE_KEY_ERROR.search(line))]
-        for line in [line for line in lines if '"level": "error"' in line][:MAX_LOG_ERRORS_PER_NODE]:
-            self._recorder.write_event(record.NodeError(self._member, line))
+        self.record_log_errors()
+
+    def record_log_errors(self) -> None:
+        """Read the complete lines that were appended since the last call."""
+        with self._node.log_file.open("a+b") as file:
+            file.seek(self._log_offset)
+            content = file.read().rpartition(b"\n")[0]
+        self._log_offset += len(content)
+        for line in content.decode(errors="replace").splitlines():
+            if '"level": "error"' in line and not (self._is_copied and DUPLICATE_KEY_ERROR.search(line)):
+                self._log_error_count += 1
+                if self._log_error_count <= MAX_LOG_ERRORS_PER_NODE:
+                    self._recorder.write_event(record.NodeError(self._member, line))
 
     def _start_owner(self) -> None:
         self._owner = Owner(self._context, self._member)
@@ -207,6 +218,7 @@ async def run_host(
             drivers = {
                 member: NodeDriver(context, member, node, launcher, tasks) for member, node in nodes.items()
             }
+            log_reader = tasks.create_task(_poll_logs(drivers.values()))
             async with asyncio.TaskGroup() as fault_tasks:
                 for member, driver in drivers.items():
                     fault_tasks.create_task(
@@ -220,10 +232,19 @@ async def run_host(
                     for driver in drivers.values():
                         driver.forget_answers()
                     await _wait_for_answers(drivers.values())
+            log_reader.cancel()
             for driver in drivers.values():
                 driver.stop_owner()
                 driver.record_errors()
         recorder.write_event(record.End())
+
+
+async def _poll_logs(drivers: Collection[NodeDriver]) -> None:
+    """A power loss discards the nodes' logs, so their errors are recorded during the run."""
+    while True:
+        for driver in drivers:
+            driver.record_log_errors()
+        await asyncio.sleep(LOG_POLL_SECONDS)
 
 
 async def _wait_for_answers(drivers: Collection[NodeDriver]) -> None:

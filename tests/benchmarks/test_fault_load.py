@@ -12,7 +12,7 @@ import pytest
 from benchmarks.fault_load import client, faults, record
 from benchmarks.fault_load.availability import Availability, Partition
 from benchmarks.fault_load.check import find_violations
-from benchmarks.fault_load.host import run_host
+from benchmarks.fault_load.host import NodeDriver, run_host
 from benchmarks.fault_load.replay import Replay
 from benchmarks.fault_load.report import build_report
 from benchmarks.fault_load.settings import Settings
@@ -318,6 +318,26 @@ def test_exposure_below_the_number_of_counted_sessions_is_reported(records, kind
     reply.used_count = 1
     assert [violation.check for violation in list_violations(replay)] == ["exposure"]
     assert any(event.used_count for event in select_events(records[0], record.SubmissionReply))
+
+
+def test_log_error_is_recorded_before_the_run_ends(tmp_path, monkeypatch):
+    settings = Settings(first_port=allocate_ports(PORTS_PER_NODE * Settings().nodes), lanes=12, sessions=3)
+    cluster = create_cluster(tmp_path / "cluster", settings.plan, 0)
+    line = json.dumps({"level": "error", "event": "node failed"})
+    cluster.nodes[3].log_file.write_text(f"{line}\n")
+    monkeypatch.setattr(NodeDriver, "apply_faults", lambda *_: asyncio.Event().wait())
+
+    def list_errors():
+        events = select_events(record.read_records(tmp_path).get(0, []), record.NodeError)
+        return [(event.member, event.description) for event in events]
+
+    async def run_until_error():
+        task = asyncio.create_task(run_host(cluster, record.Start(settings, 0, time.time()), tmp_path, 0))
+        await wait_until(list_errors)
+        task.cancel()
+
+    asyncio.run(run_until_error())
+    assert list_errors() == [(3, line)]
 
 
 def test_cheating_leaders_lead_early_slots():
