@@ -28,5 +28,7 @@ The first version scheduled the attempt for the very end of the period, and need
 
 ## What remains
 
+On 1,000 nodes under mass faults (8e5daa2), 1 of 6,606 inputs was still excluded. Its node had restarted with 5 live neighbors, and could not check its disk. Dealing without that check could count a withdrawn input.
+
 A member is still excluded if it fails twice, or is down again in the last attempt. A long period can thus exclude a member that was present at the close.
 Entries of different attempts cannot be combined, because their masks do not cancel.

@@ -31,6 +31,17 @@ A normal burst took 7.5 s before and 7.7 s after. The 6.2 s overlapped the next 
 | After a partition, a new coordinator collected the interrupted dealing for 3.4 s, and then proposed a retry, like two before it | It repeats a retry that it has seen | Up to those 3.4 s. It is not in the table |
 | After a restart, only a member itself has its entry's certificate, and one without an entry cannot deal again | A restarted coordinator waits 2 s from its start, and retries if over 0.5% are live but missing | Simulated, with an eighth starting up to 2 s later: 5 excluded instead of 11, in three runs of 61 |
 
+## On 1,000 nodes
+
+One run of 8e5daa2, with all changes above. A normal burst had a p99 of 7.7 s, and the target is 6 s more.
+
+| | Half paused | All killed | Partition | Power loss |
+|---|---|---|---|---|
+| p99 seconds from the fault's end | 10.2 | 12.0 | 11.2 | 15.2 |
+| Excluded, of the members without another fault | 0 | 0.5% | 0 | 0.3% |
+
+After the power loss, the coordinator waited 2.7 s for the last tenth of the reports. A shorter wait would exclude more members.
+
 ## Not done
 
 - **A retry without ring masks.** They cost an estimated 0.25 s per burst. The proposer would have to judge the absence, and a wrong guess costs a whole attempt.
