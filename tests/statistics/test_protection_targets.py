@@ -63,6 +63,14 @@ def test_ten_liars_cannot_withhold_lanes_by_steering_the_band(lane_count, factor
     assert find_max_withheld_share(table, factor, 10, period_count=4) <= 0.01
 
 
+def test_costs_in_the_coarse_lowest_step_of_a_wide_range_get_a_band():
+    table, topic = generate_table().replace_ranges(100, 1_000_000), Topic()
+    table = table.scale_costs(140 / table.compute_statistic())
+    spec = table.create_spec()
+    *_, session = (topic.run_session(spec, table.create_submissions(spec)) for _ in range(3))
+    assert np.median(compute_errors(session.get_column("mean"), table.compute_statistic())) < 2
+
+
 @pytest.mark.parametrize("liar_count", [5, 10])
 @pytest.mark.parametrize("end_index", [0, 1])
 def test_liars_at_an_end_of_the_range_do_not_withhold_a_lane_that_gets_its_first_carriers(

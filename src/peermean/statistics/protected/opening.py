@@ -22,6 +22,8 @@ _MAX_CARTEL_SIZE = 14
 _MAX_DISTANT_COUNT, _MAX_DISTANT_SHARE = 5.5, 0.36
 # A lane that stays closed with at most this share of its contributors inside loses its band.
 _LOST_SHARE = 0.6
+# In a grid step of a larger relative width, costs well inside the range are rounded to its end.
+_MAX_FINE_STEP = 0.25
 _MAX_CAP_CHANGE = 2
 # The weight of the previous count in the next one, so that a few omissions do not give a lane a thin lane's
 # band. The lag is limited, because a count that is too high means too little noise.
@@ -78,9 +80,9 @@ class OpenedClass:
         is_lost |= is_split & self.is_published
         if not self.encoding.has_band:
             # Costs at an end of the range were limited or are lies, so they do not locate later contributors.
-            inner_counts = np.stack([sums.segments, sums.counts - sums.segments]) * (
-                sums.lane_class.widths > 0
-            )
+            widths = sums.lane_class.widths / sums.lane_class.compute_magnitudes(sums.lane_class.knots[:-1])
+            weights = (widths > 0) * np.maximum(widths / _MAX_FINE_STEP, 1)
+            inner_counts = np.stack([sums.segments, sums.counts - sums.segments]) * weights
             is_lost |= inner_counts.max(axis=1).min(axis=0) < (1 - MAX_OUTERMOST_SHARE) * sums.counts
         return is_lost
 
