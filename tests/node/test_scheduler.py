@@ -57,15 +57,15 @@ def test_failing_job_is_logged_without_its_message_and_later_jobs_run(caplog):
     assert cost not in line
 
 
-@pytest.mark.parametrize(("session_count", "contention", "sleep_count"), [(40, 3, 1), (40, 0, 0), (1, 3, 0)])
-def test_only_a_contended_node_with_several_sessions_sleeps(
-    monkeypatch, session_count, contention, sleep_count
+@pytest.mark.parametrize(("instance_count", "contention", "sleep_count"), [(6, 3, 1), (6, 0, 0), (0, 3, 0)])
+def test_only_a_contended_node_with_running_instances_sleeps(
+    monkeypatch, instance_count, contention, sleep_count
 ):
     sleeps = []
     monkeypatch.setattr(scheduler_module.time, "sleep", sleeps.append)
     events = []
     source = JobList(*[lambda: events.append("job")] * 3)
-    source.running_instance_count = session_count
+    source.running_instance_count = instance_count
     scheduler = run_sources([source], lambda: events.append("flush"), contention)
     assert (events.count("job"), events[-1]) == (3, "flush")
     assert (len(sleeps), sum(sleeps)) == (sleep_count, scheduler.slept_seconds)

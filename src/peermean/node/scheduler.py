@@ -1,8 +1,8 @@
 """Runs the engines' jobs on the event loop, in slices between which sockets and API requests are served.
 
-Waking up, writing to a socket and committing cost far more than handling a message. While several
-sessions run and the node competes for a processor, it therefore works in cycles: it handles everything that
-has arrived, writes once per link, commits once, and sleeps for the rest of the cycle (journal/speed.md).
+Waking up, writing to a socket and committing cost far more than handling a message. While an instance runs
+and the node competes for a processor, it therefore works in cycles: it handles everything that has arrived,
+writes once per link, commits once, and sleeps for the rest of the cycle (journal/speed-lone-session.md).
 """
 
 import asyncio
@@ -15,7 +15,7 @@ MIN_SLICE_SECONDS = 0.004
 LONG_SLICE_SECONDS = 0.015
 IO_ITERATION_COUNT = 4
 """Loop iterations after a long slice. A dial or accept takes several, each of which would run a job."""
-CYCLE_SECONDS_PER_SESSION = 0.005
+CYCLE_SECONDS_PER_INSTANCE = 0.01
 MAX_CYCLE_SECONDS = 0.06
 CONTENTION_WINDOW_SECONDS = 0.1
 """The contention is averaged over about this much processor time."""
@@ -81,8 +81,8 @@ class Scheduler:
         self._on_slice_end()
 
     def _run_jobs(self) -> None:
-        session_count = sum(source.running_instance_count for source in self.sources)
-        cycle_seconds = min(CYCLE_SECONDS_PER_SESSION * (session_count - 1), MAX_CYCLE_SECONDS)
+        instance_count = sum(source.running_instance_count for source in self.sources)
+        cycle_seconds = min(CYCLE_SECONDS_PER_INSTANCE * instance_count, MAX_CYCLE_SECONDS)
         cycle_seconds *= min(self.contention / FULL_CYCLE_CONTENTION, 1)
         started_at, cpu_started_at = time.monotonic(), time.thread_time()
         deadline = started_at + max(cycle_seconds, MIN_SLICE_SECONDS)
