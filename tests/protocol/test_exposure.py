@@ -2,12 +2,14 @@
 
 import itertools
 from collections import Counter
+from unittest.mock import patch
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from peermean.errors import RepeatedDataError
+from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.sessions import exposure
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.protocol.sessions.submissions import SubmissionStore
@@ -252,6 +254,30 @@ def test_contributions_that_a_disk_lost_are_recovered_from_the_outcomes(is_disk_
     simulation.run_for(20)
     FreightSession(simulation, 3, dense=True, market_seed=1, mode="protected")
     assert [item.used_count for item in node.engine.owner.build_exposure_report().cost_sets] == [4]
+
+
+@pytest.mark.parametrize("is_disk_empty", [False, True])
+def test_lost_contributions_count_before_their_outcomes_arrive(is_disk_empty):
+    simulation = Simulation(10, seed=1)
+    node, backups = simulation.nodes[MEMBER], []
+    for number in range(3):
+        session = FreightSession(simulation, number, dense=True, market_seed=1, mode="protected")
+        backups.append(dict(node.disk))
+        session.close()
+        simulation.wait_until_final(session.id, range(10))
+    session = FreightSession(simulation, 3, dense=True, market_seed=1, mode="protected", submitters=[])
+    submission = session.market.get_submission(MEMBER)
+    with patch.object(SessionLifecycle, "_finish_session"):
+        replace_disk(simulation, MEMBER, {} if is_disk_empty else backups[0])
+        simulation.run_for(20)
+        assert len(node.engine.lifecycle.registry.unfinished) == 4
+        used_count = node.engine.owner.submit_input(session.id, submission, allow_repeat=False).used_count
+        # The backup's own submission may differ from the counted one, so both count until the outcome.
+        assert used_count == (4 if is_disk_empty else 5)
+    simulation.restart(MEMBER)
+    simulation.run_for(60)
+    assert len(node.engine.lifecycle.registry.unfinished) == 1
+    assert node.engine.owner.submit_input(session.id, submission, allow_repeat=False).used_count == 4
 
 
 @pytest.mark.parametrize("ending", ["corrected", "withdrawn", "excluded", "counted"])

@@ -71,8 +71,6 @@ MAX_LAG_SECONDS = 5 * IDLE_ROUND_SECONDS
 INVENTORY_INTERVAL_SECONDS = 15 * IDLE_ROUND_SECONDS
 GROUPED_INVENTORY_INTERVAL_SECONDS = 2 * MIN_ROUND_TRIP_SECONDS
 """In a long series, announcements share their messages and commits."""
-STORAGE_CHECK_ROUNDS = 4
-"""How long the disk check waits for neighbors that still have their records."""
 OUTAGE_SECONDS = 120 * IDLE_ROUND_SECONDS
 """After this, neither a stalled instance nor an unreachable witness holds up later slots."""
 WITNESS_REFRESH_SECONDS = 5 * OUTAGE_SECONDS

@@ -27,6 +27,7 @@ from peermean.statistics.contribution import Limit
 from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.differencing import summarize_submission
 from peermean.statistics.exposure_report import Exposure, ExposureReport
+from peermean.statistics.names import normalize_name
 from peermean.statistics.policy import check_policy
 from peermean.statistics.spec import SessionSpec, encode_spec
 from peermean.statistics.submission import Submission, validate_structure
@@ -136,7 +137,7 @@ class OwnerApi:
             allow_repeat,
             is_dry_run,
             standing,
-            self._registry.count_unfetched_results(record),
+            self._count_uncharged_sessions(record),
         )
         if not is_dry_run:
             self._record_input_change(record, has_input=True)
@@ -332,6 +333,14 @@ class OwnerApi:
             layout.prepare_witness(
                 submission, *derive_input_secrets(self._services.identity, record.session_id)
             )
+
+    def _count_uncharged_sessions(self, record: SessionRecord) -> int:
+        """Count the topic's other sessions that may have a lost contribution. Their outcomes charge it."""
+        topic = normalize_name(record.topic)
+        return self._registry.count_unfetched_results(record) + sum(
+            other is not record and not other.has_input and normalize_name(other.topic) == topic
+            for other in filter(self._chain.may_count_lost_input, self._registry.unfinished.values())
+        )
 
     def _check_submission_allowed(self, record: SessionRecord) -> None:
         """On an old disk, a session can look open although it has counted an earlier input."""

@@ -100,13 +100,13 @@ class SubmissionStore:
         if not is_exact:
             replaced = (self._read_lock(_get_lock_key(record)) or _Lock()).charge
             assessment = self.exposure.assess_submission(record.topic, summary, replaced)
+            upper_bound = assessment._replace(
+                used_count=assessment.used_count + unfetched_count,
+                standing_count=assessment.standing_count + unfetched_count,
+            )
             if not allow_repeat:
-                upper_bound = assessment._replace(
-                    used_count=assessment.used_count + unfetched_count,
-                    standing_count=assessment.standing_count + unfetched_count,
-                )
                 self.exposure.check_budget(upper_bound, standing)
-            exposure = self.exposure.describe_exposure(assessment.used_count + 1)
+            exposure = self.exposure.describe_exposure(upper_bound.used_count + 1)
             if not is_dry_run:
                 self.exposure.refund_charge(replaced)
                 charge = self.exposure.charge_submission(assessment, is_standing=standing is not None)
