@@ -78,7 +78,9 @@ A superseded entry names its replacement in its first line.
 | [speed-contribution](speed-contribution.md) | Fewer calls and signature checks in the dealing | In part |
 | [speed-instance](speed-instance.md) | Frames, mostly probes, were a run's fixed cost | In part |
 | [speed-large-frames](speed-large-frames.md) | Streamed frames and an untrimmed heap avoid page faults | |
-| [speed-lone-session](speed-lone-session.md) | A lone session has little work that grows with the roster; caches and fewer trims saved 5% | |
+| [speed-lone-session](speed-lone-session.md) | A lone session's profile is flat; caches, shared writes and cycles saved a few percent each | |
+| [speed-mixing](speed-mixing.md) | Values and links are prepared before the manifest, and hedges follow the other claims | |
+| [timeouts](timeouts.md) | One table has all timeouts, and equal waits share a name | |
 | [speed-memory](speed-memory.md) | Freeing states early lowered the peak by a tenth | In part |
 | [speed-realistic-burst](speed-realistic-burst.md) | One pass and fewer waits cut the realistic burst to a fifth; the roofline and the rejected designs | |
 | [speed-runtime](speed-runtime.md) | Small gains in the frame path, the store and the garbage collector | |

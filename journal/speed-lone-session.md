@@ -52,7 +52,43 @@ The first lone session after a burst gains least, because the heap is still trim
 - **Other sums of 374 vote keys** took 0.79 ms with blst, which first needs 0.1 ms to decode each key, and 1.68 ms as a multi-scalar multiplication, against 0.97.
 - **OpenSSL's Ed25519** verifies in 147 microseconds, and libsodium's in 76.
 
-## Not tried
+## Second round
+
+A lone session made 270 socket writes for 330 frames. Gains are means of 12 to 24 sessions, in concurrent clusters of 32 or 40 nodes that differ by one change, at about 155 ms.
+Equal clusters differed by up to 3 ms, so only the last row is clearly above the noise.
+
+| Change | Gain alone, ms |
+|---|---|
+| Redundant gossip, view notices and route updates wait up to 0.1 s for another frame to their peer | 2.3 |
+| No second flush per write, and one rate check per read | 0.8 |
+| An opening answers from its assembler, and a head challenges no holder that lacks the difference | 1.0 |
+| Callbacks without a delay run before the process sleeps | 1.2 |
+| Cycles of 10 ms per running instance under contention, instead of 5 ms for each but the first | 5.3 and 9.2 |
+
+I expected 0.2 ms for each write saved, from the profile's 54 ms of transport and scheduling. It was under 0.1.
+
+**Cycles.** The first round had rejected them, and I first tried to delete them. Under a steady load that was worse, so I lengthened them instead.
+128 nodes on 32 cores, `--lanes 500 --runs 40:rate=3`, alternating, on a separate machine:
+
+| | CPU per node and session, ms | Median latency, s |
+|---|---|---|
+| Earlier cycles | 90, 87, 87, 86 | 1.70, 1.56, 1.63, 1.58 |
+| None | 88, 89, 90, 90 | 1.83, 1.80, 1.68, 1.59 |
+| Earlier cycles, on a later commit and a contended host | 79, 90, 84 | 5.2, 3.1, 3.0 |
+| 10 ms per instance; the host was quiet only in the last run | 68, 78, 63 | 2.2, 2.8, 2.2 |
+
+Lone sessions took 0.58 and 0.67 s with the longer cycles, and 0.48 and 0.69 s without. A node with a processor of its own never sleeps, and gains nothing. The effect on a burst was not measured alone.
+
+**Work of earlier sessions.** A lone session cost 234 ms with cheaters and 202 without, but the first figure also followed a burst. A profile on 8 machines, with a costlier archive at that time,
+found about 180 of 382 ms in archiving and precomputing the sessions of the bursts before. Before any burst, with cheaters and a trace of every frame, 1,000 nodes took 226 and 203 ms. That was without the longer cycles.
+
+**Growth with the roster.** 4,000 nodes had cost 1.5 times as much as 1,000, on the same 32 machines. But 1,000 nodes on 8 machines, which is the same density, cost 67 ms per session of ten, where the 4,000 had cost 64.
+Seed and commit differed, and a profiler ran. Overload adds probes, late bindings, spare dealings and bypasses, so that ratio probably measures the density more than the roster.
+What does grow is the manifest, the number of rounds ([speed-mixing](speed-mixing.md)), and the vector, because the generated lanes have four times as many carriers.
+
+What remains is flat. Signatures and pairings take 22 ms, proofs 12, expansions and fingerprints 10, and the store's thread 8. The goal of 120 needs fewer rounds in the dealing.
+
+## Not tried in the first round
 
 A frame costs its two ends about 0.1 ms. Dropping the 45 `ViewNotice`, `Finished` and `GossipOffer` frames would save at most 5 ms, and they are the recovery paths around paused members.
 In a calm burst, the 14 ms per session before the close are mainly the submission (7), the store's and the archive's threads (up to 4), the witness (1.5) and the announcement (1.2).
