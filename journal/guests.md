@@ -53,8 +53,9 @@ Each cell is the p99 and the share of the live members counted, for one burst of
 | 29a02d3 | 7.1 s, 100%; 5.1 s, 99.78% | 16.2 s, 92.0% | 10.6 s, 98.8% (at c26049b) |
 | Guests on spare masks | 5.2 and 4.8 s, 100% | 11.2 s, 100% | 13.0 s, 99.7% |
 | With the three changes below, and witnesses kept for the retry | 4.3, 4.4 and 4.3 s, 100% | 9.5 s, 99.3%; 10.0 s, 99.6% | 7.5 s, 99.7% |
+| At 98e0f0c | 4.7, 4.7 and 4.9 s, 100% | 9.1 s, 99.85% | |
 
-The changes of the last row were not run alone. The traces attribute:
+The changes of the third row were not run alone. The traces attribute:
 
 | Change | Before | After |
 |---|---|---|
@@ -63,7 +64,7 @@ The changes of the last row were not run alone. The traces attribute:
 | A hedge is at most 0.4 s, or one round trip | The proposal came 0.8 and 1.5 s after 95% of the reports | 1.0, 0.5 and 1.1 s, so no clear gain |
 
 A normal burst starts 1 to 4 guest dealings. A retry starts 205 to 280 for 117 to 141 counted guests, and about a quarter of the issuers run out of spare masks.
-Of the ten members that the last row lost, five had exactly three masks. Such a member now deals again if one of those issuers abstains. The others found no neighborhood, or too few masks in time.
+Of the ten members that the third row lost, five had exactly three masks. Such a member now deals again if one of those issuers abstains. The others found no neighborhood, or too few masks in time.
 
 The simulator counts 99.6 to 100% in the case above: `python -m benchmarks.dealing --members 400 --sessions 1 --lanes 5 --cost-factor 6 --outage 0.25 --skew 1`,
 with `--cheaters false-accusations out-of-range max-input withhold slow false-load`.
@@ -72,7 +73,9 @@ with `--cheaters false-accusations out-of-range max-input withhold slow false-lo
 
 - I expected the tail of a normal burst to be victims of cheaters. The 99th percentile of the entries is only 0.1 to 0.2 s after the 95th, and guests finish by then or 0.3 s later.
   The proposal follows 0.6 to 0.8 s after the 95th, because the coordinator waits for members that have just paused or resumed, and for cheaters that withhold their certificate.
+- A run with 37 new topics then lost two live members, which makes 99.78%. Each was on a slow machine until 4.5 s and had one silent holder; one reported at 5.3 s, and the deadline was 4.9 s.
+  The last members now also get 1.5 times the time since the quorum. On that trace's counts the deadline is 5.4 s, and on a normal one under 0.1 s later than before. This has not run on 1,000 processes.
 - Two hedges were too short a wait for witnesses: under load, 5% of the start records take over 1 s. That timeout counts round trips.
-- An outage after the close takes 2.2 to 2.3 times a normal burst. The first attempt ends after 2.6 to 2.9 s, the retry deals for 2.8 to 3.1 s, and its mixing takes 1.6 to 2.0 s instead of 0.7.
+- An outage after the close takes 1.9 to 2.3 times a normal burst. The first attempt ends after 2.6 to 2.9 s, the retry deals for 2.8 to 3.1 s, and its mixing takes 1.6 to 2.0 s instead of 0.7.
   A profile of the retry is flat.
 - A member without substitute witnesses is counted with four absent neighbors only in a retry. That is 20 of 24 members, 7 of 40 and none of 64, if all accept connections.

@@ -9,6 +9,8 @@ from peermean.protocol.core.timeouts import VICTIM_DELAY_HEDGES
 
 SHARE_PER_HEDGE = 0.01
 """For each such share of awaited members, the deadline is one hedge later."""
+TAIL_FACTOR = 1.5
+"""The last members have at least this multiple of the time that the reports since the quorum took."""
 
 
 class ReportDeadline:
@@ -28,7 +30,8 @@ class ReportDeadline:
         self._quorum_seconds = min(self._quorum_seconds, elapsed_seconds)
         victim_seconds = self._quorum_seconds + VICTIM_DELAY_HEDGES * hedge_seconds
         awaited_share = awaited_count / context.roster.member_count
-        share_seconds = elapsed_seconds + hedge_seconds * awaited_share / SHARE_PER_HEDGE
+        tail_seconds = TAIL_FACTOR * (elapsed_seconds - self._quorum_seconds)
+        share_seconds = elapsed_seconds + max(hedge_seconds * awaited_share / SHARE_PER_HEDGE, tail_seconds)
         # A later deadline would outlast this view, and likewise every further view.
         max_seconds = self._quorum_seconds + timeouts.REPORT_ROUND_TRIPS * context.get_round_trip_seconds()
         min_seconds = max(grace_end_seconds, timer.compute_upload_seconds()) + min(
