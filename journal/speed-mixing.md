@@ -8,8 +8,8 @@ A trace of every frame on 1,000 processes (32 machines, 5% paused, 2% cheating) 
 |---|---|
 | Until the last claims are verified. The machines are saturated | 0.42 |
 | Two rounds, the lane opening and the totals | 0.31 |
-| Certificate and store, to the median | 0.20 |
-| From the median to the p99 | 0.20 |
+| Certificate and store, to the median | 0.23 |
+| From the median to the p99 | 0.17 |
 
 The wrong guess was that the tail fetches outcomes. Those requests come mostly from resumed members. The certificate of 40 sessions was too long to be flooded,
 so members below a paused parent waited a round trip and requested it.

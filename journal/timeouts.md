@@ -9,7 +9,7 @@ Nor are multiples at a call site, of which the state filter has four, or the lim
 grep -cE '^[A-Z_]*(SECONDS|ROUND_TRIPS|ROUNDS|HEDGES)[A-Z_]* =' src/peermean/protocol/core/timeouts.py
 ```
 
-There are now 34, all in that table. Every duration is a multiple of the shortest round trip or of the idle round. Four went in changes to the dealing, the backfill and the failure detector, and twelve by merging:
+There are now 33, all in that table. Every duration is a multiple of the shortest round trip or of the idle round. Five went in other changes, and twelve by merging:
 
 | Now | Replaces |
 |---|---|
