@@ -2,6 +2,7 @@
 
 import copy
 import itertools
+import multiprocessing
 import tracemalloc
 from fractions import Fraction
 
@@ -257,7 +258,7 @@ def test_proof_size_at_2000_lanes():
     assert len(Prover(circuit, witness, OTHER_SEED).prove(CHALLENGE_SEED)) < 63_000
 
 
-def test_prover_never_holds_the_whole_codeword():
+def measure_prover_memory():
     circuit, witness = build_statement(40_000)
     parameters, _ = circuit.parameters, circuit.constraint_system
     tracemalloc.start()
@@ -265,6 +266,13 @@ def test_prover_never_holds_the_whole_codeword():
     prover.prove(CHALLENGE_SEED)
     retained_bytes, peak_bytes = tracemalloc.get_traced_memory()
     tracemalloc.stop()
+    return parameters, retained_bytes, peak_bytes
+
+
+def test_prover_never_holds_the_whole_codeword():
+    # In a process that has run other tests, tracemalloc would also count their threads and caches.
+    with multiprocessing.get_context("spawn").Pool(1) as pool:
+        parameters, retained_bytes, peak_bytes = pool.apply(measure_prover_memory)
     polynomial_bytes = 4 * parameters.row_count * parameters.dimension
     assert polynomial_bytes < retained_bytes < 1.25 * polynomial_bytes
     assert peak_bytes < 3 * polynomial_bytes < 4 * parameters.row_count * parameters.column_count
