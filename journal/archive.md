@@ -198,3 +198,5 @@ The test of archived sessions failed once after SIGKILL. Two differences were th
 - Summaries that were archived after an old copy of the log was taken are in none of its filters, as after a lost disk.
 - The last store of 150,000 sessions was generated in 5 parallel parts and merged with SQL, because one process needs over 20 minutes.
 - A member that serves more than about 930 lanes exceeds 40 KB, by 14 bytes a lane.
+
+On an idle host with 3,200 sessions, the first history of all lanes took 101 ms (60 repeated), and the first comparison of an old result 62 ms (10 repeated). So neither the load nor the archive's size causes those two misses.

@@ -36,20 +36,45 @@ Three groups of 32 machines ran at the same time. Each ran commit bd215dd and th
 These are slower than the last row above, as are the calm burst (4.8 s) and the lone session (2.2 s). In between, the overflow fix made the vectors 8% longer and the deadlines changed for outages.
 The machines were also more, and their speed varied: the fastest burst took 34 ms of CPU, the others 41. The causes were not separated.
 
+## Guests, folded vectors and a faster prover
+
+Each row is one start of the machines, and includes the rows above it. The first three traced every frame, which costs CPU. No row isolates one change; the entries have the figures of single changes.
+
+| Commit | Main changes | Realistic, s | CPU, ms | New topics, s | One session, s | A quarter stops, s |
+|---|---|---|---|---|---|---|
+| 29a02d3 | None | 7.1, 5.1 | 47, 39 | 15.1 | 1.7 | 16.2 |
+| d6ca64b | [Guests](guests.md), the two rules below, [early values](speed-mixing.md), the [prover](speed-session.md) | 5.2, 4.8 | 37, 39 | 13.6 | 1.8, 1.9 | 11.2 |
+| 98e0f0c | [Folding](folding.md), statistics kernels, shorter hedges | 4.7, 4.7, 4.9 | 31, 37, 37 | 7.6 | 1.8, 1.5 | 9.1 |
+| 1669691, on three groups | Scheduler cycles from the first instance, a deadline that grows with the spread of the reports | 5.2, 5.6, 5.5 | 33, 34, 35 | 8.7, 7.7, 7.4 | 2.1, 2.5, 2.1 | 10.8, 11.5, 10.7 |
+
+**The last row is slower, and the cause is open.** A lone session deals as fast as before, but agrees in 1.0 to 1.4 s instead of 0.7 to 0.9, and mixes in 0.4 to 0.65 s instead of 0.2.
+The deadline can explain only the first. The cycles (eaf3113) are the only change that touches the mixing, and no saving in CPU shows. The other suspect is the network:
+both times that 96 or more machines ran together, the figures were worse than on 32 or 64. Three alternations of 125 nodes on one host varied more within a commit (0.55 to 1.1 s) than between commits.
+The next step is to alternate eaf3113 and its parent on one group of machines.
+
+A trace of every frame gave two small rules:
+
+- **A large batch waits longer for further closes.** Both slow bursts above 7 s had split into slots of 29 and 11 sessions. In the traced one, an organizer's closes were 0.25 s late and the proposer waited 0.15 s.
+  It now waits 0.01 s more per waiting session.
+- **The coordinator waits for further prepare votes in proportion to the evidence that they save,** one round trip per 20 vertices. Before, nearly all votes arrived in 0.1 s but the certificate left after 0.2 s, or 0.7 s in an outage.
+  Two bursts afterwards took 0.10 and 0.19 s. The rule replaced a halving test, an exempt share and polls.
+
+It also showed that the last honest entries reach the coordinator 0.2 to 0.5 s after the 95th percentile. The rest of the wait, up to 0.7 s, is for cheaters and members that have just paused.
+A victim of two cheating neighbors looks the same, so the deadline was not shortened.
+
 ## What failed, and what is left
 
 - **Earlier polls** (16eabdd, reverted). The coordinator polls late members once per round trip, which is 0.6 s after the peak. Polling as soon as 5% were missing sent the polls 0.6 s earlier, relative to the reports.
   With the same seed, p99 went from 7.6 to 9.8 s (calm: 4.8 to 5.5 s), and the calm burst counted 99.0% instead of 100%. Answers over the 60 new connections took 0.35 to 0.7 s in the median.
-  One machine had retransmitted 4,716 SYNs, so lost handshakes are a suspect. Polls over standing links are untried.
-- **Three sessions a second** overload 256 cores. A run of 50 s had a p99 of 22 s, with 63 ms of CPU per node and session, since slots of about 12 sessions pay much fixed cost.
-  Over 10 minutes, the median per 100 sessions grew from 11 to 95 s. That run was not profiled. Sessions of one topic then overlap, which may lengthen their vectors.
-- **Counting 99.8% in every run** needs guests in a first attempt; see [late-bindings](late-bindings.md). Runs without an outage counted as few as 99.57%.
-- **A lone session** costs 234 ms, or 202 ms without cheaters; see [speed-lone-session](speed-lone-session.md).
-- **New topics** take two slots, and the first mixes for 4.5 s while the second deals. Shorter grids are untried.
+  I suspected lost SYNs, but handshakes were waiting behind long jobs. Polls over standing links are untried.
+- **Three sessions a second** saturate 256 cores; see [sustained-load](sustained-load.md).
+- **Counting 99.8% in every run** failed in 2 of the last 30 runs without an outage: 99.78% with 80 ms round trips, and 99.73% in the first period of 40 prices. Most of those members missed the deadline.
+- **A lone session** costs 197 to 245 ms; see [speed-lone-session](speed-lone-session.md).
+- **One session every 2 s** took 3.0 s on bd215dd, and was not measured again.
 
 ## Roofline
 
-The realistic burst adds one vector of about 155,000 field elements, or 0.62 MB. In the runs of the last row:
+The realistic burst adds one vector of about 155,000 field elements, or 0.62 MB. In the runs of the first table's last row, before folding:
 
 | Limit | Work | Floor |
 |---|---|---|
