@@ -241,8 +241,7 @@ def test_lost_disk_gives_an_organizer_no_further_standing_submissions(member):
     assert member.count_accepted([COSTS] * 99) == 29
 
 
-@pytest.mark.parametrize("is_disk_empty", [False, True])
-def test_contributions_that_a_disk_lost_are_recovered_from_the_outcomes(is_disk_empty):
+def run_sessions_with_backups():
     simulation = Simulation(10, seed=1)
     node, backups = simulation.nodes[MEMBER], []
     for number in range(3):
@@ -250,6 +249,12 @@ def test_contributions_that_a_disk_lost_are_recovered_from_the_outcomes(is_disk_
         backups.append(dict(node.disk))
         session.close()
         simulation.wait_until_final(session.id, range(10))
+    return simulation, node, backups
+
+
+@pytest.mark.parametrize("is_disk_empty", [False, True])
+def test_contributions_that_a_disk_lost_are_recovered_from_the_outcomes(is_disk_empty):
+    simulation, node, backups = run_sessions_with_backups()
     replace_disk(simulation, MEMBER, {} if is_disk_empty else backups[0])
     simulation.run_for(20)
     FreightSession(simulation, 3, dense=True, market_seed=1, mode="protected")
@@ -258,13 +263,7 @@ def test_contributions_that_a_disk_lost_are_recovered_from_the_outcomes(is_disk_
 
 @pytest.mark.parametrize("is_disk_empty", [False, True])
 def test_lost_contributions_count_before_their_outcomes_arrive(is_disk_empty):
-    simulation = Simulation(10, seed=1)
-    node, backups = simulation.nodes[MEMBER], []
-    for number in range(3):
-        session = FreightSession(simulation, number, dense=True, market_seed=1, mode="protected")
-        backups.append(dict(node.disk))
-        session.close()
-        simulation.wait_until_final(session.id, range(10))
+    simulation, node, backups = run_sessions_with_backups()
     session = FreightSession(simulation, 3, dense=True, market_seed=1, mode="protected", submitters=[])
     submission = session.market.get_submission(MEMBER)
     with patch.object(SessionLifecycle, "_finish_session"):
