@@ -297,3 +297,16 @@ Seconds are until a member has the last result of the burst, for the members wit
 - With waves 60 s apart, the next wave's uploads saturated the processors during a recovery. So did clients that read every result again after a restart.
 - The simulator did not reproduce the stall, on 120 or 1,000 members. It ran without processing costs.
 - A power loss ended the command that collected the second run on 1,000 nodes, so only its first two waves have a record.
+
+## Guests in any attempt, fencing and the exposure of a lane
+
+A further model repeated the check after those mechanisms and the folded encodings had been added.
+
+| The check could not see | Now |
+|---|---|
+| A correction or withdrawal that races the dealing, or follows a restart during it | A third of each session's correcting members send one at the close, and again from each new process |
+| Two processes with one key | In each wave, 0.3% of the members also run from a copy of their directory, for up to 13 s around the close |
+| One lane that evades the budget in changing catalogs | One more probe per wave. Their catalogs share a single lane |
+| Any logged error from before the power loss, which discarded the logs. That was five of seven waves, probably in the run above too | The logs are read every second |
+
+The folded encodings needed no change: each figure of a burst is already recomputed from the members' unfolded levels. The additions draw from the seed last, so all earlier sessions and faults are the same.
