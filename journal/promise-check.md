@@ -310,3 +310,43 @@ A further model repeated the check after those mechanisms and the folded encodin
 | Any logged error from before the power loss, which discarded the logs. That was five of seven waves, probably in the run above too | The logs are read every second |
 
 The folded encodings needed no change: each figure of a burst is already recomputed from the members' unfolded levels. The additions draw from the seed last, so all earlier sessions and faults are the same.
+
+### The runs of commits 8e5daa2 and b29208a
+
+Both had the machines, options and seed of [the run above](#the-run-of-commit-d6f1724), and traced consensus events. The partition lasted from 309.5 to 322 s, and the power was off from 381 to 393 s.
+Besides the mass faults, each had 25 cheaters, 1,386 pauses, 117 kills, 57 old disks, 59 empty ones and 18 running copies. The evidence is that of the second run.
+
+| Promise | 8e5daa2 | b29208a | Evidence |
+|---|---|---|---|
+| 1. Each input is fully counted or excluded | Held | Held | 367 results, from 368,222 accepted uploads |
+| 2. Results are within their bounds | Held | Held | 573,516 means, 58,097 prices and 700 medians; 884 lanes withheld |
+| 3. One result, which never changes | Held | Held | 1,143,297 reads and 29,714 certificates |
+| 4. An eavesdropper learns nothing | Not checked | Not checked | A client's record cannot show it |
+| 5. Delayed or refused, never wrong | Held | Held | 15 refusals, for too few inputs by design or a cancellation |
+| Every session ends | Held | Held | All 382 |
+| Acknowledged inputs, corrections and withdrawals hold | Held | Held | 284 revisions between a backup and its restore, and 215 that raced a close |
+| No period or exact data counts twice | Held | Held | 12,964 repeats rejected |
+| No input after `closes_at`, and a member sees its exclusion | Held | Held | 7 scheduled sessions; every final status |
+| The exposure count survives a lost disk | **Violated** in 5 replies | Held | Three nodes accepted an upload before they had fetched the topic's outcomes. Fixed in 4124dcb |
+| A member that is back within the grace period is counted | **Violated** once | **Violated** once | One of 6,628 inputs. The member restarted 3 s before the close with 3 neighbors paused, and could not check its disk. That is now a documented limit, and the check still reports it |
+
+The second run also reported one `schedule` violation, which the driver caused. After the power loss it launched the stopped organizer and killed it within a second, and the check took that for its return.
+All nodes had been off at `closes_at`. The organizer closed the session in that second, so only the other six show a close without it. Neither the driver nor the check was changed.
+
+Each cell has the p99 seconds to the burst's last result, and the excluded share of the inputs of live members without another fault. A restart ends when nine tenths of the processes exist, 6 to 13 s after it begins.
+
+| Mass fault | 8e5daa2 | b29208a |
+|---|---|---|
+| None; new topics, cheating leaders and organizer | 19.7; 0 | 20.1; 0 |
+| None | 7.7; 0 | 9.8; 0 |
+| Half paused | 10.2; 0 | 10.0; 0 |
+| All killed | 12.0; 0.499% | 12.2; 0.498% |
+| A 50:50 partition | 11.2; 0 | 11.0; 0 |
+| Power loss | 15.2; 0.26% | 17.6; 0.89% |
+| A quarter paused throughout | 11.9; 0 | 14.0; 0 |
+
+- The power loss misses a normal burst plus 6 s in both runs, by 1.5 and 1.8 s, and 0.5% excluded in the second. Five of those seven members were late on one machine.
+- After the kill, four members were excluded. In the first run, each had 3 neighbors down and could not check its disk in time.
+- In the first run, the small probes lost 0.58% after the partition and 1.1% during the restart after the power loss, mostly on three machines. In the second they lost at most 0.19% in any wave.
+- In the first run, a quarter paused after it had reported for a slot. The manifest counted it, and the session waited 52 s for its return. The second run had no such stall.
+- A client's record shows no second vote or dealing unless that changes an answer. The copies only dial out, and peers refuse them while the original answers, so fencing itself rests on the simulator.
