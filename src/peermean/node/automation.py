@@ -19,6 +19,7 @@ from peermean.api.config import NodeConfig, RecurringSession, StandingSubmission
 from peermean.api.documents import Schedule, SessionInfo, SubmissionReceipt
 from peermean.errors import InvalidInputError, PeermeanError, RepeatedDataError
 from peermean.files.options import parse_read_options
+from peermean.node.engines import EngineGroup
 from peermean.node.schedules import ScheduleStore, check_period
 from peermean.node.sessions import SessionService
 from peermean.statistics.names import normalize_session_name
@@ -66,9 +67,12 @@ class _Rejection(NamedTuple):
 class Automation:
     """`errors` describes each action that is due and has failed, or that did not submit a file as it is."""
 
-    def __init__(self, config: NodeConfig, sessions: SessionService, schedules: ScheduleStore) -> None:
+    def __init__(
+        self, config: NodeConfig, engines: EngineGroup, sessions: SessionService, schedules: ScheduleStore
+    ) -> None:
         self.errors: dict[str, str] = {}
         self._config = config
+        self._engines = engines
         self._sessions = sessions
         self._schedules = schedules
         self._previous_errors: dict[str, str] = {}
@@ -76,15 +80,16 @@ class Automation:
         """Per topic, how its latest standing submission differs from the file."""
         self._rejections: dict[str, _Rejection] = {}
 
-    async def run_due_actions(self) -> None:
+    async def run_due_actions(self, can_announce: bool) -> None:
+        """`can_announce` is whether the newest roster version is ready. A submission needs only its own."""
         self._previous_errors, self.errors = self.errors, {}
         schedules = self._schedules.list_schedules()
         if not (schedules or self._config.recurring_sessions or self._config.standing_submissions):
             return
-        for rule in self._config.recurring_sessions:
+        for rule in self._config.recurring_sessions if can_announce else ():
             action = self._announce_period(rule, partial(_read_spec_file, rule.spec_file))
             await self._run_action(f"recurring session {rule.spec_file}", action)
-        for schedule in schedules:
+        for schedule in schedules if can_announce else ():
             action = self._announce_period(schedule, partial(self._sessions.get_spec, schedule.session))
             await self._run_action(f"schedule of topic {schedule.topic!r}", action)
         now_seconds = time.monotonic()
@@ -92,7 +97,12 @@ class Automation:
             key: item for key, item in self._rejections.items() if item.retry_at_seconds > now_seconds
         }
         sources = {source.topic: source for source in self._config.standing_submissions}
+        ready_versions = {
+            item.roster.version for item in self._engines.versions if item.engine.owner.accepts_submissions
+        }
         for session in self._sessions.list_unfinished_sessions():
+            if session.roster_version not in ready_versions and not can_announce:
+                continue
             if session.status == "open" and not session.has_input and session.topic in sources:
                 action = self._submit_file(sources[session.topic], session)
                 await self._run_action(f"standing submission to session {session.id}", action)
@@ -117,7 +127,9 @@ class Automation:
         period, start = get_period(rule.every, now)
         closes_at = start + timedelta(hours=rule.open_hours)
         query = SessionFilter(normalized_name=normalize_session_name(spec.topic, period))
-        if now < closes_at and not (self._sessions.find_rows(query) or self._sessions.lacks_own_sessions()):
+        if now >= closes_at or self._sessions.find_rows(query) or self._sessions.lacks_own_sessions():
+            return
+        if not await self._sessions.periods.has_unfetched_session(spec.topic, period):
             spec = msgspec.structs.replace(spec, period=period, closes_at=closes_at.timestamp())
             await self._sessions.announce_session(spec)
 

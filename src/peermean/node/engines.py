@@ -1,7 +1,8 @@
 """One engine for each roster version that lists this member, and the routing between them and the transport.
 
-The newest version takes announcements. An older one keeps its members connected until its sessions have
-ended, and afterwards serves its results to the owner and to the members that remain.
+The newest version takes announcements. An older one finishes its sessions within the limits of
+`roster_transition`, and serves its results to the owner and to the members that remain. The newest installed
+version that names a member decides its key and address, in every version.
 
 A frame for a version that has not started is dropped. Once a version starts, each sender of a dropped frame
 receives an empty batch, which it treats as a link loss, so it resends.
@@ -9,17 +10,18 @@ receives an empty batch, which it treats as a link loss, so it resends.
 
 import asyncio
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 from peermean.decoding import ProtocolViolationError
 from peermean.membership.identity import Identity
-from peermean.membership.member import Member
 from peermean.membership.roster import Roster
 from peermean.network.transport import Transport
 from peermean.node.batches import Batch, Batcher, decode_batch, get_roster_tag
 from peermean.node.host import NodeHost
 from peermean.node.peer_requests import PEER_REQUEST_TAG, PeerRequests
+from peermean.node.roster_transition import RosterTransition
 from peermean.node.scheduler import Scheduler
 from peermean.node.session_log import SessionLog
 from peermean.protocol.core.frames import encode
@@ -28,11 +30,11 @@ from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
 from peermean.protocol.manifest.mixing_graph import list_standing_peers
 from peermean.protocol.sessions.outcome import StatisticsListener
 from peermean.protocol.status import LossCause, SessionStatus
+from peermean.statistics.submission import Submission
 from peermean.storage.store import NEW_MEMBER_KEY, Store
 
 STARTED_KEY = "node/started"
 """Present in the namespace of each version that has run on this disk."""
-DRAINED_KEY = "node/drained"
 
 VIOLATION_FRAME_COUNT = 20
 """An invalid frame can cost a signature check, so it is charged to its sender like this many frames."""
@@ -50,8 +52,18 @@ class RosterEngine:
 
     roster: Roster
     engine: Engine
-    is_drained: bool
-    """Whether the version is superseded and all of its sessions have ended."""
+    transition: RosterTransition | None = None
+    """Set once a later version is installed."""
+
+    def check_input_allowed(
+        self, session_id: str, is_standing: bool = False, submission: Submission | None = None
+    ) -> None:
+        """Raise ConflictError if a later version forbids new input. A resent `submission` is not new."""
+        if self.transition is not None:
+            stored = self.engine.owner.get_submission(session_id) if submission else None
+            is_resent = stored and submission and stored.to_bytes() == submission.to_bytes()
+            if not (is_resent and self.engine.owner.get_status(session_id).has_input):
+                self.transition.check_input_allowed(session_id, is_standing)
 
 
 class EngineGroup:
@@ -83,7 +95,12 @@ class EngineGroup:
         self._engine_class = engine_class
         self._versions_by_tag: dict[bytes, RosterEngine] = {}
         self._batchers: dict[bytes, Batcher] = {}
+        self.installed_rosters: list[Roster] = []
+        """Oldest first. It includes the versions that omit this member, or have not started yet."""
         self.latest_roster: Roster | None = None
+        self._install_times: Mapping[int, float] = {}
+        self._admission_state: object = None
+        """What the transport's members were last derived from."""
         self.is_loaded = False
         """Whether the versions that existed at the start are running. Until then, sessions are missing."""
         self._dropped_frame_senders: set[str] = set()
@@ -99,6 +116,11 @@ class EngineGroup:
     def is_superseded(self) -> bool:
         """Whether a copy of this member has run since the engines started, so that they must start again."""
         return any(version.engine.services.vote_witnesses.is_superseded for version in self.versions)
+
+    def set_installed_rosters(self, rosters: Sequence[Roster], install_times: Mapping[int, float]) -> None:
+        """Apply the keys, removals and policy of `rosters` at once, because starting them can take long."""
+        self.installed_rosters, self._install_times = list(rosters), install_times
+        self._update_members()
 
     async def install_rosters(self, rosters: Sequence[Roster]) -> None:
         """Start the versions in `rosters`, oldest first, that are newer than the installed ones."""
@@ -123,16 +145,6 @@ class EngineGroup:
     def list_running_sessions(self) -> list[SessionStatus]:
         return [status for item in self.versions for status in item.engine.owner.list_running_sessions()]
 
-    def release_drained_versions(self) -> None:
-        """Disconnect the members that only superseded versions without running sessions need."""
-        for version in self.versions:
-            if version is self.current or version.is_drained or not version.engine.owner.is_ready:
-                continue
-            if not version.engine.owner.list_unfinished_sessions():
-                version.is_drained = True
-                self._create_host(version.roster).write(DRAINED_KEY, b"")
-                self._update_members()
-
     async def close(self) -> None:
         """Stop the engines, send their last frames, and disconnect."""
         self.scheduler.stop()
@@ -140,7 +152,7 @@ class EngineGroup:
         await self.transport.close()
 
     def _is_current_member(self, name: str) -> bool:
-        return self.latest_roster is not None and self.latest_roster.find_index(name) is not None
+        return any(roster.find_index(name) is not None for roster in self.installed_rosters[-1:])
 
     def _find_identity(self, roster: Roster) -> Identity | None:
         """Return the current or retired keys with which `roster` lists this member."""
@@ -165,9 +177,6 @@ class EngineGroup:
         if not self.versions:
             return False
         engine = self.versions[-1].engine
-        if self.versions[-1].is_drained and not engine.owner.is_ready:
-            # After a restart during a suspension or a key rotation, no version admits the witnesses.
-            self._update_members(extra_members=next_roster.members)
         for _ in range(round(STORAGE_CHECK_TIMEOUT_SECONDS / _POLL_INTERVAL_SECONDS)):
             if engine.owner.is_ready:
                 return engine.owner.is_storage_intact
@@ -187,12 +196,9 @@ class EngineGroup:
         engine.owner.set_statistics_listener(self.statistics_listener)
         for listener in self.status_listeners:
             engine.owner.add_status_listener(listener)
-        version = RosterEngine(roster, engine, is_drained=host.read(DRAINED_KEY) is not None)
-        if (
-            not version.is_drained
-        ):  # Otherwise its witnesses may have left, and a later version checks the disk.
-            for loss_listener in self.loss_listeners:
-                engine.owner.add_loss_listener(loss_listener)
+        version = RosterEngine(roster, engine)
+        engine.owner.add_status_listener(partial(self._handle_status_change, version))
+        engine.owner.add_loss_listener(partial(self._handle_loss, version))
         self._supersede_versions(roster)
         self.versions.append(version)
         self._versions_by_tag[get_roster_tag(roster)] = version
@@ -209,12 +215,53 @@ class EngineGroup:
         for version in self.versions:
             version.engine.owner.accepts_announcements = False
 
-    def _update_members(self, extra_members: Sequence[Member] = ()) -> None:
-        active = [version for version in self.versions if not version.is_drained]
-        members = [member for version in active for member in version.roster.members]
+    def _handle_status_change(self, version: RosterEngine, _session_id: str) -> None:
+        """A late announcement needs the removed members before it closes."""
+        if version.transition is not None:
+            self._update_members()
+
+    def _handle_loss(self, version: RosterEngine, cause: LossCause) -> None:
+        """The witnesses of a superseded version may have left, which matters only to its own sessions."""
+        is_idle = version.transition is not None and not version.engine.lifecycle.registry.unfinished
+        if not (is_idle and cause == "unverified-disk"):
+            for listener in self.loss_listeners:
+                listener(cause)
+
+    def _update_transitions(self) -> None:
+        for version in self.versions:
+            latest_roster = self.installed_rosters[-1]
+            if version.roster is not latest_roster and (
+                version.transition is None or version.transition.latest_roster is not latest_roster
+            ):
+                installed_at = self._install_times[version.roster.version + 1]
+                version.transition = RosterTransition(version.engine, latest_roster, installed_at)
+
+    def _update_members(self) -> None:
+        """Admit the members of the newest version, and the removed ones that an older version needs."""
+        if not self.installed_rosters:
+            return
+        self._update_transitions()
+        rosters, active_rosters, lagging_names = self.installed_rosters, [], set[str]()
+        for version in self.versions:
+            if version.transition is None or version.transition.update_state():
+                active_rosters.append(version.roster)
+            else:
+                lagging_names.update(version.transition.list_lagging_neighbors())
+        # A removed node keeps dialing during the transition, because a late session may need it.
+        admits_latest = self._is_current_member(self._identity.name) or any(
+            version.transition and not version.transition.has_ended for version in self.versions
+        )
+        state = rosters[-1], active_rosters, lagging_names, admits_latest
+        if state == self._admission_state:
+            return
+        self._admission_state = state
+        records = {member.name: member for item in rosters for member in item.members + item.draft.suspended}
+        admitted_rosters = [*active_rosters, rosters[-1]] if admits_latest else active_rosters
+        names = {member.name for roster in admitted_rosters for member in roster.members}
+        members = [records[name] for name in sorted(names | lagging_names)]
         neighbor_names: set[str] = set()
         standing_names: set[str] = set()
-        for roster in (version.roster for version in active):
+        for roster in active_rosters:
             own_index = roster.get_index(self._identity.name)
             mask_peers = (*roster.mask_issuers[own_index], *roster.mask_users[own_index])
             distant_peers = (*mask_peers, *list_standing_peers(roster, own_index))
@@ -222,9 +269,7 @@ class EngineGroup:
             for neighbor in roster.neighbors[own_index]:
                 neighbor_names.add(roster.members[neighbor].name)
                 standing_names.update(roster.members[other].name for other in roster.neighbors[neighbor])
-        self.transport.set_members(
-            [*members, *extra_members], neighbor_names, self.latest_roster, standing_names
-        )
+        self.transport.set_members(members, neighbor_names, rosters[-1], standing_names)
 
     def _receive_batch(self, name: str, data: bytes) -> None:
         try:

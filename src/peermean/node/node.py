@@ -65,7 +65,7 @@ class Node:
         ]
         self._database = database
         self._roster_watcher = roster_watcher
-        self._automation = Automation(config, self.sessions, self.schedules)
+        self._automation = Automation(config, self.engines, self.sessions, self.schedules)
         self._archiver = Archiver(self.store)
         self._reclaimer = InstanceReclaimer()
 
@@ -77,13 +77,15 @@ class Node:
         """Install roster versions and run the owner's automation, until cancelled."""
         while True:
             self._roster_watcher.refresh()
+            self.engines.set_installed_rosters(
+                self._roster_watcher.rosters, self._roster_watcher.install_times
+            )
             await self.engines.install_rosters(self._roster_watcher.rosters)
             for roster_version in self.engines.versions:
                 self.engines.session_log.log_slow_sessions(roster_version.engine.owner)
-            self.engines.release_drained_versions()
             self._reclaim_instances()
-            if self.get_health().status == "ready":
-                await self._automation.run_due_actions()
+            if (status := self.get_health().status) in ("ready", "starting"):
+                await self._automation.run_due_actions(can_announce=status == "ready")
             await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
 
     async def run_archiver(self) -> None:
@@ -121,7 +123,7 @@ class Node:
         current = self.engines.current
         rejections = [f"roster file {name}: {error}" for name, error in self._roster_watcher.errors.items()]
         damage = list_store_warnings(self.config.state_directory, self._database, self.store)
-        if skipped_count := self.sessions.count_skipped_sessions():
+        if skipped_count := sum(item.engine.owner.skipped_session_count for item in self.engines.versions):
             damage.append(f"{skipped_count:,} earlier sessions are still being fetched from the neighbors")
         incompatible_names = self.engines.transport.list_incompatible_members()
         refusals = [f"refused {name}: {VERSION_MISMATCH_MESSAGE}" for name in incompatible_names]

@@ -1,6 +1,7 @@
 """Requests between nodes that need no agreement and belong to no roster version's engine.
 
-They share the engines' links, as batches with a reserved tag. Only members of the newest roster are answered.
+They share the engines' links, as batches with a reserved tag. A member that the newest roster omits gets
+an answer only about the sessions of its own versions.
 """
 
 import asyncio
@@ -41,7 +42,13 @@ class ResultRequest(_Message, tag=3, frozen=True):
     session_id: str
 
 
-Request = SubmissionRequest | RosterRequest | ResultListRequest | ResultRequest
+class PeriodSessionsRequest(_Message, tag=4, frozen=True):
+    """See `period_lookup`."""
+
+    normalized_name: str
+
+
+Request = SubmissionRequest | RosterRequest | ResultListRequest | ResultRequest | PeriodSessionsRequest
 
 
 class _Envelope(_Message, frozen=True):
@@ -83,7 +90,7 @@ class PeerRequests:
             future = self._pending.get((name, envelope.number))
             if future is not None and not future.done():
                 future.set_result(envelope.reply)
-        elif self._is_member(name):
+        elif self._is_member(name) or isinstance(envelope.request, PeriodSessionsRequest):
             reply = self.handlers[type(envelope.request)](name, envelope.request)
             self._transport.charge_work(name, 0, len(reply or b""))
             self._send_envelope(name, _Envelope(envelope.number, None, reply))

@@ -17,6 +17,8 @@ class RosterWatcher:
         self.path = path
         self.rosters: list[Roster] = []
         """The accepted versions, oldest first."""
+        self.install_times: dict[int, float] = {}
+        """The modification time of each accepted version's file, in Unix seconds."""
         self.errors: dict[str, str] = {}
         """The reason for each rejected file, by file name."""
         self._file_states: dict[Path, tuple[int, int]] = {}
@@ -35,10 +37,13 @@ class RosterWatcher:
                 candidates.append((load_roster(file), file))
             except (PeermeanError, OSError) as error:
                 self._reject_file(file, error)
-        for roster, file in sorted(candidates, key=lambda candidate: candidate[0].version):
+        # The chain grows in both directions, so the versions nearest to its first one come first.
+        first_version = self.rosters[0].version if self.rosters else 0
+        for roster, file in sorted(candidates, key=lambda item: abs(item[0].version - first_version)):
             try:
                 self._accept_roster(roster)
                 self._accepted_files.add(file)
+                self.install_times.setdefault(roster.version, file_states[file][0] / 1e9)
             except PeermeanError as error:
                 self._reject_file(file, error)
 
@@ -51,6 +56,10 @@ class RosterWatcher:
 
     def _accept_roster(self, roster: Roster) -> None:
         if any(roster.roster_id == accepted.roster_id for accepted in self.rosters):
+            return
+        if self.rosters and roster.version < self.rosters[0].version:
+            verify_succession(roster, self.rosters[0])
+            self.rosters.insert(0, roster)
             return
         if self.rosters:
             verify_succession(self.rosters[-1], roster)

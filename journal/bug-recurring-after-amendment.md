@@ -1,0 +1,7 @@
+# A recurring period was announced twice
+
+- **Found by** models that tested rosters and clients.
+- **Symptom.** After an amendment and a lost disk, an organizer announced a period that had a session under the previous version.
+- **Cause.** The rule waited only for the newest version's sessions.
+- **Fix.** It also makes the [lookup across versions](bug-period-lock-across-versions.md), whose cost is there.
+- **Test.** `test_lost_disk_after_an_amendment_repeats_no_input_and_no_announcement` in `tests/alliance/test_periods_across_versions.py`.

@@ -1,0 +1,221 @@
+"""Asks the neighbors for the sessions that a topic and period have had under other roster versions.
+
+A node can lack such sessions for long: after a lost disk it fetches each version on its own, from neighbors
+that may have left, and with a replaced key it runs no earlier version at all. Until it has them, it asks
+before it takes an input or announces. It asks its neighbors in every version, and believes F + 1 of one
+version, of whom one is honest. It needs 2F + 1 answers from those of the version in which it wants to act.
+"""
+
+import asyncio
+from collections import Counter
+from collections.abc import Collection, Iterable
+from contextlib import suppress
+from typing import Annotated
+
+import msgspec
+
+from peermean.crypto.hashing import DIGEST_SIZE
+from peermean.decoding import ProtocolViolationError, decode_peer_data
+from peermean.errors import PeermeanError, UnavailableError
+from peermean.membership.roster import FAULT_BOUND, Roster
+from peermean.node.earlier_result_store import EarlierResultStore
+from peermean.node.engines import EngineGroup, RosterEngine
+from peermean.node.peer_requests import PeriodSessionsRequest
+from peermean.node.session_index import SessionIndex
+from peermean.protocol.core.frames import ForkRequest, encode
+from peermean.protocol.sessions.outcome import decode_outcome, describe_outcome, verify_outcome
+from peermean.protocol.sessions.registry import SessionRecord
+from peermean.statistics.names import normalize_session_name
+from peermean.statistics.spec import SessionSpec, encode_spec
+from peermean.storage.session_table import SessionFilter, SessionRow
+
+REQUEST_TIMEOUT_SECONDS = 5.0
+
+
+class PeriodSession(msgspec.Struct, array_like=True, frozen=True):
+    """A session of a roster version that lists the requesting member."""
+
+    session_id: Annotated[bytes, msgspec.Meta(min_length=DIGEST_SIZE, max_length=DIGEST_SIZE)]
+    roster_version: int
+    is_refused: bool
+    counts_requester: bool | None
+    """None until the session has ended."""
+
+
+_reply_decoder = msgspec.msgpack.Decoder(list[PeriodSession])
+
+
+class PeriodLookup:
+    def __init__(
+        self, engines: EngineGroup, index: SessionIndex, earlier_results: EarlierResultStore
+    ) -> None:
+        self._engines = engines
+        self._index = index
+        self._earlier_results = earlier_results
+        engines.peer_requests.handlers[PeriodSessionsRequest] = self._answer_request
+
+    async def restore_locks(self, version: RosterEngine, session_id: str) -> None:
+        """Lock the session's period for each session of another version that counts this member."""
+        lifecycle = version.engine.lifecycle
+        record = lifecycle.registry.unfinished.get(bytes.fromhex(session_id))
+        if record is None or version.engine.chain.is_session_closed(record):
+            return
+        sessions = await self._fetch_sessions(version, record.topic, record.period)
+        counting_ids = {item.session_id for item in sessions if item.counts_requester}
+        for counting_id in counting_ids:
+            lifecycle.submissions.restore_lock(
+                SessionRecord(counting_id, 0, 0, record.topic, record.period, 0.0, None)
+            )
+        # An engine that is ready restores the locks of its unfinished sessions itself.
+        unready_versions = {
+            item.roster.version for item in self._engines.versions if not item.engine.owner.is_ready
+        }
+        for item in () if counting_ids else sessions:
+            if item.counts_requester is None and item.roster_version in unready_versions:
+                raise _create_lagging_error(item)
+
+    async def find_earlier_announcement(self, version: RosterEngine, spec: SessionSpec) -> str | None:
+        """Return the session, unless refused, that this member has announced with `spec` before `version`."""
+        other_versions = {item.roster.version: item for item in self._engines.versions if item is not version}
+        if not other_versions:
+            return None
+        encoded_spec = encode_spec(spec)
+        if session_id := _find_own_session(other_versions.values(), encoded_spec):
+            return session_id
+        for item in await self._fetch_sessions(version, spec.topic, spec.period):
+            if item.roster_version in other_versions and not item.is_refused:
+                _require_announcement(other_versions[item.roster_version], item)
+        return _find_own_session(other_versions.values(), encoded_spec)  # It may have arrived meanwhile.
+
+    async def has_unfetched_session(self, topic: str, period: str) -> bool:
+        """Return whether an earlier version has a session of the period, which this node may lack."""
+        current = self._engines.current
+        return current is not None and bool(await self._fetch_sessions(current, topic, period))
+
+    async def _fetch_sessions(self, version: RosterEngine, topic: str, period: str) -> list[PeriodSession]:
+        """Return the period's sessions in the other versions, or nothing if this node knows them all."""
+        normalized_name = normalize_session_name(topic, period)
+        if not self._may_lack_sessions(version, normalized_name):
+            return []
+        groups = {item.roster.version: self._list_live_neighbors(item) for item in self._engines.versions}
+        replies = await self._collect_replies(PeriodSessionsRequest(normalized_name), groups.values())
+        if (reply_count := len(groups[version.roster.version] & replies.keys())) <= 2 * FAULT_BOUND:
+            raise UnavailableError(
+                f"{reply_count} neighbors have listed the period's sessions under other roster versions, "
+                f"and this node needs {2 * FAULT_BOUND + 1}; retry"
+            )
+        sessions: list[PeriodSession] = []
+        for group in groups.values():
+            sessions += _list_attested_sessions([replies[name] for name in group & replies.keys()])
+        return [item for item in sessions if item.roster_version != version.roster.version]
+
+    def _may_lack_sessions(self, version: RosterEngine, normalized_name: str) -> bool:
+        own_name, rosters = version.engine.services.identity.name, self._engines.installed_rosters
+        listed_count = sum(roster.find_index(own_name) is not None for roster in rosters)
+        if rosters[0].version > 1 or listed_count > len(self._engines.versions):
+            return True
+        return any(
+            not item.engine.owner.is_ready
+            or item.engine.owner.skipped_session_count
+            or any(
+                normalize_session_name(record.topic, record.period) == normalized_name
+                for record in item.engine.lifecycle.registry.unfinished.values()
+            )
+            for item in self._engines.versions
+            if item is not version
+        )
+
+    def _list_live_neighbors(self, version: RosterEngine) -> set[str]:
+        health = version.engine.owner.get_neighbor_health()
+        return {version.roster.members[index].name for index in health if health[index] != "down"}
+
+    async def _collect_replies(
+        self, request: PeriodSessionsRequest, groups: Collection[set[str]]
+    ) -> dict[str, list[PeriodSession]]:
+        """Wait for every neighbor, or until all but F of each group, and more than 2F, have answered."""
+        replies: dict[str, list[PeriodSession]] = {}
+
+        async def ask_neighbor(name: str) -> None:
+            data = await self._engines.peer_requests.send_request(name, request, REQUEST_TIMEOUT_SECONDS)
+            with suppress(ProtocolViolationError):
+                replies[name] = decode_peer_data(data or b"", _reply_decoder, "session list")
+
+        def is_complete(group: set[str]) -> bool:
+            required_count = max(len(group) - FAULT_BOUND, 2 * FAULT_BOUND + 1)
+            return len(group & replies.keys()) >= min(required_count, len(group))
+
+        tasks = {asyncio.create_task(ask_neighbor(name)) for name in set[str]().union(*groups)}
+        try:
+            while tasks and not all(map(is_complete, groups)):
+                _, tasks = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        finally:
+            for task in tasks:
+                task.cancel()
+        return replies
+
+    def _answer_request(self, name: str, request: PeriodSessionsRequest) -> bytes | None:
+        if not self._engines.is_loaded:
+            return None
+        rows = self._index.find_rows(SessionFilter(normalized_name=request.normalized_name))
+        try:
+            return encode([item for row in rows if (item := self._describe_session(row, name))])
+        except PeermeanError:
+            return None  # An outcome is damaged.
+
+    def _describe_session(self, row: SessionRow, requester_name: str) -> PeriodSession | None:
+        versions = (item for item in self._engines.versions if item.roster.version == row.roster_version)
+        version = next(versions, None)
+        roster = version.roster if version else self._earlier_results.find_roster(row.roster_version)
+        if roster is None or (requester_index := roster.find_index(requester_name)) is None:
+            return None
+        if row.status != "done":
+            is_refused = row.status == "refused"
+            return PeriodSession(row.id, roster.version, is_refused, False if is_refused else None)
+        read_outcome = version.engine.owner.get_outcome if version else self._earlier_results.read_outcome
+        if (outcome := read_outcome(row.id.hex())) is None:
+            raise UnavailableError(f"the outcome of session {row.id.hex()} is damaged")
+        self._engines.transport.charge_work(requester_name, 0, len(outcome))
+        return PeriodSession(row.id, roster.version, False, requester_index in _read_counted(roster, outcome))
+
+
+def _find_own_session(versions: Iterable[RosterEngine], encoded_spec: bytes) -> str | None:
+    records = (item.engine.lifecycle.registry.find_own_session(encoded_spec) for item in versions)
+    return next((record.session_id.hex() for record in records if record and record.refusal is None), None)
+
+
+def _require_announcement(version: RosterEngine, session: PeriodSession) -> None:
+    """Unless `version` has the announcement, fetch it ahead of the others and raise UnavailableError."""
+    registry, services = version.engine.lifecycle.registry, version.engine.services
+    if registry.get_record(session.session_id) is None:
+        registry.attested_ids.add(session.session_id)
+        for neighbor in services.neighbors:
+            services.host.send_frame(neighbor, encode(ForkRequest(session.session_id)))
+        raise _create_lagging_error(session)
+
+
+def _list_attested_sessions(replies: list[list[PeriodSession]]) -> list[PeriodSession]:
+    """Honest neighbors finish at different times. Without F + 1 equal reports, a session is unfinished."""
+    counts = Counter(item for reply in replies for item in set(reply))
+    mention_counts = Counter(
+        key for reply in replies for key in {(item.session_id, item.roster_version) for item in reply}
+    )
+    sessions = {
+        key: PeriodSession(*key, False, None) for key in mention_counts if mention_counts[key] > FAULT_BOUND
+    }
+    for item, count in counts.items():
+        if count > FAULT_BOUND and item.counts_requester is not None:
+            sessions[item.session_id, item.roster_version] = item
+    return list(sessions.values())
+
+
+def _read_counted(roster: Roster, stored_outcome: bytes) -> frozenset[int]:
+    outcome = decode_outcome(stored_outcome)
+    verified = describe_outcome(roster, outcome) if outcome else verify_outcome(roster, stored_outcome)
+    return verified.contributors
+
+
+def _create_lagging_error(session: PeriodSession) -> UnavailableError:
+    return UnavailableError(
+        f"session {session.session_id.hex()} has the same topic and period under roster version "
+        f"{session.roster_version}, with which this node has not caught up; retry"
+    )

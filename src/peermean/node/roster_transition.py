@@ -1,0 +1,142 @@
+"""What a superseded roster version may still do, as decided by the newest installed one.
+
+Honest nodes install a version at different times, so a node accepts every valid announcement of an older
+version, and runs every slot. It only withholds its own input, and disconnects removed members. A session is
+*late* if its announcement arrived after the node had installed the next version.
+
+| In the newest version                           | An older session gets new input                         |
+|-------------------------------------------------|---------------------------------------------------------|
+| The policy is stricter, or its organizer is out | Never                                                   |
+| Its organizer has another key, or lost its role | Unless it is late                                       |
+| Another member is out                           | If late, only from the owner, within the transition     |
+
+A removed member stays admitted while a session needs it, and until it has the outcome. No action of its own
+extends that beyond twice TRANSITION_SECONDS.
+"""
+
+from collections.abc import Iterator
+
+from peermean.errors import ConflictError, InvalidInputError
+from peermean.membership.policy import Policy
+from peermean.membership.roster import Roster
+from peermean.protocol.engine.engine import Engine
+from peermean.protocol.sessions.registry import SessionRecord
+from peermean.statistics.policy import check_policy
+
+TRANSITION_SECONDS = 7 * 86_400
+SUPERSEDED_AT_KEY = "node/superseded-at"
+_CHECKED_KEY = "node/drained"
+"""Present once the engine has been ready while superseded, so that its disk check needs no removed member."""
+_IDLE_SINCE_KEY = "node/idle-since"
+"""When the last session that needed the removed members ended. It is empty while there is one."""
+_MINIMUM_SETTINGS = (
+    "contributor_threshold",
+    "minimum_inputs",
+    "min_history_share",
+    "min_period_hours",
+    "persistent_noise",
+)
+
+
+def list_stricter_settings(policy: Policy, latest_policy: Policy) -> list[str]:
+    """Return the settings that `latest_policy` tightens, apart from those that `check_policy` covers."""
+    old_settings, new_settings = policy.list_settings(), latest_policy.list_settings()
+    names = [name for name in _MINIMUM_SETTINGS if new_settings[name] > old_settings[name]]
+    return names + ["exposure_budget"] * (new_settings["exposure_budget"] < old_settings["exposure_budget"])
+
+
+class RosterTransition:
+    """`successor_installed_at` is the Unix time at which the version after that of `engine` was installed."""
+
+    def __init__(self, engine: Engine, latest_roster: Roster, successor_installed_at: float) -> None:
+        self.latest_roster = latest_roster
+        self._engine = engine
+        self._host = engine.services.host
+        self._roster = engine.services.roster
+        self._registry = engine.lifecycle.registry
+        self._removed_indexes = {
+            index
+            for index, member in enumerate(self._roster.members)
+            if latest_roster.find_index(member.name) is None
+        }
+        # A copied roster file has a later time, and a lost store has none.
+        stored_time = float(self._host.read(SUPERSEDED_AT_KEY) or "inf")
+        self._superseded_at = min(stored_time, successor_installed_at, self._host.get_unix_seconds())
+        if self._superseded_at < stored_time:
+            self._host.write(SUPERSEDED_AT_KEY, repr(self._superseded_at).encode())
+        self._ends_at = self._superseded_at + TRANSITION_SECONDS
+
+    @property
+    def has_ended(self) -> bool:
+        return self._host.get_unix_seconds() >= self._ends_at
+
+    def check_input_allowed(self, session_id: str, is_standing: bool) -> None:
+        """Raise ConflictError if this node must give no new input to the session."""
+        record = self._registry.unfinished.get(bytes.fromhex(session_id))
+        if record is not None and (reason := self._find_restriction(record, is_standing)):
+            raise ConflictError(
+                f"session {session_id} runs under roster version {self._roster.version}, and version "
+                f"{self.latest_roster.version} {reason}"
+            )
+
+    def update_state(self) -> bool:
+        """Record the progress, and return whether the version needs all of its members."""
+        host, is_ready = self._host, self._engine.owner.is_ready
+        if is_ready and host.read(_CHECKED_KEY) is None:
+            host.write(_CHECKED_KEY, b"")
+        has_sessions = any(map(self._needs_all_members, self._registry.unfinished.values()))
+        is_marked_busy = host.read(_IDLE_SINCE_KEY) == b""
+        if has_sessions != is_marked_busy:
+            host.write(_IDLE_SINCE_KEY, b"" if has_sessions else b"%d" % self._host.get_unix_seconds())
+        return has_sessions or (host.read(_CHECKED_KEY) is None and not self.has_ended)
+
+    def list_lagging_neighbors(self) -> Iterator[str]:
+        """Yield the names of the removed neighbors that may still lack an outcome."""
+        if self._host.get_unix_seconds() < int(self._host.read(_IDLE_SINCE_KEY) or 0) + TRANSITION_SECONDS:
+            for index in self._removed_indexes.intersection(self._engine.services.neighbors):
+                if not self._engine.lifecycle.catch_up.has_peer_caught_up(index):
+                    yield self._roster.members[index].name
+
+    def _find_restriction(self, record: SessionRecord, is_standing: bool) -> str | None:
+        organizer_name = self._roster.members[record.organizer].name
+        hint = f"an organizer must announce it again under version {self.latest_roster.version}"
+        if record.organizer in self._removed_indexes:
+            return f"has removed its organizer {organizer_name}; {hint}"
+        if self._is_late(record) and not self._is_authorized(record.organizer):
+            return f"does not list {organizer_name} as an organizer with the key that announced it; {hint}"
+        if names := list_stricter_settings(self._roster.policy, self.latest_roster.policy):
+            return f"has a stricter {', '.join(names)}; {hint}"
+        session_policy = self.latest_roster.policy.session_policy
+        try:
+            check_policy(self._registry.get_spec(record), session_policy, self._roster.member_count)
+        except InvalidInputError as error:
+            return f"does not allow it: {error}"
+        if self._removed_indexes and self._is_late(record):
+            if record.announced_at >= self._ends_at:
+                return f"has removed members that could read its result; {hint}"
+            if is_standing:
+                return "has removed members that could read its result; submit yourself if you accept that"
+        return None
+
+    def _needs_all_members(self, record: SessionRecord) -> bool:
+        if record.announced_at >= self._ends_at:
+            return False
+        is_late = self._is_late(record)
+        if self._is_authorized(record.organizer) or not (
+            is_late or record.organizer in self._removed_indexes
+        ):
+            return True
+        # A node that installed later may have given its input to a late session, which must then end.
+        return not self.has_ended and (not is_late or self._engine.chain.is_session_closed(record))
+
+    def _is_late(self, record: SessionRecord) -> bool:
+        return record.announced_at >= self._superseded_at
+
+    def _is_authorized(self, organizer: int) -> bool:
+        member, latest_roster = self._roster.members[organizer], self.latest_roster
+        index = latest_roster.find_index(member.name)
+        return (
+            index is not None
+            and index in latest_roster.organizers
+            and latest_roster.members[index].signing_key == member.signing_key
+        )

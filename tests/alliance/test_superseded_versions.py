@@ -1,0 +1,144 @@
+"""Keys, removals and losses of state have one answer over all roster versions, on running nodes."""
+
+import asyncio
+import signal
+from pathlib import Path
+
+import pytest
+
+from peermean.errors import ConflictError
+from peermean.network.probe import Prober, ProbeStatus
+from peermean.storage.backup import back_up_database
+from tests.alliance.support import STANDING_TOPIC, run_alliance
+from tests.alliance.test_live_changes import install_roster, open_directory
+from tests.node.support import TIMEOUT_SECONDS, wait_until
+from tests.node.test_consent import has_warning
+
+
+def is_admitted(identity, member):
+    async def probe_member():
+        return await Prober(identity, TIMEOUT_SECONDS).probe_member(member)
+
+    status = asyncio.run(probe_member()).status
+    assert status in (ProbeStatus.REACHABLE, ProbeStatus.REJECTED)
+    return status is ProbeStatus.REACHABLE
+
+
+@pytest.mark.parametrize("removal", ["suspended", "expelled"])
+def test_replaced_key_stays_refused_after_its_member_is_removed(tmp_path, removal):
+    with run_alliance(tmp_path) as alliance:
+        owner = alliance.nodes[9]
+        old_identity = open_directory(owner).identity
+        session_id = alliance.announce_session("van", grace_seconds=60)
+        alliance.submit_costs(session_id)
+        alliance.install_version(alliance.assemble_amendment(updated=[open_directory(owner).rotate_key()]))
+        alliance.install_version(roster := alliance.assemble_amendment(**{removal: [owner.name]}))
+        alliance.install_version(alliance.assemble_amendment("exposure_budget=61"))
+        assert not any(is_admitted(old_identity, member) for member in roster.members)
+        assert owner.name in alliance.finish_session(session_id, index=9).counted
+
+
+def test_expelled_organizer_gets_no_new_input_also_after_a_lost_disk(tmp_path):
+    with run_alliance(tmp_path, late_indexes=[0], standing_indexes=range(1, 10)) as alliance:
+        clients = alliance.clients
+        open_id = alliance.announce_session("van")
+        alliance.submit_costs(open_id, range(9))
+        roster = alliance.assemble_amendment(expelled=[alliance.nodes[0].name])
+        alliance.install_version(roster, alliance.early_nodes)
+        late_id = alliance.announce_session(STANDING_TOPIC)
+        for client in clients[1:]:
+            wait_until(lambda item=client: item.get_session(late_id).has_input or has_warning(item, late_id))
+            assert not client.get_session(late_id).has_input
+            assert has_warning(client, "has removed its organizer member-0000")
+        alliance.submit_cost(open_id, 1)  # The resend of an acknowledged input.
+        for index, base_cost in (1, 3000), (9, 2000):
+            with pytest.raises(ConflictError, match="has removed its organizer"):
+                alliance.submit_cost(open_id, index, base_cost)
+        clients[2].withdraw_input(open_id)
+        assert len(alliance.finish_session(open_id).counted) == 8
+
+        expelled_identity = open_directory(alliance.nodes[0]).identity
+        wait_until(lambda: not any(is_admitted(expelled_identity, member) for member in roster.members))
+        alliance.replace_state(9)
+        alliance.start_nodes()
+        clients[9].wait_for_announcement(late_id, TIMEOUT_SECONDS)
+        with pytest.raises(ConflictError, match="has removed its organizer"):
+            alliance.submit_cost(late_id, 9)
+
+
+def test_late_session_gets_no_input_that_the_newest_policy_forbids(tmp_path):
+    with run_alliance(tmp_path, late_indexes=[0]) as alliance:
+        alliance.install_version(alliance.assemble_amendment("allow_exact=false"), alliance.early_nodes)
+        with pytest.raises(ConflictError, match="allow_exact is false"):
+            alliance.submit_cost(alliance.announce_session("exact", mode="exact"), 5)
+        session_id = alliance.announce_session("protected")
+        alliance.submit_costs(session_id)
+        assert len(alliance.finish_session(session_id).counted) == 10
+
+
+def test_restore_is_reported_when_only_a_superseded_version_shows_it(tmp_path):
+    with run_alliance(tmp_path, late_indexes=[0], standing_indexes=[5]) as alliance:
+        node, client = alliance.nodes[5], alliance.clients[5]
+        alliance.install_version(alliance.assemble_amendment("exposure_budget=61"), alliance.early_nodes)
+        # Version 1 has had no session by the time that a further version runs.
+        alliance.install_version(alliance.assemble_amendment("exposure_budget=62"), alliance.early_nodes)
+        session_id = alliance.announce_session(STANDING_TOPIC)
+        wait_until(lambda: client.get_session(session_id).has_input)
+        back_up_database(Path(node.state_directory), tmp_path / "backup.db")
+        wait_until(lambda: client.withdraw_input(session_id) or True)
+
+        alliance.replace_state(5, tmp_path / "backup.db")
+        alliance.start_nodes()
+        wait_until(lambda: not client.get_session(session_id).has_input)
+        state_loss = client.get_node().state_loss
+        assert state_loss is not None
+        assert (state_loss.cause, state_loss.paused_topics) == ("old-disk", [STANDING_TOPIC])
+
+
+def test_late_session_readmits_the_removed_members(tmp_path):
+    with run_alliance(tmp_path, node_count=13, late_indexes=[0]) as alliance:
+        removed_nodes = alliance.nodes[9:]
+        roster = alliance.assemble_amendment(suspended=[node.name for node in removed_nodes])
+        alliance.install_version(roster, alliance.early_nodes)
+        identity = open_directory(removed_nodes[0]).identity
+        wait_until(lambda: not any(is_admitted(identity, member) for member in roster.members[1:]))
+        session_id = alliance.announce_session("van", grace_seconds=60)
+        alliance.submit_costs(session_id)
+        alliance.install_version(roster)
+        assert len(alliance.finish_session(session_id, index=12).counted) == 13
+        wait_until(lambda: not any(is_admitted(identity, member) for member in roster.members))
+
+
+def test_removed_member_that_was_away_at_the_close_gets_the_outcome(tmp_path):
+    with run_alliance(tmp_path) as alliance:
+        removed = alliance.nodes[9]
+        session_id = alliance.announce_session("van")
+        alliance.submit_costs(session_id)
+        alliance.install_version(alliance.assemble_amendment(suspended=[removed.name]))
+        removed.send_signal(signal.SIGSTOP)
+        result = alliance.finish_session(session_id)
+        # A further version shows that every node has had the chance to disconnect the member.
+        alliance.install_version(alliance.assemble_amendment("exposure_budget=61"))
+        alliance.install_version(alliance.assemble_amendment("exposure_budget=62"))
+        removed.send_signal(signal.SIGCONT)
+        assert alliance.clients[9].wait_for_result(session_id, TIMEOUT_SECONDS) == result
+
+
+def test_removed_member_accepts_the_rotated_keys_of_its_neighbors(tmp_path):
+    with run_alliance(tmp_path) as alliance:
+        removed = alliance.nodes[9]
+        session_id = alliance.announce_session("van", grace_seconds=60)
+        alliance.submit_costs(session_id)
+        rotated_nodes = [node for node in alliance.nodes if node.name in removed.neighbors[-4:]]
+        requests = [open_directory(node).rotate_key() for node in rotated_nodes]
+        alliance.install_version(alliance.assemble_amendment(suspended=[removed.name], updated=requests))
+        assert removed.name in alliance.finish_session(session_id).counted
+
+
+def test_early_installer_makes_its_standing_submissions(tmp_path):
+    with run_alliance(tmp_path, late_indexes=range(9), standing_indexes=[9]) as alliance:
+        client = alliance.clients[9]
+        install_roster(alliance.early_nodes, alliance.assemble_amendment("exposure_budget=61"))
+        wait_until(lambda: client.get_health().status == "starting")
+        session_id = alliance.announce_session(STANDING_TOPIC)
+        wait_until(lambda: client.get_session(session_id).has_input)

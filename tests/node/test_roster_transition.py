@@ -1,0 +1,119 @@
+"""The limits on a superseded roster version, on a simulated engine."""
+
+import contextlib
+
+import pytest
+from msgspec.structs import replace
+
+from peermean.errors import ConflictError
+from peermean.membership.identity import Identity
+from peermean.membership.policy import update_session_policy
+from peermean.membership.roster import Roster
+from peermean.node.roster_transition import TRANSITION_SECONDS, RosterTransition
+from peermean.testing.scenario import FreightSession
+from peermean.testing.simulator import Simulation
+
+OBSERVER = 5
+
+
+def amend_roster(roster, change):
+    """Return an unsigned successor, of which a transition reads only the members and the policy."""
+    members, policy = list(roster.members), roster.policy
+    organizer, other_name = members[0], members[1].name
+    if change == "remove organizer":
+        members, policy = members[1:], replace(policy, organizers=(other_name,))
+    elif change == "demote organizer":
+        policy = replace(policy, organizers=(other_name,))
+    elif change == "replace key":
+        members[0] = Identity.generate(organizer.name).describe_member(organizer.address)
+    elif change == "remove member":
+        del members[roster.neighbors[OBSERVER][-1]]
+    elif change == "raise threshold":
+        policy = replace(policy, contributor_threshold=6)
+    else:
+        policy = replace(policy, sessions=update_session_policy(policy.session_policy, [change]))
+    draft = replace(roster.draft, version=2, members=tuple(members), policy=policy)
+    return Roster(replace(roster.document, draft=draft))
+
+
+class Scenario:
+    """A session is announced `delay_seconds` after the observer has installed the successor."""
+
+    def __init__(self, change, delay_seconds):
+        self.simulation = Simulation(10, seed=1)
+        self.session = FreightSession(self.simulation)
+        self.engine = self.simulation.nodes[OBSERVER].engine
+        self.record = self.engine.lifecycle.registry.unfinished[bytes.fromhex(self.session.id)]
+        self.simulation.run_for(5)
+        self.latest_roster = amend_roster(self.simulation.roster, change)
+        installed_at = self.record.announced_at - delay_seconds
+        self.transition = RosterTransition(self.engine, self.latest_roster, installed_at)
+
+    def accepts_input(self, is_standing):
+        with contextlib.suppress(ConflictError):
+            self.transition.check_input_allowed(self.session.id, is_standing)
+            return True
+        return False
+
+    def advance_wall_clock(self, monkeypatch, seconds):
+        host = self.engine.services.host
+        unix_seconds = host.get_unix_seconds() + seconds
+        monkeypatch.setattr(type(host), "get_unix_seconds", lambda _: unix_seconds)
+
+
+@pytest.mark.parametrize(
+    ("change", "delay_seconds", "accepts_manual", "accepts_standing", "admits_removed"),
+    [
+        ("remove organizer", -1, False, False, True),
+        ("remove organizer", 1, False, False, False),
+        ("demote organizer", -1, True, True, True),
+        ("demote organizer", 1, False, False, False),
+        ("replace key", -1, True, True, True),
+        ("replace key", 1, False, False, False),
+        ("remove member", -1, True, True, True),
+        ("remove member", 1, True, False, True),
+        ("remove member", TRANSITION_SECONDS + 1, False, False, False),
+        ("raise threshold", -1, False, False, True),
+        ("persistent_noise=0.05", 1, False, False, True),
+        ("min_period_hours=1", 1, False, False, True),
+        ("exposure_budget=59", 1, False, False, True),
+        ("min_range_share=1", -1, False, False, True),
+        ("exposure_budget=61", 1, True, True, True),
+    ],
+)
+def test_input_and_admission(change, delay_seconds, accepts_manual, accepts_standing, admits_removed):
+    scenario = Scenario(change, delay_seconds)
+    assert (scenario.accepts_input(False), scenario.accepts_input(True)) == (accepts_manual, accepts_standing)
+    assert scenario.transition.update_state() == admits_removed
+
+
+@pytest.mark.parametrize(("change", "stays_admitted"), [("remove organizer", False), ("remove member", True)])
+def test_only_a_remaining_organizer_keeps_a_version_open(monkeypatch, change, stays_admitted):
+    scenario = Scenario(change, delay_seconds=-1)
+    assert scenario.transition.update_state()
+    scenario.advance_wall_clock(monkeypatch, TRANSITION_SECONDS)
+    # The roster file has been copied, so its time is new.
+    now_seconds = scenario.engine.services.host.get_unix_seconds()
+    assert (
+        RosterTransition(scenario.engine, scenario.latest_roster, now_seconds).update_state()
+        == stays_admitted
+    )
+
+
+@pytest.mark.parametrize("does_return", [True, False])
+def test_removed_neighbor_is_admitted_until_it_has_the_outcome_or_the_time_is_up(monkeypatch, does_return):
+    scenario = Scenario("remove member", delay_seconds=-1)
+    simulation, transition = scenario.simulation, scenario.transition
+    removed = simulation.roster.neighbors[OBSERVER][-1]
+    assert transition.update_state()
+    simulation.crash(removed)
+    scenario.session.close()
+    scenario.session.wait_for_result([OBSERVER])
+    assert not transition.update_state()
+    assert list(transition.list_lagging_neighbors()) == [simulation.roster.members[removed].name]
+    if does_return:
+        simulation.restart(removed)
+        simulation.run_for(30)
+    else:
+        scenario.advance_wall_clock(monkeypatch, TRANSITION_SECONDS)
+    assert list(transition.list_lagging_neighbors()) == []
