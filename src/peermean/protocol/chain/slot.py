@@ -248,7 +248,6 @@ class Slot(Endpoint):
             self._environment.on_finish(part.progress, part, certificate)
 
     def _finish_refusals(self) -> None:
-        certificate = self._certification.certificate
-        for progress in self._refusals if certificate else ():
-            if certificate and progress.compute_digest() in certificate.digests:
+        if certificate := self._certification.certificate:
+            for progress in self._refusals:
                 self._environment.on_finish(progress, None, certificate)

@@ -80,7 +80,6 @@ class Instance(Endpoint):
             self.price_agreement = self.price_agreement_class(context, self._handle_prices)
             self._add_steps(*self.price_agreement.consensus.steps)
         self._opened_parts: list[SessionPart] = []
-        self._digests: tuple[bytes, ...] | None = None
         self.manifest: Manifest
         self._totals: PassTotals
 
@@ -146,8 +145,8 @@ class Instance(Endpoint):
             for index in np.flatnonzero(manifest.get_opened_sessions(len(self.parts))).tolist():
                 self._add_opening(index, self.parts[index])
                 self._opened_parts.append(self.parts[index])
-            self._digests = tuple(part.progress.compute_digest() for part in self._opened_parts)
-            self.certification.start(self._digests, manifest.coordinator, manifest.entry_mask)
+            digests = tuple(part.progress.compute_digest() for part in self._opened_parts)
+            self.certification.start(digests, manifest.coordinator, manifest.entry_mask)
             self._finish_if_certified()
 
     def _add_opening(self, session_index: int, part: SessionPart) -> None:
@@ -169,5 +168,5 @@ class Instance(Endpoint):
     def _finish_if_certified(self) -> None:
         """A member whose results differ from the certified ones, or come later, fetches them instead."""
         certificate = self.certification.certificate
-        if certificate and certificate.digests == self._digests and self.phase is not Phase.FINISHED:
+        if certificate and self.phase is not Phase.FINISHED:
             self._on_result(self._opened_parts, certificate)

@@ -2,6 +2,9 @@
 
 The manifest determines the results, so honest members sign the same digests and collectors need no agreement.
 A member votes to two collectors at once, and to one more after each timeout.
+
+A slot certifies its refusals and its instance's results separately, under one consensus ID. A peer can replay
+either certificate to the other step, so only the one with this member's digests ends the step.
 """
 
 import itertools
@@ -23,20 +26,27 @@ INITIAL_COLLECTOR_COUNT = 2
 
 
 class Certification(Step):
-    """Calls `on_certificate` once it has `certificate`, possibly before `start`."""
+    """Calls `on_certificate` after each new certificate, possibly before `start`."""
 
     def __init__(self, context: Context, on_certificate: Callback) -> None:
         super().__init__(context)
         self.collector = VoteCollector(context, RESULT_ROLE)
         self.steps: tuple[Step, ...] = (self, self.collector)
-        self.certificate: ResultCertificate | None = None
+        self._certificates: dict[tuple[bytes, ...], ResultCertificate] = {}
+        self._digests: tuple[bytes, ...] | None = None
         self._on_certificate = on_certificate
+
+    @property
+    def certificate(self) -> ResultCertificate | None:
+        """That of the digests given to `start`."""
+        return None if self._digests is None else self._certificates.get(self._digests)
 
     def get_handlers(self) -> Handlers:
         return {ResultAnnouncement: self._handle_announcement}
 
     def start(self, digests: tuple[bytes, ...], coordinator: int, live_members: MemberMask) -> None:
         """Vote for `digests`. The collectors are `coordinator`, then `live_members`, then the others."""
+        self._digests = digests
         collectors = itertools.cycle(self._iterate_collectors(coordinator, live_members))
         self._send_votes(digests, collectors, INITIAL_COLLECTOR_COUNT)
 
@@ -65,7 +75,7 @@ class Certification(Step):
         self._accept_announcement(ResultAnnouncement(self.context.own_index, certificate))
 
     def _handle_announcement(self, sender: int, message: ResultAnnouncement) -> None:
-        if self.certificate is not None:
+        if message.certificate.digests in self._certificates:
             return
         context = self.context
         is_member = 0 <= message.collector < context.roster.member_count
@@ -75,8 +85,9 @@ class Certification(Step):
         self._accept_announcement(message)
 
     def _accept_announcement(self, message: ResultAnnouncement) -> None:
-        if self.certificate is None:
-            self.certificate = message.certificate
-            self.collector.cancel()
+        if message.certificate.digests not in self._certificates:
+            self._certificates[message.certificate.digests] = message.certificate
+            if self.certificate is not None:
+                self.collector.cancel()
             self.context.broadcast(message, message.collector)
             self._on_certificate()
