@@ -1,5 +1,7 @@
 """A coordinator of the prices can neither change them nor have them withheld."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 
@@ -47,7 +49,7 @@ def test_forged_prices_are_rejected_and_the_next_coordinator_proposes_the_optimu
 
 
 def test_prices_are_withheld_if_every_solver_fails(monkeypatch):
-    monkeypatch.setattr(Layout, "propose_prices", lambda *_: b"not a solution")
+    monkeypatch.setattr(Layout, "prepare_solver", lambda *_: partial(bytes, b"not a solution"))
     trial = trials.Trial(MEMBER_COUNT, {}, seed=0)
     trial.spec_fields = trials.PRICE_FIELDS
     proposals = record_messages(trial, Proposal)

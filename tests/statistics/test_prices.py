@@ -1,10 +1,13 @@
 """Prices against independent solvers that see the pooled data."""
 
+import asyncio
+
 import numpy as np
 import pytest
 from scipy import optimize
 
 from peermean.errors import InvalidInputError
+from peermean.node.solver_worker import SolverWorker
 from peermean.statistics.curves import tabulate_curves
 from peermean.statistics.spec import Constraint, Coupling, Objective
 from peermean.statistics.submission import create_extreme_submission
@@ -222,8 +225,12 @@ def test_check_prices_rejects_every_kind_of_wrong_proposal():
     ],
 )
 def test_infeasible_constraints_are_reported_when_the_session_is_created(constraints):
+    def check_announcement(spec):
+        validate_spec(spec, 100)
+        asyncio.run(SolverWorker().check_feasibility(spec))
+
     with pytest.raises(InvalidInputError, match="infeasible"):
-        validate_spec(create_price_spec(2, constraints=tuple(constraints)), 100)
+        check_announcement(create_price_spec(2, constraints=tuple(constraints)))
 
 
 @pytest.mark.parametrize("penalty", [1, 3])

@@ -8,9 +8,11 @@ import asyncio
 import os
 import time
 from collections.abc import Callable
+from functools import partial
 
 from peermean.membership.roster import Roster
 from peermean.node.scheduler import Scheduler
+from peermean.node.solver_worker import SolverWorker
 from peermean.protocol.core.host import LOCK_PREFIX
 from peermean.storage.store import Store
 
@@ -31,6 +33,7 @@ class NodeHost:
         self._key_prefix = get_key_prefix(roster)
         self._store = store
         self._scheduler = scheduler
+        self._solver = SolverWorker()
         self._loop = asyncio.get_running_loop()
 
     def write(self, key: str, value: bytes) -> None:
@@ -60,6 +63,9 @@ class NodeHost:
             loop.call_later(delay_seconds + _TIMER_RESOLUTION_SECONDS, run_callback, callback)
         else:  # Two iterations include a read of the sockets, and need no wakeup.
             loop.call_soon(loop.call_soon, run_callback, callback)
+
+    def call_when_solved(self, solve: Callable[[], bytes], callback: Callable[[bytes], None]) -> None:
+        self._solver.call_when_solved(solve, partial(self._scheduler.run_callback, callback))
 
     def get_monotonic_seconds(self) -> float:
         # The scheduler's deliberate sleep must not look like a backlog or a starved process.

@@ -30,6 +30,7 @@ from peermean.node.consent import ConsentStore
 from peermean.node.earlier_result_store import EarlierResultStore
 from peermean.node.engines import EngineGroup, RosterEngine
 from peermean.node.session_index import SessionIndex
+from peermean.node.solver_worker import SolverWorker
 from peermean.node.state_loss import StateLossTracker
 from peermean.node.uploads import UploadParser
 from peermean.protocol.engine.owner_api import OwnerApi
@@ -71,14 +72,18 @@ class SessionService:
         self.earlier_results = EarlierResultStore(store)
         self._index = SessionIndex(engines, store)
         self.uploads = UploadParser(store)
+        self._solver = SolverWorker()
         self._status_events: dict[str, asyncio.Event] = {}
         self._applied_request_numbers: dict[bytes, int] = {}
         engines.status_listeners.append(self._handle_status_change)
 
     async def announce_session(self, spec: SessionSpec) -> str:
         """Announce `spec` under the newest roster and return the session's identifier."""
-        self._check_storage()
         self._check_loaded()
+        if self._engines.current is not None:
+            self._engines.current.engine.owner.check_announcement(spec)
+            await self._solver.check_feasibility(spec)
+        self._check_storage()
         if self._engines.current is None:
             raise ForbiddenError("the newest roster does not list this member")
         self._check_close_time(spec, self._engines.current)

@@ -94,6 +94,12 @@ class Catalog(Sequence[LaneSpec]):
                 f"the catalog has {len(self.default_prices)} default prices for {len(self)} ranges"
             )
 
+    def __getstate__(self) -> dict[str, object]:
+        """The solver's worker receives a pickled catalog, and pickle rejects a memoryview."""
+        return {
+            key: bytes(item) if isinstance(item, memoryview) else item for key, item in vars(self).items()
+        }
+
     @classmethod
     def from_lanes(cls, lanes: Sequence[LaneSpec]) -> Self:
         bounds = np.array([[lane.min for lane in lanes], [lane.max for lane in lanes]], np.float64)

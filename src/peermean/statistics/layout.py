@@ -5,7 +5,8 @@ lane mask is opened only if the lane has enough contributors and a statistic nee
 """
 
 from abc import ABC, abstractmethod
-from functools import cached_property
+from collections.abc import Callable
+from functools import cached_property, partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -143,9 +144,11 @@ class Layout(ABC):
 
     def propose_prices(self, total: FieldVector, opened_groups: BooleanArray) -> bytes:
         """Solve for the linked lanes' prices. The result may differ between machines."""
-        from peermean.statistics.solver import minimize_cost
+        return self.prepare_solver(total, opened_groups)()
 
-        return minimize_cost(self._read_cost(total, opened_groups)).to_bytes()
+    def prepare_solver(self, total: FieldVector, opened_groups: BooleanArray) -> Callable[[], bytes]:
+        """Return `propose_prices` as a picklable call. Its time and memory have no bound."""
+        return partial(_solve_prices, self._read_cost(total, opened_groups))
 
     def check_prices(self, total: FieldVector, opened_groups: BooleanArray, proposal: bytes) -> bool:
         """Return whether a peer's `proposal` is feasible and optimal. Every machine gives the same answer."""
@@ -358,6 +361,12 @@ class ExactLayout(Layout):
 def build_layout(spec: SessionSpec, member_count: int, contributor_threshold: int) -> ExactLayout:
     """Return the layout of an exact session. `spec` must have passed `validate_spec` for `member_count`."""
     return ExactLayout(spec, member_count, contributor_threshold)
+
+
+def _solve_prices(cost: SummedCost) -> bytes:
+    from peermean.statistics.solver import minimize_cost
+
+    return minimize_cost(cost).to_bytes()
 
 
 def _partition_lanes(spec: SessionSpec) -> list[IntegerArray]:

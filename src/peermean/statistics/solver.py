@@ -40,6 +40,7 @@ def minimize_cost(cost: SummedCost) -> Solution:
 
 
 def is_feasible(constraints: PriceConstraints) -> bool:
+    """The answer may differ between machines, so only the organizer asks."""
     knots = np.stack([constraints.min_prices, constraints.max_prices])[:, constraints.lanes]
     problem = JointProblem(constraints, knots, np.zeros_like(knots))
     return any(
@@ -51,7 +52,7 @@ def is_feasible(constraints: PriceConstraints) -> bool:
 def _prove_infeasibility(constraints: PriceConstraints) -> FloatArray | None:
     """Minimize the sum of the violations. The duals are a Farkas certificate for every conflict."""
     if np.isnan(constraints.substitute_prices).all():
-        return None  # The session's validation has found feasible prices.
+        return None  # An honest organizer has found feasible prices.
     min_prices, max_prices = (
         constraints.min_prices[constraints.lanes],
         constraints.max_prices[constraints.lanes],
@@ -137,7 +138,8 @@ def _select_limits(
 def _build_settings(options: dict[str, object]) -> Any:
     settings = clarabel.DefaultSettings()
     settings.verbose = False
-    settings.direct_solve_method = "qdldl"
+    settings.direct_solve_method = "faer"  # Constraints between distant lanes make the factors dense.
+    settings.max_threads = 1
     settings.tol_gap_abs = settings.tol_gap_rel = settings.tol_feas = _SOLVER_TOLERANCE
     for name, value in options.items():
         setattr(settings, name, value)

@@ -54,7 +54,7 @@ def validate_spec(spec: SessionSpec, member_count: int) -> None:
     if spec.objective is not None:
         _check_objective(spec, spec.objective)
         _check_exposure(spec, spec.objective)
-        _check_feasibility(spec)
+        _check_price_bounds(spec)
     _check_group_count(spec, member_count)
 
 
@@ -217,7 +217,7 @@ def _check_exposure(spec: SessionSpec, objective: Objective) -> None:
         )
 
 
-def _check_feasibility(spec: SessionSpec) -> None:
+def _check_price_bounds(spec: SessionSpec) -> None:
     constraints = PriceConstraints(spec)
     for index in np.flatnonzero(constraints.min_prices > constraints.max_prices)[:1]:
         lower, upper = constraints.min_prices[index], constraints.max_prices[index]
@@ -225,11 +225,3 @@ def _check_feasibility(spec: SessionSpec) -> None:
             f"the constraints are infeasible: the price of lane {spec.lane_names[index]!r} must be at least "
             f"{lower / spec.scale} and at most {upper / spec.scale}"
         )
-    if constraints.row_count:
-        from peermean.statistics.solver import is_feasible
-
-        if not is_feasible(constraints):
-            raise InvalidInputError(
-                "the constraints are infeasible: no prices within the lanes' ranges satisfy all "
-                "constraints and couplings"
-            )

@@ -4,6 +4,7 @@ A write is lost in a crash unless its commit had completed.
 """
 
 import gc
+import pickle
 import random
 import time
 from collections import deque
@@ -98,6 +99,9 @@ class SimulatedHost:
     def call_later(self, delay_seconds: float, callback: Callback) -> None:
         self._simulation.call_later(delay_seconds, partial(self._node.execute, self, callback))
 
+    def call_when_solved(self, solve: Callable[[], bytes], callback: Callable[[bytes], None]) -> None:
+        self.call_later(self._node.solver_seconds, lambda: callback(pickle.loads(pickle.dumps(solve))()))
+
     def get_monotonic_seconds(self) -> float:
         return self._simulation.now_seconds
 
@@ -142,6 +146,7 @@ class SimulatedNode:
         self.disk = dict(GENESIS_RECORDS)
         self.clock_skew_seconds = 0.0
         self.max_commit_seconds = 0.002
+        self.solver_seconds = 0.0
         self.max_job_seconds = 0.0
         """If positive, jobs take time, so frames, timers and commits interleave with them."""
         self.commits_until_crash: int | None = None

@@ -1,6 +1,7 @@
 """Runs the sessions of one topic without the protocol: adds the members' vectors and opens masked groups."""
 
 import itertools
+import pickle
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
@@ -92,7 +93,8 @@ class Topic:
         )
         totals, _ = open_groups(layout, sum_vectors(map(layout.circuit.compute_output, witnesses)))
         if layout.needs_price_agreement:
-            prices = layout.propose_prices(totals.total, totals.opened_groups)
+            solve = layout.prepare_solver(totals.total, totals.opened_groups)
+            prices = pickle.loads(pickle.dumps(solve))()  # As in a node's worker.
             if not layout.check_prices(totals.total, totals.opened_groups, prices):
                 raise ValueError("the proposed prices are not optimal")
         absent_count = len(submissions) - len(arguments)

@@ -52,6 +52,12 @@ class Host(Protocol):
     def call_later(self, delay_seconds: float, callback: Callable[[], None]) -> None:
         """Call `callback` once, after at least `delay_seconds`."""
 
+    def call_when_solved(self, solve: Callable[[], bytes], callback: Callable[[bytes], None]) -> None:
+        """Run the picklable `solve` beside the engine, within limits on time and memory.
+
+        Call `callback`, never synchronously, with its result, or with `b""` if it fails.
+        """
+
     def get_monotonic_seconds(self) -> float:
         """Return a monotonic time, for timeouts."""
 

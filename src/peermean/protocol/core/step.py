@@ -103,6 +103,9 @@ class Context(Protocol):
     def call_soon(self, callback: Callback) -> None:
         """Call `callback` as a separate job, after the messages already queued for this session."""
 
+    def call_when_solved(self, solve: Callable[[], bytes], callback: Callable[[bytes], None]) -> None:
+        """See `Host.call_when_solved`."""
+
     def store(self, key: str, value: bytes) -> None:
         """Write `value`. It survives restarts and is erased when the session ends."""
 

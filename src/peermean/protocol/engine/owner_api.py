@@ -93,13 +93,17 @@ class OwnerApi:
             lambda: listener(detector.loss_cause) if detector.loss_cause else None
         )
 
-    def announce_session(self, spec: SessionSpec, on_done: Callable[[str], None]) -> None:
-        """Announce `spec`, unless it already has a session that is not refused, and report the ID."""
-        identity = self._services.identity
+    def check_announcement(self, spec: SessionSpec) -> None:
+        """Raise unless the roster lets this member announce `spec`. It does not run the solver."""
         if self._own_index not in self._roster.organizers:
-            raise ForbiddenError(f"{identity.name} is not an organizer in the roster")
+            raise ForbiddenError(f"{self._services.identity.name} is not an organizer in the roster")
         validate_spec(spec, self._roster.member_count)
         check_policy(spec, self._roster.policy.session_policy, self._roster.member_count)
+
+    def announce_session(self, spec: SessionSpec, on_done: Callable[[str], None]) -> None:
+        """Announce `spec`, unless it already has a session that is not refused, and report the ID."""
+        self.check_announcement(spec)
+        identity = self._services.identity
         encoded_spec = encode_spec(spec)
         record = self._registry.find_own_session(encoded_spec)
         if record is None or record.refusal is not None:

@@ -187,6 +187,9 @@ class InstanceContext:
     def call_soon(self, callback: Callback) -> None:
         self._services.job_queue.add_job(self.priority, partial(self._run_job, callback))
 
+    def call_when_solved(self, solve: Callable[[], bytes], callback: Callable[[bytes], None]) -> None:
+        self._services.host.call_when_solved(solve, lambda result: self.call_soon(partial(callback, result)))
+
     def store(self, key: str, value: bytes) -> None:
         key = self._scratch_prefix + key
         self._stored_keys.add(key)

@@ -135,13 +135,13 @@ def verify_outcome(roster: Roster, data: bytes) -> VerifiedOutcome:
         return VerifiedOutcome(old.session_id, old.refusal, frozenset(old.counted), encode(old.outcome), None)
     if outcome.roster_id != roster.roster_id:
         raise ProtocolViolationError("the outcome belongs to another roster")
-    verify_announcement(roster, outcome.announcement)
     progress = outcome.progress
     if progress.session_id != outcome.announcement.compute_session_id(roster) or not progress.is_final:
         raise ProtocolViolationError("the outcome is not the final one of its announcement")
     if progress.compute_digest() not in outcome.certificate.digests:
         raise ProtocolViolationError("the outcome does not match its certificate")
     outcome.certificate.verify(roster)
+    verify_announcement(roster, outcome.announcement)
     return describe_outcome(roster, msgspec.structs.replace(outcome, omission_proofs=()))
 
 

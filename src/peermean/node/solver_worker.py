@@ -1,0 +1,71 @@
+"""Runs the price solver in a process of its own, because constraints bound neither its time nor memory."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from functools import partial
+
+from peermean.errors import InvalidInputError, LimitExceededError, PeermeanError
+from peermean.files.worker import MAX_DURATION_SECONDS, MAX_MEMORY_BYTES
+from peermean.node.uploads import run_worker
+from peermean.statistics.constraints import PriceConstraints
+from peermean.statistics.spec import SessionSpec
+
+FEASIBILITY_TIMEOUT_SECONDS = 0.3 * MAX_DURATION_SECONDS
+"""The prices take somewhat longer than this check, and another member's machine may be slower."""
+_MODULE_NAMES = ("peermean.statistics.solver",)
+
+logger = logging.getLogger(__name__)
+
+
+class SolverWorker:
+    """Solves one problem at a time."""
+
+    def __init__(self) -> None:
+        self._lock = asyncio.Lock()
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def call_when_solved(self, solve: Callable[[], bytes], callback: Callable[[bytes], None]) -> None:
+        task = asyncio.create_task(self._run_solver(solve, callback))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def check_feasibility(self, spec: SessionSpec) -> None:
+        """Raise unless the solver finds prices that satisfy the constraints of the valid `spec`."""
+        if spec.objective is None or not (constraints := PriceConstraints(spec)).row_count:
+            return
+        try:
+            async with self._lock:
+                has_solution = await run_worker(
+                    partial(_check_constraints, constraints),
+                    _MODULE_NAMES,
+                    timeout_seconds=FEASIBILITY_TIMEOUT_SECONDS,
+                )
+        except PeermeanError as error:
+            if isinstance(error.__cause__, OSError):  # The process did not start.
+                raise
+            raise LimitExceededError(
+                f"the solver found no prices for {constraints.row_count} constraints and couplings on "
+                f"{len(constraints.lanes)} lanes within {FEASIBILITY_TIMEOUT_SECONDS:g} s and "
+                f"{MAX_MEMORY_BYTES // 2**20} MiB; link fewer lanes, or split the catalog"
+            ) from error
+        if not has_solution:
+            raise InvalidInputError(
+                "the constraints are infeasible: no prices within the lanes' ranges satisfy all "
+                "constraints and couplings"
+            )
+
+    async def _run_solver(self, solve: Callable[[], bytes], callback: Callable[[bytes], None]) -> None:
+        try:
+            async with self._lock:
+                solution = await run_worker(solve, _MODULE_NAMES)
+        except PeermeanError:
+            logger.warning("the price solver failed, or exceeded its time or memory limit")
+            solution = b""
+        callback(solution)
+
+
+def _check_constraints(constraints: PriceConstraints) -> bool:
+    from peermean.statistics.solver import is_feasible
+
+    return is_feasible(constraints)
