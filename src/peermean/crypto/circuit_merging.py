@@ -21,9 +21,10 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from peermean.crypto.circuit import Circuit, Witness
+from peermean.crypto.circuit import BLINDING_LENGTH, Circuit, Witness
 from peermean.crypto.constraint_system import PADDING_SOURCE, BlockDefinition
 from peermean.crypto.field import FieldVector
+from peermean.crypto.proof_parameters import select_parameters
 
 
 class _Component(NamedTuple):
@@ -62,15 +63,10 @@ class MergedCircuit:
         """Per source and block: the merged block, and the first lane there."""
         self._position_ranges: list[list[tuple[slice, slice]]] = [[] for _ in sources]
         """Per source: ranges of its own vector, each with its range in the merged vector."""
-        groups: defaultdict[Hashable, list[_Component]] = defaultdict(list)
-        constraint_keys = _number_constraint_lists(sources) if len(sources) > 1 else {}
-        for index, source in enumerate(sources):
-            if len(sources) > 1 and _is_mergeable(source, constraint_keys):
-                for component in _find_components(index, source):
-                    groups[component.describe_structure(constraint_keys)].append(component)
-            else:
-                self._append_source(index, source)
-        for components in groups.values():
+        unmerged_indexes, groups = _group_components(sources)
+        for index in unmerged_indexes:
+            self._append_source(index, sources[index])
+        for components in groups:
             self._append_components(components)
         self.circuit = Circuit(self._blocks, self._length) if len(sources) > 1 else sources[0]
         if len(sources) > 1:
@@ -138,6 +134,34 @@ class MergedCircuit:
     def _add_range(self, source_index: int, source_start: int, merged_start: int, length: int) -> None:
         ranges = slice(source_start, source_start + length), slice(merged_start, merged_start + length)
         self._position_ranges[source_index].append(ranges)
+
+
+def compute_merged_proof_size(sources: Sequence[Circuit]) -> int:
+    """Return the proof size of `MergedCircuit(sources)`, without consuming `sources`."""
+    unmerged_indexes, groups = _group_components(sources)
+    shapes = [
+        (block.lane_count, block.variable_count)
+        for index in unmerged_indexes
+        for block in sources[index].blocks
+    ]
+    for components in groups:
+        lane_count = sum(component.lane_count for component in components)
+        shapes += [(lane_count, block.variable_count) for block in components[0].blocks.values()]
+    return select_parameters((*shapes, (BLINDING_LENGTH, 1))).proof_size
+
+
+def _group_components(sources: Sequence[Circuit]) -> tuple[list[int], list[list[_Component]]]:
+    """Return the indexes of the sources that keep their blocks, and the others' components by structure."""
+    unmerged_indexes = []
+    groups: defaultdict[Hashable, list[_Component]] = defaultdict(list)
+    constraint_keys = _number_constraint_lists(sources) if len(sources) > 1 else {}
+    for index, source in enumerate(sources):
+        if len(sources) > 1 and _is_mergeable(source, constraint_keys):
+            for component in _find_components(index, source):
+                groups[component.describe_structure(constraint_keys)].append(component)
+        else:
+            unmerged_indexes.append(index)
+    return unmerged_indexes, list(groups.values())
 
 
 def _number_constraint_lists(sources: Sequence[Circuit]) -> dict[int, int | None]:

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from peermean.crypto.circuit_merging import compute_merged_proof_size
 from peermean.membership.roster import Roster
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.instance.results import SessionProgress
@@ -12,6 +13,8 @@ from peermean.protocol.sessions.registry import Registry, SessionRecord
 
 MAX_SLOT_ELEMENTS = 320_000
 """Bounds the memory of an instance. A longer session runs alone."""
+MAX_SLOT_PROOF_BYTES = 4 * 2**20
+"""A dealing with this proof fits into a frame, and the slowest supported uplink sends five in about 10 s."""
 MIN_EXACT_ELEMENTS = 5000
 """An exact session shares no rows of the proof, so a short one costs about as much as this many elements."""
 
@@ -24,6 +27,12 @@ def can_share_instance(parts: Sequence[SessionPart]) -> bool:
         and len(set(map(_opens_in_stages, parts))) == 1
         and not any(part.layout.needs_price_agreement for part in parts)
     )
+
+
+def can_share_proof(parts: Sequence[SessionPart]) -> bool:
+    """Short sessions of different structures have few elements, but each adds its own rows to the proof."""
+    circuits = [part.layout.circuit for part in parts]
+    return len(parts) <= 1 or compute_merged_proof_size(circuits) <= MAX_SLOT_PROOF_BYTES
 
 
 def _count_elements(part: SessionPart) -> int:
@@ -88,7 +97,7 @@ class PartLoader:
             parts.append(self._build_part(participant))
             self.discard_part(participant.session_id)
             element_count += _count_elements(parts[-1])
-        return Batch(parts) if can_share_instance(parts) else None
+        return Batch(parts) if can_share_instance(parts) and can_share_proof(parts) else None
 
     def _build_part(self, participant: Participant) -> SessionPart:
         """The part is kept until a slot takes it, so that the work before the close is not repeated."""

@@ -12,7 +12,7 @@ from peermean.membership.roster import Roster
 from peermean.protocol.chain.checkpoint import ChainRecord
 from peermean.protocol.chain.eligibility import Eligibility
 from peermean.protocol.chain.grace import GracePeriod
-from peermean.protocol.chain.parts import PartLoader, can_share_instance
+from peermean.protocol.chain.parts import PartLoader, can_share_instance, can_share_proof
 from peermean.protocol.chain.rules import MAX_SHORTFALL_COUNT
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.step import Callback
@@ -119,6 +119,8 @@ class SessionQueue:
                 parts[Participant(record.session_id, part.progress.history_id)] = part
             elif index - len(parts) >= MAX_SKIPPED_SESSIONS:
                 break
+        while not can_share_proof(list(parts.values())):
+            parts = dict(itertools.islice(parts.items(), len(parts) // 2))
         ranks = {record.session_id: (record.sequence, record.session_id) for record in records}
         return tuple(sorted(parts, key=lambda item: ranks[item.session_id]))
 
