@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from peermean.errors import ConflictError
+from peermean.errors import ConflictError, UnavailableError
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core import frames
 from peermean.protocol.core.dealers import get_holders, get_member
@@ -84,7 +84,7 @@ def test_guest_with_an_empty_disk_is_not_counted_twice_in_a_period(skips_slot):
     session, second_id, _ = lose_guest_dealing(is_disk_empty=True)
     simulation = session.simulation
     request = frames.encode(frames.OutcomeRequest(bytes.fromhex(session.id)))
-    simulation.drop_frames(lambda source, destination, data: data == request)
+    stop_dropping = simulation.drop_frames(lambda source, destination, data: data == request)
     simulation.run_until(lambda: simulation.nodes[GUEST].engine.owner.is_ready)
     if skips_slot:
         later_session = FreightSession(simulation, number=1, submitters=[])
@@ -95,8 +95,14 @@ def test_guest_with_an_empty_disk_is_not_counted_twice_in_a_period(skips_slot):
             simulation.reset_link(*link)
     simulation.heal()
     simulation.run_until(lambda: simulation.nodes[GUEST].engine.chain.head.number)
+    owner, submission = simulation.nodes[GUEST].engine.owner, session.market.get_submission(GUEST)
+    if skips_slot:
+        with pytest.raises(UnavailableError, match=f"yet to learn whether session {session.id}"):
+            owner.submit_input(second_id, submission, allow_repeat=False)
+        stop_dropping()
+        simulation.wait_until_final(session.id, [GUEST])
     with pytest.raises(ConflictError, match=f"already have a submission in session {session.id}"):
-        simulation.submit(GUEST, second_id, session.market.get_submission(GUEST))
+        simulation.submit(GUEST, second_id, submission)
 
 
 def test_fork_with_a_consumed_sequence_number_does_not_lock_its_period():

@@ -206,8 +206,7 @@ class Chain:
         self._is_update_queued = False
         self._has_work = self.queue.has_work(self.eligibility)
         for record in self._registry.unfinished.values():
-            if self.may_count_lost_input(record) or (not record.has_input and self._may_be_counted(record)):
-                self._environment.submissions.restore_lock(record)
+            self._update_lock(record)
         for slot in list(self.slots.values()):
             if slot.decided and all(map(self._registry.is_finished, slot.session_ids)):
                 self._end_slot_after_lingering(slot)
@@ -220,13 +219,24 @@ class Chain:
         if self.is_active:
             self._services.clock.set_active(True)
 
+    def _update_lock(self, record: SessionRecord) -> None:
+        submissions, is_skipped = self._environment.submissions, self._lacks_decision(record.session_id)
+        if is_skipped and not self.eligibility.may_be_consumed(record):
+            submissions.release_provisional_lock(record)  # The skipped slot has consumed a fork of it.
+        elif self.may_count_lost_input(record) or (not record.has_input and self._may_be_counted(record)):
+            submissions.restore_lock(record, is_provisional=is_skipped and not record.is_half_opened)
+        elif not is_skipped and not record.has_input and self.eligibility.checkpoint.has_sequence(record):
+            submissions.release_provisional_lock(record)
+
     def _may_be_counted(self, record: SessionRecord) -> bool:
         """The disk check does not reveal a lost dealing as a guest, but the decision does."""
         if not self.eligibility.checkpoint.has_sequence(record):
             return record.is_half_opened
         slot = self.find_slot(record.session_id)
-        if slot is None or slot.decided is None or record.session_id not in slot.decided.opened_ids:
+        if slot is None or slot.decided is None:
             return self._skipped_checkpoint.has_sequence(record)
+        if record.session_id not in slot.decided.opened_ids:
+            return record.is_half_opened
         index = slot.composition.session_ids.index(record.session_id)
         return bool(slot.decided.manifest.get_counted_mask(index)[self._services.own_index])
 

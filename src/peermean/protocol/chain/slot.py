@@ -215,11 +215,15 @@ class Slot(Endpoint):
         instance.agreement.collector.start_grace_period(grace_seconds, closed_seconds)
 
     def _contribute_once(self) -> None:
-        """Deal once the disk has been checked. Announcing a stored entry needs no check."""
+        """Deal once the disk and the period locks have been checked. A stored entry needs no check."""
         instance = self.instance
         if instance is None or self._has_contributed:
             return
-        is_checked = self._environment.services.rollback_detector.is_ready
+        environment = self._environment
+        records = map(environment.registry.read_required_record, self.composition.session_ids)
+        is_checked = environment.services.rollback_detector.is_ready and not any(
+            map(environment.submissions.has_provisional_conflict, records)
+        )
         self._has_contributed = is_checked or instance.contribution.has_stored_entry
         if instance.contribution.has_stored_entry or (is_checked and self.context.is_state_lost):
             instance.resume_without_contributing()

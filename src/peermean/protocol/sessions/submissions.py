@@ -14,7 +14,7 @@ excludes this member.
 import msgspec
 
 from peermean.crypto.hashing import compute_digest
-from peermean.errors import ConflictError, RepeatedDataError
+from peermean.errors import ConflictError, RepeatedDataError, UnavailableError
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import encode
 from peermean.protocol.core.host import LOCK_PREFIX, Host
@@ -49,6 +49,8 @@ class _Lock(msgspec.Struct, array_like=True):
     """The number of submissions. It is 0 if the lock was restored after the submission was lost."""
     allows_repeat: bool = False
     charge: Charge | None = None
+    is_provisional: bool = False
+    """Whether it was restored for a skipped slot, whose decision or outcome will confirm or release it."""
 
 
 class _RecentSubmission(msgspec.Struct, array_like=True):
@@ -154,25 +156,29 @@ class SubmissionStore:
 
     def find_late_conflict(self, record: SessionRecord) -> str | None:
         """Return a session whose lock was restored after `record` got its submission, unless overridden."""
-        lock = self._read_lock(_get_lock_key(record))
-        if lock is None or lock.allows_repeat:
-            return None
-        keys = self._host.list_keys(_get_period_prefix(record))
-        restored = (key for key in keys if (other := self._read_lock(key)) and other.revision == 0)
-        return next(map(_get_session_id, restored), None)
+        return next(iter(self._list_late_locks(record)), None)
 
-    def restore_lock(self, record: SessionRecord) -> None:
+    def has_provisional_conflict(self, record: SessionRecord) -> bool:
+        """Return whether the answer of `find_late_conflict` awaits the decision of a skipped slot."""
+        locks = self._list_late_locks(record).values()
+        return bool(locks) and all(lock.is_provisional for lock in locks)
+
+    def restore_lock(self, record: SessionRecord, is_provisional: bool = False) -> None:
         """Lock the topic and period of a session that counts, or may count, a lost submission.
 
         A finished session is also charged to the exposure budget, so call this only once for it.
         """
         lock = self._read_lock(_get_lock_key(record))
-        if lock is None:
-            self._host.write(_get_lock_key(record), encode(_Lock()))
+        if lock is None or (lock.revision == 0 and lock.is_provisional != is_provisional):
+            self._host.write(_get_lock_key(record), encode(_Lock(is_provisional=is_provisional)))
         # The session may count a later submission than a discarded one.
         if record.finished_at is not None and (not (lock and lock.revision) or self.is_discarded(record)):
             self.exposure.refund_charge(lock.charge if lock else None)
             self.exposure.record_lost_contribution(record.topic, record.closes_at)
+
+    def release_provisional_lock(self, record: SessionRecord) -> None:
+        if (lock := self._read_lock(_get_lock_key(record))) and lock.is_provisional:
+            self.release_lock(record)
 
     def release_lock(self, record: SessionRecord) -> None:
         lock_key = _get_lock_key(record)
@@ -192,12 +198,31 @@ class SubmissionStore:
         self._host.write(summary_prefix + compute_digest("summary", summary)[:8].hex(), summary)
 
     def _check_period(self, record: SessionRecord, hint: str) -> None:
-        for session_id in map(_get_session_id, self._host.list_keys(_get_period_prefix(record))):
-            if session_id != record.session_id.hex():
+        locks = self._list_other_locks(record)
+        for session_id, lock in locks.items():
+            if not lock.is_provisional:
                 raise ConflictError(
                     f"topic {record.topic!r} and period {record.period!r} already have a submission in "
                     f"session {session_id}. {hint}"
                 )
+        if locks:
+            raise UnavailableError(
+                f"this node has yet to learn whether session {next(iter(locks))}, which has the same topic "
+                "and period, counts it; retry"
+            )
+
+    def _list_other_locks(self, record: SessionRecord) -> dict[str, _Lock]:
+        """Return the locks of the other sessions with the topic and period of `record`, by session ID."""
+        keys = (
+            key for key in self._host.list_keys(_get_period_prefix(record)) if key != _get_lock_key(record)
+        )
+        return {_get_session_id(key): lock for key in keys if (lock := self._read_lock(key))}
+
+    def _list_late_locks(self, record: SessionRecord) -> dict[str, _Lock]:
+        lock = self._read_lock(_get_lock_key(record))
+        if lock is None or lock.allows_repeat or not record.has_input:
+            return {}
+        return {key: other for key, other in self._list_other_locks(record).items() if other.revision == 0}
 
     def _check_rate(self, record: SessionRecord) -> None:
         hours = self._policy.min_period_hours
