@@ -25,7 +25,7 @@ from peermean.files.options import ReadOptions
 from peermean.files.previews import SubmissionPreview
 from peermean.files.submissions import ParsedFile, build_preview
 from peermean.membership.policy import SessionPolicy
-from peermean.membership.roster import FAULT_BOUND, Roster
+from peermean.membership.roster import Roster
 from peermean.node.consent import ConsentStore
 from peermean.node.earlier_result_store import EarlierResultStore
 from peermean.node.engines import EngineGroup, RosterEngine
@@ -36,6 +36,7 @@ from peermean.node.uploads import UploadParser
 from peermean.protocol.engine.owner_api import OwnerApi
 from peermean.protocol.sessions.exposure import StandingRequest
 from peermean.protocol.sessions.outcome import compute_result, render_result
+from peermean.protocol.sessions.replication import REPLICA_COUNT
 from peermean.protocol.status import SessionStatus
 from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.differencing import summarize_submission
@@ -48,8 +49,6 @@ from peermean.storage.session_table import PeriodRange, SessionFilter, SessionRo
 from peermean.storage.store import Store
 
 ACKNOWLEDGEMENT_TIMEOUT_SECONDS = 120
-CLOSE_FLUSH_TIMEOUT_SECONDS = 5
-"""An organizer that is cut off acknowledges a durable close after this long, and sends it later."""
 WITNESS_TIMEOUT_SECONDS = 20
 PERIOD_CHECK_TIMEOUT_SECONDS = 10
 _PERIOD_POLL_SECONDS = 0.05
@@ -90,7 +89,9 @@ class SessionService:
         future: asyncio.Future[str] = asyncio.Future()
         self._engines.scheduler.wake()
         self._engines.current.engine.owner.announce_session(spec, future.set_result)
-        return await self._wait_for_acknowledgement(future)
+        session_id = await self._wait_for_acknowledgement(future)
+        await self._wait_until_replicated(session_id, "announcement")
+        return session_id
 
     async def submit_file(
         self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool, request_number: int
@@ -157,17 +158,16 @@ class SessionService:
         return self._state_loss.describe_loss(discarded_sessions, standing_topics)
 
     async def close_session(self, session_id: str) -> None:
-        """End the submission window, and wait until the close has left for an honest neighbor."""
         self._check_storage()
         self._find_version(session_id).engine.owner.close_session(session_id)
-        await self.wait_until_durable()
-        await self._engines.transport.wait_until_flushed(FAULT_BOUND + 1, CLOSE_FLUSH_TIMEOUT_SECONDS)
+        await self._wait_until_replicated(session_id, "close")
 
     async def cancel_session(self, session_id: str) -> None:
         self._check_storage()
-        self._find_version(session_id).engine.owner.cancel_session(session_id)
-        await self.wait_until_durable()
-        await self._engines.transport.wait_until_flushed(FAULT_BOUND + 1, CLOSE_FLUSH_TIMEOUT_SECONDS)
+        owner = self._find_version(session_id).engine.owner
+        owner.cancel_session(session_id)
+        await self._wait_until_replicated(session_id, "cancellation")
+        owner.cancel_session(session_id)  # It raises ConflictError if the result has won meanwhile.
 
     def build_exposure_report(self) -> ExposureReport:
         self._check_loaded()
@@ -339,6 +339,20 @@ class SessionService:
             raise UnavailableError(
                 f"the change is stored, but too few neighbors and their neighbors confirmed it within "
                 f"{WITNESS_TIMEOUT_SECONDS} s, so an earlier input could still count; retry"
+            ) from None
+
+    async def _wait_until_replicated(self, session_id: str, request_name: str) -> None:
+        """Wait until the organizer's request is durable here and at an honest neighbor."""
+        replicated = asyncio.Event()
+        self._find_version(session_id).engine.owner.call_when_replicated(session_id, replicated.set)
+        await self.wait_until_durable()
+        try:
+            await asyncio.wait_for(replicated.wait(), WITNESS_TIMEOUT_SECONDS)
+        except TimeoutError:
+            raise UnavailableError(
+                f"the {request_name} of session {session_id} is stored and will spread, but fewer than "
+                f"{REPLICA_COUNT} neighbors confirmed it within {WITNESS_TIMEOUT_SECONDS} s, so it would be "
+                "lost with this node's disk; retry"
             ) from None
 
     def _check_request_order(self, session_id: str, request_number: int) -> OwnerApi:

@@ -176,6 +176,18 @@ class HeadAnswer(_Frame, tag=33, frozen=True):
     session_ids: tuple[bytes, ...]
 
 
+class ReplicationQuery(_Frame, tag=50, frozen=True):
+    """An organizer asks a neighbor to answer once it has stored the announcement and the flagged closes."""
+
+    session_id: bytes
+    has_close: bool
+    has_cancellation: bool
+
+
+class ReplicationAnswer(_Frame, tag=51, frozen=True):
+    query: ReplicationQuery
+
+
 class OutcomeQuery(_Frame, tag=34, frozen=True):
     """The organizer of a half-opened session asks whether the receiver has its outcome."""
 
@@ -249,6 +261,8 @@ Frame = (
     | AnnouncementReply
     | HeadQuery
     | HeadAnswer
+    | ReplicationQuery
+    | ReplicationAnswer
     | OutcomeQuery
     | MissingOutcome
     | WitnessStore

@@ -93,6 +93,8 @@ class Engine:
             frames.OutcomeReply: lifecycle.handle_outcome_reply,
             frames.HistoryReply: lifecycle.histories.handle_reply,
             frames.HeadAnswer: lifecycle.guest_check.handle_answer,
+            frames.ReplicationQuery: lifecycle.replication.handle_query,
+            frames.ReplicationAnswer: lifecycle.replication.handle_answer,
             frames.RouteUpdate: relay.handle_route_update,
             frames.WitnessStore: witness.handle_store,
             frames.WitnessAcknowledgement: vote_witnesses.handle_frame,
@@ -174,6 +176,7 @@ class Engine:
             self.services.rollback_detector.handle_link_restored(peer)
             self._relay.send_route_update(peer)
             self.lifecycle.catch_up.send_inventory(peer)
+            self.lifecycle.replication.repeat_queries(peer)
         self.router.handle_peer_change(peer)
 
     def _handle_storage_checked(self) -> None:

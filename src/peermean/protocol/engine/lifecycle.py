@@ -43,6 +43,7 @@ from peermean.protocol.sessions.outcome import (
 from peermean.protocol.sessions.outcome_poll import OutcomePoll
 from peermean.protocol.sessions.outcome_store import OutcomeStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord
+from peermean.protocol.sessions.replication import Replication
 from peermean.protocol.sessions.submissions import SubmissionStore
 from peermean.statistics.spec import SessionSpec
 
@@ -74,6 +75,7 @@ class SessionLifecycle:
             services, registry, self.submissions, self.histories, self.router, classes, self._finish_part
         )
         self.catch_up = CatchUp(services, registry, self.outcomes, self.add_announcement, self.chain)
+        self.replication = Replication(services, registry, self.catch_up.send_inventory)
         self.backfill = Backfill(services, registry, self.histories, self.chain.queue_update)
         self.guest_check = GuestCheck(services, registry, self.submissions, self.chain)
         self.outcome_poll = OutcomePoll(services, registry, self._cancel_half_opened_session)
@@ -230,6 +232,7 @@ class SessionLifecycle:
             self._services.host.send_frame(peer, encode(Finished(consensus_id)))
 
     def _notify_listeners(self, record: SessionRecord) -> None:
+        self.replication.handle_record_change(record)
         for listener in self.status_listeners:
             listener(record.session_id.hex())
 

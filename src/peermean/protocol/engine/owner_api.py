@@ -227,6 +227,10 @@ class OwnerApi:
         if record.signed_cancellation is None:
             self._lifecycle.close_session(record, is_cancellation=True)
 
+    def call_when_replicated(self, session_id: str, callback: Callable[[], None]) -> None:
+        """Call `callback` once the own session's announcement, close and cancellation survive a lost disk."""
+        self._lifecycle.replication.call_when_replicated(self._find_record(session_id), callback)
+
     def get_organizer(self, session_id: str) -> str:
         return self._roster.members[self._find_record(session_id).organizer].name
 
