@@ -17,6 +17,7 @@ from peermean.statistics.protected.layout import ProtectedLayout
 from peermean.statistics.results import LaneResult, Protections
 from peermean.statistics.spec import BooleanArray, SessionSpec
 from peermean.statistics.submission import Submission
+from peermean.statistics.versions import FORMAT_VERSION
 
 
 class Plan:
@@ -33,8 +34,10 @@ class Plan:
         contributor_threshold: int,
         history: bytes,
         persistent_noise: float,
+        format_version: int = FORMAT_VERSION,
     ) -> None:
         self.spec = spec
+        self.format_version = format_version
         self._member_count = member_count
         self._contributor_threshold = contributor_threshold
         self._encoded_history = history

@@ -7,6 +7,7 @@ without a new format version.
 import msgspec
 
 from peermean.crypto.hashing import compute_digest
+from peermean.statistics.versions import LEGACY_FORMAT_VERSION
 
 
 class SessionOpening(msgspec.Struct, array_like=True, frozen=True):
@@ -37,10 +38,12 @@ class SessionProgress(msgspec.Struct, array_like=True, frozen=True):
     history_generation: int
     opening: SessionOpening | None = None
     refusal: str | None = None
+    format_version: int = LEGACY_FORMAT_VERSION
+    """Selects the layout and the formulas. Release 0.3.0 did not encode it, and a refusal needs none."""
 
     @property
     def is_final(self) -> bool:
         return self.opening is not None or self.refusal is not None
 
     def compute_digest(self) -> bytes:
-        return compute_digest("session progress 3", self)
+        return compute_digest(f"session progress {self.format_version}", msgspec.structs.astuple(self)[:-1])

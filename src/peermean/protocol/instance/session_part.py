@@ -12,9 +12,12 @@ from peermean.protocol.phases.composition.messages import Participant
 from peermean.statistics.layout import Layout
 from peermean.statistics.plan import PassTotals, Plan
 from peermean.statistics.spec import SessionSpec
+from peermean.statistics.versions import FORMAT_VERSION
 
 
-def create_plan(roster: Roster, spec: SessionSpec, history: bytes) -> Plan:
+def create_plan(
+    roster: Roster, spec: SessionSpec, history: bytes, format_version: int = FORMAT_VERSION
+) -> Plan:
     policy = roster.policy
     return Plan(
         spec,
@@ -22,6 +25,7 @@ def create_plan(roster: Roster, spec: SessionSpec, history: bytes) -> Plan:
         policy.contributor_threshold,
         history,
         policy.session_policy.persistent_noise,
+        format_version,
     )
 
 
@@ -30,7 +34,7 @@ class SessionPart:
 
     def __init__(self, roster: Roster, spec: SessionSpec, progress: SessionProgress) -> None:
         self.progress = progress
-        self.plan = create_plan(roster, spec, progress.history)
+        self.plan = create_plan(roster, spec, progress.history, progress.format_version)
 
     @property
     def layout(self) -> Layout:

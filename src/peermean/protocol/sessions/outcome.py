@@ -26,8 +26,7 @@ from peermean.protocol.sessions.omissions import list_proven_omissions
 from peermean.statistics.columns import LaneColumns
 from peermean.statistics.results import SessionResult
 from peermean.statistics.spec import decode_encoded_spec
-
-OUTCOME_FORMAT_VERSION = 3
+from peermean.statistics.versions import FORMAT_VERSION, LEGACY_FORMAT_VERSION
 
 StatisticsListener = Callable[[SessionPart], Callable[[LaneColumns], None] | None]
 """Returns the `on_statistics` of `Plan.summarize_history` for a finished session."""
@@ -43,9 +42,13 @@ class Outcome(msgspec.Struct):
     announcement: Announcement
     progress: SessionProgress
     certificate: ResultCertificate
-    format_version: int = OUTCOME_FORMAT_VERSION
+    format_version: int = 0
+    """Selects the decoder. It defaults to that of `progress`, which the certificate covers."""
     omission_proofs: tuple[bytes, ...] = ()
     """See `omissions`. Verification drops them, so a member stores only its own."""
+
+    def __post_init__(self) -> None:
+        self.format_version = self.format_version or self.progress.format_version
 
     def create_part(self, roster: Roster) -> SessionPart:
         return SessionPart(roster, decode_encoded_spec(self.announcement.encoded_spec), self.progress)
@@ -67,7 +70,7 @@ class VerifiedOutcome:
 
     @property
     def outcome(self) -> Outcome | None:
-        """None for the earlier format versions."""
+        """None for the format versions 1 and 2."""
         return self.decoded if isinstance(self.decoded, Outcome) else None
 
     def find_exclusion_reason(self, roster: Roster, member: int) -> str | None:
@@ -108,8 +111,13 @@ class VerifiedOutcome:
 def decode_outcome(data: bytes) -> Outcome | version2.Outcome | None:
     """Return None for format version 1, which the package `version1` reads."""
     format_version = decode_peer_data(data, msgspec.msgpack.Decoder(_FormatVersion), "outcome").format_version
-    if format_version == OUTCOME_FORMAT_VERSION:
-        return decode_peer_data(data, msgspec.msgpack.Decoder(Outcome), "outcome")
+    if format_version in (LEGACY_FORMAT_VERSION, FORMAT_VERSION):
+        outcome = decode_peer_data(data, msgspec.msgpack.Decoder(Outcome), "outcome")
+        if outcome.progress.format_version != format_version:
+            raise ProtocolViolationError(
+                f"the outcome's progress does not have format version {format_version}"
+            )
+        return outcome
     if format_version == 2:
         return decode_peer_data(data, msgspec.msgpack.Decoder(version2.Outcome), "outcome")
     if format_version != 1:
