@@ -4,6 +4,7 @@ from peermean.protocol.core.frames import encode
 from peermean.protocol.core.quorum import get_leader
 from peermean.protocol.core.slots import compute_rotation_seed
 from peermean.protocol.phases.composition.messages import Composition, Participant
+from peermean.statistics.versions import FORMAT_VERSION
 from peermean.testing.engine_adapter import describe_frame
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
@@ -39,7 +40,8 @@ def assert_all_counted(sessions, members=MEMBERS):
 
 def create_composition(*sessions, history=None, is_retry=False):
     history_id = bytes.fromhex(history.id) if history else b""
-    return Composition(tuple(Participant(bytes.fromhex(item.id), history_id) for item in sessions), is_retry)
+    participants = tuple(Participant(bytes.fromhex(item.id), history_id) for item in sessions)
+    return Composition(participants, is_retry, FORMAT_VERSION)
 
 
 def send_composition(simulation, composition, members):

@@ -8,7 +8,6 @@ import asyncio
 import os
 import time
 from collections.abc import Callable
-from functools import partial
 
 from peermean.membership.roster import Roster
 from peermean.node.scheduler import Scheduler
@@ -65,7 +64,7 @@ class NodeHost:
             loop.call_soon(loop.call_soon, run_callback, callback)
 
     def call_when_solved(self, solve: Callable[[], bytes], callback: Callable[[bytes], None]) -> None:
-        self._solver.call_when_solved(solve, partial(self._scheduler.run_callback, callback))
+        self._solver.call_when_solved(solve, lambda prices: self._scheduler.run_callback(callback, prices))
 
     def get_monotonic_seconds(self) -> float:
         # The scheduler's deliberate sleep must not look like a backlog or a starved process.

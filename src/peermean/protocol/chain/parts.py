@@ -10,6 +10,7 @@ from peermean.protocol.instance.session_part import Batch, SessionPart
 from peermean.protocol.phases.composition.messages import Composition, Participant
 from peermean.protocol.sessions.history import HistoryStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord
+from peermean.statistics.versions import FORMAT_VERSION
 
 MAX_SLOT_ELEMENTS = 320_000
 """Bounds the memory of an instance. A longer session runs alone."""
@@ -85,6 +86,10 @@ class PartLoader:
 
     def take_batch(self, composition: Composition) -> Batch | None:
         """Return the batch for one instance, or None if the sessions cannot share one."""
+        if composition.is_legacy:  # It is decided, so the limits do not apply.
+            return Batch(
+                [self._create_part(item, composition.format_version) for item in composition.participants]
+            )
         if self.unopened_batch and self.unopened_batch.participants == composition.participants:
             batch, self.unopened_batch = self.unopened_batch, None
             return batch
@@ -104,13 +109,21 @@ class PartLoader:
         parts = self._unused_parts
         part = parts.get(participant.session_id)
         if part is None or part.progress.history_id != participant.history_id:
-            record = self._registry.read_required_record(participant.session_id)
-            history = self._histories.read_history(record.topic, participant.history_id)
-            progress = SessionProgress(
-                record.session_id, history.rank.session_id, history.summary, history.rank.generation
-            )
-            part = SessionPart(self._roster, self._registry.get_spec(record), progress)
+            part = self._create_part(participant, FORMAT_VERSION)
             if sum(map(_count_elements, parts.values())) > MAX_SLOT_ELEMENTS:
                 parts.popitem()  # Sessions tend to close in order, so the older parts are needed first.
-            parts[record.session_id] = part
+            parts[participant.session_id] = part
         return part
+
+    def _create_part(self, participant: Participant, format_version: int) -> SessionPart:
+        record = self._registry.read_required_record(participant.session_id)
+        history = self._histories.read_history(record.topic, participant.history_id)
+        rank = history.rank
+        progress = SessionProgress(
+            record.session_id,
+            rank.session_id,
+            history.summary,
+            rank.generation,
+            format_version=format_version,
+        )
+        return SessionPart(self._roster, self._registry.get_spec(record), progress)

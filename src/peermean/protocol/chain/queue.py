@@ -27,6 +27,7 @@ from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.composition.messages import Composition, Participant
 from peermean.protocol.sessions.registry import Registry, SessionRecord
+from peermean.statistics.versions import FORMAT_VERSION
 
 SESSIONS_PER_IDLE_PERIOD = 15
 """A larger batch waits longer for further closes, because it would delay them more."""
@@ -89,7 +90,8 @@ class SessionQueue:
                 self._host.call_later(delay_seconds, self._on_timeout)
                 return None
             participants = self._select_participants(eligibility, records)
-        return Composition(participants, eligibility.needs_retry([item.session_id for item in participants]))
+        is_retry = eligibility.needs_retry([item.session_id for item in participants])
+        return Composition(participants, is_retry, FORMAT_VERSION)
 
     def delay_sessions(self, record: ChainRecord, manifest: Manifest) -> None:
         """Give absent members time to return, before what a slot has left unopened is proposed again."""

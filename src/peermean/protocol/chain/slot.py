@@ -123,7 +123,7 @@ class Slot(Endpoint):
                 instance.open_sessions(self.decided.manifest)
         elif self.exchange.composition is not None:
             self.agreement.consensus.start()
-            if self.exchange.is_disputed or not self.composition.participants:
+            if self.exchange.is_disputed or self.composition.is_legacy or not self.composition.participants:
                 self.agreement.handle_dispute()
             if (
                 self.instance is None

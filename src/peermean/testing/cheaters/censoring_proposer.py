@@ -3,6 +3,8 @@
 Defense: the omitted sessions keep waiting, and the next slot has another proposer.
 """
 
+from msgspec.structs import replace
+
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.phases.composition.messages import Composition
 from peermean.protocol.phases.composition.phase import CompositionExchange
@@ -11,7 +13,7 @@ from peermean.testing.cheaters._leadership import create_proposing_slot_class
 
 class _Exchange(CompositionExchange):
     def propose_composition(self, view: int, composition: Composition) -> None:
-        super().propose_composition(view, Composition(composition.participants[1::2], composition.is_retry))
+        super().propose_composition(view, replace(composition, participants=composition.participants[1::2]))
 
 
 class CheatingEngine(Engine):

@@ -6,6 +6,8 @@ Defense: members flood closes and compositions. One that holds two compositions 
 nobody prepares a manifest with an outdated history.
 """
 
+from msgspec.structs import replace
+
 from peermean.protocol.chain.slot import Slot
 from peermean.protocol.core.frames import Close, decode_frame
 from peermean.protocol.phases.composition.messages import Composition, Participant
@@ -17,7 +19,10 @@ class _Exchange(CompositionExchange):
     def propose_composition(self, view: int, composition: Composition) -> None:
         context = self.context
         participants = tuple(Participant(session_id, b"") for session_id in composition.session_ids)
-        compositions = (composition, Composition(participants, not composition.is_retry))
+        compositions = (
+            composition,
+            replace(composition, participants=participants, is_retry=not composition.is_retry),
+        )
         for member in range(context.roster.member_count):
             if member != context.own_index:
                 context.send(member, self.sign_proposal(view, compositions[member % 2]))

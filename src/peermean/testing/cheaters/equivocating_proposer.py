@@ -6,6 +6,8 @@ dealt on another composition than the decided one adopts that.
 
 from functools import partial
 
+from msgspec.structs import replace
+
 from peermean.protocol.consensus.messages import Certificate, Proposal
 from peermean.protocol.core.step import Handlers, Message
 from peermean.protocol.engine.engine import Engine
@@ -25,7 +27,7 @@ class _Exchange(CompositionExchange):
         others = [member for member in range(context.roster.member_count) if member != context.own_index]
         victims = generator.sample(others, generator.choice((1, len(others) // 2)))
         second_proposal = self.sign_proposal(
-            view, Composition(composition.participants[1:], composition.is_retry)
+            view, replace(composition, participants=composition.participants[1:])
         )
         self._send_second_proposal = partial(context.multicast, victims, second_proposal)
         self._trigger_type = generator.choice((None, None, Proposal, Certificate))

@@ -4,6 +4,8 @@ Defense: every voter checks the composition against its checkpoint, closes and h
 a retry. A member waits only for a bounded time for an announcement or a history.
 """
 
+from msgspec.structs import replace
+
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.instance.context import InstanceContext
 from peermean.protocol.phases.composition.messages import Composition, Participant
@@ -25,7 +27,7 @@ class _Exchange(CompositionExchange):
         if generator.random() < 0.7 or participants == composition.participants:
             history_id = generator.choice([b"", *(item.history_id for item in composition.participants)])
             participants = (*composition.participants, Participant(forged_id, history_id))
-        super().propose_composition(view, Composition(participants, composition.is_retry))
+        super().propose_composition(view, replace(composition, participants=participants))
 
 
 class CheatingEngine(Engine):

@@ -5,6 +5,8 @@ Defense: the next view has another proposer. If both proposals spread, the slot 
 
 from functools import partial
 
+from msgspec.structs import replace
+
 from peermean.protocol.core.timeouts import PROPOSAL_ROUND_TRIPS
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.phases.composition.messages import Composition
@@ -19,7 +21,7 @@ class _Exchange(CompositionExchange):
         if view > self._stalled_view:
             self._stalled_view = view
             delay_round_trips = PROPOSAL_ROUND_TRIPS * create_generator(self.context).uniform(0.9, 1.1)
-            first_session = Composition(composition.participants[:1], composition.is_retry)
+            first_session = replace(composition, participants=composition.participants[:1])
             self.context.call_after_round_trips(
                 delay_round_trips, partial(super().propose_composition, view, first_session)
             )

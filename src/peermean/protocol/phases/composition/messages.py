@@ -9,6 +9,7 @@ from peermean.crypto.hashing import DIGEST_SIZE, compute_digest
 from peermean.protocol.consensus.views import SkipNotice, ViewNotice
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.core.step import Message
+from peermean.statistics.versions import FORMAT_VERSION, LEGACY_FORMAT_VERSION
 
 _Identifier = Annotated[bytes, msgspec.Meta(max_length=DIGEST_SIZE)]
 
@@ -24,13 +25,27 @@ class Composition(msgspec.Struct, array_like=True, frozen=True, dict=True):
 
     participants: Annotated[tuple[Participant, ...], msgspec.Meta(max_length=MAX_SESSION_COUNT)] = ()
     is_retry: bool = False
+    format_version: Annotated[int, msgspec.Meta(ge=LEGACY_FORMAT_VERSION, le=FORMAT_VERSION)] = (
+        LEGACY_FORMAT_VERSION
+    )
+    """That of its outcomes. Release 0.3.0 did not encode it."""
+
+    @property
+    def is_legacy(self) -> bool:
+        """Nobody deals on or prepares such a composition, so it opens only if 0.3.0 has prepared it."""
+        return self.format_version == LEGACY_FORMAT_VERSION
+
+    @property
+    def signed_fields(self) -> tuple[object, ...]:
+        fields = msgspec.structs.astuple(self)
+        return fields[:-1] if self.is_legacy else fields
 
     @cached_property
     def session_ids(self) -> list[bytes]:
         return [participant.session_id for participant in self.participants]
 
     def compute_instance_id(self, consensus_id: bytes) -> bytes:
-        return consensus_id + compute_digest("composition", consensus_id, self)
+        return consensus_id + compute_digest("composition", consensus_id, self.signed_fields)
 
 
 class CompositionProposal(Message, tag=9, frozen=True):
@@ -40,7 +55,7 @@ class CompositionProposal(Message, tag=9, frozen=True):
 
 
 def compute_composition_statement(consensus_id: bytes, view: int, composition: Composition) -> bytes:
-    return compute_digest("composition proposal", consensus_id, view, composition)
+    return compute_digest("composition proposal", consensus_id, view, composition.signed_fields)
 
 
 MESSAGE_TYPES: tuple[type[Message], ...] = (ViewNotice, SkipNotice, CompositionProposal)
