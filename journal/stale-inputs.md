@@ -62,14 +62,3 @@ alone. So each topic is paused until its owner submits to it once, and the sessi
 
 With its organizer off, a session counted an input that came 30 s after `closes_at`. Each node now applies `closes_at` by its own clock.
 An owner whose clock is ahead loses that much of the window, and the error names the clock.
-
-## Open: the lock of a skipped slot withholds an acknowledged input
-
-`python -m benchmarks.fault_sweep --first-seed 42084 --runs 1` fails the `durability` check, as the only one of seeds 40,000 to 43,999. Two organizers announce one topic and period, and a member submits to the first session.
-It then skips the slot that refuses the second, so `Chain._may_be_counted` locks the period. Its next dealing precedes that outcome, and `find_late_conflict` withholds the input. The result is correct, and reports the member as without input.
-
-| Option, none built | Cost |
-|---|---|
-| No such lock if the disk passed its check and has a submission for the period | After an unacknowledged withdrawal, a guest entry and a restored backup, the member could count twice in the period |
-| No such lock once `GuestCheck` shows that no earlier process reached the first skipped slot | It needs the answers of members at distance 2, which may be missing too |
-| Fetch the skipped decision before dealing | The member may miss the deadline, which excludes it from the whole batch |

@@ -48,3 +48,13 @@ def test_input_counts_although_a_skipped_slot_has_refused_a_session_of_its_perio
 )
 def test_promises_hold_with_two_sessions_of_one_period(seed, options):
     assert FaultRun(seed, options).run().violations == []
+
+
+def test_restored_lock_does_not_conflict_with_its_own_session():
+    simulation = Simulation(MEMBER_COUNT, seed=1)
+    session = FreightSession(simulation, dense=True, submitters=OTHERS)
+    lifecycle = simulation.nodes[MEMBER].engine.lifecycle
+    lifecycle.submissions.restore_lock(lifecycle.registry.unfinished[bytes.fromhex(session.id)])
+    session.close()
+    session.wait_for_result(range(MEMBER_COUNT))
+    assert simulation.nodes[MEMBER].engine.owner.get_status(session.id).observations == []
