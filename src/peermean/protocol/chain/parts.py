@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from peermean.crypto.circuit_merging import compute_merged_proof_size
 from peermean.membership.roster import Roster
 from peermean.protocol.core.batch_layout import MAX_SESSION_COUNT
 from peermean.protocol.instance.results import SessionProgress
@@ -9,9 +10,12 @@ from peermean.protocol.instance.session_part import Batch, SessionPart
 from peermean.protocol.phases.composition.messages import Composition, Participant
 from peermean.protocol.sessions.history import HistoryStore
 from peermean.protocol.sessions.registry import Registry, SessionRecord
+from peermean.statistics.versions import FORMAT_VERSION
 
 MAX_SLOT_ELEMENTS = 320_000
 """Bounds the memory of an instance. A longer session runs alone."""
+MAX_SLOT_PROOF_BYTES = 4 * 2**20
+"""A dealing with this proof fits into a frame, and the slowest supported uplink sends five in about 10 s."""
 MIN_EXACT_ELEMENTS = 5000
 """An exact session shares no rows of the proof, so a short one costs about as much as this many elements."""
 
@@ -24,6 +28,12 @@ def can_share_instance(parts: Sequence[SessionPart]) -> bool:
         and len(set(map(_opens_in_stages, parts))) == 1
         and not any(part.layout.needs_price_agreement for part in parts)
     )
+
+
+def can_share_proof(parts: Sequence[SessionPart]) -> bool:
+    """Short sessions of different structures have few elements, but each adds its own rows to the proof."""
+    circuits = [part.layout.circuit for part in parts]
+    return len(parts) <= 1 or compute_merged_proof_size(circuits) <= MAX_SLOT_PROOF_BYTES
 
 
 def _count_elements(part: SessionPart) -> int:
@@ -76,6 +86,10 @@ class PartLoader:
 
     def take_batch(self, composition: Composition) -> Batch | None:
         """Return the batch for one instance, or None if the sessions cannot share one."""
+        if composition.is_legacy:  # It is decided, so the limits do not apply.
+            return Batch(
+                [self._create_part(item, composition.format_version) for item in composition.participants]
+            )
         if self.unopened_batch and self.unopened_batch.participants == composition.participants:
             batch, self.unopened_batch = self.unopened_batch, None
             return batch
@@ -88,20 +102,28 @@ class PartLoader:
             parts.append(self._build_part(participant))
             self.discard_part(participant.session_id)
             element_count += _count_elements(parts[-1])
-        return Batch(parts) if can_share_instance(parts) else None
+        return Batch(parts) if can_share_instance(parts) and can_share_proof(parts) else None
 
     def _build_part(self, participant: Participant) -> SessionPart:
         """The part is kept until a slot takes it, so that the work before the close is not repeated."""
         parts = self._unused_parts
         part = parts.get(participant.session_id)
         if part is None or part.progress.history_id != participant.history_id:
-            record = self._registry.read_required_record(participant.session_id)
-            history = self._histories.read_history(record.topic, participant.history_id)
-            progress = SessionProgress(
-                record.session_id, history.rank.session_id, history.summary, history.rank.generation
-            )
-            part = SessionPart(self._roster, self._registry.get_spec(record), progress)
+            part = self._create_part(participant, FORMAT_VERSION)
             if sum(map(_count_elements, parts.values())) > MAX_SLOT_ELEMENTS:
                 parts.popitem()  # Sessions tend to close in order, so the older parts are needed first.
-            parts[record.session_id] = part
+            parts[participant.session_id] = part
         return part
+
+    def _create_part(self, participant: Participant, format_version: int) -> SessionPart:
+        record = self._registry.read_required_record(participant.session_id)
+        history = self._histories.read_history(record.topic, participant.history_id)
+        rank = history.rank
+        progress = SessionProgress(
+            record.session_id,
+            rank.session_id,
+            history.summary,
+            rank.generation,
+            format_version=format_version,
+        )
+        return SessionPart(self._roster, self._registry.get_spec(record), progress)
