@@ -7,10 +7,10 @@ version, of whom one is honest. It needs 2F + 1 answers from those of the versio
 """
 
 import asyncio
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable
 from contextlib import suppress
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -37,9 +37,8 @@ class PeriodSession(msgspec.Struct, array_like=True, frozen=True):
 
     session_id: Annotated[bytes, msgspec.Meta(min_length=DIGEST_SIZE, max_length=DIGEST_SIZE)]
     roster_version: int
-    is_refused: bool
-    counts_requester: bool | None
-    """None until the session has ended."""
+    state: Literal["open", "running", "refused", "counted", "not-counted"]
+    """The last two say whether the result counts the requesting member."""
 
 
 _reply_decoder = msgspec.msgpack.Decoder(list[PeriodSession])
@@ -61,17 +60,17 @@ class PeriodLookup:
         if record is None or version.engine.chain.is_session_closed(record):
             return
         sessions = await self._fetch_sessions(version, record.topic, record.period)
-        counting_ids = {item.session_id for item in sessions if item.counts_requester}
+        counting_ids = {item.session_id for item in sessions if item.state == "counted"}
         for counting_id in counting_ids:
             lifecycle.submissions.restore_lock(
                 SessionRecord(counting_id, 0, 0, record.topic, record.period, 0.0, None)
             )
-        # An engine that is ready restores the locks of its unfinished sessions itself.
-        unready_versions = {
-            item.roster.version for item in self._engines.versions if not item.engine.owner.is_ready
+        # An engine that is ready restores the locks of its running sessions itself.
+        ready_versions = {
+            item.roster.version for item in self._engines.versions if item.engine.owner.is_ready
         }
         for item in () if counting_ids else sessions:
-            if item.counts_requester is None and item.roster_version in unready_versions:
+            if item.state == "running" and item.roster_version not in ready_versions:
                 raise _create_lagging_error(item)
 
     async def find_earlier_announcement(self, version: RosterEngine, spec: SessionSpec) -> str | None:
@@ -83,7 +82,7 @@ class PeriodLookup:
         if session_id := _find_own_session(other_versions.values(), encoded_spec):
             return session_id
         for item in await self._fetch_sessions(version, spec.topic, spec.period):
-            if item.roster_version in other_versions and not item.is_refused:
+            if item.roster_version in other_versions and item.state != "refused":
                 _require_announcement(other_versions[item.roster_version], item)
         return _find_own_session(other_versions.values(), encoded_spec)  # It may have arrived meanwhile.
 
@@ -106,7 +105,7 @@ class PeriodLookup:
             )
         sessions: list[PeriodSession] = []
         for group in groups.values():
-            sessions += _list_attested_sessions([replies[name] for name in group & replies.keys()])
+            sessions += list_attested_sessions([replies[name] for name in group & replies.keys()])
         return [item for item in sessions if item.roster_version != version.roster.version]
 
     def _may_lack_sessions(self, version: RosterEngine, normalized_name: str) -> bool:
@@ -168,14 +167,16 @@ class PeriodLookup:
         roster = version.roster if version else self._earlier_results.find_roster(row.roster_version)
         if roster is None or (requester_index := roster.find_index(requester_name)) is None:
             return None
+        if row.status == "refused":
+            return PeriodSession(row.id, roster.version, "refused")
         if row.status != "done":
-            is_refused = row.status == "refused"
-            return PeriodSession(row.id, roster.version, is_refused, False if is_refused else None)
+            return PeriodSession(row.id, roster.version, "open" if row.status == "open" else "running")
         read_outcome = version.engine.owner.get_outcome if version else self._earlier_results.read_outcome
         if (outcome := read_outcome(row.id.hex())) is None:
             raise UnavailableError(f"the outcome of session {row.id.hex()} is damaged")
         self._engines.transport.charge_work(requester_name, 0, len(outcome))
-        return PeriodSession(row.id, roster.version, False, requester_index in _read_counted(roster, outcome))
+        is_counted = requester_index in _read_counted(roster, outcome)
+        return PeriodSession(row.id, roster.version, "counted" if is_counted else "not-counted")
 
 
 def _find_own_session(versions: Iterable[RosterEngine], encoded_spec: bytes) -> str | None:
@@ -193,19 +194,23 @@ def _require_announcement(version: RosterEngine, session: PeriodSession) -> None
         raise _create_lagging_error(session)
 
 
-def _list_attested_sessions(replies: list[list[PeriodSession]]) -> list[PeriodSession]:
-    """Honest neighbors finish at different times. Without F + 1 equal reports, a session is unfinished."""
-    counts = Counter(item for reply in replies for item in set(reply))
-    mention_counts = Counter(
-        key for reply in replies for key in {(item.session_id, item.roster_version) for item in reply}
-    )
-    sessions = {
-        key: PeriodSession(*key, False, None) for key in mention_counts if mention_counts[key] > FAULT_BOUND
-    }
-    for item, count in counts.items():
-        if count > FAULT_BOUND and item.counts_requester is not None:
-            sessions[item.session_id, item.roster_version] = item
-    return list(sessions.values())
+def list_attested_sessions(replies: list[list[PeriodSession]]) -> list[PeriodSession]:
+    """Return each session in the latest state that F + 1 of `replies` have reached."""
+    reports: defaultdict[tuple[bytes, int], list[PeriodSession]] = defaultdict(list)
+    for reply in replies:
+        for key, item in {(item.session_id, item.roster_version): item for item in reply}.items():
+            reports[key].append(item)
+    sessions = []
+    for key, items in reports.items():
+        closed_counts = Counter(item for item in items if item.state != "open")
+        final_items = [
+            item for item, count in closed_counts.items() if count > FAULT_BOUND and item.state != "running"
+        ]
+        if final_items:
+            sessions.append(final_items[0])
+        elif len(items) > FAULT_BOUND:
+            sessions.append(PeriodSession(*key, "running" if closed_counts.total() > FAULT_BOUND else "open"))
+    return sessions
 
 
 def _read_counted(roster: Roster, stored_outcome: bytes) -> frozenset[int]:
