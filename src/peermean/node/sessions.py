@@ -29,6 +29,7 @@ from peermean.membership.roster import Roster
 from peermean.node.consent import ConsentStore
 from peermean.node.earlier_result_store import EarlierResultStore
 from peermean.node.engines import EngineGroup, RosterEngine
+from peermean.node.period_lookup import PeriodLookup
 from peermean.node.session_index import SessionIndex
 from peermean.node.solver_worker import SolverWorker
 from peermean.node.state_loss import StateLossTracker
@@ -70,6 +71,7 @@ class SessionService:
         engines.loss_listeners.append(self._state_loss.handle_loss)
         self.earlier_results = EarlierResultStore(store)
         self._index = SessionIndex(engines, store)
+        self.periods = PeriodLookup(engines, self._index, self.earlier_results)
         self.uploads = UploadParser(store)
         self._solver = SolverWorker()
         self._status_events: dict[str, asyncio.Event] = {}
@@ -81,6 +83,9 @@ class SessionService:
         self._check_loaded()
         if self._engines.current is not None:
             self._engines.current.engine.owner.check_announcement(spec)
+            if earlier_id := await self.periods.find_earlier_announcement(self._engines.current, spec):
+                await self._wait_until_replicated(earlier_id, "announcement")
+                return earlier_id
             await self._solver.check_feasibility(spec)
         self._check_storage()
         if self._engines.current is None:
@@ -120,6 +125,7 @@ class SessionService:
         if not self._find_version(session_id).engine.owner.is_ready:
             raise UnavailableError("too few neighbors have confirmed that this node's store is current")
         self._state_loss.check_standing_submission(spec.topic, session_id)
+        self._find_version(session_id).check_input_allowed(session_id, is_standing=True)
         approved = self._consent.select_approved_terms(session_id, self.get_spec)
         parsed = await self.uploads.parse_upload(data, remove_limits(approved), options)
         standing = StandingRequest(summarize_submission(approved, parsed.submission), max_repeats)
@@ -139,6 +145,7 @@ class SessionService:
         parsed = await self.uploads.parse_upload(data, self._consent.select_limits(data, spec), options)
         await self._prepare_locks(session_id, parsed.submission, allow_repeat, None)
         self._check_storage()
+        self._find_version(session_id).check_input_allowed(session_id, submission=parsed.submission)
         owner = self._find_version(session_id).engine.owner
         exposure = owner.submit_input(session_id, parsed.submission, allow_repeat, is_dry_run=True)
         preview = build_preview(spec, self._report_limits(session_id, parsed))
@@ -228,10 +235,6 @@ class SessionService:
         versions = tuple(version.roster.version for version in self._engines.versions)
         return self.find_rows(SessionFilter(limit, finished_since=since_seconds, roster_versions=versions))
 
-    def count_skipped_sessions(self) -> int:
-        """Return how many sessions of the newest roster version this node has yet to fetch."""
-        return self._engines.current.engine.owner.skipped_session_count if self._engines.current else 0
-
     def lacks_own_sessions(self) -> bool:
         return self._engines.current is not None and self._engines.current.engine.owner.lacks_own_sessions
 
@@ -302,6 +305,9 @@ class SessionService:
     ) -> SubmissionReceipt:
         await self._prepare_locks(session_id, parsed.submission, allow_repeat, standing)
         owner = self._check_request_order(session_id, request_number)
+        self._find_version(session_id).check_input_allowed(
+            session_id, standing is not None, parsed.submission
+        )
         is_replacement = owner.may_have_earlier_input(session_id)
         exposure = owner.submit_input(session_id, parsed.submission, allow_repeat, standing=standing)
         spec = owner.get_spec(session_id)
@@ -321,6 +327,7 @@ class SessionService:
         self, session_id: str, submission: Submission, allow_repeat: bool, standing: StandingRequest | None
     ) -> None:
         """While old sessions are being fetched, a new one takes inputs one round trip after it arrives."""
+        await self.periods.restore_locks(self._find_version(session_id), session_id)
         deadline = time.monotonic() + PERIOD_CHECK_TIMEOUT_SECONDS
         owner = self._find_version(session_id).engine.owner
         while owner.is_period_unchecked(session_id) and time.monotonic() < deadline:

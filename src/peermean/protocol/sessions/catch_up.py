@@ -111,6 +111,15 @@ class CatchUp:
         numbers = (max(item.slot_numbers, default=0) for item in self._peer_inventories.values())
         return sum(number > head_number for number in numbers) <= FAULT_BOUND
 
+    def has_peer_caught_up(self, peer: int) -> bool:
+        """Return whether the latest inventory of `peer` lacks no announcement and no outcome."""
+        inventory = self._peer_inventories.get(peer)
+        return (
+            inventory is not None
+            and Counter(inventory.announcement_counts) >= Counter(self._registry.announcement_counts)
+            and not any(map(self._registry.is_finished, inventory.open_ids + inventory.closed_ids))
+        )
+
     def handle_round(self) -> None:
         self.cancel_obsolete_fetches()
         if self._host.get_monotonic_seconds() - self._inventory_sent_at_seconds > INVENTORY_INTERVAL_SECONDS:
