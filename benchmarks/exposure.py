@@ -27,7 +27,7 @@ from peermean.testing.simulator import create_members
 async def run_year(directory: Path, session_count: int, cost_set_count: int, lane_count: int) -> None:
     """All topics have the same lanes, and costs that differ by 10% between them."""
     roster, store = create_members(10, 8, 0)[1], Store(Database(directory), print)
-    host = NodeHost(roster, store, Scheduler(lambda: None), lambda peer, frame: None)
+    host = NodeHost(roster, store, Scheduler(lambda: None, store), lambda peer, frame: None)
     submissions = SubmissionStore(host, roster)
     spec = SessionSpec("", "", [LaneSpec(f"lane {index}", 0, 9999) for index in range(lane_count)])
     durations, errors, start_unix_seconds = [], [], time.time()

@@ -32,6 +32,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--absent", type=float, default=0.0, help="a share that also pauses for 20 s")
     parser.add_argument("--organizers", type=int, default=3, help="of several, the last cheats")
     parser.add_argument("--incidents", type=int, default=3, help="the maximum number per run")
+    parser.add_argument("--read-faults", type=int, default=0, help="further periods of read errors per run")
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     return parser.parse_args()
 
@@ -57,6 +58,7 @@ def main() -> None:
         options.absent,
         options.organizers,
         options.incidents,
+        read_fault_count=options.read_faults,
     )
     reports = []
     with multiprocessing.Pool(options.processes, configure_garbage_collector) as pool:

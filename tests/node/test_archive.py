@@ -61,6 +61,10 @@ def read_values(directory, is_verified=False):
     async def read(lost_keys):
         async with open_store(directory, lost_keys) as store:
             await store.repair_archive(is_verified)
+            with contextlib.suppress(StorageError):  # A failed read leaves the diagnosis to the next repair.
+                for key in store.list_keys("k/"):
+                    store.read(key)
+            await store.repair_archive(verifies_files=False)
             return {key: store.read(key) for key in store.list_keys("k/")}, store.list_lost_keys("")
 
     lost_keys = ()
@@ -190,7 +194,7 @@ def test_old_or_missing_file_is_rebuilt_and_two_are_corruption(tmp_path, is_miss
 def test_interrupted_rebuild_keeps_the_damaged_file(tmp_path, monkeypatch):
     async def rebuild_primary():
         async with open_store(tmp_path) as store:
-            store.archive.damaged_names.add(PRIMARY_NAME)
+            store.archive.files.damaged_names.add(PRIMARY_NAME)
             await store.repair_archive(verifies_files=False)
 
     write_archived_values(tmp_path, values := generate_values())
@@ -325,10 +329,10 @@ def test_large_archive_is_verified_weekly_and_not_after_each_start(tmp_path, mon
         )
         monkeypatch.setattr(archiver, "time", clock)
         async with open_store(tmp_path, lost_keys) as store:
-            store.archive.verify_files, node_archiver = mock.Mock(), archiver.Archiver(store)
+            store.archive.files.verify_files, node_archiver = mock.Mock(), archiver.Archiver(store)
             for _ in uptimes_seconds:
                 await node_archiver._repair_archive()
-            return store.archive.verify_files.call_count
+            return store.archive.files.verify_files.call_count
 
     write_archived_values(tmp_path, generate_values())
     assert asyncio.run(count_verifications(0, [5, 10])) == 1

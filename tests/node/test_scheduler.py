@@ -1,5 +1,6 @@
 import asyncio
 import json
+from unittest import mock
 
 import pytest
 
@@ -26,7 +27,7 @@ class JobList:
 
 def run_sources(sources, on_slice_end=lambda: None, contention=0.0):
     async def run():
-        scheduler = Scheduler(on_slice_end)
+        scheduler = Scheduler(on_slice_end, mock.Mock(write_count=0, is_stopped=False))
         scheduler.sources += sources
         scheduler.contention = contention
         scheduler.wake()

@@ -8,7 +8,8 @@ import asyncio
 import logging
 import re
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from typing import NamedTuple
 
 from peermean.crypto.hashing import compute_digest
@@ -80,12 +81,15 @@ class Archiver:
         while True:
             for _ in range(MAX_DEFERRED_PASS_COUNT):
                 await asyncio.sleep(INTERVAL_SECONDS)
+                if self._store.archive.files.needs_repair:  # Reads answer 503 meanwhile.
+                    with self._record_errors():
+                        await self._repair_archive()
                 if (
                     not is_busy()
                     or count_recent_results(self._store, list_rosters()) > MAX_BUSY_SESSION_COUNT
                 ):
                     break
-            try:
+            with self._record_errors():
                 await self._repair_archive()
                 rosters = list_rosters()
                 remaining_count = count_recent_results(self._store, rosters) - MIN_BATCH_SESSION_COUNT
@@ -93,12 +97,6 @@ class Archiver:
                     rosters, min(max(remaining_count, RETAINED_SESSION_COUNT), MAX_RETAINED_SESSION_COUNT)
                 )
                 self.error = None
-            except CorruptionError:
-                raise
-            except StorageError as error:
-                if self.error is None:
-                    logger.warning("cannot archive finished sessions", extra={"error": str(error)})
-                self.error = f"cannot archive finished sessions: {error}"
 
     async def archive_sessions(
         self, rosters: Sequence[Roster], retained_count: int = RETAINED_SESSION_COUNT
@@ -114,6 +112,17 @@ class Archiver:
                 await self._commit_values(values)
                 values, size = {}, 0
         await self._commit_values(values)
+
+    @contextmanager
+    def _record_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except CorruptionError:
+            raise
+        except StorageError as error:
+            if self.error is None:
+                logger.warning("cannot archive finished sessions", extra={"error": str(error)})
+            self.error = f"cannot archive finished sessions: {error}"
 
     async def _commit_values(self, values: dict[str, ArchivedValue]) -> None:
         """A summary enters a stored filter in the transaction in which it leaves the log."""

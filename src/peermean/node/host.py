@@ -12,6 +12,7 @@ from collections.abc import Callable
 from peermean.membership.roster import Roster
 from peermean.node.scheduler import Scheduler
 from peermean.protocol.core.host import LOCK_PREFIX
+from peermean.protocol.core.job_guard import JobGuard
 from peermean.storage.store import Store
 
 _TIMER_RESOLUTION_SECONDS = 0.0015  # libuv truncates the clock, and rounds the delay, to milliseconds.
@@ -32,6 +33,10 @@ class NodeHost:
         self._store = store
         self._scheduler = scheduler
         self._loop = asyncio.get_running_loop()
+
+    @property
+    def job_guard(self) -> JobGuard:
+        return self._scheduler.guard
 
     def write(self, key: str, value: bytes) -> None:
         self._store.write(self._get_namespace(key) + key, value)

@@ -9,6 +9,8 @@ from aiohttp.typedefs import Handler, Middleware
 
 from peermean.api.documents import ERROR_STATUSES
 from peermean.errors import PeermeanError
+from peermean.node.guarded_tasks import RESTART_MESSAGE, run_guarded
+from peermean.protocol.core.job_guard import JobGuard
 from peermean.storage.store_format import StorageError
 
 _PUBLIC_PATHS = ("/", "/health")
@@ -37,6 +39,33 @@ def create_authentication(token: str) -> Middleware:
     return authenticate
 
 
+def create_request_guard(guard: JobGuard) -> Middleware:
+    """Keep a handler that raises from committing a part of its writes. It must follow `translate_errors`."""
+
+    @web.middleware
+    async def guard_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+        async def handle_request() -> web.StreamResponse:
+            return await handler(request)
+
+        if request.path in _PUBLIC_PATHS:
+            return await handler(request)
+        return await run_guarded(guard, handle_request(), ("request", f"{request.method} {request.path}"))
+
+    return guard_request
+
+
+def create_unavailable_application() -> web.Application:
+    """Return the API of a node that cannot open its store."""
+
+    async def reject_request(request: web.Request) -> web.Response:
+        document = {"status": "storage-failure"} if request.path == "/health" else {}
+        return web.json_response(document | {"error": RESTART_MESSAGE}, status=HTTPStatus.SERVICE_UNAVAILABLE)
+
+    application = web.Application()
+    application.router.add_route("*", "/{path:.*}", reject_request)
+    return application
+
+
 @web.middleware
 async def translate_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
     """Turn every failure into a status code and `{"error": "..."}`."""
@@ -49,6 +78,8 @@ async def translate_errors(request: web.Request, handler: Handler) -> web.Stream
         return _create_error(next(statuses, HTTPStatus.INTERNAL_SERVER_ERROR), str(error))
     except StorageError as error:
         return _create_error(HTTPStatus.SERVICE_UNAVAILABLE, f"the node cannot read its disk: {error}")
+    except MemoryError:
+        return _create_error(HTTPStatus.SERVICE_UNAVAILABLE, "the node is out of memory; retry")
     except web.HTTPError as error:
         return _create_error(error.status, f"{request.method} {request.path}: {error.reason}")
     except web.HTTPException:

@@ -9,7 +9,11 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import Protocol, TypeVarTuple
+
+from peermean.protocol.core.job_guard import AbortableStore, AbortHistory, JobGuard
+from peermean.storage.store_format import StorageError
 
 MIN_SLICE_SECONDS = 0.004
 LONG_SLICE_SECONDS = 0.015
@@ -39,9 +43,13 @@ class JobSource(Protocol):
 
 
 class Scheduler:
-    """Calls `run_job` of each source in turn until none has a job, and `on_slice_end` after each slice."""
+    """Calls `run_job` of each source in turn until none has a job, and `on_slice_end` after each slice.
 
-    def __init__(self, on_slice_end: Callable[[], None]) -> None:
+    Once `store` has stopped, `guard` runs no more jobs.
+    """
+
+    def __init__(self, on_slice_end: Callable[[], None], store: AbortableStore) -> None:
+        self.guard = JobGuard(store, AbortHistory(time.monotonic), StorageError, self._record_failure)
         self.sources: list[JobSource] = []
         self.failure_count = 0
         self.slept_seconds = 0.0
@@ -61,10 +69,7 @@ class Scheduler:
         """Pass a frame, timer or storage event to an engine, and then run the jobs that it queues."""
         if not self._is_stopped:
             self.wake()
-            try:
-                callback(*arguments)
-            except Exception:
-                self._record_failure()
+            self.guard.run_job(partial(callback, *arguments), expected_errors=())
 
     def stop(self) -> None:
         """Run no more jobs or callbacks."""
@@ -120,16 +125,11 @@ class Scheduler:
         self._loop.call_soon(self._run_slice)
 
     def _run_round(self) -> bool:
-        has_run = False
-        for source in self.sources:
-            try:
-                has_run |= source.run_job()
-            except Exception:
-                # One session's defect must not stop the others.
-                self._record_failure()
-                has_run = True
-        return has_run
+        sources = [source for source in self.sources if source.has_jobs()]
+        for source in sources:
+            self.guard.run_job(source.run_job, expected_errors=())
+        return bool(sources) and not self.guard.store.is_stopped
 
-    def _record_failure(self) -> None:
+    def _record_failure(self, error: Exception) -> None:
         self.failure_count += 1
-        logger.exception("engine job failed")
+        logger.error("engine job failed", exc_info=error)

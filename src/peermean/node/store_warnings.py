@@ -22,8 +22,8 @@ def list_store_warnings(directory: Path, database: Database, store: Store) -> li
             f"the store had {database.repair_count} damaged records, which were restored from their second "
             "copies; check the disk"
         )
-    if store.archive.damaged_names or store.archive.repair_count:
-        state = "is being" if store.archive.damaged_names else "has been"
+    if store.archive.files.damaged_names or store.archive.files.repair_count:
+        state = "is being" if store.archive.files.damaged_names else "has been"
         warnings.append(f"an archive file was damaged or missing, and {state} rebuilt; check the disk")
     if database.lost_keys:
         keys = ", ".join(database.lost_keys[:MAX_LISTED_KEYS])

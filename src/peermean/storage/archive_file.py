@@ -9,7 +9,7 @@ import os
 import sqlite3
 import time
 import zlib
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
@@ -19,7 +19,7 @@ import zstandard
 from peermean.storage import session_table
 from peermean.storage.compression import Codec, Table, TabularValue
 from peermean.storage.session_table import PeriodRange, SessionFilter, SessionRow
-from peermean.storage.store_format import CorruptionError, StorageError, get_copy_count
+from peermean.storage.store_format import LAST_CHARACTER, CorruptionError, StorageError, is_replaceable
 
 SERIES_LENGTH = 64
 """Each value with a multiple of this version is compressed without a dictionary."""
@@ -35,6 +35,8 @@ _ENVIRONMENT_ERROR_CODES = (
     *(sqlite3.SQLITE_BUSY, sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_FULL, sqlite3.SQLITE_INTERRUPT),
     *(sqlite3.SQLITE_IOERR, sqlite3.SQLITE_NOMEM, sqlite3.SQLITE_PERM, sqlite3.SQLITE_PROTOCOL),
 )
+_ROSTER_PREFIX, _FINISHED_PREFIX, _EARLIER_SESSION_PREFIX = "roster/", "finished/", "archive/session/"
+"""The key of a record with a session row is a roster version's namespace and the second, or the third."""
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS records (key TEXT PRIMARY KEY, entry BLOB, checksum INTEGER) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS blobs (id INTEGER PRIMARY KEY, series INTEGER, version INTEGER, data BLOB);
@@ -64,7 +66,10 @@ _entry_decoder = msgspec.msgpack.Decoder(_Entry)
 
 @contextmanager
 def translate_sqlite_errors() -> Iterator[None]:
-    """Damage can surface as any error of SQLite or zstd, or as a column of the wrong type."""
+    """Damage can surface as any error of SQLite or zstd, or as a column of the wrong type.
+
+    SQLite reports EIO as damage too, so a CorruptionError from here is only a suspicion.
+    """
     try:
         yield
     except (
@@ -77,8 +82,12 @@ def translate_sqlite_errors() -> Iterator[None]:
         MemoryError,
     ) as error:
         code = getattr(error, "sqlite_errorcode", 0) & 0xFF
-        is_damage = not isinstance(error, OSError) and code not in _ENVIRONMENT_ERROR_CODES
-        raise (CorruptionError if is_damage else StorageError)(f"archive: {error}") from error
+        is_damage = not (
+            isinstance(error, OSError | MemoryError)
+            or code in _ENVIRONMENT_ERROR_CODES
+            or (isinstance(error, zstandard.ZstdError) and "memory" in str(error))
+        )
+        raise (CorruptionError if is_damage else StorageError)(f"archive: {error!r}") from error
 
 
 class ArchiveFile:
@@ -87,12 +96,12 @@ class ArchiveFile:
     A mirror has only the key of a replaceable value.
     """
 
-    def __init__(self, path: Path, is_mirror: bool) -> None:
+    def __init__(self, path: Path, is_mirror: bool, options: str = "mode=rw") -> None:
         self._is_mirror = is_mirror
         self._read_codec = Codec(_CACHED_BLOB_COUNT)
         with translate_sqlite_errors():
             self._connection = sqlite3.connect(
-                f"{path.absolute().as_uri()}?mode=rw", uri=True, check_same_thread=False
+                f"{path.absolute().as_uri()}?{options}", uri=True, check_same_thread=False
             )
             try:
                 self._connection.executescript(
@@ -113,6 +122,14 @@ class ArchiveFile:
                 f"BEGIN; {_SCHEMA} {session_table.SCHEMA} COMMIT; PRAGMA journal_mode = WAL;"
             )
         return file
+
+    @classmethod
+    def open_immutable(cls, path: Path, is_mirror: bool) -> "ArchiveFile":
+        """Open a file that nobody writes to. Unlike the constructor, this needs no free space on the disk."""
+        with translate_sqlite_errors(), suppress(FileNotFoundError):
+            if Path(f"{path}-wal").stat().st_size:
+                raise StorageError(f"archive: {path.name} has an incomplete commit, which needs free space")
+        return cls(path, is_mirror, "mode=ro&immutable=1")
 
     def close(self) -> None:
         self._connection.close()
@@ -157,6 +174,21 @@ class ArchiveFile:
         with translate_sqlite_errors():
             return session_table.select_period_rows(self._connection, query)
 
+    def filter_recorded_rows(self, rows: Iterable[SessionRow]) -> list[SessionRow]:
+        """Return those of `rows` that equal the row in their session's checksummed record."""
+        prefixes, first_key = [_EARLIER_SESSION_PREFIX], _ROSTER_PREFIX
+        while keys := self.list_keys(first_key, _ROSTER_PREFIX + LAST_CHARACTER, limit=1):
+            namespace = "/".join(keys[0].split("/")[:2])
+            prefixes.append(f"{namespace}/{_FINISHED_PREFIX}")
+            first_key = f"{namespace}/{LAST_CHARACTER}"
+        with translate_sqlite_errors():
+            return [
+                row
+                for row in rows
+                for prefix in (prefixes if isinstance(row.id, bytes) else ())
+                if (entry := self._read_entry(prefix + row.id.hex())) and entry.session == row
+            ]
+
     def count_sessions(self) -> dict[str, int]:
         with translate_sqlite_errors():
             return session_table.count_rows(self._connection)
@@ -179,8 +211,9 @@ class ArchiveFile:
             if self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]:
                 raise StorageError("archive: a long read, such as a backup, delays the checkpoint")
 
-    def verify_content(self) -> None:
-        connection = self._connection
+    def verify_content(self) -> list[str]:
+        """Return the keys that lack the value that this file should have, because a rebuild found none."""
+        connection, keys_without_value = self._connection, []
         with translate_sqlite_errors(), _throttle_queries(connection):
             if connection.execute("PRAGMA integrity_check(1)").fetchone() != ("ok",):
                 raise CorruptionError("the archive fails SQLite's integrity check")
@@ -188,9 +221,12 @@ class ArchiveFile:
                 _verify_blob(data)
             for key, entry, checksum in connection.execute("SELECT key, entry, checksum FROM records"):
                 _verify_record(key, entry, checksum)
-                row = _entry_decoder.decode(entry).session
-                if row is not None and not session_table.has_row(connection, row):
+                record = _entry_decoder.decode(entry)
+                if record.session is not None and not session_table.has_row(connection, record.session):
                     raise CorruptionError(f"the session table lacks the row of key {key!r}")
+                if record.content is None and not (self._is_mirror and is_replaceable(key)):
+                    keys_without_value.append(key)
+        return keys_without_value
 
     def copy_to(self, path: Path) -> None:
         """Copy one committed state, while another process may write."""
@@ -221,7 +257,7 @@ class ArchiveFile:
     def _insert_record(self, codec: Codec, key: str, item: ArchivedValue) -> None:
         content: bytes | int | None = item.value
         value_checksum = 0
-        if self._is_mirror and get_copy_count(key) == 1:
+        if self._is_mirror and is_replaceable(key):
             content = None
         elif item.value is not None and len(item.value) > MAX_INLINE_SIZE:
             content = self._insert_blob(codec, TabularValue(item.value, item.tables), item.series)

@@ -7,7 +7,7 @@ from contextlib import closing
 from pathlib import Path
 
 from peermean.documents import sync_directory
-from peermean.storage.archive_file import ArchiveFile
+from peermean.storage.archive_file import ArchiveFile, remove_file
 from peermean.storage.database import DATABASE_FILE_NAME, Database, translate_os_errors
 from peermean.storage.store_format import (
     ARCHIVE_FILE_NAMES,
@@ -16,6 +16,7 @@ from peermean.storage.store_format import (
     CorruptionError,
     DamagedValueError,
     Entry,
+    StorageError,
     ValueLocation,
     read_headers,
     read_log,
@@ -41,13 +42,25 @@ def back_up_store(directory: Path, output_file: Path) -> None:
                 for name in ARCHIVE_FILE_NAMES:
                     if (directory / name).exists():
                         member_path.unlink()
-                        with closing(ArchiveFile(directory / name, is_mirror=False)) as file:
-                            file.copy_to(member_path)
+                        _copy_archive_file(directory / name, member_path)
                         backup.add(member_path, name)
             output.flush()
             os.fsync(output.fileno())
         tar_path.replace(output_file)
         sync_directory(output_file.parent)
+
+
+def _copy_archive_file(path: Path, output_file: Path) -> None:
+    try:
+        with closing(ArchiveFile(path, is_mirror=False)) as file:
+            file.copy_to(output_file)
+    except StorageError:  # On a full disk, SQLite cannot create the index of its write-ahead log.
+        modified_at = path.stat().st_mtime_ns
+        remove_file(output_file)
+        with closing(ArchiveFile.open_immutable(path, is_mirror=False)) as file:
+            file.copy_to(output_file)
+        if path.stat().st_mtime_ns != modified_at:
+            raise
 
 
 def back_up_database(directory: Path, output_file: Path) -> None:

@@ -10,8 +10,9 @@ Opening checks the whole file, and restores each damaged copy from the other. `s
 import fcntl
 import logging
 import os
+import time
 from collections.abc import Iterator, Mapping
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -41,6 +42,7 @@ from peermean.storage.store_format import (
     encode_record,
     encrypt_value,
     get_copy_count,
+    is_replaceable,
     read_copies,
     read_headers,
     read_log,
@@ -54,6 +56,8 @@ MAX_LOG_SLACK = 3
 """Opening reads the whole log, so a checkpoint replaces one that is this many times too large."""
 MAX_WRITE_BUFFER_BYTES = 2**20
 """Adjacent values share a write up to this size. Only one write's ciphertext is in memory."""
+READ_ATTEMPT_COUNT = 5
+READ_RETRY_DELAY_SECONDS = 0.1
 
 _LargeValue = tuple[str, bytes, ValueLocation]
 _Write = tuple[int, bytes | list[_LargeValue]]
@@ -68,8 +72,8 @@ _sync_data = getattr(os, "fdatasync", os.fsync)  # macOS has no fdatasync.
 def translate_os_errors() -> Iterator[None]:
     try:
         yield
-    except OSError as error:
-        raise StorageError(str(error)) from error
+    except (OSError, MemoryError) as error:
+        raise StorageError(str(error) or "out of memory") from error
 
 
 class _PageAllocator:
@@ -134,15 +138,19 @@ class Database:
         """Each group must be durable before the next is written."""
 
     def read(self, key: str) -> bytes | None:
-        """Return the value of `key`, and repair a damaged copy. Raise DamagedValueError if none is intact."""
+        """Return the value of `key`, and rewrite a damaged or unreadable copy.
+
+        Raise DamagedValueError if all copies are damaged, and StorageError if an unread one may be intact.
+        """
         entry = self._index.get(key)
         if not isinstance(entry, ValueLocation):
             return entry
         with translate_os_errors():
             copies = read_copies(self._descriptor, entry)
             value, ciphertext = decrypt_value(key, entry, copies)
-            if copies.count(ciphertext) < len(copies):
-                for offset, _ in entry.extent.split_copies(entry.copy_count):
+        for copy, (offset, _) in zip(copies, entry.extent.split_copies(entry.copy_count), strict=True):
+            if copy != ciphertext:
+                with suppress(OSError):  # The next read tries again.
                     _write_data(self._descriptor, offset, ciphertext)
                 self.repair_count += 1
                 logger.warning("restored a damaged copy of a stored value", extra={"key": key})
@@ -213,11 +221,19 @@ class Database:
         return header, log.index
 
     def _is_value_lost(self, key: str) -> bool:
-        try:
-            self.read(key)
-        except DamagedValueError:
-            return True
-        return False
+        """A bad sector must not prevent every start, so a replaceable value that stays unreadable is lost."""
+        for _ in range(READ_ATTEMPT_COUNT):
+            try:
+                self.read(key)
+                return False
+            except DamagedValueError:
+                return True
+            except StorageError as error:
+                if not is_replaceable(key) or not isinstance(error.__cause__, OSError):
+                    raise
+            time.sleep(READ_RETRY_DELAY_SECONDS)
+            read_headers(self._descriptor)  # It raises StorageError if the whole disk fails.
+        return True
 
     def _encode_values(self, values: Mapping[str, Entry | None]) -> tuple[Changes, list[_Write]]:
         """Return the entries of `values`, and one write for each run of adjacent large values."""

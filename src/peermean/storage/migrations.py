@@ -44,7 +44,7 @@ def open_database(directory: Path, lost_keys: Sequence[str] = ()) -> Database:
         if path.exists():
             lock_directory(directory, resources)
             descriptor = resources.enter_context(path.open("rb")).fileno()
-            if os.pread(descriptor, len(_TAR_MAGIC), _TAR_MAGIC_OFFSET) == _TAR_MAGIC:
+            if _is_backup(descriptor):
                 _unpack_backup(directory)
             elif _needs_copy(descriptor):
                 _replace_with_copy(directory)
@@ -55,10 +55,21 @@ def open_database(directory: Path, lost_keys: Sequence[str] = ()) -> Database:
             quarantine_database(directory)  # A new store would overwrite this archive.
     database = Database(directory)
     if lost_keys := sorted(set(lost_keys).difference(database.list_keys())):
-        database.stage_transaction(dict.fromkeys(lost_keys, LOST_VALUE))
-        database.commit()
+        with ExitStack() as resources:
+            resources.callback(database.close)
+            database.stage_transaction(dict.fromkeys(lost_keys, LOST_VALUE))
+            database.commit()
+            resources.pop_all()
         database.lost_keys += lost_keys
     return database
+
+
+def _is_backup(descriptor: int) -> bool:
+    try:
+        return os.pread(descriptor, len(_TAR_MAGIC), _TAR_MAGIC_OFFSET) == _TAR_MAGIC
+    except OSError:
+        read_headers(descriptor)  # Only a store has a header in its second page.
+        return False
 
 
 def _needs_copy(descriptor: int) -> bool:

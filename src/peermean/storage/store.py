@@ -6,8 +6,9 @@ event loop callbacks, so the writes of one callback are atomic. A checkpoint fol
 CHECKPOINT_DELAY_SECONDS. It commits the writes that nobody waits for, and erases deleted values.
 
 After a failed commit, nothing is acknowledged and `error` is set until a retry of the same writes succeeds.
-Damage that a read cannot repair is final for this object: `on_corruption` is called, and it commits and
-acknowledges nothing more. The next one lists the key in `list_lost_keys`, and reads it as absent.
+A read that fails raises StorageError and changes nothing. Proven damage that has no repair is final for
+this object: `on_corruption` is called, and as after `abort`, it commits and acknowledges nothing more. The
+next one lists the key in `list_lost_keys`, and reads it as absent.
 
 `archive_values` moves values from the log into the archive, where they need no memory and no checkpoint. All
 methods cover both tiers. The log takes precedence, and has a tombstone for each deleted key of the archive.
@@ -16,6 +17,7 @@ methods cover both tiers. The log takes precedence, and has a tombstone for each
 import asyncio
 import contextlib
 import logging
+import time
 from bisect import bisect_left, insort
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
@@ -29,7 +31,14 @@ from peermean.errors import ConflictError
 from peermean.storage.archive import Archive
 from peermean.storage.archive_file import ArchivedValue
 from peermean.storage.database import DATABASE_FILE_NAME, Database
-from peermean.storage.store_format import LAST_CHARACTER, CorruptionError, DamagedValueError, StorageError
+from peermean.storage.store_format import (
+    LAST_CHARACTER,
+    UNREADABLE_TIMEOUT_SECONDS,
+    CorruptionError,
+    DamagedValueError,
+    StorageError,
+    is_replaceable,
+)
 
 NEW_MEMBER_KEY = "node/new-member"
 """Present from the creation of a member until its first roster. It tells a new disk from a lost one."""
@@ -71,6 +80,10 @@ class Store:
 
     def __init__(self, database: Database, on_corruption: Callable[[CorruptionError], None]) -> None:
         self.error: str | None = None
+        self.write_count = 0
+        """The number of calls that have changed a key."""
+        self.stop_event = asyncio.Event()
+        """Set once nothing more may commit: after `abort`, corruption, or a failed commit in `close`."""
         self.commit_count = 0
         self.bytes_written = 0
         self._database = database
@@ -79,6 +92,7 @@ class Store:
         self._keys = database.list_keys()
         """Sorted, with the changes of both batches and with `_lost_keys`."""
         self._lost_keys = set(database.lost_keys)
+        self._unreadable_since_seconds: dict[str, float] = {}
         try:
             self.archive = Archive(database.path.parent, int(database.read(_GENERATION_KEY) or 0))
         except StorageError:
@@ -95,14 +109,23 @@ class Store:
         """Clear from a commit request until no write, retry or further request remains."""
         self._idle_event.set()
         self._checkpoint_timer: asyncio.TimerHandle | None = None
-        self._is_closing = False
-        self._is_stopped = False
-        """Whether nothing more may be committed: after corruption, or a failed commit in `close`."""
+        self._is_closing = self._is_corrupt = False
         self._commit_requests: SimpleQueue[bool] = SimpleQueue()
         """False ends the writer thread."""
         Thread(target=self._run_writer, name="store", daemon=True).start()
 
+    @property
+    def is_stopped(self) -> bool:
+        return self.stop_event.is_set()
+
+    def abort(self) -> None:
+        """Discard the queued batch, which holds all writes of the running callback, and every later one."""
+        if not self.is_stopped:
+            self.error = "the node restarts from its last commit"
+            self.stop_event.set()
+
     def write(self, key: str, value: bytes) -> None:
+        self.write_count += 1
         self._lost_keys.discard(key)
         self._unchanged_keys.discard(key)
         self._queued.values[key] = value
@@ -115,6 +138,7 @@ class Store:
         archived_keys = self._list_archived_keys(prefix)
         key_range = self._find_key_range(prefix)
         keys = self._keys[key_range]
+        self.write_count += bool(keys)
         self._queued.values.update(dict.fromkeys(keys))
         self._lost_keys.difference_update(keys)
         self._unchanged_keys.difference_update(keys)
@@ -131,11 +155,11 @@ class Store:
                 if (value := batch.values[key]) is not None:
                     return value
                 break
-        with self._report_errors():
-            if self.has_recent_key(key):
-                return self._database.read(key)
-            is_archived = self.archive.generation and self._is_archive_visible(key)
-            return self.archive.read_value(key) if is_archived else None
+        if self.has_recent_key(key):
+            with self._report_errors():
+                return self._read_log_value(key)
+        is_archived = self.archive.generation and self._is_archive_visible(key)
+        return self.archive.read_value(key) if is_archived else None
 
     def list_keys(self, prefix: str) -> list[str]:
         if not (archived_keys := self._list_archived_keys(prefix)):
@@ -187,32 +211,61 @@ class Store:
         self.write(_GENERATION_KEY, b"%d" % self.archive.generation)
 
     async def repair_archive(self, verifies_files: bool) -> None:
-        """Rebuild the archive's damaged files. Lost values are reported as by `read`."""
-        with self._report_errors():
-            if verifies_files and self.archive.generation:
-                with contextlib.suppress(CorruptionError):  # The damage of the two files may not overlap.
-                    await self._run_on_worker(self.archive.verify_files)
-            if self.archive.damaged_names:
-                keys = await self._run_on_worker(self.archive.rebuild_files)
-                if keys := list(filter(self._is_archive_visible, keys)):
-                    raise DamagedValueError(f"{len(keys)} archived values are damaged", keys)
+        """Diagnose the failed reads, and rebuild damaged files. Lost values are reported as by `read`."""
+        files = self.archive.files
+        if not self.archive.generation:
+            return
+        if is_verified := verifies_files or files.needs_verification:
+            await self._run_on_worker(files.verify_files)
+        await self._run_on_worker(files.diagnose_failures)
+        await self._run_on_worker(files.rebuild_files)
+        await self.diagnose_archive_reads()
+        if is_verified:
+            files.remove_unverified_marker()
+
+    async def diagnose_archive_reads(self) -> None:
+        """Report proven damage as `read` does. Raise StorageError if the archive is still unreadable."""
+        files = self.archive.files
+        if files.failed_queries or files.unreadable_keys:
+            await self._run_on_worker(files.diagnose_failures)
+            keys = set(files.unreadable_keys)
+            visible_keys = list(filter(self._is_archive_visible, keys))
+            lost_keys = await self._run_on_worker(lambda: files.find_lost_keys(visible_keys))
+            files.unreadable_keys.difference_update(keys)
+            if lost_keys:
+                with self._report_errors():
+                    raise DamagedValueError(f"{len(lost_keys)} archived values are damaged", lost_keys)
 
     async def close(self) -> None:
         """Commit what is queued, if the disk allows it, and close the database."""
         self._is_closing = True
         worker_exit = asyncio.create_task(asyncio.to_thread(self._archive_worker.shutdown))
         while not worker_exit.done():
-            self.archive.interrupt_worker()
+            self.archive.files.interrupt_worker()
             await asyncio.wait([worker_exit], timeout=0.05)
         self._request_checkpoint()
         await self._idle_event.wait()
         self._cancel_checkpoint_timer()
         self._commit_requests.put(False)
-        self.archive.close()
+        self.archive.files.close()
         self._database.close()
 
     async def _run_on_worker(self, function: Callable[[], T]) -> T:
-        return await self._loop.run_in_executor(self._archive_worker, function)
+        with self._report_errors():
+            return await self._loop.run_in_executor(self._archive_worker, function)
+
+    def _read_log_value(self, key: str) -> bytes | None:
+        """The next opening decides whether a replaceable value that stays unreadable is lost."""
+        try:
+            value = self._database.read(key)
+        except StorageError as error:
+            now_seconds = time.monotonic()
+            elapsed_seconds = now_seconds - self._unreadable_since_seconds.setdefault(key, now_seconds)
+            if is_replaceable(key) and elapsed_seconds > UNREADABLE_TIMEOUT_SECONDS:
+                raise DamagedValueError(f"the value of key {key!r} stays unreadable: {error}") from error
+            raise
+        self._unreadable_since_seconds.pop(key, None)
+        return value
 
     @contextlib.contextmanager
     def _report_errors(self) -> Iterator[None]:
@@ -227,8 +280,7 @@ class Store:
         return not self.has_recent_key(key) and not self.has_recent_key(_TOMBSTONE_PREFIX + key)
 
     def _list_archived_keys(self, prefix: str) -> set[str]:
-        with self._report_errors():
-            return self.archive.list_keys(prefix) if self.archive.generation else set()
+        return self.archive.list_keys(prefix) if self.archive.generation else set()
 
     def _delete_recent_key(self, key: str) -> None:
         if self.has_recent_key(key):
@@ -260,12 +312,17 @@ class Store:
     def _start_commit(self) -> None:
         """Commit the queued batch, or become idle if nobody waits for it."""
         batch = self._queued
-        if self._is_stopped or not (batch.callbacks or batch.is_checkpoint):
+        if self.is_stopped or not (batch.callbacks or batch.is_checkpoint):
             self._idle_event.set()
             return
         self._committing, self._queued = batch, _Batch()
         if batch.needs_commit:
-            self._database.stage_transaction(batch.values, batch.is_checkpoint)
+            try:
+                self._database.stage_transaction(batch.values, batch.is_checkpoint)
+            except Exception:
+                self.abort()
+                self._idle_event.set()
+                raise
             self._commit_requests.put(True)
         else:
             self._finish_commit()
@@ -284,13 +341,13 @@ class Store:
         batch, self._committing = self._committing, _Batch()
         self.commit_count += batch.needs_commit
         self.bytes_written += sum(map(len, filter(None, batch.values.values())))
-        if self.error is not None and not self._is_stopped:
+        if self.error is not None and not self.is_stopped:
             logger.info("store writes again")
             self.error = None
         self._loop.call_soon(self._start_commit)
         for callback in batch.callbacks:
-            if self._is_stopped:
-                return  # A read has found corruption, so the node restarts as after a crash.
+            if self.is_stopped:
+                return  # The store has stopped, so the node restarts as after a crash.
             try:
                 callback()
             except Exception:
@@ -299,18 +356,19 @@ class Store:
     def _handle_write_failure(self, error: StorageError) -> None:
         if isinstance(error, CorruptionError):
             self._report_corruption(error)
-        elif not self._is_stopped:
+        elif not self.is_stopped:
             if self.error is None:
                 logger.error("store cannot write", extra={"error": str(error)})
             self.error = str(error)
-        if self._is_closing or self._is_stopped:
-            self._is_stopped = True
+        if self._is_closing or self.is_stopped:
+            self.stop_event.set()
             self._idle_event.set()
         else:
             self._loop.call_later(RETRY_DELAY_SECONDS, self._commit_requests.put, True)
 
     def _report_corruption(self, error: CorruptionError) -> None:
         self.error = f"the store is corrupt: {error}"
-        if not self._is_stopped:
-            self._is_stopped = True
+        self.stop_event.set()
+        if not self._is_corrupt:
+            self._is_corrupt = True
             self._on_corruption(error)

@@ -17,6 +17,7 @@ import os
 import struct
 import zlib
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import NamedTuple, TypeAlias
 
 import msgspec
@@ -36,6 +37,8 @@ MARKER_SIZE = 16
 TAG_SIZE = 16
 REPLACEABLE_KEY_SEGMENTS = frozenset({"scratch", "outcome", "record", "figures"})
 """Most bytes are under such keys. Peers resupply outcomes and histories, and the others are dispensable."""
+UNREADABLE_TIMEOUT_SECONDS = 60.0
+"""A replaceable value that fails every read for this long, on a disk that is otherwise readable, is lost."""
 
 _HEADER_MARKER = b"peermean store\n\0"
 _RECORD_PREFIX = struct.Struct(f"<{MARKER_SIZE}sII")  # The marker, and the payload's size and CRC-32.
@@ -114,15 +117,19 @@ class Log(msgspec.Struct, frozen=True):
     content: bytes
     """The valid records, each from a copy in which it is intact."""
     has_damaged_copy: bool
-    """Whether a copy differs from `content` below the header's `durable_log_size`."""
+    """Whether a copy is unreadable, or differs from `content` below the header's `durable_log_size`."""
 
 
 def round_to_pages(size: int) -> int:
     return size + -size % PAGE_SIZE
 
 
+def is_replaceable(key: str) -> bool:
+    return not REPLACEABLE_KEY_SEGMENTS.isdisjoint(key.split("/"))
+
+
 def get_copy_count(key: str) -> int:
-    return COPY_COUNT if REPLACEABLE_KEY_SEGMENTS.isdisjoint(key.split("/")) else 1
+    return 1 if is_replaceable(key) else COPY_COUNT
 
 
 def encode_record(marker: bytes, content: object) -> bytes:
@@ -144,19 +151,37 @@ def encrypt_value(key: str, value: bytes, cipher_key: bytes, output: memoryview)
     AESGCM(cipher_key).encrypt_into(_NONCE, value, key.encode(), output)
 
 
-def read_copies(descriptor: int, location: ValueLocation) -> list[bytes]:
+def _read_copy(descriptor: int, offset: int, size: int) -> bytes | OSError:
+    """A short read can precede an I/O error, so only an empty one is the end of the file."""
+    data = b""
+    try:
+        while len(data) < size and (chunk := os.pread(descriptor, size - len(data), offset + len(data))):
+            data += chunk
+    except OSError as error:
+        return error
+    return data
+
+
+def _raise_read_error(copies: Sequence[bytes | OSError]) -> None:
+    """Call it before reporting damage, because a copy that could not be read may be intact."""
+    for copy in copies:
+        if isinstance(copy, OSError):
+            raise StorageError(str(copy)) from copy
+
+
+def read_copies(descriptor: int, location: ValueLocation) -> list[bytes | OSError]:
     stride = round_to_pages(location.size)
     offsets = (location.offset + index * stride for index in range(location.copy_count))
-    return [os.pread(descriptor, location.size, offset) for offset in offsets]
+    return [_read_copy(descriptor, offset, location.size) for offset in offsets]
 
 
-def decrypt_value(key: str, location: ValueLocation, copies: list[bytes]) -> tuple[bytes, bytes]:
-    """Return the value and its first intact copy, or raise DamagedValueError."""
+def decrypt_value(key: str, location: ValueLocation, copies: list[bytes | OSError]) -> tuple[bytes, bytes]:
+    """Return the value and its first intact copy. Raise DamagedValueError only if all copies were read."""
     for ciphertext in copies:
-        try:
-            return AESGCM(location.cipher_key).decrypt(_NONCE, ciphertext, key.encode()), ciphertext
-        except InvalidTag:
-            continue
+        if isinstance(ciphertext, bytes):
+            with suppress(InvalidTag):
+                return AESGCM(location.cipher_key).decrypt(_NONCE, ciphertext, key.encode()), ciphertext
+    _raise_read_error(copies)
     raise DamagedValueError(f"the value of key {key!r} fails its integrity check")
 
 
@@ -167,8 +192,9 @@ def read_value(descriptor: int, key: str, entry: Entry) -> bytes:
 def read_headers(descriptor: int) -> list[Header]:
     """Return the intact copies. After a crash they can differ, and each describes a valid state."""
     headers = []
-    for offset, size in HEADER_EXTENT.split_copies():
-        payload = _decode_record(os.pread(descriptor, size, offset), 0, _HEADER_MARKER)
+    copies = [_read_copy(descriptor, *extent) for extent in HEADER_EXTENT.split_copies()]
+    for copy in copies:
+        payload = _decode_record(copy, 0, _HEADER_MARKER) if isinstance(copy, bytes) else None
         if payload is None:
             continue
         version, header = msgspec.msgpack.decode(payload, type=tuple[int, msgspec.Raw])
@@ -178,6 +204,7 @@ def read_headers(descriptor: int) -> list[Header]:
             )
         headers.append(msgspec.msgpack.decode(header, type=Header))
     if not headers:
+        _raise_read_error(copies)
         raise CorruptionError("the header fails its integrity check")
     return headers
 
@@ -185,7 +212,8 @@ def read_headers(descriptor: int) -> list[Header]:
 def read_log(descriptor: int, header: Header) -> Log:
     """Replay the log, without its last transaction if a crash left that one incomplete."""
     extents = header.log.split_copies(header.copy_count)
-    copies = [os.pread(descriptor, size, offset) for offset, size in extents]
+    results = [_read_copy(descriptor, *extent) for extent in extents]
+    copies = [result for result in results if isinstance(result, bytes)]
     transactions: list[Changes] = []
     content = bytearray()
     while record := _find_record(copies, len(content), header.marker):
@@ -195,6 +223,7 @@ def read_log(descriptor: int, header: Header) -> Log:
     # A record is written once the previous one is durable, so a crash can tear only the last.
     has_later_record = any(copy.find(header.marker, end + 1) >= 0 for copy in copies)
     if not transactions or len(copies[0]) < extents[0].size or end < durable_size or has_later_record:
+        _raise_read_error(results)
         raise CorruptionError(f"the log is damaged after {len(transactions)} records")
     # Format version 1 synchronized a record together with its values. Version 2 writes it after them.
     may_be_torn = header.copy_count == 1 and len(transactions) > 1 and end > durable_size
@@ -204,7 +233,8 @@ def read_log(descriptor: int, header: Header) -> Log:
     return Log(
         {key: entry for key, entry in entries.items() if entry is not None},
         bytes(content),
-        has_damaged_copy=any(copy[:durable_size] != content[:durable_size] for copy in copies),
+        has_damaged_copy=len(copies) < len(results)
+        or any(copy[:durable_size] != content[:durable_size] for copy in copies),
     )
 
 

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import cache, lru_cache, partial
 
+from peermean.storage.store_format import StorageError
 from peermean.testing.engine_adapter import FRAME_TYPE_NAMES, describe_frame, list_consensus_ids
 from peermean.testing.fault_schedule import Fault, Incident, draw_log_uniform
 from peermean.testing.history import History
@@ -18,6 +19,7 @@ MAX_CLOCK_SKEW_SECONDS = 900.0
 RESTART_CHECK_SECONDS = 0.05
 DOWNTIME_RANGE_SECONDS = (0.001, 0.5)
 MAX_OCCURRENCE = 4
+READ_ERROR_PROBABILITY_RANGE = (0.001, 1.0)
 
 _IDENTIFIER_PATTERN = re.compile(r"[0-9a-f]{16,}|\d+")
 
@@ -74,6 +76,7 @@ class FaultInjector:
             "clock skew": partial(self._apply_setting, "clock_skew_seconds", -MAX_CLOCK_SKEW_SECONDS),
             "slow disk": partial(self._apply_setting, "max_commit_seconds", 0.5),
             "slow processor": partial(self._apply_setting, "max_job_seconds", 0.01),
+            "read errors": self._apply_read_errors,
             "empty disk": self._apply_disk_loss,
             "old disk": self._apply_disk_loss,
         }
@@ -122,6 +125,7 @@ class FaultInjector:
         self.departed_members.update(fault.members)
         for member in fault.members:
             self._history.record_departure(member)
+            self._simulation.nodes[member].restarts_after_abort = False
         return self._apply_crash(fault)
 
     def _apply_disk_loss(self, fault: Fault) -> Callback:
@@ -167,6 +171,22 @@ class FaultInjector:
 
         simulation.commit_listeners.append(handle_commit)
         return partial(simulation.commit_listeners.remove, handle_commit)
+
+    def _apply_read_errors(self, fault: Fault) -> Callback:
+        simulation = self._simulation
+        probability = draw_log_uniform(simulation.random, *READ_ERROR_PROBABILITY_RANGE)
+
+        def fail_read(operation: str, key: str) -> None:
+            if operation != "write" and simulation.random.random() < probability:
+                raise StorageError(f"injected error at the {operation} of key {key!r}")
+
+        def end_fault() -> None:
+            for member in fault.members:
+                simulation.nodes[member].access_listeners.remove(fail_read)
+
+        for member in fault.members:
+            simulation.nodes[member].access_listeners.append(fail_read)
+        return end_fault
 
     def _apply_delay(self, fault: Fault) -> Callback:
         self._simulation.delay_frames(self._create_frame_filter(fault), fault.duration_seconds)

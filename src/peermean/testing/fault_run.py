@@ -34,6 +34,7 @@ from peermean.testing.fault_schedule import (
     draw_log_uniform,
     plan_faults,
     plan_incident,
+    plan_read_errors,
 )
 from peermean.testing.frame_recorder import FrameRecorder
 from peermean.testing.freight import Market, generate_market
@@ -85,6 +86,8 @@ class RunOptions:
     max_incident_count: int = 3
     large_alliance_share: float = 0.5
     """In this share of the runs, the size thresholds are so low that the code for large alliances runs."""
+    read_fault_count: int = 0
+    """The number of further faults, during each of which a share of some members' reads fails."""
 
 
 DEFAULT_OPTIONS = RunOptions()
@@ -184,6 +187,8 @@ class FaultRun:
         if absent_count := round(options.absent_share * member_count):
             absent_members = tuple(generator.sample(range(1, member_count), absent_count))
             self.faults.append(Fault("pause", absent_members, 0.9, ABSENCE_SECONDS))
+        for _ in range(options.read_fault_count):
+            self.faults.append(plan_read_errors(generator, member_count, self._draw_start()))
 
     def run(self) -> RunReport:
         with use_large_alliance_paths() if self.has_large_alliance_paths else contextlib.nullcontext():
@@ -352,6 +357,7 @@ class FaultRun:
                 history = "with" if result["history_session"] else "without"
                 counters[f"result: {session.spec.mode} {history} history"] += 1
                 counters["published lanes"] += int(find_published_lanes(result["lanes"]).sum())
+        counters["aborted runs"] = sum(node.abort_count for node in self.simulation.nodes)
         counters["recorded votes"] = self._recorder.vote_count
         counters["recorded decisions"] = self.history.count_decisions()
         return counters

@@ -88,6 +88,11 @@ def plan_faults(
     return sorted(faults, key=lambda fault: fault.start_seconds)
 
 
+def plan_read_errors(generator: random.Random, member_count: int, start_seconds: float) -> Fault:
+    duration_seconds = draw_log_uniform(generator, *DURATION_RANGE_SECONDS)
+    return Fault("read errors", _draw_members(generator, member_count), start_seconds, duration_seconds)
+
+
 def plan_incident(
     generator: random.Random, member_count: int, damaged_members: Sequence[int], record_kinds: Sequence[str]
 ) -> Incident:

@@ -13,12 +13,15 @@ from typing import Protocol
 
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
+from peermean.protocol.core.job_guard import AbortHistory, JobGuard
 from peermean.protocol.engine.engine import Engine
 from peermean.protocol.liveness.rollback_detector import GENESIS_RECORDS
+from peermean.storage.store_format import StorageError
 from peermean.testing.resources import Machine, Resources
 
 Callback = Callable[[], object]
 UNIX_EPOCH_SECONDS = 1_800_000_000.0
+RESTART_DELAY_SECONDS = 0.05
 
 DAMAGED_VALUE = b"damaged value"
 """On a `SimulatedNode.disk`, a value that fails its integrity check at the next start."""
@@ -51,6 +54,9 @@ class SimulatedHost:
         """Those that wait for a processor, each with the frame that it delivers."""
         self.unsent_frames: list[tuple[int, bytes]] = []
         """They leave once the processor time of the running step has passed."""
+        self.write_count = 0
+        self.is_stopped = False
+        self.job_guard = JobGuard(self, node.abort_history, StorageError, self._handle_failure)
         self._simulation = simulation
         self._node = node
         self._records = {key: value for key, value in node.disk.items() if value != DAMAGED_VALUE}
@@ -59,6 +65,13 @@ class SimulatedHost:
         self._waiters: list[Callback] = []
         self._is_committing = False
 
+    def abort(self) -> None:
+        self.is_stopped = True
+        if self._node.host is self:
+            self._node.abort_count += 1
+            self._simulation.crash(self._node.index)
+            self._simulation.call_later(RESTART_DELAY_SECONDS, partial(self._node.resume_after_abort, self))
+
     def send_frame(self, peer: int, frame: bytes) -> None:
         if self._node.machine is None:
             self._simulation.transmit(self._node.index, peer, frame)
@@ -66,23 +79,28 @@ class SimulatedHost:
             self.unsent_frames.append((peer, frame))
 
     def write(self, key: str, value: bytes) -> None:
+        self.write_count += 1
         self._lost_keys.discard(key)
         self._records[key] = self._changes[key] = bytes(value)
         for listener in self._simulation.write_listeners:
             listener(self._node.index, key)
         self._schedule_commit()
+        self._node.check_access("write", key)
 
     def delete_prefix(self, prefix: str) -> None:
         for key in self.list_keys(prefix) + self.list_lost_keys(prefix):
+            self.write_count += 1
             self._records.pop(key, None)
             self._lost_keys.discard(key)
             self._changes[key] = None
         self._schedule_commit()
 
     def read(self, key: str) -> bytes | None:
+        self._node.check_access("read", key)
         return self._records.get(key)
 
     def list_keys(self, prefix: str) -> list[str]:
+        self._node.check_access("list", prefix)
         return sorted(key for key in self._records if key.startswith(prefix))
 
     def list_recent_keys(self, prefix: str) -> list[str]:
@@ -107,6 +125,10 @@ class SimulatedHost:
     def generate_random_bytes(self, size: int) -> bytes:
         return self._simulation.random.randbytes(size)
 
+    def _handle_failure(self, error: Exception) -> None:
+        if not self.is_stopped and not isinstance(error, self._node.tolerated_errors):
+            raise error
+
     def _schedule_commit(self) -> None:
         if not self._is_committing:
             self._is_committing = True
@@ -128,7 +150,7 @@ class SimulatedHost:
             listener(node.index, written_keys)
         if node.host is self:
             for waiter in waiters:
-                waiter()
+                self.job_guard.run_job(waiter, expected_errors=())
 
 
 class SimulatedNode:
@@ -146,6 +168,13 @@ class SimulatedNode:
         """If positive, jobs take time, so frames, timers and commits interleave with them."""
         self.commits_until_crash: int | None = None
         """If set, the member crashes during that many commits from now, and loses the commit."""
+        self.access_listeners: list[Callable[[str, str], None]] = []
+        """Called with the operation and the key before a job's read, and after its write. They may raise."""
+        self.tolerated_errors: tuple[type[Exception], ...] = (StorageError,)
+        """The `JobGuard` handles these as on a real node. Any other exception ends the simulation."""
+        self.abort_history = AbortHistory(lambda: simulation.now_seconds)
+        self.abort_count = 0
+        self.restarts_after_abort = True
         self.machine = machine
         self.processor_seconds = 0.0
         """Counted only with `Resources.costs`."""
@@ -156,13 +185,27 @@ class SimulatedNode:
         self._simulation = simulation
         self._backlog: list[tuple[SimulatedHost, Callback]] = []
         self._is_busy = False
+        self._latest_host: SimulatedHost | None = None
+        self._job_depth = 0
 
     def start(self) -> None:
         simulation = self._simulation
         self.is_paused, self._backlog, self._is_busy = False, [], False
-        self.host = SimulatedHost(simulation, self)
-        self.engine = self.engine_class(simulation.roster, simulation.identities[self.index], self.host)
-        self.execute(self.host, self.engine.start)
+        host = self.host = self._latest_host = SimulatedHost(simulation, self)
+
+        def create_engine() -> None:
+            self.engine = self.engine_class(simulation.roster, simulation.identities[self.index], host)
+
+        self._run_job(host, create_engine)
+        self.execute(host, lambda: self.engine.start())
+
+    def resume_after_abort(self, host: SimulatedHost) -> None:
+        if host is self._latest_host and self.restarts_after_abort:
+            self.start()
+
+    def check_access(self, operation: str, key: str) -> None:
+        for listener in self.access_listeners if self._job_depth else ():
+            listener(operation, key)
 
     def execute(self, host: SimulatedHost | None, action: Callback, frame: bytes | None = None) -> None:
         """Run `action` and the jobs that it queues, unless `host` belongs to an earlier run.
@@ -178,13 +221,21 @@ class SimulatedNode:
         if self.is_paused:
             self._backlog.append((host, action))
             return
-        action()
+        self._run_job(host, action)
         self._notify_listeners()
-        while host is self.host and not self._is_busy and self.engine.run_job():
+        while host is self.host and not self._is_busy and self.engine.has_jobs():
+            self._run_job(host, self.engine.run_job)
             self._notify_listeners()
             if self.max_job_seconds > 0:
                 self._is_busy = True
                 host.call_later(self._simulation.random.uniform(0, self.max_job_seconds), self._finish_job)
+
+    def _run_job(self, host: SimulatedHost, action: Callback) -> None:
+        self._job_depth += 1
+        try:
+            host.job_guard.run_job(action, expected_errors=())
+        finally:
+            self._job_depth -= 1
 
     def _run_step(self) -> float | None:
         host, costs = self.host, self._simulation.resources.costs
@@ -198,7 +249,9 @@ class SimulatedNode:
         action, received_frame = (
             host.pending_events.popleft() if host.pending_events else (self.engine.run_job, None)
         )
-        cost_seconds = costs.step_seconds + costs.measured_factor * _measure_processor_seconds(action)
+        cost_seconds = costs.step_seconds + costs.measured_factor * _measure_processor_seconds(
+            partial(self._run_job, host, action)
+        )
         self._notify_listeners()
         sent_frames, host.unsent_frames = host.unsent_frames, []
         for frame in filter(None, (received_frame, *(frame for _, frame in sent_frames))):

@@ -5,6 +5,7 @@ from dataclasses import replace
 from functools import partial
 from itertools import filterfalse
 
+from peermean.crypto.hashing import compute_digest
 from peermean.protocol.chain.replica import Chain
 from peermean.protocol.chain.rules import HALF_OPENED_REASON
 from peermean.protocol.chain.slot import Slot
@@ -137,7 +138,11 @@ class SessionLifecycle:
             return
         if self.chain.needs_decision(frame.result_id):
             slot_numbers = self.chain.list_slot_numbers()
-            self.chain.add_fetched_decision(frame.outcome)
+            self._services.host.job_guard.run_job(
+                partial(self.chain.add_fetched_decision, frame.outcome),
+                ("decision", compute_digest("fetched decision", frame.outcome)),
+                ("decisions of", self._services.roster.members[peer].name),
+            )
             if self.chain.list_slot_numbers() == slot_numbers:
                 return  # An inventory per replayed decision would make the neighbors throttle this member.
             self._update_backfill()
@@ -147,14 +152,25 @@ class SessionLifecycle:
             verified = self._verify_reply(frame)
             if verified.outcome or self.outcome_poll.accept_earlier_outcome(peer, record):
                 self._services.counters["fetched_outcomes"] += 1
-                self._finish_session(record, verified, None)
+                self._run_session_job(
+                    record.session_id, partial(self._finish_session, record, verified, None)
+                )
             else:
                 self.catch_up.request_next_source(record.session_id)
         elif frame.result_id in self.outcomes.list_lost_ids():
             verified = self._verify_reply(frame)
             if verified.refusal == self.registry.read_required_record(frame.result_id).refusal:
-                self.outcomes.write_whole_outcome(verified)
+                self._run_session_job(frame.result_id, partial(self._restore_outcome, verified))
                 self.catch_up.fetch_damaged_outcomes()
+
+    def _restore_outcome(self, verified: VerifiedOutcome) -> None:
+        is_unsettled = verified.session_id in self.outcomes.missing_ids
+        self.outcomes.write_whole_outcome(verified)
+        if is_unsettled:
+            self._settle_outcome(self.registry.read_required_record(verified.session_id), verified, None)
+
+    def _run_session_job(self, session_id: bytes, job: Callable[[], None]) -> None:
+        self._services.host.job_guard.run_job(job, ("session", session_id), expected_errors=())
 
     def _verify_reply(self, frame: OutcomeReply) -> VerifiedOutcome:
         verified = verify_outcome(self._services.roster, frame.outcome)
@@ -178,8 +194,25 @@ class SessionLifecycle:
             self._run_maintenance()
 
     def _run_maintenance(self) -> None:
+        """Each step is a job of its own, so that a defect in one leaves the others running."""
         self._maintenance_count += 1
-        self._handle_deadlines()
+        chain, count = self.chain, self._maintenance_count
+        steps = (
+            self._handle_deadlines,
+            self._schedule_deadlines,
+            lambda: self.backfill.handle_round(chain.list_missing_sessions(), chain.is_active),
+            self._update_backfill,
+            self.catch_up.fetch_damaged_outcomes,
+            partial(self.histories.request_lost_histories, count),
+            partial(self.guest_check.handle_round, count),
+            self.outcome_poll.handle_round,
+            self._resume_deferred_histories,  # An outcome may have been damaged at the start.
+        )
+        for index, step in enumerate(steps):
+            scope = "maintenance", (self._services.roster.roster_id, index)
+            self._services.host.job_guard.run_job(step, scope)
+
+    def _schedule_deadlines(self) -> None:
         host = self._services.host
         now_seconds = host.get_unix_seconds()
         deadlines = (record.closes_at for record in self.registry.unfinished.values())
@@ -187,13 +220,6 @@ class SessionLifecycle:
             item for item in deadlines if item and 0 < item - now_seconds < 2 * IDLE_ROUND_SECONDS
         }:
             host.call_later(closes_at - now_seconds, self._handle_deadlines)
-        self.backfill.handle_round(self.chain.list_missing_sessions(), self.chain.is_active)
-        self._update_backfill()
-        self.catch_up.fetch_damaged_outcomes()
-        self.histories.request_lost_histories(self._maintenance_count)
-        self.guest_check.handle_round(self._maintenance_count)
-        self.outcome_poll.handle_round()
-        self._resume_deferred_histories()  # An outcome may have been damaged at the start.
 
     def _list_pending_records(self) -> Iterator[SessionRecord]:
         return filterfalse(self.chain.eligibility.may_be_consumed, self.registry.unfinished.values())
@@ -220,7 +246,7 @@ class SessionLifecycle:
         earlier_ids, self._due_ids = self._due_ids, {record.session_id for record in records}
         for record in records:
             if record.organizer == self._services.own_index:
-                self.close_session(record)
+                self._run_session_job(record.session_id, partial(self.close_session, record))
             elif record.session_id not in earlier_ids:
                 self.catch_up.publish_inventory()
         self.chain.queue_update()
@@ -252,6 +278,11 @@ class SessionLifecycle:
     def _finish_part(
         self, progress: SessionProgress, part: SessionPart | None, certificate: ResultCertificate
     ) -> None:
+        self._run_session_job(progress.session_id, partial(self._store_part, progress, part, certificate))
+
+    def _store_part(
+        self, progress: SessionProgress, part: SessionPart | None, certificate: ResultCertificate
+    ) -> None:
         roster, record = self._services.roster, self.registry.unfinished.get(progress.session_id)
         if record is None:
             return
@@ -273,18 +304,24 @@ class SessionLifecycle:
         if verified.refusal is None:
             record.exclusion_reason = verified.find_exclusion_reason(services.roster, services.own_index)
             record.is_counted = record.exclusion_reason is None
-        if may_be_opened := verified.refusal == HALF_OPENED_REASON:
+        if verified.refusal == HALF_OPENED_REASON:
             self.submissions.restore_lock(record)
         self.registry.finish_session(record, verified.refusal)
         self.outcomes.add_outcome(record, verified)
         self.guest_check.confirm_changes()
-        if services.own_index in verified.contributors:
+        self._settle_outcome(record, verified, part)
+        self.chain.handle_session_finished(record.session_id)
+        publish_finish = partial(self._publish_finish, record)
+        services.host.call_when_durable(partial(self._run_session_job, record.session_id, publish_finish))
+
+    def _settle_outcome(
+        self, record: SessionRecord, verified: VerifiedOutcome, part: SessionPart | None
+    ) -> None:
+        if self._services.own_index in verified.contributors:
             self.submissions.restore_lock(record)
-        elif not may_be_opened:
+        elif verified.refusal != HALF_OPENED_REASON:
             self.submissions.release_lock(record)
         self._defer_history(record, verified, part)
-        self.chain.handle_session_finished(record.session_id)
-        services.host.call_when_durable(partial(self._publish_finish, record))
 
     def _defer_history(
         self, record: SessionRecord, verified: VerifiedOutcome, part: SessionPart | None
@@ -297,14 +334,18 @@ class SessionLifecycle:
             )
             self.histories.defer_history(record.topic, rank, summarize)
             write_history = partial(self.histories.write_deferred_history, record.session_id)
-            add_job = partial(self._services.job_queue.add_job, HISTORY_PRIORITY, write_history)
+            job = partial(self._run_session_job, record.session_id, write_history)
+            add_job = partial(self._services.job_queue.add_job, HISTORY_PRIORITY, job)
             host.call_later(PROPAGATION_SECONDS, add_job)
 
     def _resume_deferred_histories(self) -> None:
         for session_id in self.histories.list_interrupted_ids():
-            record = self.registry.read_required_record(session_id)
-            if outcome := self.outcomes.read_outcome(session_id):
-                self._defer_history(record, verify_outcome(self._services.roster, outcome), None)
+            self._run_session_job(session_id, partial(self._resume_deferred_history, session_id))
+
+    def _resume_deferred_history(self, session_id: bytes) -> None:
+        record = self.registry.read_required_record(session_id)
+        if outcome := self.outcomes.read_outcome(session_id):
+            self._defer_history(record, verify_outcome(self._services.roster, outcome), None)
 
     def _publish_finish(self, record: SessionRecord) -> None:
         services = self._services

@@ -11,6 +11,7 @@ from peermean.protocol.core.batch_layout import BatchLayout
 from peermean.protocol.core.dealers import get_member, is_guest
 from peermean.protocol.core.frames import LazyFrame, Poll, encode, encode_direct_prefix
 from peermean.protocol.core.host import DeferrableFrame, Host
+from peermean.protocol.core.job_guard import SLOT_KIND, Scope
 from peermean.protocol.core.job_queue import JobQueue
 from peermean.protocol.core.slots import CONSENSUS_ID_SIZE, compute_rotation_seed
 from peermean.protocol.core.step import Callback, Message
@@ -75,6 +76,7 @@ class InstanceContext:
         self.neighbors = self.roster.neighbors[self.own_index]
         self.instance_id = instance_id
         self.consensus_id = instance_id[:CONSENSUS_ID_SIZE]
+        self.scope: Scope = SLOT_KIND, self.consensus_id
         self._layout = layout
         self.rotation_seed = compute_rotation_seed(self.roster, slot_number)
         self.is_retry = False
@@ -220,14 +222,14 @@ class InstanceContext:
     def _defer_callback(self, callback: Callback) -> Callback:
         """Return a trigger that queues `callback` as a job, and does not keep it alive after `end`."""
         key = object()
-        self._deferred_callbacks[key] = callback
+        self._deferred_callbacks[key] = partial(self._run_job, callback)
         return partial(
             _queue_deferred, self._services.job_queue, self.priority, self._deferred_callbacks, key
         )
 
     def _run_job(self, callback: Callback) -> None:
         if not self._has_ended:
-            callback()
+            self._services.host.job_guard.run_job(callback, self.scope)
 
 
 def _queue_deferred(

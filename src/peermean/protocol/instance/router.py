@@ -107,11 +107,7 @@ class FrameRouter:
             if item[0] in self._paused_inboxes:
                 self._paused_inboxes[item[0]].append(item)
                 continue
-            try:
-                self._deliver_frame(*item)
-            except Exception:
-                self._queue_inbox(priority, inbox)  # A defect in one handler must not drop the other frames.
-                raise
+            self._deliver_frame(*item)
 
     def _deliver_frame(self, sender: int, frame: InstanceFrame | Relayed, size: int) -> None:
         self._queued_bytes[sender] -= size
@@ -120,7 +116,11 @@ class FrameRouter:
             self._record_dropped_frame(sender, frame)
             return
         try:
-            endpoint.handle_frame(sender, frame)
+            self._services.host.job_guard.run_job(
+                partial(endpoint.handle_frame, sender, frame),
+                endpoint.context.scope,
+                ("instance frames", self._services.roster.members[sender].name),
+            )
         except ProtocolViolationError as error:
             self._services.counters["protocol_violations"] += 1
             endpoint.context.record_observation(sender, str(error))
@@ -135,12 +135,10 @@ class FrameRouter:
 
     def _resume_sender(self, sender: int) -> None:
         inbox = self._paused_inboxes.pop(sender)
-        try:
-            while inbox and sender not in self._paused_inboxes:
-                self._deliver_frame(*inbox.popleft())
-        finally:
-            if inbox:
-                self._pause_sender(sender, inbox)
+        while inbox and sender not in self._paused_inboxes:
+            self._deliver_frame(*inbox.popleft())
+        if inbox:
+            self._pause_sender(sender, inbox)
 
     def _request_resends(self) -> None:
         for peer, dropped_ids in self._dropped.items():

@@ -13,6 +13,8 @@ from peermean.protocol.sessions.outcome import Outcome, VerifiedOutcome
 from peermean.protocol.sessions.registry import Registry, SessionRecord
 
 OUTCOME_PREFIX = "outcome/"
+_CHECKED_KEY = "outcomes-checked"
+"""Present once every finished session has had an outcome. Release 0.3.0 could finish one without it."""
 COMPACT_MARKER = b"\xc1"
 """No MessagePack value starts with it. Without it, the stored value is a whole outcome."""
 
@@ -42,6 +44,8 @@ class OutcomeStore:
         self._histories = histories
         self._incomplete_ids: set[bytes] = set()
         """The sessions whose outcome could not be read, because its history is lost."""
+        self.missing_ids = self._find_missing_ids()
+        """The finished sessions whose outcome was never stored."""
 
     def add_outcome(self, record: SessionRecord, verified: VerifiedOutcome) -> None:
         if (outcome := verified.outcome) is None:
@@ -61,6 +65,7 @@ class OutcomeStore:
 
     def write_whole_outcome(self, verified: VerifiedOutcome) -> None:
         self._incomplete_ids.discard(verified.session_id)
+        self.missing_ids.discard(verified.session_id)
         self._host.write(OUTCOME_PREFIX + verified.session_id.hex(), verified.encoded)
 
     def read_outcome(self, session_id: bytes) -> bytes | None:
@@ -85,4 +90,18 @@ class OutcomeStore:
 
     def list_lost_ids(self) -> list[bytes]:
         keys = self._host.list_lost_keys(OUTCOME_PREFIX)
-        return sorted(self._incomplete_ids.union(bytes.fromhex(key.split("/")[1]) for key in keys))
+        return sorted(self._incomplete_ids | self.missing_ids | _parse_ids(keys))
+
+    def _find_missing_ids(self) -> set[bytes]:
+        host = self._host
+        if host.read(_CHECKED_KEY) is not None:
+            return set()
+        outcome_keys = host.list_keys(OUTCOME_PREFIX) + host.list_lost_keys(OUTCOME_PREFIX)
+        missing_ids = _parse_ids(host.list_keys("finished/")) - _parse_ids(outcome_keys)
+        if not missing_ids:
+            host.write(_CHECKED_KEY, b"1")
+        return missing_ids
+
+
+def _parse_ids(keys: list[str]) -> set[bytes]:
+    return {bytes.fromhex(key.split("/")[1]) for key in keys}
