@@ -197,7 +197,7 @@ class SessionLifecycle:
         """Each step is a job of its own, so that a defect in one leaves the others running."""
         self._maintenance_count += 1
         chain, count = self.chain, self._maintenance_count
-        steps = (
+        steps: tuple[Callable[[], None], ...] = (
             self._handle_deadlines,
             self._schedule_deadlines,
             lambda: self.backfill.handle_round(chain.list_missing_sessions(), chain.is_active),

@@ -107,7 +107,11 @@ class FrameRouter:
             if item[0] in self._paused_inboxes:
                 self._paused_inboxes[item[0]].append(item)
                 continue
-            self._deliver_frame(*item)
+            try:
+                self._deliver_frame(*item)
+            except Exception:
+                self._queue_inbox(priority, inbox)  # A defect in one handler must not drop the other frames.
+                raise
 
     def _deliver_frame(self, sender: int, frame: InstanceFrame | Relayed, size: int) -> None:
         self._queued_bytes[sender] -= size
@@ -135,10 +139,12 @@ class FrameRouter:
 
     def _resume_sender(self, sender: int) -> None:
         inbox = self._paused_inboxes.pop(sender)
-        while inbox and sender not in self._paused_inboxes:
-            self._deliver_frame(*inbox.popleft())
-        if inbox:
-            self._pause_sender(sender, inbox)
+        try:
+            while inbox and sender not in self._paused_inboxes:
+                self._deliver_frame(*inbox.popleft())
+        finally:
+            if inbox:
+                self._pause_sender(sender, inbox)
 
     def _request_resends(self) -> None:
         for peer, dropped_ids in self._dropped.items():
