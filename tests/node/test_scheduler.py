@@ -63,7 +63,8 @@ def test_only_a_contended_node_with_running_instances_sleeps(
     monkeypatch, instance_count, contention, sleep_count
 ):
     sleeps = []
-    monkeypatch.setattr(scheduler_module.time, "sleep", sleeps.append)
+    clock = mock.Mock(monotonic=lambda: 0.0, thread_time=lambda: 0.0, sleep=sleeps.append)
+    monkeypatch.setattr(scheduler_module, "time", clock)
     events = []
     source = JobList(*[lambda: events.append("job")] * 3)
     source.running_instance_count = instance_count
