@@ -54,6 +54,7 @@ def fetch_results(past, neighbor_names):
     store = SimpleNamespace(
         read=values.get,
         write=values.__setitem__,
+        list_lost_keys=lambda prefix: [],
         list_keys=lambda prefix: [key for key in values if key.startswith(prefix)],
     )
     engines, archive = mock.MagicMock(versions=[]), EarlierResultStore(store)

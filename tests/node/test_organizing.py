@@ -127,8 +127,9 @@ def test_schedule_announces_the_current_period_until_it_is_deleted(cluster, clie
     assert spec.period == f"{datetime.fromtimestamp(spec.closes_at - 1, UTC):%Y-%m-%d}"
     assert replace(spec, period="2027-01", closes_at=None) == clients[4].get_spec(session_id)
     assert "topic-3" not in run_session_command(cluster.nodes[0], "unschedule", "topic-3")
+    clients[0].unschedule_topic("topic-3")
     with pytest.raises(NotFoundError):
-        clients[0].unschedule_topic("topic-3")
+        clients[0].unschedule_topic("never scheduled")
     with pytest.raises(InvalidInputError, match="min_period_hours"):
         check_period("day", min_period_hours=144)
 

@@ -4,10 +4,12 @@ import msgspec
 
 from peermean.api.documents import SessionInfo
 from peermean.crypto.hashing import DIGEST_SIZE
+from peermean.errors import UnavailableError
 from peermean.membership.roster import Roster, RosterDocument
 from peermean.protocol.core.frames import encode
 from peermean.storage.store import Store
 
+KEY_PREFIX = "archive/"
 _ROSTER_PREFIX = "archive/roster/"
 SESSION_PREFIX = "archive/session/"
 SPEC_PREFIX = "archive/spec/"
@@ -22,7 +24,7 @@ class EarlierSession(msgspec.Struct, frozen=True):
 
 
 class EarlierResultStore:
-    """Callers verify what they add. A damaged record reads as missing, and the next fetch replaces it."""
+    """Callers verify what they add. The next fetch replaces a damaged record."""
 
     def __init__(self, store: Store) -> None:
         self._store = store
@@ -37,6 +39,7 @@ class EarlierResultStore:
         return self._rosters.get(version)
 
     def add_session(self, session: EarlierSession, encoded_spec: bytes, outcome: bytes) -> None:
+        session = self.find_session(session.info.id) or session  # A repair keeps the finish time.
         self._store.write(SPEC_PREFIX + session.info.id, encoded_spec)
         self._store.write(OUTCOME_PREFIX + session.info.id, outcome)
         self._store.write(SESSION_PREFIX + session.info.id, encode(session))
@@ -58,4 +61,9 @@ class EarlierResultStore:
         return self._store.read(SPEC_PREFIX + session_id)
 
     def read_outcome(self, session_id: str) -> bytes | None:
+        if OUTCOME_PREFIX + session_id in self._store.list_lost_keys(OUTCOME_PREFIX):
+            raise UnavailableError(
+                f"the outcome of session {session_id} was damaged on this node's disk and is being fetched "
+                "from its neighbors; retry"
+            )
         return self._store.read(OUTCOME_PREFIX + session_id)

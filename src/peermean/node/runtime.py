@@ -10,17 +10,19 @@ import asyncio
 import logging
 import signal
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from contextlib import AsyncExitStack, suppress
 from functools import partial
+from typing import Any
 
 import uvloop
 from aiohttp import web
 
 from peermean.addresses import parse_address
 from peermean.api.config import NodeConfig
-from peermean.errors import InvalidInputError, UnavailableError
+from peermean.errors import InvalidInputError, PeermeanError, UnavailableError
 from peermean.membership.identity import Identity
+from peermean.node import earlier_result_store
 from peermean.node.api import create_application
 from peermean.node.guarded_tasks import run_with_retries
 from peermean.node.logs import configure_logging
@@ -37,6 +39,7 @@ from peermean.storage.store_format import CorruptionError, DamagedValueError, St
 
 API_SHUTDOWN_TIMEOUT_SECONDS = 1.0
 STORAGE_RETRY_SECONDS = 1.0
+FETCH_RETRY_SECONDS = 30.0
 MAX_RESTART_DELAY_SECONDS = 30.0
 STABLE_UPTIME_SECONDS = 60.0
 """After an abort, the delay before the restart doubles unless the node has run for this long."""
@@ -60,6 +63,17 @@ def run_node(
         uvloop.run(_Supervisor(config, identity, roster_watcher, engine_class).run())
     except StorageError as error:
         raise UnavailableError(f"cannot use state_directory {config.state_directory}: {error}") from error
+
+
+async def _fetch_lost_results(node: Node) -> None:
+    """No engine serves the results of roster versions without this member, so none repairs them."""
+    while node.store.list_lost_keys(earlier_result_store.KEY_PREFIX):
+        while node.get_health().status != "ready":
+            await asyncio.sleep(MAINTENANCE_INTERVAL_SECONDS)
+        with suppress(PeermeanError):
+            await node.earlier_results.fetch_results()
+        await asyncio.sleep(FETCH_RETRY_SECONDS)
+    await asyncio.Event().wait()
 
 
 class _Supervisor:
@@ -168,9 +182,10 @@ class _Supervisor:
     async def _run_tasks(self, node: Node) -> None:
         """Return when the node must stop or restart. An error while the engines start always ends the run."""
         guard = node.engines.scheduler.guard
-        functions = {
+        functions: dict[str, Callable[[], Coroutine[Any, Any, None]]] = {
             "maintenance": node.run_maintenance,
             "archiver": node.run_archiver,
+            "repair of earlier results": partial(_fetch_lost_results, node),
             **{f"webhook {index}": webhook.run for index, webhook in enumerate(node.webhooks)},
         }
         tasks = [

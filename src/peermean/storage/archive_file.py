@@ -126,8 +126,8 @@ class ArchiveFile:
     @classmethod
     def open_immutable(cls, path: Path, is_mirror: bool) -> "ArchiveFile":
         """Open a file that nobody writes to. Unlike the constructor, this needs no free space on the disk."""
-        with translate_sqlite_errors(), suppress(FileNotFoundError):
-            if Path(f"{path}-wal").stat().st_size:
+        with translate_sqlite_errors():
+            if has_write_ahead_log(path):
                 raise StorageError(f"archive: {path.name} has an incomplete commit, which needs free space")
         return cls(path, is_mirror, "mode=ro&immutable=1")
 
@@ -305,6 +305,13 @@ def _throttle_queries(connection: sqlite3.Connection) -> Iterator[None]:
         yield
     finally:
         connection.set_progress_handler(None, 0)
+
+
+def has_write_ahead_log(path: Path) -> bool:
+    """Return whether a commit may be missing from the main file, or only partly in it."""
+    with suppress(FileNotFoundError):
+        return Path(f"{path}-wal").stat().st_size > 0
+    return False
 
 
 def remove_file(path: Path) -> None:

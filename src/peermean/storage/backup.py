@@ -1,13 +1,15 @@
 """A consistent copy of the store in the current format, made without its lock."""
 
+import logging
 import os
+import shutil
 import tarfile
 import tempfile
 from contextlib import closing
 from pathlib import Path
 
 from peermean.documents import sync_directory
-from peermean.storage.archive_file import ArchiveFile, remove_file
+from peermean.storage.archive_file import ArchiveFile, has_write_ahead_log, remove_file
 from peermean.storage.database import DATABASE_FILE_NAME, Database, translate_os_errors
 from peermean.storage.store_format import (
     ARCHIVE_FILE_NAMES,
@@ -26,6 +28,8 @@ from peermean.storage.store_format import (
 MAX_BACKUP_ATTEMPTS = 20
 MAX_TRANSACTION_BYTES = 4_000_000
 
+logger = logging.getLogger(__name__)
+
 
 def back_up_store(directory: Path, output_file: Path) -> None:
     """Write a tar file with the log and the archive. `open_database` unpacks one that is named like the log.
@@ -39,28 +43,36 @@ def back_up_store(directory: Path, output_file: Path) -> None:
             with tarfile.open(fileobj=output, mode="w") as backup:
                 back_up_database(directory, member_path)
                 backup.add(member_path, DATABASE_FILE_NAME)
-                for name in ARCHIVE_FILE_NAMES:
-                    if (directory / name).exists():
-                        member_path.unlink()
-                        _copy_archive_file(directory / name, member_path)
-                        backup.add(member_path, name)
+                names, damaged_count = [name for name in ARCHIVE_FILE_NAMES if (directory / name).exists()], 0
+                for name in names:
+                    member_path.unlink()
+                    damaged_count += not _copy_archive_file(directory / name, member_path)
+                    backup.add(member_path, name)
+                if names and damaged_count == len(names):
+                    raise StorageError(
+                        f"cannot open {' or '.join(names)}, so the backup could not be restored"
+                    )
             output.flush()
             os.fsync(output.fileno())
         tar_path.replace(output_file)
         sync_directory(output_file.parent)
 
 
-def _copy_archive_file(path: Path, output_file: Path) -> None:
+def _copy_archive_file(path: Path, output_file: Path) -> bool:
+    """Return False if the file seems damaged. It is still copied, and a restore repairs it from the other."""
     try:
         with closing(ArchiveFile(path, is_mirror=False)) as file:
             file.copy_to(output_file)
-    except StorageError:  # On a full disk, SQLite cannot create the index of its write-ahead log.
+        return True
+    except StorageError as error:  # SQLite also fails on a full disk, where it cannot create its index.
         modified_at = path.stat().st_mtime_ns
         remove_file(output_file)
-        with closing(ArchiveFile.open_immutable(path, is_mirror=False)) as file:
-            file.copy_to(output_file)
-        if path.stat().st_mtime_ns != modified_at:
+        shutil.copy(path, output_file)
+        if has_write_ahead_log(path) or path.stat().st_mtime_ns != modified_at:
             raise
+        if is_damaged := isinstance(error, CorruptionError):
+            logger.warning("%s may be damaged; restart the node to repair it, and check the disk", path)
+        return not is_damaged
 
 
 def back_up_database(directory: Path, output_file: Path) -> None:

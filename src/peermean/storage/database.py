@@ -8,6 +8,7 @@ Opening checks the whole file, and restores each damaged copy from the other. `s
 """
 
 import fcntl
+import itertools
 import logging
 import os
 import time
@@ -318,11 +319,14 @@ def lock_directory(directory: Path, resources: ExitStack) -> None:
 
 
 def quarantine_database(directory: Path) -> Path:
-    """Move a corrupt database into a subdirectory, replacing an earlier one, and return that subdirectory."""
+    """Move a corrupt database into a subdirectory, and return that. Names that are taken get a number."""
     destination = directory / QUARANTINE_DIRECTORY_NAME
     with translate_os_errors():
         destination.mkdir(mode=0o700, parents=True, exist_ok=True)
         for name in (DATABASE_FILE_NAME, *ARCHIVE_FILE_NAMES):
             if (directory / name).exists():
-                (directory / name).replace(destination / name)
+                paths = (
+                    destination / (f"{name}.{number}" if number else name) for number in itertools.count()
+                )
+                (directory / name).replace(next(path for path in paths if not path.exists()))
     return destination

@@ -5,7 +5,7 @@ import os
 import shutil
 import tarfile
 from collections.abc import Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from peermean.documents import sync_directory
@@ -21,7 +21,9 @@ from peermean.storage.database import (
 from peermean.storage.store_format import (
     ARCHIVE_FILE_NAMES,
     COPY_COUNT,
+    GENERATION_KEY,
     LOST_VALUE,
+    Header,
     StorageError,
     ValueLocation,
     read_headers,
@@ -31,7 +33,9 @@ from peermean.storage.store_format import (
 MAX_FREE_BYTES = 2**30
 """A file with more unused space is compacted, as after the archiving of an earlier release's sessions."""
 _WORK_DIRECTORY_NAME = "migration"
-_TAR_MAGIC, _TAR_MAGIC_OFFSET = b"ustar", 257
+_TAR_MAGIC = b"ustar"
+_TAR_MAGIC_OFFSETS = (257, 2 * tarfile.BLOCKSIZE + 257)
+"""In the first member's extended and main header. A store has zeros there."""
 
 
 def open_database(directory: Path, lost_keys: Sequence[str] = ()) -> Database:
@@ -46,8 +50,11 @@ def open_database(directory: Path, lost_keys: Sequence[str] = ()) -> Database:
             descriptor = resources.enter_context(path.open("rb")).fileno()
             if _is_backup(descriptor):
                 _unpack_backup(directory)
-            elif _needs_copy(descriptor):
+            elif (header := read_headers(descriptor)[0]).copy_count < COPY_COUNT:
                 _replace_with_copy(directory)
+            elif _is_mostly_unused(descriptor, header):
+                with suppress(StorageError):  # The disk may have no space for the copy.
+                    _replace_with_copy(directory)
             # It remains after a crash during the migration, and may hold shares that must be erased.
             shutil.rmtree(directory / _WORK_DIRECTORY_NAME, ignore_errors=True)
         elif any((directory / name).exists() for name in ARCHIVE_FILE_NAMES):
@@ -66,16 +73,15 @@ def open_database(directory: Path, lost_keys: Sequence[str] = ()) -> Database:
 
 def _is_backup(descriptor: int) -> bool:
     try:
-        return os.pread(descriptor, len(_TAR_MAGIC), _TAR_MAGIC_OFFSET) == _TAR_MAGIC
+        return any(os.pread(descriptor, len(_TAR_MAGIC), item) == _TAR_MAGIC for item in _TAR_MAGIC_OFFSETS)
     except OSError:
         read_headers(descriptor)  # Only a store has a header in its second page.
         return False
 
 
-def _needs_copy(descriptor: int) -> bool:
-    header, file_size = read_headers(descriptor)[0], os.fstat(descriptor).st_size
-    if header.copy_count < COPY_COUNT or file_size <= MAX_FREE_BYTES:
-        return header.copy_count < COPY_COUNT
+def _is_mostly_unused(descriptor: int, header: Header) -> bool:
+    if (file_size := os.fstat(descriptor).st_size) <= MAX_FREE_BYTES:
+        return False
     entries = read_log(descriptor, header).index.values()
     used_size = sum(entry.extent.size for entry in entries if isinstance(entry, ValueLocation))
     return file_size > MAX_FREE_BYTES + 2 * (used_size + header.log.size + header.spare_log.size)
@@ -92,7 +98,8 @@ def _unpack_backup(directory: Path) -> None:
     """The log replaces the backup last, so the next start repeats an interrupted call."""
     work_directory = _create_work_directory(directory)
     try:
-        with tarfile.open(directory / DATABASE_FILE_NAME, "r:") as backup:
+        # Without `ignore_zeros`, a damaged header would silently hide the members behind it.
+        with tarfile.open(directory / DATABASE_FILE_NAME, "r:", ignore_zeros=True) as backup:
             names = [name for name in ARCHIVE_FILE_NAMES if name in backup.getnames()]
             for name in (*names, DATABASE_FILE_NAME):
                 (work_directory / name).touch(0o600)
@@ -102,6 +109,9 @@ def _unpack_backup(directory: Path) -> None:
                     os.fsync(output.fileno())
     except (tarfile.TarError, KeyError) as error:
         raise StorageError(f"{DATABASE_FILE_NAME} is an incomplete backup: {error}") from error
+    with (work_directory / DATABASE_FILE_NAME).open("rb") as log:
+        if not names and GENERATION_KEY in read_log(log.fileno(), read_headers(log.fileno())[0]).index:
+            raise StorageError(f"{DATABASE_FILE_NAME} is an incomplete backup: it lacks the archive files")
     for name in names:
         remove_file(directory / name)
         (work_directory / name).replace(directory / name)

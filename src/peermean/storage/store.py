@@ -32,6 +32,7 @@ from peermean.storage.archive import Archive
 from peermean.storage.archive_file import ArchivedValue
 from peermean.storage.database import DATABASE_FILE_NAME, Database
 from peermean.storage.store_format import (
+    GENERATION_KEY,
     LAST_CHARACTER,
     UNREADABLE_TIMEOUT_SECONDS,
     CorruptionError,
@@ -45,7 +46,6 @@ NEW_MEMBER_KEY = "node/new-member"
 
 RETRY_DELAY_SECONDS = 1.0
 CHECKPOINT_DELAY_SECONDS = 30.0
-_GENERATION_KEY = "store/archive-generation"
 _TOMBSTONE_PREFIX = "store/deleted/"
 
 T = TypeVar("T")
@@ -94,7 +94,7 @@ class Store:
         self._lost_keys = set(database.lost_keys)
         self._unreadable_since_seconds: dict[str, float] = {}
         try:
-            self.archive = Archive(database.path.parent, int(database.read(_GENERATION_KEY) or 0))
+            self.archive = Archive(database.path.parent, int(database.read(GENERATION_KEY) or 0))
         except StorageError:
             database.close()
             raise
@@ -208,7 +208,7 @@ class Store:
             self._delete_recent_key(key if key in values else _TOMBSTONE_PREFIX + key)
         self._moving_keys.difference_update(changes)
         self._unchanged_keys.clear()
-        self.write(_GENERATION_KEY, b"%d" % self.archive.generation)
+        self.write(GENERATION_KEY, b"%d" % self.archive.generation)
 
     async def repair_archive(self, verifies_files: bool) -> None:
         """Diagnose the failed reads, and rebuild damaged files. Lost values are reported as by `read`."""

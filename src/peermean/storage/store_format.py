@@ -28,6 +28,8 @@ from peermean.errors import ConflictError
 
 FORMAT_VERSION = 3
 ARCHIVE_FILE_NAMES = ("archive.db", "archive-mirror.db")
+GENERATION_KEY = "store/archive-generation"
+"""The log has it once the archive has had a commit."""
 LAST_CHARACTER = "\U0010ffff"
 COPY_COUNT = 2
 PAGE_SIZE = 4096

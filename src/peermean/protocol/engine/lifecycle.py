@@ -67,6 +67,7 @@ class SessionLifecycle:
         self._due_ids: set[bytes] = set()
         self.submissions = SubmissionStore(host, roster)
         self.submissions.migrate_locks(registry)
+        self.submissions.migrate_recent_submissions()
         self.histories = HistoryStore(host, neighbors, lambda: self.chain.queue_update())
         self.outcomes = OutcomeStore(roster, host, registry, self.histories)
         self.repair = StoreRepair(services, registry, self.submissions)
