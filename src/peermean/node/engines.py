@@ -89,7 +89,7 @@ class EngineGroup:
         )
         self.peer_requests = PeerRequests(self.transport, self._is_current_member)
         self.session_log = SessionLog()
-        self.scheduler = Scheduler(self._flush_batches)
+        self.scheduler = Scheduler(self._flush_batches, store)
         self._identity = identity
         self._store = store
         self._engine_class = engine_class
@@ -166,7 +166,8 @@ class EngineGroup:
         return NodeHost(roster, self._store, self.scheduler, batcher.send_frame)
 
     def _flush_batches(self) -> None:
-        for batcher in self._batchers.values():
+        # The frames of an aborted job may report writes that never commit.
+        for batcher in () if self._store.is_stopped else self._batchers.values():
             batcher.flush()
 
     def _has_started(self, roster: Roster) -> bool:
@@ -276,7 +277,8 @@ class EngineGroup:
             batch = decode_batch(data)
             if batch.roster_tag == PEER_REQUEST_TAG:
                 self.transport.charge_work(name, PEER_REQUEST_FRAME_COUNT, 0)
-                self.peer_requests.handle_frame(name, b"".join(batch.frames))
+                job = partial(self.peer_requests.handle_frame, name, b"".join(batch.frames))
+                self.scheduler.guard.run_job(job, ("peer requests", name), is_repeated=True)
                 return
         except ProtocolViolationError:
             logger.debug("dropped a malformed batch from %s", name)

@@ -49,9 +49,10 @@ class ScheduleStore:
         return schedule
 
     async def delete_schedule(self, topic: str) -> None:
+        """An empty value remains, so that a repeated request succeeds too, and only once it is durable."""
         if not self._store.list_keys(_get_key(topic)):
             raise NotFoundError(f"topic {topic!r} has no schedule on this node")
-        self._store.delete_prefix(_get_key(topic))
+        self._store.write(_get_key(topic), b"")
         await self._sessions.wait_until_durable()
 
 

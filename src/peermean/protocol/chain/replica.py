@@ -211,7 +211,7 @@ class Chain:
             if slot.decided and all(map(self._registry.is_finished, slot.session_ids)):
                 self._end_slot_after_lingering(slot)
             else:
-                slot.update_state()
+                self._services.host.job_guard.run_job(slot.update_state, slot.context.scope)
         # A proposer that was away may have been replaced, and a second composition would fail the slot.
         is_delayed = self.queue.is_retry_delayed or self._services.clock.is_resuming
         if self._has_work and not is_delayed and self._has_capacity():

@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from typing import Protocol
 
+from peermean.protocol.core.job_guard import JobGuard
+
 LOCK_PREFIX = "lock/"
 """Keys with this prefix are shared by all roster versions of a member. Other keys belong to one version."""
 
@@ -18,6 +20,10 @@ class DeferrableFrame(bytes):
 
 class Host(Protocol):
     """Network, disk, time and randomness of one member under one roster. No method blocks on a peer."""
+
+    @property
+    def job_guard(self) -> JobGuard:
+        """It runs every call of the engine. The engine nests jobs in it, to name their scopes."""
 
     def send_frame(self, peer: int, frame: bytes, /) -> None:
         """Queue `frame` for the member with index `peer`, and connect to it if necessary.

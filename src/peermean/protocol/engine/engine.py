@@ -84,6 +84,7 @@ class Engine:
             frames.OutcomeQuery: lifecycle.outcome_poll.handle_query,
             frames.MissingOutcome: lifecycle.outcome_poll.handle_report,
         }
+        self._request_types = request_handlers.keys()
         self._control_handlers: dict[type, Callable[[int, Any], None]] = {
             **{key: partial(self._handle_request, handler) for key, handler in request_handlers.items()},
             frames.Probe: self._handle_probe,
@@ -115,12 +116,14 @@ class Engine:
         """Handle every frame, even if an earlier one raises an exception: none would be resent."""
         self._failure_detector.record_frame(peer)
         failure = None
+        guard, name = self.services.host.job_guard, self.services.roster.members[peer].name
         for data in encoded_frames:
             try:
                 frame: Any = frames.decode_frame(data)
                 handler = self._control_handlers.get(type(frame))
                 if handler is not None:
-                    handler(peer, frame)
+                    scope, is_request = (type(frame).__name__, name), type(frame) in self._request_types
+                    guard.run_job(partial(handler, peer, frame), scope, is_repeated=is_request)
                 elif type(frame) is not frames.Relayed:
                     self.router.handle_frame(peer, frame, len(data))
                 elif self._relay.handle_frame(peer, frame):

@@ -11,7 +11,7 @@ check ends. If the disk fails the check they are discarded, because a later requ
 | `liars`       | Only release 0.2.0 reads it                                                         |
 | A history     | It is fetched from F + 1 neighbors that agree                                       |
 | Another lock  | `SubmissionStore` treats every submission as a possible repeat                      |
-| any other     | The roster version starts as on an empty disk, but with the locks                   |
+| any other     | The roster version starts as on an empty disk, but with the locks and submissions   |
 """
 
 import msgspec
@@ -20,13 +20,13 @@ from peermean.protocol.core.host import LOCK_PREFIX, Host
 from peermean.protocol.instance.context import Services
 from peermean.protocol.sessions.outcome_store import OUTCOME_PREFIX
 from peermean.protocol.sessions.registry import Registry, SessionRecord
-from peermean.protocol.sessions.submissions import SubmissionStore
+from peermean.protocol.sessions.submissions import SubmissionStore, set_submission_aside
 from peermean.protocol.status import SessionStatus
 
 _SCRATCH_PREFIX = "scratch/"
 _SUBMISSION_PREFIX = "submission/"
 _UNCHECKED_INPUT_PREFIX = "unchecked-input/"
-_RETAINED_PREFIXES = ("node/", LOCK_PREFIX)
+_RETAINED_PREFIXES = ("node/", LOCK_PREFIX, _SUBMISSION_PREFIX)
 _REPAIRABLE_PREFIXES = (_SCRATCH_PREFIX, OUTCOME_PREFIX, _SUBMISSION_PREFIX, LOCK_PREFIX, "liars")
 _LOST_SUBMISSION_REASON = "this node's submission was damaged on its disk; submit it again before the close"
 _DISCARDED_SUBMISSION_REASON = (
@@ -37,10 +37,16 @@ _ABSTENTION_REASON = "this node lost data after it may have joined the session, 
 
 
 def reset_unrepairable_store(host: Host) -> None:
-    """Delete the roster version's keys if one is lost that `StoreRepair` cannot handle."""
+    """Delete the roster version's keys if one is lost that `StoreRepair` cannot handle.
+
+    No peer has the submissions, so they stay. Without their records, those to unfinished sessions cannot pass
+    the disk check, and are set aside as discarded.
+    """
     lost_keys = host.list_lost_keys("")
     if not all(key.startswith(_REPAIRABLE_PREFIXES) for key in lost_keys):
         for key in [*lost_keys, *host.list_keys("")]:
+            if key.startswith("unfinished/"):
+                set_submission_aside(host, _parse_id(key))
             if not key.startswith(_RETAINED_PREFIXES):
                 host.delete_prefix(key)
 

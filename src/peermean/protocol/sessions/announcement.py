@@ -14,6 +14,7 @@ from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import Close
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.sessions.version2_close import is_converted_cancellation
 from peermean.statistics.policy import check_policy
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.validation import verify_encoded_spec
@@ -66,9 +67,9 @@ def sign_close(identity: Identity, unsigned: Close) -> Close:
 
 
 def verify_close(roster: Roster, organizer: int, close: Close) -> None:
-    if not verify_signature(
-        roster.members[organizer].signing_key, close.compute_statement(), close.signature
-    ):
+    signing_key = roster.members[organizer].signing_key
+    is_signed = verify_signature(signing_key, close.compute_statement(), close.signature)
+    if not is_signed and not is_converted_cancellation(signing_key, close):
         raise ProtocolViolationError("the close is not signed by the organizer")
     if close.denial:
         verify_denial(roster, close.session_id, close.denial, range(roster.member_count))

@@ -208,13 +208,14 @@ class ExposureLedger:
     def _load_index(self) -> None:
         revision = int(self._host.read(_REVISION_KEY) or 0)
         if revision != self._revision:
-            self._revision = revision
+            self._revision = -1  # A failed read must not leave a partial index.
             self._index = CostSetIndex(MAX_COST_SET_COUNT)
             self._priorities, self._last_days, self._charged_revisions = np.zeros(
                 (3, MAX_COST_SET_COUNT), int
             )
             for row, cost_set in self._read_sets():
                 self._index_set(row, cost_set)
+            self._revision = revision
 
     def _index_set(self, row: int, cost_set: _CostSet) -> None:
         self._index.set_records(row, cost_set.encoded_records if cost_set.uses else b"", len(cost_set.uses))

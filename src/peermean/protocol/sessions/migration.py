@@ -1,7 +1,7 @@
 """Carries the unfinished sessions of protocol versions 1 and 2 over to the chain.
 
-A closed session stays closed, and its organizer signs the close or cancellation again. A session on whose
-manifest or cancellation this member had locked may have an outcome, so the member never votes to open it.
+A closed session stays closed, and its organizer signs the close again. A cancellation stays valid. A
+session on whose manifest or cancellation this member had locked may have an outcome, so it never opens it.
 A decision had locked a quorum, which shares an honest member with any later one. Inventories spread the flag,
 also to members that lose their disks afterwards. `outcome_poll` ends such a half-opened session.
 """
@@ -15,6 +15,7 @@ from peermean.protocol.core.host import Host
 from peermean.protocol.instance.context import SCRATCH_PREFIX, get_scratch_prefix
 from peermean.protocol.sessions.announcement import sign_close
 from peermean.protocol.sessions.registry import Registry
+from peermean.protocol.sessions.version2_close import Version2Close, convert_cancellation
 
 _MIGRATED_KEY = "chain-started"
 _OBSOLETE_PREFIXES = (
@@ -27,19 +28,10 @@ _OBSOLETE_PREFIXES = (
 )
 
 
-class _Version2Close(msgspec.Struct, array_like=True, tag=9):
-    session_id: bytes
-    batch_number: int
-    history_id: bytes
-    is_first_session: bool
-    signature: bytes
-    is_cancellation: bool
-
-
 class _ReleasedRecord(msgspec.Struct):
     close_signature: bytes | None = None
-    close: _Version2Close | None = None
-    cancellation: _Version2Close | None = None
+    close: Version2Close | None = None
+    cancellation: Version2Close | None = None
 
 
 class _Version2Batch(msgspec.Struct):
@@ -50,7 +42,7 @@ class _Version2Batch(msgspec.Struct):
 
 class _Version2Refusal(msgspec.Struct, array_like=True):
     entry_count: int
-    cancellations: tuple[_Version2Close, ...]
+    cancellations: tuple[Version2Close, ...]
 
 
 class _Version2Manifest(msgspec.Struct, array_like=True):
@@ -70,11 +62,11 @@ def migrate_sessions(roster: Roster, identity: Identity, host: Host, registry: R
         record.is_closed = bool(
             released.close_signature or (released.close and not released.close.is_cancellation)
         )
-        if record.organizer == roster.get_index(identity.name) and not record.is_half_opened:
-            if record.is_closed:
+        if not record.is_half_opened:
+            if record.is_closed and record.organizer == roster.get_index(identity.name):
                 record.signed_close = sign_close(identity, Close(session_id))
             if released.cancellation is not None:
-                record.signed_cancellation = sign_close(identity, Close(session_id, is_cancellation=True))
+                record.signed_cancellation = convert_cancellation(released.cancellation)
         registry.save_record(record)
     for prefix in _OBSOLETE_PREFIXES:
         host.delete_prefix(prefix)

@@ -81,6 +81,16 @@ class SubmissionStore:
                     self._write_lock(record, summary, lock.allows_repeat)
         self._host.write(_MIGRATED_KEY, b"1")
 
+    def migrate_recent_submissions(self) -> None:
+        """Move those of version 0.2.0 under their topics, unless their locks have been released since."""
+        for key in self._host.list_keys(_RECENT_PREFIX):
+            if "/" not in (session_id := key.removeprefix(_RECENT_PREFIX)):
+                topic, announced_at, submitted_at, _ = msgspec.msgpack.decode(self._host.read(key) or b"")
+                new_key = _get_topic_prefix(topic) + session_id
+                if self._host.list_keys(f"{SUMMARY_PREFIX}{session_id}/") and not self._host.read(new_key):
+                    self._host.write(new_key, encode(_RecentSubmission(announced_at, submitted_at)))
+                self._host.delete_prefix(key)
+
     def save_submission(
         self,
         record: SessionRecord,
@@ -253,12 +263,23 @@ class SubmissionStore:
         return msgspec.msgpack.decode(stored, type=_Lock) if stored else None
 
 
+def set_submission_aside(host: Host, session_id: bytes) -> None:
+    """Keep the submission from counting. Its owner can still read it."""
+    stored = host.read(key := f"submission/{session_id.hex()}")
+    if stored not in (None, _WITHDRAWN):
+        host.write(key, _DISCARDED + (stored or b"").removeprefix(_DISCARDED))
+
+
 def _get_period_prefix(record: SessionRecord) -> str:
     return f"{LOCK_PREFIX}{record.compute_period_digest().hex()}/"
 
 
 def _get_recent_prefix(record: SessionRecord) -> str:
-    return f"{_RECENT_PREFIX}{compute_digest('topic', normalize_name(record.topic))[:12].hex()}/"
+    return _get_topic_prefix(record.topic)
+
+
+def _get_topic_prefix(topic: str) -> str:
+    return f"{_RECENT_PREFIX}{compute_digest('topic', normalize_name(topic))[:12].hex()}/"
 
 
 def _get_submission_key(record: SessionRecord) -> str:
