@@ -113,7 +113,8 @@ class PastWriter:
         self._store = store
         self._identities = [plan.get_identity(index) for index in range(plan.node_count)]
         host = self._host = NodeHost(roster, store, scheduler=None, send_frame=None)
-        self._registry, self._histories = Registry(roster, host), HistoryStore(host, (), lambda: None)
+        self._registry = Registry(roster, host)
+        self._histories = HistoryStore(host, (), uploader=None, downloader=None, on_fetched=None)
         self._outcomes = OutcomeStore(roster, host, self._registry, self._histories)
         self._figures = FigureCache(None, store, SOFTWARE_VERSION)
         self._submissions = SubmissionStore(host, roster)
@@ -170,7 +171,7 @@ class PastWriter:
             self._histories.get_latest_id(spec.topic),
         )
         announcement = sign_announcement(self._roster, self._identities[0], sequence, encode_spec(spec))
-        record = self._registry.add_announcement(announcement, spec, history_id, is_own=False)
+        record = self._registry.add_announcement(announcement, spec, history_id)
         # The keys of an accepted upload, without its checks, which would refuse the repeated costs.
         self._store.write(f"node/checked-files/{record.session_id[:16].hex()}", record.session_id[16:])
         self._store.write(f"node/approved-terms/{spec.topic:32}/{record.session_id[:16].hex()}", b"1")

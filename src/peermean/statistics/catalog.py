@@ -1,6 +1,7 @@
 """The lanes of a session. They are stored by column, so that a node needs no object per lane."""
 
 import math
+import re
 from collections.abc import Iterator, Sequence
 from functools import cached_property, lru_cache
 from typing import Any, Self, overload
@@ -18,6 +19,14 @@ DISTANCE_ATTRIBUTES = ("miles", "mi", "kilometers", "kilometres", "km")
 """The attributes that are the unit of a rate by default."""
 
 AttributeColumns = dict[str, list[str | float | None]]
+
+_UNPRINTABLE = re.compile(
+    r"[\x00-\x1f\x7f-\xa0\xad\u0600-\u0605\u061c\u06dd\u070f\u0890\u0891\u08e2\u1680\u180e\u2000-\u200f"
+    r"\u2028-\u202f\u205f-\u206f\u3000\ud800-\uf8ff\ufdd0-\ufdef\ufeff\ufff0-\ufffb\ufffe\uffff\U000110bd"
+    r"\U000110cd\U00013430-\U0001343f\U0001bca0-\U0001bca3\U0001d173-\U0001d17a\U000e0000-\U000e00ff"
+    r"\U000f0000-\U0010ffff]"
+)
+"""Controls, format and private characters, and separators other than the space, as of Unicode 16."""
 
 _names_decoder = msgspec.msgpack.Decoder(list[str])
 _attributes_decoder = msgspec.msgpack.Decoder(AttributeColumns)
@@ -59,7 +68,7 @@ class LaneNames:
     @cached_property
     def are_printable(self) -> bool:
         """Whether no name is blank or has an unprintable character."""
-        return all(map(str.strip, self.names)) and "".join(self.names).isprintable()
+        return all(map(str.strip, self.names)) and is_printable("".join(self.names))
 
 
 _decode_lane_names = lru_cache(maxsize=2)(LaneNames)
@@ -188,6 +197,11 @@ class Catalog(Sequence[LaneSpec]):
 
     def __repr__(self) -> str:
         return repr(tuple(self))
+
+
+def is_printable(text: str) -> bool:
+    """Unlike `str.isprintable`, it accepts unassigned characters, and so is the same on every Python."""
+    return _UNPRINTABLE.search(text) is None
 
 
 def _encode_attributes(columns: AttributeColumns) -> bytes:

@@ -196,7 +196,7 @@ def decode_spec(json_bytes: bytes | str, replacements: Mapping[str, object] | No
 
 
 def encode_spec(spec: SessionSpec) -> bytes:
-    """Return the canonical encoding: equal specifications give equal bytes."""
+    """Return the canonical encoding: decoding and encoding it again gives the same bytes."""
     version = spec.encoding_version
     # The encoder omits a default, and the legacy version must have no `mode`.
     mode = DEFAULT_MODE if version == LEGACY_ENCODING_VERSION else spec.mode
@@ -229,6 +229,16 @@ def decode_encoded_spec(data: bytes) -> SessionSpec:
     mode = "exact" if is_legacy else encoded.parameters.mode
     parameters = msgspec.structs.replace(encoded.parameters, lanes=catalog, mode=mode)
     return SessionSpec(**msgspec.structs.asdict(parameters))
+
+
+def is_same_spec(announced: SessionSpec, spec: SessionSpec) -> bool:
+    """Compare two decoded specifications. Their encodings can differ, because those keep a stated default.
+
+    An encoding without `grace_seconds` stems from a document that had none, before the default changed.
+    """
+    if announced.grace_seconds is UNENCODED_GRACE_SECONDS and spec.grace_seconds == DEFAULT_GRACE_SECONDS:
+        spec = msgspec.structs.replace(spec, grace_seconds=UNENCODED_GRACE_SECONDS)
+    return announced == spec
 
 
 def _parse_time(text: str) -> float:

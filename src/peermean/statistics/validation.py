@@ -10,6 +10,7 @@ from numpy.typing import ArrayLike
 from peermean.decoding import check_value_count
 from peermean.errors import InvalidInputError, LimitExceededError
 from peermean.membership.policy import MAX_GRACE_SECONDS
+from peermean.statistics.catalog import is_printable
 from peermean.statistics.constraints import PriceConstraints
 from peermean.statistics.ranks import list_edge_elements
 from peermean.statistics.spec import (
@@ -23,6 +24,8 @@ from peermean.statistics.spec import (
 
 MAX_LANE_COUNT = 50_000
 MAX_NAME_LENGTH = 200
+MAX_ENCODED_SPEC_BYTES = 128 * 2**20
+"""Admits the most lanes, attributes and constraint terms with the longest names in any script."""
 MAX_DECIMALS = 9
 MAX_MAGNITUDE_UNITS = 2**44
 MAX_VOLUME = 10**7
@@ -60,6 +63,10 @@ def validate_spec(spec: SessionSpec, member_count: int) -> None:
 
 def verify_encoded_spec(data: bytes, member_count: int) -> SessionSpec:
     """Decode `data` and apply `validate_spec`. Raise ValueError if it is malformed or not canonical."""
+    if len(data) > MAX_ENCODED_SPEC_BYTES:
+        raise LimitExceededError(
+            f"the encoded session has {len(data):,} bytes, and the limit is {MAX_ENCODED_SPEC_BYTES:,}"
+        )
     try:
         check_value_count(data, _MAX_VALUES_PER_TERM * MAX_TERM_COUNT)
         spec = decode_encoded_spec(data)
@@ -72,7 +79,7 @@ def verify_encoded_spec(data: bytes, member_count: int) -> SessionSpec:
 
 
 def _check_name(field: str, name: str) -> None:
-    if not name.strip() or not name.isprintable():
+    if not name.strip() or not is_printable(name):
         raise InvalidInputError(f"{field} {name[:MAX_NAME_LENGTH]!r} is empty or has unprintable characters")
     if len(name) > MAX_NAME_LENGTH:
         raise LimitExceededError(f"{field} {name[:40]!r}... is longer than {MAX_NAME_LENGTH} characters")
@@ -110,10 +117,12 @@ def _check_ranges(spec: SessionSpec) -> None:
     if (is_invalid := (np.abs(bounds) > limit).any(axis=0)).any():
         raise LimitExceededError(f"{describe_first(is_invalid)} exceeds {limit} at {spec.decimals} decimals")
     units = bounds * spec.scale
-    if (is_invalid := (np.abs(units - np.rint(units)) > 1e-6 + 1e-15 * np.abs(units)).any(axis=0)).any():
+    tolerances = 1e-6 + 1e-15 * np.abs(units)
+    if (is_invalid := (np.abs(units - np.rint(units)) > tolerances).any(axis=0)).any():
         raise InvalidInputError(f"{describe_first(is_invalid)} has more than {spec.decimals} decimals")
     prices = spec.catalog.default_prices
-    if (is_invalid := (prices < bounds[0]) | (prices > bounds[1])).any():
+    margins = 2 * tolerances / spec.scale  # The encoding rounds a range, but not a price at its end.
+    if (is_invalid := (prices < bounds[0] - margins[0]) | (prices > bounds[1] + margins[1])).any():
         raise InvalidInputError(
             f"{describe_first(is_invalid)} excludes default_price {prices[is_invalid][0]}"
         )

@@ -113,8 +113,21 @@ class HistoryRequest(_Frame, tag=23, frozen=True):
     session_id: bytes
 
 
-class HistoryReply(_Frame, tag=24, frozen=True):
+class HistoryOffer(_Frame, tag=42, frozen=True):
+    """Answers a `HistoryRequest` with the session and the digest of the record."""
+
     request: HistoryRequest
+    session_id: bytes
+    record_digest: bytes
+
+
+class HistoryRecordRequest(_Frame, tag=43, frozen=True):
+    topic_digest: bytes
+    session_id: bytes
+
+
+class HistoryReply(_Frame, tag=24, frozen=True):
+    request: HistoryRecordRequest
     record: bytes
 
 
@@ -162,6 +175,24 @@ class ForkRequest(_Frame, tag=21, frozen=True):
 
 class AnnouncementReply(_Frame, tag=15, frozen=True):
     announcements: tuple[bytes, ...]
+
+
+BulkRequest = AnnouncementRequest | ForkRequest | OutcomeRequest | HistoryRequest | HistoryRecordRequest
+
+
+class ReplyChunk(_Frame, tag=40, frozen=True):
+    """A part of the encoded reply to `request`. Without `data`, it only ends the answer."""
+
+    request: BulkRequest
+    total_size: int
+    offset: int
+    data: bytes
+
+
+class ChunkAcknowledgement(_Frame, tag=41, frozen=True):
+    request: BulkRequest
+    received_size: int | None
+    """None declines the rest of the reply."""
 
 
 class HeadQuery(_Frame, tag=32, frozen=True):
@@ -237,6 +268,8 @@ Frame = (
     | RouteUpdate
     | Close
     | HistoryRequest
+    | HistoryOffer
+    | HistoryRecordRequest
     | HistoryReply
     | Finished
     | OutcomeRequest
@@ -247,6 +280,8 @@ Frame = (
     | PeriodRequest
     | PeriodReply
     | AnnouncementReply
+    | ReplyChunk
+    | ChunkAcknowledgement
     | HeadQuery
     | HeadAnswer
     | OutcomeQuery

@@ -9,16 +9,20 @@ from msgspec.structs import replace
 from peermean.crypto.hashing import compute_digest
 from peermean.crypto.signatures import verify_signature
 from peermean.decoding import decode_peer_data
-from peermean.errors import PeermeanError
+from peermean.errors import InvalidInputError, PeermeanError
 from peermean.membership.identity import Identity
 from peermean.membership.roster import Roster
 from peermean.protocol.core.frames import Close
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.statistics.policy import check_policy
-from peermean.statistics.spec import SessionSpec
-from peermean.statistics.validation import verify_encoded_spec
+from peermean.statistics.spec import SessionSpec, encode_spec
+from peermean.statistics.validation import validate_spec, verify_encoded_spec
 
 SESSION_ID_VERSION = 1
+
+
+class InvalidSpecError(ProtocolViolationError):
+    """An organizer has signed a specification that no member accepts."""
 
 
 class Announcement(msgspec.Struct, array_like=True, frozen=True):
@@ -53,11 +57,25 @@ def verify_announcement(roster: Roster, announcement: Announcement) -> SessionSp
     ):
         raise ProtocolViolationError("the announcement is not signed by an organizer of this roster")
     try:
-        spec = verify_encoded_spec(announcement.encoded_spec, roster.member_count)
-        if spec.encoding_version > 1 or roster.policy.sessions is not msgspec.UNSET:
-            check_policy(spec, roster.policy.session_policy, roster.member_count)
+        return _verify_spec(roster, announcement.encoded_spec)
     except (ValueError, RecursionError, PeermeanError) as error:
-        raise ProtocolViolationError(f"the announced specification is invalid: {error}") from error
+        raise InvalidSpecError(f"the announced specification is invalid: {error}") from error
+
+
+def prepare_spec(roster: Roster, spec: SessionSpec) -> tuple[bytes, SessionSpec]:
+    """Return the encoding of an owner's `spec` and the peers' decoding of it, if the peers accept it."""
+    validate_spec(spec, roster.member_count)  # The encoding would round an invalid range.
+    encoded_spec = encode_spec(spec)
+    try:
+        return encoded_spec, _verify_spec(roster, encoded_spec)
+    except (ValueError, RecursionError) as error:
+        raise InvalidInputError(f"other nodes would reject the session: {error}") from error
+
+
+def _verify_spec(roster: Roster, encoded_spec: bytes) -> SessionSpec:
+    spec = verify_encoded_spec(encoded_spec, roster.member_count)
+    if spec.encoding_version > 1 or roster.policy.sessions is not msgspec.UNSET:
+        check_policy(spec, roster.policy.session_policy, roster.member_count)
     return spec
 
 

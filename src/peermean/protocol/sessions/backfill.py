@@ -24,6 +24,7 @@ from peermean.crypto.hashing import DIGEST_SIZE
 from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.frames import AnnouncementRequest, ForkRequest, PeriodReply, PeriodRequest, encode
 from peermean.protocol.core.step import ProtocolViolationError
+from peermean.protocol.delivery.downloader import Downloader
 from peermean.protocol.instance.context import Services
 from peermean.protocol.sessions.history import HistoryStore, compute_topic_digest
 from peermean.protocol.sessions.registry import (
@@ -55,18 +56,24 @@ class Backfill:
     """Calls `on_checked` when a period has passed its check."""
 
     def __init__(
-        self, services: Services, registry: Registry, histories: HistoryStore, on_checked: Callable[[], None]
+        self,
+        services: Services,
+        registry: Registry,
+        histories: HistoryStore,
+        downloader: Downloader,
+        on_checked: Callable[[], None],
     ) -> None:
         self._services = services
         self._host = services.host
         self._registry = registry
         self._skipped = registry.skipped
         self._histories = histories
+        self._downloader = downloader
         self._on_checked = on_checked
         self._checks: dict[bytes, _PeriodCheck] = {}
         self._check_count = 0
         self._batch_count = self._previous_batch_count = 0
-        self._requested_sequence = 0, 0
+        self._batch_request = AnnouncementRequest(0, 0, 0)
 
     def handle_round(self, missing_ids: Iterable[bytes], is_chain_active: bool) -> None:
         """Repeat unanswered requests. `missing_ids` are the unknown sessions of decided slots."""
@@ -80,12 +87,9 @@ class Backfill:
 
     def continue_batches(self) -> None:
         """Request the next batch at once if the previous one has ended."""
-        is_awaited = self._skipped.find_range(*self._requested_sequence)
-        if (
-            self._skipped
-            and not is_awaited
-            and not self._registry.count_unfinished_backfill(self._requested_sequence[0])
-        ):
+        organizer = self._batch_request.organizer
+        is_awaited = self._skipped.find_range(organizer, self._batch_request.first_sequence)
+        if self._skipped and not is_awaited and not self._registry.count_unfinished_backfill(organizer):
             self._request_batch((), BATCH_SIZE)
 
     def check_periods(self, pending_records: Iterable[SessionRecord]) -> None:
@@ -136,7 +140,7 @@ class Backfill:
             for session_id in self._list_missing(reply):
                 if sum(session_id in item.session_ids for item in check.answers.values()) > FAULT_BOUND:
                     self._registry.attested_ids.add(session_id)
-                self._host.send_frame(peer, encode(ForkRequest(session_id)))
+                self._downloader.send_request(peer, ForkRequest(session_id))
 
     def _list_missing(self, answer: PeriodReply) -> list[bytes]:
         return list(
@@ -162,7 +166,9 @@ class Backfill:
         if sources and ranges:
             self._batch_count += 1
             source, item = sources[self._batch_count % len(sources)], ranges[0]
-            self._requested_sequence = item.organizer, item.start
-            request = AnnouncementRequest(item.organizer, item.start, min(size, item.stop - item.start))
-            for frame in (*map(ForkRequest, missing_ids), request):
-                self._host.send_frame(source, encode(frame))
+            if not self._downloader.is_served(self._batch_request):
+                count = min(size, item.stop - item.start)
+                self._batch_request = AnnouncementRequest(item.organizer, item.start, count)
+            for session_id in missing_ids:
+                self._downloader.send_request(source, ForkRequest(session_id))
+            self._downloader.send_request(source, self._batch_request)

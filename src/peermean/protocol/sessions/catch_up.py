@@ -5,6 +5,9 @@ announcements that it lacks, in order, and then the outcome of each session that
 Everything fetched is verified, and a request that goes unanswered moves to another peer. A member that is
 far behind skips the old announcements at first; see `backfill`.
 
+A signed announcement with an invalid specification is no session. It spreads like any other and takes its
+sequence number, so that the organizer's later ones follow.
+
 Two announcements with one sequence number, a fork, are two sessions. A member notices a fork when a neighbor
 that is not ahead lists an unknown session. From then on its inventory lists both, so that everyone gets both.
 """
@@ -20,6 +23,7 @@ from peermean.membership.roster import FAULT_BOUND
 from peermean.protocol.core.frames import (
     AnnouncementReply,
     AnnouncementRequest,
+    Close,
     Finished,
     ForkRequest,
     Inventory,
@@ -33,10 +37,22 @@ from peermean.protocol.core.timeouts import (
     INVENTORY_INTERVAL_SECONDS,
     REQUEST_ROUND_TRIPS,
 )
+from peermean.protocol.delivery.downloader import Downloader
+from peermean.protocol.delivery.uploader import Uploader
 from peermean.protocol.instance.context import Services
-from peermean.protocol.sessions.announcement import Announcement, decode_announcement, verify_announcement
+from peermean.protocol.sessions.announcement import (
+    Announcement,
+    InvalidSpecError,
+    decode_announcement,
+    verify_announcement,
+)
 from peermean.protocol.sessions.outcome_store import OutcomeStore
-from peermean.protocol.sessions.registry import MAX_FORKED_SESSIONS, MAX_UNFINISHED_SESSIONS, Registry
+from peermean.protocol.sessions.registry import (
+    MAX_FORKED_SESSIONS,
+    MAX_UNFINISHED_SESSIONS,
+    Registry,
+    SessionRecord,
+)
 from peermean.statistics.spec import SessionSpec
 
 ANNOUNCEMENT_BATCH_BYTES = 262_144
@@ -55,6 +71,8 @@ class ChainView(Protocol):
 
     def list_missing_sessions(self) -> list[bytes]: ...
 
+    def list_consumed_sequences(self, organizer: int) -> list[range]: ...
+
     def list_offered_decisions(
         self, slot_numbers: Collection[int], session_ids: set[bytes]
     ) -> list[bytes]: ...
@@ -70,7 +88,9 @@ class CatchUp:
         services: Services,
         registry: Registry,
         outcomes: OutcomeStore,
-        on_announcement: Callable[[Announcement, SessionSpec], object],
+        uploader: Uploader,
+        downloader: Downloader,
+        on_announcement: Callable[[Announcement, SessionSpec], SessionRecord],
         chain: ChainView,
     ) -> None:
         self._roster = services.roster
@@ -79,6 +99,8 @@ class CatchUp:
         self._clock = services.clock
         self._failure_detector = services.failure_detector
         self._outcomes = outcomes
+        self._uploader = uploader
+        self._downloader = downloader
         self._registry = registry
         self._on_announcement = on_announcement
         self._chain = chain
@@ -90,6 +112,8 @@ class CatchUp:
         self._source_counts: Counter[int] = Counter()
         self._outcome_sources: dict[bytes, list[int]] = {}
         self._damaged_ids: list[bytes] = []
+        self._unsent_closes: set[tuple[int, Close]] = set()
+        """Those that await a commit, each with its receiver."""
         self._is_inventory_scheduled = False
         self._inventory_sent_at_seconds = host.get_monotonic_seconds()
         self._inventory_refill_time = -math.inf
@@ -102,9 +126,16 @@ class CatchUp:
         return bool(self._announcement_fetches or self._outcome_fetches or self._registry.skipped)
 
     def has_all_announcements(self, organizer: int) -> bool:
-        """Return whether most neighbors have reported, and at most F of them have more announcements."""
-        ahead_count = len(self._list_peers_ahead(organizer))
-        return len(self._peer_inventories) > 2 * FAULT_BOUND and ahead_count <= FAULT_BOUND
+        """Return whether most neighbors have reported, and at most F of them have more announcements.
+
+        Those that a cheating organizer has signed past its limit are needed only once a slot consumes them.
+        """
+        if len(self._peer_inventories) <= 2 * FAULT_BOUND:
+            return False
+        return len(self._list_peers_ahead(organizer)) <= FAULT_BOUND or (
+            not self._lacks_consumed_sequence(organizer)
+            and self._registry.is_filled_by_pending(organizer, self._chain.list_consumed_sequences(organizer))
+        )
 
     def has_all_decisions(self, head_number: int) -> bool:
         """Return whether at most F neighbors have reported a later head than `head_number`."""
@@ -112,9 +143,15 @@ class CatchUp:
         return sum(number > head_number for number in numbers) <= FAULT_BOUND
 
     def handle_round(self) -> None:
+        self._uploader.handle_round()
+        self._downloader.handle_round()
         self.cancel_obsolete_fetches()
         if self._host.get_monotonic_seconds() - self._inventory_sent_at_seconds > INVENTORY_INTERVAL_SECONDS:
             self.publish_inventory()
+
+    def handle_link_loss(self, peer: int) -> None:
+        self._uploader.handle_link_loss(peer)
+        self._downloader.handle_link_loss(peer)
 
     def cancel_obsolete_fetches(self) -> None:
         for result_id in list(filterfalse(self._registry.unfinished.__contains__, self._outcome_sources)):
@@ -166,32 +203,28 @@ class CatchUp:
         self._fetch_forks(peer, [*other_ids, *frame.forked_ids])
 
     def handle_announcement_request(self, peer: int, frame: AnnouncementRequest) -> None:
-        announcements: list[bytes] = []
         count = self._registry.announcement_counts.get(frame.organizer, 0)
-        for sequence in range(max(frame.first_sequence, 0), count)[: frame.max_count]:
-            if self._registry.skipped.find_range(frame.organizer, sequence):
-                break
-            announcements.append(self._registry.read_encoded_announcement(frame.organizer, sequence))
-            if sum(map(len, announcements)) >= ANNOUNCEMENT_BATCH_BYTES:
-                break
-        reply = encode(AnnouncementReply(tuple(announcements)))
-        self._host.call_when_durable(partial(self._host.send_frame, peer, reply))
+        build_reply = partial(self._build_announcement_reply, frame, count)
+        self._uploader.queue_reply(peer, frame, build_reply, awaits_commit=True)
 
     def handle_fork_request(self, peer: int, frame: ForkRequest) -> None:
         record = self._registry.get_record(frame.session_id)
-        if record is not None:
-            reply = encode(AnnouncementReply((encode(self._registry.read_announcement(record)),)))
-            self._host.call_when_durable(partial(self._host.send_frame, peer, reply))
+        build_reply = partial(self._build_fork_reply, record)
+        self._uploader.queue_reply(peer, frame, build_reply, awaits_commit=record is not None)
 
     def handle_announcement_reply(self, peer: int, frame: AnnouncementReply) -> None:
-        advanced_organizers, missing_ids = set(), self._chain.list_missing_sessions()
+        advanced_organizers, missing_ids, violation = set(), self._chain.list_missing_sessions(), None
         for announcement in map(decode_announcement, frame.announcements):
-            if self._registry.can_add(announcement, missing_ids):
-                self._on_announcement(announcement, verify_announcement(self._roster, announcement))
-                advanced_organizers.add(announcement.organizer)
+            organizer = announcement.organizer
+            if self._registry.can_add(announcement, missing_ids, self._lacks_consumed_sequence(organizer)):
+                violation = self._add_announcement(announcement) or violation
+                self._downloader.cancel_request(AnnouncementRequest(organizer, announcement.sequence))
+                advanced_organizers.add(organizer)
         for organizer in advanced_organizers:
             self._announcement_fetches.pop(organizer, None)
             self._fetch_announcements(organizer)
+        if violation is not None:
+            raise violation
 
     def add_source(self, peer: int, result_id: bytes, is_running: bool) -> None:
         """Note that `peer` serves a result that this member lacks."""
@@ -204,9 +237,7 @@ class CatchUp:
             self._track_request(self._outcome_fetches, result_id, self._retry_outcome)
 
     def handle_outcome_request(self, peer: int, frame: OutcomeRequest) -> None:
-        outcome = self._chain.read_decision(frame.result_id) or self._outcomes.read_outcome(frame.result_id)
-        if outcome is not None:
-            self._host.send_frame(peer, encode(OutcomeReply(frame.result_id, outcome)))
+        self._uploader.queue_reply(peer, frame, partial(self._build_outcome_reply, frame.result_id))
 
     def accept_reply(self, peer: int, result_id: bytes) -> bool:
         """Return whether the outcome is worth verifying. Each `Finished` admits one reply."""
@@ -224,7 +255,41 @@ class CatchUp:
         self._cancel_outcome_fetch(session_id)
         self._fetch_announcements(organizer)
 
+    def _build_outcome_reply(self, result_id: bytes) -> OutcomeReply | None:
+        outcome = self._chain.read_decision(result_id) or self._outcomes.read_outcome(result_id)
+        return None if outcome is None else OutcomeReply(result_id, outcome)
+
+    def _build_announcement_reply(
+        self, request: AnnouncementRequest, durable_count: int
+    ) -> AnnouncementReply:
+        announcements: list[bytes] = []
+        for sequence in range(max(request.first_sequence, 0), durable_count)[: request.max_count]:
+            if self._registry.skipped.find_range(request.organizer, sequence):
+                break
+            announcements.append(self._registry.read_encoded_announcement(request.organizer, sequence))
+            if sum(map(len, announcements)) >= ANNOUNCEMENT_BATCH_BYTES:
+                break
+        return AnnouncementReply(tuple(announcements))
+
+    def _build_fork_reply(self, record: SessionRecord | None) -> AnnouncementReply | None:
+        return AnnouncementReply((encode(self._registry.read_announcement(record)),)) if record else None
+
+    def _add_announcement(self, announcement: Announcement) -> InvalidSpecError | None:
+        """Return the error if `announcement` has only taken its sequence number."""
+        organizer, sequence = announcement.organizer, announcement.sequence
+        try:
+            spec = verify_announcement(self._roster, announcement)
+        except InvalidSpecError as error:
+            if sequence != self._registry.announcement_counts.get(organizer, 0):
+                raise
+            self._registry.add_invalid_announcement(announcement)
+            self.publish_inventory()
+            return error
+        self._downloader.cancel_request(ForkRequest(self._on_announcement(announcement, spec).session_id))
+        return None
+
     def _cancel_outcome_fetch(self, result_id: bytes) -> None:
+        self._downloader.cancel_request(OutcomeRequest(result_id))
         self._outcome_sources.pop(result_id, None)
         self._outcome_fetches.pop(result_id, None)
         self._fetch_outcomes()
@@ -244,7 +309,13 @@ class CatchUp:
         session_ids = inventory.open_ids + inventory.closed_ids
         cancellations = (unfinished[key].signed_cancellation for key in session_ids if key in unfinished)
         for frame in filter(None, (*closes, *cancellations)):
-            self._host.call_when_durable(partial(self._host.send_frame, peer, encode(frame)))
+            if (peer, frame) not in self._unsent_closes:
+                self._unsent_closes.add((peer, frame))
+                self._host.call_when_durable(partial(self._send_close, peer, frame))
+
+    def _send_close(self, peer: int, close: Close) -> None:
+        self._unsent_closes.remove((peer, close))
+        self._host.send_frame(peer, encode(close))
 
     def _encode_inventory(self) -> bytes:
         registry = self._registry
@@ -299,12 +370,19 @@ class CatchUp:
         if (
             sources
             and organizer not in self._announcement_fetches
-            and self._registry.is_below_session_limit(organizer, bool(self._chain.list_missing_sessions()))
+            and self._registry.is_below_session_limit(
+                organizer,
+                self._lacks_consumed_sequence(organizer) or bool(self._chain.list_missing_sessions()),
+            )
         ):
             self._source_counts[organizer] += 1
             request = AnnouncementRequest(organizer, self._registry.announcement_counts.get(organizer, 0))
-            self._host.send_frame(sources[self._source_counts[organizer] % len(sources)], encode(request))
+            self._downloader.send_request(sources[self._source_counts[organizer] % len(sources)], request)
             self._track_request(self._announcement_fetches, organizer, self._fetch_announcements)
+
+    def _lacks_consumed_sequence(self, organizer: int) -> bool:
+        count = self._registry.announcement_counts.get(organizer, 0)
+        return any(item.stop > count for item in self._chain.list_consumed_sequences(organizer))
 
     def _list_peers_ahead(self, organizer: int) -> list[int]:
         own_count = self._registry.announcement_counts.get(organizer, 0)
@@ -319,8 +397,10 @@ class CatchUp:
             for key, count in self._peer_inventories[peer].announcement_counts.items()
         ):
             for session_id in session_ids:
-                if self._registry.get_record(session_id) is None:
-                    self._host.send_frame(peer, encode(ForkRequest(session_id)))
+                if self._registry.get_record(session_id) is None and not self._registry.is_invalid(
+                    session_id
+                ):
+                    self._downloader.send_request(peer, ForkRequest(session_id))
 
     def _fetch_outcomes(self) -> None:
         for session_id, sources in self._outcome_sources.items():
@@ -333,11 +413,14 @@ class CatchUp:
             )
             if source is not None:
                 sources.append(sources.pop(sources.index(source)))
-                self._host.send_frame(source, encode(OutcomeRequest(session_id)))
+                self._downloader.send_request(source, OutcomeRequest(session_id))
                 self._track_request(self._outcome_fetches, session_id, self._retry_outcome)
 
     def _retry_outcome(self, result_id: bytes) -> None:
         """The result moves to the end of the queue, so false claims cannot occupy every fetch."""
+        if self._downloader.is_served(OutcomeRequest(result_id)):
+            self._track_request(self._outcome_fetches, result_id, self._retry_outcome)
+            return
         self._outcome_sources[result_id] = self._outcome_sources.pop(result_id)
         self._fetch_outcomes()
 

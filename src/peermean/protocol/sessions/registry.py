@@ -1,7 +1,7 @@
 """The stored sessions of one member: their announcements and records."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection
 from functools import lru_cache
 
@@ -17,11 +17,14 @@ from peermean.protocol.sessions.history import compute_topic_digest
 from peermean.protocol.sessions.skipped import SkippedSequences
 from peermean.protocol.status import Observation
 from peermean.statistics.names import normalize_name
-from peermean.statistics.spec import SessionSpec, decode_encoded_spec
+from peermean.statistics.spec import SessionSpec, decode_encoded_spec, is_same_spec
 
 PERIOD_DIGEST_SIZE = 12
+_INVALID_PREFIX = "invalid-announcement/"
+_SPEC_PREFIX = "announced-spec/"
+_PERIOD_INDEX_KEY = "own-periods-indexed"
 MAX_UNFINISHED_SESSIONS = 256
-"""Per organizer. A member admits twice as many while it lacks a session of a slot."""
+"""Per organizer. A member admits twice as many while it lacks a consumed one. Invalid ones count too."""
 MAX_FORKED_SESSIONS = 128
 """Per organizer. One that loses its disk, or cheats, can sign two announcements with one sequence number."""
 
@@ -69,8 +72,7 @@ class SessionRecord(msgspec.Struct):
         )
 
     def compute_period_digest(self) -> bytes:
-        names = normalize_name(self.topic), normalize_name(self.period)
-        return compute_digest("normalized period", *names)[:PERIOD_DIGEST_SIZE]
+        return _compute_period_digest(self.topic, self.period)
 
     def add_observations(self, observations: list[Observation]) -> None:
         self.observations = list(dict.fromkeys([*self.observations, *observations]))[:MAX_OBSERVATIONS]
@@ -102,6 +104,11 @@ class Registry:
         self._last_announced_at = 0.0
         self._fork_counts = Counter(int(key.split("/")[1]) for key in host.list_keys("forked/"))
         self.forked_ids = [bytes.fromhex(key.rpartition("/")[2]) for key in host.list_keys("forked/")]
+        self._invalid_ids: defaultdict[int, dict[int, bytes]] = defaultdict(dict)
+        """Per organizer and sequence number, the ID of the stored announcement if that is invalid."""
+        for key in host.list_keys(_INVALID_PREFIX):
+            _, organizer, sequence, session_id = key.split("/")
+            self._invalid_ids[int(organizer)][int(sequence)] = bytes.fromhex(session_id)
         # One request both parses and submits a file, and each step needs the decoded lane names.
         self._get_spec_by_key = lru_cache(maxsize=1)(self._read_spec)
 
@@ -117,10 +124,13 @@ class Registry:
             raise KeyError(session_id.hex())
         return record
 
-    def find_own_session(self, encoded_spec: bytes) -> SessionRecord | None:
-        """Return the latest session that this member has announced with `encoded_spec`."""
-        session_id = self._host.read(_get_spec_key(encoded_spec))
-        return self.get_record(session_id) if session_id else None
+    def find_own_session(self, own_index: int, spec: SessionSpec) -> SessionRecord | None:
+        """Return the latest session of this member with the decoded `spec` that is not refused."""
+        self._index_own_periods()
+        session_ids = self.list_period_sessions(_compute_period_digest(spec.topic, spec.period))
+        records = sorted(map(self.read_required_record, session_ids), key=lambda record: -record.sequence)
+        own_records = (item for item in records if item.organizer == own_index and item.refusal is None)
+        return next((item for item in own_records if is_same_spec(self.get_spec(item), spec)), None)
 
     def list_records(self) -> list[SessionRecord]:
         records = [*self._read_records("finished/"), *self.unfinished.values()]
@@ -147,7 +157,7 @@ class Registry:
         return not self.skipped or record.compute_period_digest() in self.checked_periods
 
     def list_period_sessions(self, period_digest: bytes) -> list[bytes]:
-        """It omits what an earlier release finished. That is in no checkpoint, so nobody skips it."""
+        """It may omit what a release before 0.3.0 finished. That is in no checkpoint, so nobody skips it."""
         keys = self._host.list_keys(f"period/{period_digest.hex()}/")
         return [bytes.fromhex(key.rpartition("/")[2]) for key in keys] + [
             key for key, item in self.unfinished.items() if item.compute_period_digest() == period_digest
@@ -182,12 +192,23 @@ class Registry:
             record.organizer == organizer and not (record.is_fork or record.is_backfilled)
             for record in self.unfinished.values()
         )
-        return count < MAX_UNFINISHED_SESSIONS * (1 + is_session_missing)
+        return count + len(self._invalid_ids[organizer]) < MAX_UNFINISHED_SESSIONS * (1 + is_session_missing)
+
+    def is_filled_by_pending(self, organizer: int, consumed_sequences: list[range]) -> bool:
+        """Return whether the organizer is at its limit without the sessions that a slot has consumed."""
+        sequences = {record.sequence for record in self.unfinished.values() if record.organizer == organizer}
+        count = sum(not any(sequence in item for item in consumed_sequences) for sequence in sequences)
+        return count + len(self._invalid_ids[organizer]) >= MAX_UNFINISHED_SESSIONS
+
+    def is_invalid(self, session_id: bytes) -> bool:
+        return any(session_id in ids.values() for ids in self._invalid_ids.values())
 
     def is_below_fork_limit(self, organizer: int) -> bool:
         return self._fork_counts[organizer] + 2 <= MAX_FORKED_SESSIONS
 
-    def can_add(self, announcement: Announcement, missing_ids: Collection[bytes] = ()) -> bool:
+    def can_add(
+        self, announcement: Announcement, missing_ids: Collection[bytes], is_consumed_missing: bool
+    ) -> bool:
         """Return whether `announcement` is its organizer's next, a skipped one or a new fork, within limits.
 
         `missing_ids` are sessions without which this member cannot run a decided slot.
@@ -196,9 +217,11 @@ class Registry:
         count = self.announcement_counts.get(organizer, 0)
         if not 0 <= announcement.sequence < count:
             return announcement.sequence == count and self.is_below_session_limit(
-                organizer, bool(missing_ids)
+                organizer, is_consumed_missing or bool(missing_ids)
             )
         session_id = announcement.compute_session_id(self._roster)
+        if invalid_id := self._invalid_ids[organizer].get(announcement.sequence):
+            return session_id != invalid_id
         if session_id in self.attested_ids:
             return self.get_record(session_id) is None
         if self.skipped.find_range(organizer, announcement.sequence):
@@ -211,7 +234,7 @@ class Registry:
         )
 
     def add_announcement(
-        self, announcement: Announcement, spec: SessionSpec, history_id: bytes, is_own: bool
+        self, announcement: Announcement, spec: SessionSpec, history_id: bytes
     ) -> SessionRecord:
         record = SessionRecord(
             announcement.compute_session_id(self._roster),
@@ -225,6 +248,9 @@ class Registry:
             announced_history_id=history_id,
             is_fork=announcement.sequence < self.announcement_counts.get(announcement.organizer, 0),
         )
+        if self._invalid_ids[record.organizer].pop(record.sequence, None):
+            self._host.delete_prefix(f"{_INVALID_PREFIX}{record.organizer}/{record.sequence}/")
+            record.is_fork = False
         if skipped_range := self.skipped.find_range(record.organizer, record.sequence):
             self.skipped.remove_sequence(skipped_range, record.sequence)
             record.announced_at = skipped_range.get_announcement_time(record.sequence)
@@ -235,14 +261,20 @@ class Registry:
             self._last_announced_at = math.nextafter(record.announced_at, math.inf)
         self.unfinished[record.session_id] = record
         self._host.write(get_announcement_key(record), encode(announcement))
-        if is_own:
-            self._host.write(_get_spec_key(announcement.encoded_spec), record.session_id)
         if record.is_fork:
             self._record_fork(record)
-        elif not record.is_backfilled:
+        elif record.sequence == self.announcement_counts.get(record.organizer, 0):
             self._set_announcement_count(record.organizer, record.sequence + 1)
         self.save_record(record)
         return record
+
+    def add_invalid_announcement(self, announcement: Announcement) -> None:
+        """Store the organizer's next announcement without a session. A valid fork replaces it."""
+        organizer, sequence = announcement.organizer, announcement.sequence
+        session_id = self._invalid_ids[organizer][sequence] = announcement.compute_session_id(self._roster)
+        self._host.write(f"{_INVALID_PREFIX}{organizer}/{sequence}/{session_id.hex()}", b"")
+        self._host.write(f"announcement/{organizer}/{sequence}", encode(announcement))
+        self._set_announcement_count(organizer, sequence + 1)
 
     def read_encoded_announcement(self, organizer: int, sequence: int) -> bytes:
         return self._read_required(f"announcement/{organizer}/{sequence}")
@@ -255,7 +287,7 @@ class Registry:
         record.refusal = refusal
         del self.unfinished[record.session_id]
         self._host.delete_prefix(f"unfinished/{record.session_id.hex()}")
-        self._host.write(f"period/{record.compute_period_digest().hex()}/{record.session_id.hex()}", b"")
+        self._host.write(_get_period_key(record), b"")
         if refusal is None and record.slot_number is not None:
             topic_digest = compute_topic_digest(record.topic)
             self._host.write(
@@ -264,6 +296,15 @@ class Registry:
             if record.is_backfilled and topic_digest in self.unfetched_result_counts:
                 self.unfetched_result_counts[topic_digest] -= 1
         self.save_record(record)
+
+    def _index_own_periods(self) -> None:
+        """Once, add the own sessions that a release before 0.3.0 finished and indexed by specification."""
+        if self._host.read(_PERIOD_INDEX_KEY) is None:
+            indexed_ids = {key.rpartition("/")[2] for key in self._host.list_keys("period/")}
+            for session_id in filter(None, map(self._host.read, self._host.list_keys(_SPEC_PREFIX))):
+                if session_id.hex() not in indexed_ids and self.is_finished(session_id):
+                    self._host.write(_get_period_key(self.read_required_record(session_id)), b"")
+            self._host.write(_PERIOD_INDEX_KEY, b"")
 
     def _set_announcement_count(self, organizer: int, count: int) -> None:
         self.announcement_counts[organizer] = count
@@ -297,5 +338,11 @@ class Registry:
         return [record for key in self._host.list_keys(prefix) if (record := self._read_record(key))]
 
 
-def _get_spec_key(encoded_spec: bytes) -> str:
-    return f"announced-spec/{compute_digest('specification', encoded_spec).hex()}"
+def _compute_period_digest(topic: str, period: str) -> bytes:
+    return compute_digest("normalized period", normalize_name(topic), normalize_name(period))[
+        :PERIOD_DIGEST_SIZE
+    ]
+
+
+def _get_period_key(record: SessionRecord) -> str:
+    return f"period/{record.compute_period_digest().hex()}/{record.session_id.hex()}"
