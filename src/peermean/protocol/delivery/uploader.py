@@ -92,9 +92,8 @@ class Uploader:
         key = get_channel_key(peer, request)
         channel = self._channels.setdefault(key, _Channel())
         if channel.upload is not None and channel.upload.request == request:
-            channel.upload.sent_size = 0  # The peer repeats a request only after it has dropped the chunks.
-            self._send_chunk(peer, channel.upload)
-        elif request in channel.queue or len(channel.queue) < MAX_QUEUED_REQUESTS:
+            channel.upload = None  # A peer repeats a request only after it has dropped the chunks.
+        if request in channel.queue or len(channel.queue) < MAX_QUEUED_REQUESTS:
             channel.queue[request] = build_reply
             self._serve_channel(key, channel)
         else:

@@ -13,6 +13,9 @@ the member checks the period of each pending session before it takes an input, p
    honest, so a false answer cannot hide a session, and it delays only its own part in that count.
 3. The median number of results lies between two honest ones. Each result that the member has yet to fetch
    counts as a contribution.
+
+A member that has lost its state checks periods also while a cheating organizer may have given it a fork, or
+an invalid announcement, in place of a consumed session. An organizer checks a period before announcing it.
 """
 
 from collections import Counter
@@ -26,12 +29,14 @@ from peermean.protocol.core.frames import AnnouncementRequest, ForkRequest, Peri
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.delivery.downloader import Downloader
 from peermean.protocol.instance.context import Services
+from peermean.protocol.sessions.catch_up import ChainView
 from peermean.protocol.sessions.history import HistoryStore, compute_topic_digest
 from peermean.protocol.sessions.registry import (
     MAX_UNFINISHED_SESSIONS,
     PERIOD_DIGEST_SIZE,
     Registry,
     SessionRecord,
+    compute_period_digest,
 )
 
 MIN_SKIPPED_COUNT = 256
@@ -61,6 +66,7 @@ class Backfill:
         registry: Registry,
         histories: HistoryStore,
         downloader: Downloader,
+        chain: ChainView,
         on_checked: Callable[[], None],
     ) -> None:
         self._services = services
@@ -69,21 +75,39 @@ class Backfill:
         self._skipped = registry.skipped
         self._histories = histories
         self._downloader = downloader
+        self._chain = chain
         self._on_checked = on_checked
+        self._has_unexplained_sequences = False
+        self._announced_topics: dict[bytes, str] = {}
+        """Per period that this member is about to announce, the topic."""
+        registry.may_lack_counted_session = lambda: (
+            self._has_unexplained_sequences and services.rollback_detector.lost_slot_number >= 0
+        )
         self._checks: dict[bytes, _PeriodCheck] = {}
-        self._check_count = 0
+        self._check_count = self._round_count = 0
         self._batch_count = self._previous_batch_count = 0
         self._batch_request = AnnouncementRequest(0, 0, 0)
 
     def handle_round(self, missing_ids: Iterable[bytes], is_chain_active: bool) -> None:
         """Repeat unanswered requests. `missing_ids` are the unknown sessions of decided slots."""
         self._check_count = 0
-        if self._skipped:
+        if self._registry.needs_period_checks():
             for digest in list(self._checks)[:MAX_CHECKS_PER_ROUND]:
                 self._send_check(self._checks.pop(digest))
-            if self._batch_count == self._previous_batch_count:
-                self._request_batch(missing_ids, ACTIVE_BATCH_SIZE if is_chain_active else BATCH_SIZE)
+        if self._skipped and self._batch_count == self._previous_batch_count:
+            self._request_batch(missing_ids, ACTIVE_BATCH_SIZE if is_chain_active else BATCH_SIZE)
         self._previous_batch_count = self._batch_count
+        self._round_count += 1
+        source = self._services.neighbors[self._round_count % len(self._services.neighbors)]
+        for organizer, sequence in self._list_consumed_invalid_sequences()[:BATCH_SIZE]:
+            self._downloader.send_request(source, AnnouncementRequest(organizer, sequence, 1))
+
+    def check_announced_period(self, topic: str, period: str) -> bool:
+        """Return whether the period has passed its check. If not, `check_periods` includes it from now on."""
+        digest = compute_period_digest(topic, period)
+        if digest not in self._registry.checked_periods:
+            self._announced_topics[digest] = topic
+        return digest in self._registry.checked_periods
 
     def continue_batches(self) -> None:
         """Request the next batch at once if the previous one has ended."""
@@ -95,7 +119,14 @@ class Backfill:
     def check_periods(self, pending_records: Iterable[SessionRecord]) -> None:
         """Start and conclude the checks for the sessions that no slot has consumed."""
         registry = self._registry
-        topics = {item.compute_period_digest(): item.topic for item in pending_records}
+        self._has_unexplained_sequences = self._chain.has_unexplained_sequences() or bool(
+            self._list_consumed_invalid_sequences()
+        )
+        if not registry.needs_period_checks():
+            return
+        topics = {
+            item.compute_period_digest(): item.topic for item in pending_records
+        } | self._announced_topics
         self._checks = {digest: check for digest, check in self._checks.items() if digest in topics}
         # The ranges of an organizer ascend, so its last one gives the count.
         counts = {item.organizer: item.stop for item in self._skipped.ranges}
@@ -109,6 +140,7 @@ class Backfill:
                     registry.unfetched_result_counts[topic_digest] = unfetched_count
                     registry.checked_periods.add(digest)
                     del self._checks[digest]
+                    self._announced_topics.pop(digest, None)
                     self._on_checked()
             elif self._check_count < MAX_CHECKS_PER_ROUND:
                 self._check_count += 1
@@ -141,6 +173,13 @@ class Backfill:
                 if sum(session_id in item.session_ids for item in check.answers.values()) > FAULT_BOUND:
                     self._registry.attested_ids.add(session_id)
                 self._downloader.send_request(peer, ForkRequest(session_id))
+
+    def _list_consumed_invalid_sequences(self) -> list[tuple[int, int]]:
+        return [
+            (organizer, sequence)
+            for organizer, sequence in self._registry.list_invalid_sequences()
+            if any(sequence in item for item in self._chain.list_consumed_sequences(organizer))
+        ]
 
     def _list_missing(self, answer: PeriodReply) -> list[bytes]:
         return list(

@@ -73,6 +73,8 @@ class ChainView(Protocol):
 
     def list_consumed_sequences(self, organizer: int) -> list[range]: ...
 
+    def has_unexplained_sequences(self) -> bool: ...
+
     def list_offered_decisions(
         self, slot_numbers: Collection[int], session_ids: set[bytes]
     ) -> list[bytes]: ...
@@ -188,7 +190,7 @@ class CatchUp:
         ):
             raise ProtocolViolationError("inventory from a non-neighbor or past the limits")
         self._peer_inventories[peer] = frame
-        if frame.due_ids or frame.half_opened_ids:
+        if frame.due_ids or frame.half_opened_ids or frame.forked_ids:
             self._adopt_attested_flags()
         other_ids = list(filterfalse(self._registry.unfinished.__contains__, session_ids))
         consensus_ids = self._chain.list_offered_decisions(frame.slot_numbers, set(session_ids))
@@ -301,6 +303,7 @@ class CatchUp:
             self._registry.mark_closed(session_id)
         for session_id in _list_attested(item.half_opened_ids for item in inventories):
             self._registry.mark_half_opened(session_id)
+        self._registry.attested_ids.update(_list_attested(item.forked_ids for item in inventories))
 
     def _send_closes(self, peer: int, inventory: Inventory) -> None:
         """Send the closes that `peer` lacks, and its sessions' cancellations, once they are durable."""

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from functools import lru_cache
 
 import msgspec
@@ -72,7 +72,7 @@ class SessionRecord(msgspec.Struct):
         )
 
     def compute_period_digest(self) -> bytes:
-        return _compute_period_digest(self.topic, self.period)
+        return compute_period_digest(self.topic, self.period)
 
     def add_observations(self, observations: list[Observation]) -> None:
         self.observations = list(dict.fromkeys([*self.observations, *observations]))[:MAX_OBSERVATIONS]
@@ -98,8 +98,10 @@ class Registry:
         self.skipped = SkippedSequences(host)
         self.checked_periods: set[bytes] = set()
         """The digests of the periods of which no session is skipped; see `backfill`."""
+        self.may_lack_counted_session: Callable[[], bool] = bool
+        """Whether a fork may hide a session that counted a lost input; see `backfill`."""
         self.attested_ids: set[bytes] = set()
-        """The sessions that F + 1 neighbors have named in a period check. No limit applies to them."""
+        """The sessions that F + 1 neighbors list as forks or in a period check. No limit applies to them."""
         self.unfetched_result_counts: Counter[bytes] = Counter()
         self._last_announced_at = 0.0
         self._fork_counts = Counter(int(key.split("/")[1]) for key in host.list_keys("forked/"))
@@ -127,7 +129,7 @@ class Registry:
     def find_own_session(self, own_index: int, spec: SessionSpec) -> SessionRecord | None:
         """Return the latest session of this member with the decoded `spec` that is not refused."""
         self._index_own_periods()
-        session_ids = self.list_period_sessions(_compute_period_digest(spec.topic, spec.period))
+        session_ids = self.list_period_sessions(compute_period_digest(spec.topic, spec.period))
         records = sorted(map(self.read_required_record, session_ids), key=lambda record: -record.sequence)
         own_records = (item for item in records if item.organizer == own_index and item.refusal is None)
         return next((item for item in own_records if is_same_spec(self.get_spec(item), spec)), None)
@@ -153,8 +155,11 @@ class Registry:
     def is_finished(self, session_id: bytes) -> bool:
         return session_id not in self.unfinished and self.get_record(session_id) is not None
 
+    def needs_period_checks(self) -> bool:
+        return bool(self.skipped) or self.may_lack_counted_session()
+
     def is_period_checked(self, record: SessionRecord) -> bool:
-        return not self.skipped or record.compute_period_digest() in self.checked_periods
+        return not self.needs_period_checks() or record.compute_period_digest() in self.checked_periods
 
     def list_period_sessions(self, period_digest: bytes) -> list[bytes]:
         """It may omit what a release before 0.3.0 finished. That is in no checkpoint, so nobody skips it."""
@@ -199,6 +204,10 @@ class Registry:
         sequences = {record.sequence for record in self.unfinished.values() if record.organizer == organizer}
         count = sum(not any(sequence in item for item in consumed_sequences) for sequence in sequences)
         return count + len(self._invalid_ids[organizer]) >= MAX_UNFINISHED_SESSIONS
+
+    def list_invalid_sequences(self) -> list[tuple[int, int]]:
+        """Return the organizer and the sequence number of each stored announcement that is invalid."""
+        return [(organizer, sequence) for organizer, ids in self._invalid_ids.items() for sequence in ids]
 
     def is_invalid(self, session_id: bytes) -> bool:
         return any(session_id in ids.values() for ids in self._invalid_ids.values())
@@ -338,7 +347,7 @@ class Registry:
         return [record for key in self._host.list_keys(prefix) if (record := self._read_record(key))]
 
 
-def _compute_period_digest(topic: str, period: str) -> bytes:
+def compute_period_digest(topic: str, period: str) -> bytes:
     return compute_digest("normalized period", normalize_name(topic), normalize_name(period))[
         :PERIOD_DIGEST_SIZE
     ]
