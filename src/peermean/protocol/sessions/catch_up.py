@@ -58,7 +58,7 @@ from peermean.statistics.spec import SessionSpec
 ANNOUNCEMENT_BATCH_BYTES = 262_144
 MAX_OUTCOME_FETCHES = 8
 INVENTORY_BURST_COUNT = 4
-MAX_LISTED_SESSIONS = 2 * (MAX_UNFINISHED_SESSIONS + MAX_FORKED_SESSIONS)
+MAX_LISTED_SESSIONS = 3 * (MAX_UNFINISHED_SESSIONS + MAX_FORKED_SESSIONS)
 """Per organizer, in an inventory."""
 
 _Key = TypeVar("_Key")
@@ -303,7 +303,9 @@ class CatchUp:
             self._registry.mark_closed(session_id)
         for session_id in _list_attested(item.half_opened_ids for item in inventories):
             self._registry.mark_half_opened(session_id)
-        self._registry.attested_ids.update(_list_attested(item.forked_ids for item in inventories))
+        # A majority lists at most twice MAX_FORKED_SESSIONS, so the inventory stays within its limit.
+        fork_lists = (item.forked_ids for item in inventories)
+        self._registry.attested_ids.update(_list_attested(fork_lists, len(self._neighbors) // 2 + 1))
 
     def _send_closes(self, peer: int, inventory: Inventory) -> None:
         """Send the closes that `peer` lacks, and its sessions' cancellations, once they are durable."""
@@ -439,6 +441,6 @@ class CatchUp:
         self._clock.call_after_round_trips(REQUEST_ROUND_TRIPS, handle_timeout)
 
 
-def _list_attested(id_lists: Iterable[tuple[bytes, ...]]) -> list[bytes]:
+def _list_attested(id_lists: Iterable[tuple[bytes, ...]], min_count: int = FAULT_BOUND + 1) -> list[bytes]:
     counts = Counter(session_id for session_ids in id_lists for session_id in dict.fromkeys(session_ids))
-    return [session_id for session_id, count in counts.items() if count > FAULT_BOUND]
+    return [session_id for session_id, count in counts.items() if count >= min_count]

@@ -145,7 +145,7 @@ class HistoryStore:
         if len(self._offers) > MAX_OPEN_REQUESTS:
             del self._offers[next(iter(self._offers))]
         for neighbor in self._neighbors:
-            self._downloader.send_request(neighbor, request)
+            self._host.send_frame(neighbor, encode(request))
 
     def handle_request(self, peer: int, request: HistoryRequest | HistoryRecordRequest) -> None:
         if (

@@ -101,7 +101,7 @@ class Registry:
         self.may_lack_counted_session: Callable[[], bool] = bool
         """Whether a fork may hide a session that counted a lost input; see `backfill`."""
         self.attested_ids: set[bytes] = set()
-        """The sessions that F + 1 neighbors list as forks or in a period check. No limit applies to them."""
+        """The sessions that most neighbors list as forks, or F + 1 in a period check. No limit applies."""
         self.unfetched_result_counts: Counter[bytes] = Counter()
         self._last_announced_at = 0.0
         self._fork_counts = Counter(int(key.split("/")[1]) for key in host.list_keys("forked/"))
