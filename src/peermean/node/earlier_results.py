@@ -19,9 +19,16 @@ from peermean.errors import ForbiddenError, NotFoundError, PeermeanError, Unavai
 from peermean.membership.roster import Roster, RosterDocument, verify_document
 from peermean.node.earlier_result_store import EarlierSession
 from peermean.node.engines import EngineGroup
-from peermean.node.peer_requests import Request, ResultListRequest, ResultRequest, RosterRequest
+from peermean.node.peer_requests import (
+    RESULT_PART_BYTES,
+    Request,
+    ResultListRequest,
+    ResultRequest,
+    RosterRequest,
+)
 from peermean.node.sessions import SessionService
 from peermean.protocol.core.frames import encode
+from peermean.protocol.delivery.downloader import MAX_REPLY_BYTES
 from peermean.protocol.sessions.outcome import read_announcement, verify_outcome
 from peermean.statistics.spec import decode_encoded_spec
 from peermean.storage.session_table import SessionFilter
@@ -129,15 +136,24 @@ class EarlierResultExchange:
     ) -> bool:
         """A neighbor that fails once is not asked again, so a false list costs one timeout."""
         for name in sorted(finish_times.keys() - failed_names):
-            reply = await self._send_request(name, ResultRequest(session_id))
+            reply = await self._download_outcome(name, session_id)
             with suppress(ProtocolViolationError):
-                verified = await asyncio.to_thread(verify_outcome, roster, reply or b"")
+                verified = await asyncio.to_thread(verify_outcome, roster, reply)
                 if verified.session_id.hex() == session_id and verified.refusal is None:
                     median_time = sorted(finish_times.values())[len(finish_times) // 2]
                     self._store_result(roster, session_id, verified.encoded, median_time)
                     return True
             failed_names.add(name)
         return False
+
+    async def _download_outcome(self, name: str, session_id: str) -> bytes:
+        """An outcome can exceed a frame, and in one piece it would delay the sender's dealings."""
+        parts = []
+        for offset in range(0, MAX_REPLY_BYTES, RESULT_PART_BYTES):
+            parts.append(await self._send_request(name, ResultRequest(session_id, offset)) or b"")
+            if len(parts[-1]) != RESULT_PART_BYTES:
+                break
+        return b"".join(parts)
 
     def _store_result(self, roster: Roster, session_id: str, outcome: bytes, finished_at: float) -> None:
         organizer, encoded_spec = read_announcement(outcome)
@@ -166,7 +182,9 @@ class EarlierResultExchange:
             if isinstance(request, RosterRequest):
                 return encode(self.get_roster(request.version).document)
             if isinstance(request, ResultRequest):
-                return self._sessions.get_outcome(request.session_id)
+                return self._sessions.get_outcome(request.session_id)[
+                    request.offset : request.offset + RESULT_PART_BYTES
+                ]
             self.get_roster(request.roster_version)  # An unknown version needs no scan.
             rows = self._sessions.find_rows(SessionFilter(roster_versions=(request.roster_version,)))
             return encode({row.id.hex(): row.finished_at for row in rows if row.status == "done"})

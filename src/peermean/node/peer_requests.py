@@ -18,6 +18,7 @@ from peermean.protocol.core.frames import encode
 
 PEER_REQUEST_TAG = bytes(ROSTER_TAG_SIZE + 1)
 """It is longer than any roster's tag."""
+RESULT_PART_BYTES = 2**20
 
 
 class _Message(msgspec.Struct, array_like=True, frozen=True):
@@ -39,7 +40,10 @@ class ResultListRequest(_Message, tag=2, frozen=True):
 
 
 class ResultRequest(_Message, tag=3, frozen=True):
+    """The reply is `RESULT_PART_BYTES` of the outcome from `offset` on, or fewer at its end."""
+
     session_id: str
+    offset: int = 0
 
 
 class PeriodSessionsRequest(_Message, tag=4, frozen=True):

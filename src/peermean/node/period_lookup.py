@@ -26,7 +26,7 @@ from peermean.protocol.core.frames import ForkRequest, encode
 from peermean.protocol.sessions.outcome import decode_outcome, describe_outcome, verify_outcome
 from peermean.protocol.sessions.registry import SessionRecord
 from peermean.statistics.names import normalize_session_name
-from peermean.statistics.spec import SessionSpec, encode_spec
+from peermean.statistics.spec import SessionSpec
 from peermean.storage.session_table import SessionFilter, SessionRow
 
 REQUEST_TIMEOUT_SECONDS = 5.0
@@ -78,13 +78,12 @@ class PeriodLookup:
         other_versions = {item.roster.version: item for item in self._engines.versions if item is not version}
         if not other_versions:
             return None
-        encoded_spec = encode_spec(spec)
-        if session_id := _find_own_session(other_versions.values(), encoded_spec):
+        if session_id := _find_own_session(other_versions.values(), spec):
             return session_id
         for item in await self._fetch_sessions(version, spec.topic, spec.period):
             if item.roster_version in other_versions and item.state != "refused":
                 _require_announcement(other_versions[item.roster_version], item)
-        return _find_own_session(other_versions.values(), encoded_spec)  # It may have arrived meanwhile.
+        return _find_own_session(other_versions.values(), spec)  # It may have arrived meanwhile.
 
     async def has_unfetched_session(self, topic: str, period: str) -> bool:
         """Return whether an earlier version has a session of the period, which this node may lack."""
@@ -179,9 +178,10 @@ class PeriodLookup:
         return PeriodSession(row.id, roster.version, "counted" if is_counted else "not-counted")
 
 
-def _find_own_session(versions: Iterable[RosterEngine], encoded_spec: bytes) -> str | None:
-    records = (item.engine.lifecycle.registry.find_own_session(encoded_spec) for item in versions)
-    return next((record.session_id.hex() for record in records if record and record.refusal is None), None)
+def _find_own_session(versions: Iterable[RosterEngine], spec: SessionSpec) -> str | None:
+    engines = (item.engine for item in versions)
+    records = (item.lifecycle.registry.find_own_session(item.services.own_index, spec) for item in engines)
+    return next((record.session_id.hex() for record in records if record), None)
 
 
 def _require_announcement(version: RosterEngine, session: PeriodSession) -> None:
@@ -190,7 +190,7 @@ def _require_announcement(version: RosterEngine, session: PeriodSession) -> None
     if registry.get_record(session.session_id) is None:
         registry.attested_ids.add(session.session_id)
         for neighbor in services.neighbors:
-            services.host.send_frame(neighbor, encode(ForkRequest(session.session_id)))
+            version.engine.lifecycle.downloader.send_request(neighbor, ForkRequest(session.session_id))
         raise _create_lagging_error(session)
 
 

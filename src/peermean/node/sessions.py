@@ -82,11 +82,15 @@ class SessionService:
         """Announce `spec` under the newest roster and return the session's identifier."""
         self._check_loaded()
         if self._engines.current is not None:
-            self._engines.current.engine.owner.check_announcement(spec)
+            owner = self._engines.current.engine.owner
+            _, spec = owner.check_announcement(spec)
             if earlier_id := await self.periods.find_earlier_announcement(self._engines.current, spec):
                 await self._wait_until_replicated(earlier_id, "announcement")
                 return earlier_id
             await self._solver.check_feasibility(spec)
+            deadline = time.monotonic() + PERIOD_CHECK_TIMEOUT_SECONDS
+            while not owner.check_own_period(spec) and time.monotonic() < deadline:
+                await asyncio.sleep(_PERIOD_POLL_SECONDS)
         self._check_storage()
         if self._engines.current is None:
             raise ForbiddenError("the newest roster does not list this member")
@@ -409,9 +413,7 @@ class SessionService:
         """Reject a new session that would close at once. A repeated announcement stays idempotent."""
         if spec.closes_at is None or not 0 <= spec.closes_at <= time.time():
             return
-        query = SessionFilter(topic=spec.topic, period=spec.period, roster_versions=(version.roster.version,))
-        rows = self.find_rows(query)
-        if not any(row.status != "refused" and self.get_spec(row.id.hex()) == spec for row in rows):
+        if not version.engine.owner.has_announced(spec):
             close_time = datetime.fromtimestamp(spec.closes_at, UTC)
             raise InvalidInputError(f"closes_at {close_time:%Y-%m-%d %H:%M:%S} UTC is in the past")
 

@@ -145,10 +145,21 @@ class Chain:
         )
 
     def list_missing_sessions(self) -> list[bytes]:
-        """Return the sessions of decided compositions whose announcements this member lacks."""
+        """Return the sessions of decided slots, cancelled ones too, whose announcements this member lacks."""
         slots = (slot for slot in self.slots.values() if slot.decided and slot.instance is None)
-        session_ids = (session_id for slot in slots for session_id in slot.composition.session_ids)
+        session_ids = {
+            key: None for slot in slots for key in (*slot.composition.session_ids, *slot.session_ids)
+        }
         return [session_id for session_id in session_ids if self._registry.get_record(session_id) is None]
+
+    def list_consumed_sequences(self, organizer: int) -> list[range]:
+        ranges = self.eligibility.checkpoint.consumed_ranges
+        return [range(item.start, item.stop) for item in ranges if item.organizer == organizer]
+
+    def has_unexplained_sequences(self) -> bool:
+        """Return whether a consumed sequence number may belong to a session that this member lacks."""
+        unfinished = self._registry.unfinished
+        return bool(self.eligibility.checkpoint.consumed_forks) or any(map(self._lacks_decision, unfinished))
 
     def list_slot_numbers(self) -> list[int]:
         return list(self.slots)

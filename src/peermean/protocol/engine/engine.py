@@ -74,6 +74,7 @@ class Engine:
         request_handlers: dict[type, Callable[[int, Any], None]] = {
             frames.OutcomeRequest: lifecycle.catch_up.handle_outcome_request,
             frames.HistoryRequest: lifecycle.histories.handle_request,
+            frames.HistoryRecordRequest: lifecycle.histories.handle_request,
             frames.Inventory: lifecycle.catch_up.handle_inventory,
             frames.AnnouncementRequest: lifecycle.catch_up.handle_announcement_request,
             frames.AnnouncementReply: lifecycle.handle_announcement_reply,
@@ -93,6 +94,9 @@ class Engine:
             frames.Finished: lifecycle.handle_finished,
             frames.OutcomeReply: lifecycle.handle_outcome_reply,
             frames.HistoryReply: lifecycle.histories.handle_reply,
+            frames.HistoryOffer: lifecycle.histories.handle_offer,
+            frames.ReplyChunk: lifecycle.downloader.handle_chunk,
+            frames.ChunkAcknowledgement: lifecycle.uploader.handle_acknowledgement,
             frames.HeadAnswer: lifecycle.guest_check.handle_answer,
             frames.ReplicationQuery: lifecycle.replication.handle_query,
             frames.ReplicationAnswer: lifecycle.replication.handle_answer,
@@ -138,6 +142,7 @@ class Engine:
     def handle_link_loss(self, peer: int) -> None:
         self._failure_detector.record_link_loss(peer)
         self.router.handle_link_loss(peer)
+        self.lifecycle.catch_up.handle_link_loss(peer)
         self._vote_witnesses.handle_link_loss(peer)
         if peer in self._neighbors:
             self._unsynchronized_neighbors.add(peer)

@@ -13,6 +13,8 @@ from peermean.protocol.core.frames import (
     AnnouncementReply,
     Close,
     Finished,
+    Frame,
+    HistoryReply,
     OutcomeReply,
     PeriodReply,
     encode,
@@ -21,6 +23,8 @@ from peermean.protocol.core.host import DeferrableFrame
 from peermean.protocol.core.slots import find_slot_number
 from peermean.protocol.core.step import ProtocolViolationError
 from peermean.protocol.core.timeouts import IDLE_ROUND_SECONDS, PROPAGATION_SECONDS
+from peermean.protocol.delivery.downloader import Downloader
+from peermean.protocol.delivery.uploader import Uploader
 from peermean.protocol.engine.guest_check import GuestCheck
 from peermean.protocol.engine.repair import StoreRepair
 from peermean.protocol.instance.context import Services
@@ -68,7 +72,13 @@ class SessionLifecycle:
         self.submissions = SubmissionStore(host, roster)
         self.submissions.migrate_locks(registry)
         self.submissions.migrate_recent_submissions()
-        self.histories = HistoryStore(host, neighbors, lambda: self.chain.queue_update())
+        uploader = self.uploader = Uploader(
+            host, services.clock, neighbors, lambda: self.chain.is_head_active
+        )
+        downloader = self.downloader = Downloader(host, services.clock, self._handle_chunked_reply)
+        self.histories = HistoryStore(
+            host, neighbors, uploader, downloader, lambda: self.chain.queue_update()
+        )
         self.outcomes = OutcomeStore(roster, host, registry, self.histories)
         self.repair = StoreRepair(services, registry, self.submissions)
         self.router = FrameRouter(services, self._offer_decision)
@@ -76,9 +86,13 @@ class SessionLifecycle:
         self.chain: Chain = Chain(
             services, registry, self.submissions, self.histories, self.router, classes, self._finish_part
         )
-        self.catch_up = CatchUp(services, registry, self.outcomes, self.add_announcement, self.chain)
+        self.catch_up = CatchUp(
+            services, registry, self.outcomes, uploader, downloader, self.add_announcement, self.chain
+        )
         self.replication = Replication(services, registry, self.catch_up.send_inventory)
-        self.backfill = Backfill(services, registry, self.histories, self.chain.queue_update)
+        self.backfill = Backfill(
+            services, registry, self.histories, downloader, self.chain, self.chain.queue_update
+        )
         self.guest_check = GuestCheck(services, registry, self.submissions, self.chain)
         self.outcome_poll = OutcomePoll(services, registry, self._cancel_half_opened_session)
 
@@ -93,10 +107,21 @@ class SessionLifecycle:
         is_checked = all(map(self.registry.is_period_checked, self._list_pending_records()))
         return has_announcements and is_checked and self.catch_up.has_all_decisions(self.chain.head.number)
 
+    def check_own_period(self, spec: SessionSpec) -> bool:
+        """Return whether this member knows the state of its own sessions in that period, or else fetch it."""
+        own_index = self._services.own_index
+        if any(item.organizer == own_index for item in self.registry.skipped.ranges) and (
+            not self.backfill.check_announced_period(spec.topic, spec.period)
+        ):
+            self._update_backfill()
+            return False
+        record = self.registry.find_own_session(own_index, spec)
+        return record is None or record.finished_at is not None or not record.is_backfilled
+
     def add_announcement(self, announcement: Announcement, spec: SessionSpec) -> SessionRecord:
         services, history_id = self._services, self.histories.get_latest_id(spec.topic)
         is_own = announcement.organizer == services.own_index
-        record = self.registry.add_announcement(announcement, spec, history_id, is_own)
+        record = self.registry.add_announcement(announcement, spec, history_id)
         if not history_id and services.roster.version > 1:
             self.histories.request_history(spec.topic, b"")
         if is_own and not record.is_backfilled:
@@ -182,8 +207,20 @@ class SessionLifecycle:
         return verified
 
     def handle_announcement_reply(self, peer: int, reply: AnnouncementReply) -> None:
-        self.catch_up.handle_announcement_reply(peer, reply)
-        self._update_backfill()
+        try:
+            self.catch_up.handle_announcement_reply(peer, reply)
+        finally:  # A reply with a violation can still have added announcements.
+            self._update_backfill()
+
+    def _handle_chunked_reply(self, peer: int, reply: Frame) -> None:
+        if isinstance(reply, AnnouncementReply):
+            self.handle_announcement_reply(peer, reply)
+        elif isinstance(reply, OutcomeReply):
+            self.handle_outcome_reply(peer, reply)
+        elif isinstance(reply, HistoryReply):
+            self.histories.handle_reply(peer, reply)
+        else:
+            raise ProtocolViolationError(f"the chunks form a {type(reply).__name__} frame, which is no reply")
 
     def handle_period_reply(self, peer: int, reply: PeriodReply) -> None:
         self.backfill.handle_reply(peer, reply)
@@ -207,6 +244,7 @@ class SessionLifecycle:
             self._update_backfill,
             self.catch_up.fetch_damaged_outcomes,
             partial(self.histories.request_lost_histories, count),
+            self.histories.retry_fetches,
             partial(self.guest_check.handle_round, count),
             self.outcome_poll.handle_round,
             self._resume_deferred_histories,  # An outcome may have been damaged at the start.
@@ -235,8 +273,7 @@ class SessionLifecycle:
                 <= item.stop - MIN_SKIPPED_COUNT
             ):
                 self.registry.skip_announcements(item.organizer, item.stop)
-        if self.registry.skipped:
-            self.backfill.check_periods(self._list_pending_records())
+        self.backfill.check_periods(self._list_pending_records())
 
     def _handle_deadlines(self) -> None:
         """A due session needs no close, but members with slow clocks follow a close or their neighbors."""

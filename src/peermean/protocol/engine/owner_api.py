@@ -17,7 +17,7 @@ from peermean.protocol.dealing.input_secrets import derive_input_secrets
 from peermean.protocol.engine.lifecycle import SessionLifecycle
 from peermean.protocol.engine.progress import MAX_AWAITED_MEMBER_COUNT, describe_session
 from peermean.protocol.instance.context import Services
-from peermean.protocol.sessions.announcement import sign_announcement
+from peermean.protocol.sessions.announcement import prepare_spec, sign_announcement
 from peermean.protocol.sessions.contributions import build_contribution_report
 from peermean.protocol.sessions.exposure import StandingRequest
 from peermean.protocol.sessions.outcome import StatisticsListener
@@ -28,10 +28,8 @@ from peermean.statistics.contribution_report import ContributionReport
 from peermean.statistics.differencing import summarize_submission
 from peermean.statistics.exposure_report import Exposure, ExposureReport
 from peermean.statistics.names import normalize_name
-from peermean.statistics.policy import check_policy
-from peermean.statistics.spec import SessionSpec, encode_spec
+from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission, validate_structure
-from peermean.statistics.validation import validate_spec
 
 PREPARATION_PRIORITY = 2**63
 """After the jobs of every slot."""
@@ -93,25 +91,33 @@ class OwnerApi:
             lambda: listener(detector.loss_cause) if detector.loss_cause else None
         )
 
-    def check_announcement(self, spec: SessionSpec) -> None:
-        """Raise unless the roster lets this member announce `spec`. It does not run the solver."""
+    def check_announcement(self, spec: SessionSpec) -> tuple[bytes, SessionSpec]:
+        """Return what `prepare_spec` does, if this member may announce `spec`. It does not run the solver."""
         if self._own_index not in self._roster.organizers:
             raise ForbiddenError(f"{self._services.identity.name} is not an organizer in the roster")
-        validate_spec(spec, self._roster.member_count)
-        check_policy(spec, self._roster.policy.session_policy, self._roster.member_count)
+        return prepare_spec(self._roster, spec)
 
     def announce_session(self, spec: SessionSpec, on_done: Callable[[str], None]) -> None:
         """Announce `spec`, unless it already has a session that is not refused, and report the ID."""
-        self.check_announcement(spec)
+        encoded_spec, spec = self.check_announcement(spec)
         identity = self._services.identity
-        encoded_spec = encode_spec(spec)
-        record = self._registry.find_own_session(encoded_spec)
-        if record is None or record.refusal is not None:
+        if not self.check_own_period(spec):
+            raise UnavailableError(_NOT_READY_MESSAGE)
+        record = self._registry.find_own_session(self._own_index, spec)
+        if record is None:
             self._check_announcement_allowed()
             sequence = self._registry.announcement_counts.get(self._own_index, 0)
             announcement = sign_announcement(self._roster, identity, sequence, encoded_spec)
             record = self._lifecycle.add_announcement(announcement, spec)
         self._services.host.call_when_durable(partial(on_done, record.session_id.hex()))
+
+    def check_own_period(self, decoded_spec: SessionSpec) -> bool:
+        """Return False while `announce_session` would ask for a retry, because old sessions are missing."""
+        return self._lifecycle.check_own_period(decoded_spec)
+
+    def has_announced(self, decoded_spec: SessionSpec) -> bool:
+        """Return whether `announce_session` would report an existing session."""
+        return self._registry.find_own_session(self._own_index, decoded_spec) is not None
 
     def submit_input(
         self,
