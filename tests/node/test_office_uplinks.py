@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -14,7 +15,7 @@ from peermean.membership.identity import Identity
 from peermean.statistics.spec import decode_spec, encode_spec
 from peermean.testing.freight import generate_market
 from tests.network.throttling_proxy import ThrottlingProxy
-from tests.node.support import run_cluster
+from tests.node.support import run_cluster, wait_until
 
 NODE_COUNT, SESSION_COUNT, LANE_COUNT = 9, 40, 2000
 UPLINK_BITS_PER_SECOND = 20e6
@@ -52,16 +53,20 @@ def test_burst_is_announced_once_and_counts_every_member(tmp_path):
             lane["attributes"] = {"equipment": f"53-foot dry van with a liftgate, class {index}"}
     size = sum(len(encode_spec(decode_spec(json.dumps(document)))) for document in documents)
     with run_throttled_cluster(tmp_path) as (clients, proxy):
-        session_ids = list(map(clients[0].create_session, documents))
-        max_sent_size = 2 * (NODE_COUNT - 1) * size
+        session_ids = [wait_until(partial(clients[0].create_session, document)) for document in documents]
+
+        def has_all_sessions(client):
+            assert proxy.sent_byte_counts[0] < 2 * (NODE_COUNT - 1) * size
+            return len(client.list_sessions()) == SESSION_COUNT
+
         for client in clients:
-            client.wait_for_announcement(session_ids[-1], TIMEOUT_SECONDS)
-        assert size < proxy.sent_byte_counts[0] < max_sent_size
+            wait_until(partial(has_all_sessions, client))
+        assert proxy.sent_byte_counts[0] > size
         for session_id, market in zip(session_ids, markets, strict=True):
             for index, client in enumerate(clients):
                 client.submit_file(session_id, market.get_csv(index))
         for session_id in session_ids:
-            clients[0].close_session(session_id)
+            wait_until(partial(clients[0].close_session, session_id))
         for session_id, market in zip(session_ids, markets, strict=True):
             result, *others = (client.wait_for_result(session_id, TIMEOUT_SECONDS) for client in clients)
             assert others == [result] * len(others)
