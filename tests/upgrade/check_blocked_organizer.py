@@ -1,6 +1,6 @@
 """Blocks an organizer on release 0.3.0, upgrades the cluster, and checks that its sessions spread and end.
 
-python -m tests.upgrade.check_blocked_organizer /tmp/0.3.0/bin/peermean
+python -m tests.upgrade.check_blocked_organizer OLD_PEERMEAN_COMMAND
 """
 
 import json
