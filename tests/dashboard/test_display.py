@@ -1,5 +1,6 @@
 """Checks results on small screens and in Firefox, and what the page says when nodes fail."""
 
+import contextlib
 import io
 import shutil
 import signal
@@ -8,6 +9,7 @@ import openpyxl
 import pytest
 from playwright.sync_api import expect
 
+from peermean.errors import UnavailableError
 from tests.dashboard.support import (
     click_button,
     create_spec,
@@ -153,7 +155,8 @@ def test_delayed_session_says_what_to_do(page, cluster, clients):
     try:
         for node in cluster.nodes[4:]:
             node.send_signal(signal.SIGSTOP)
-        clients[0].close_session(delayed_id)
+        with contextlib.suppress(UnavailableError):  # Depending on the graph, only 2 neighbors can store it.
+            clients[0].close_session(delayed_id)
         expect(page.locator("main .warning")).to_contain_text(
             "Waiting for other members. The session continues"
         )
