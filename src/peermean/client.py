@@ -12,7 +12,8 @@ import functools
 import math
 import ssl
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from contextvars import ContextVar
 from http import HTTPStatus
 from os import PathLike
 from pathlib import Path
@@ -62,9 +63,14 @@ if TYPE_CHECKING:
 DEFAULT_TIMEOUT_SECONDS = 150.0
 _LONG_POLL_SECONDS = 10.0
 _RETRY_INTERVAL_SECONDS = 0.2
+_RESPONSE_TIMEOUT_SECONDS = 2.0
+"""How long after the deadline of a wait the response to its last request may arrive."""
+_request_deadline = ContextVar("request_deadline", default=math.inf)
 _ERROR_CLASSES: dict[int, type[PeermeanError]] = {
     **{status: error_class for error_class, status in ERROR_STATUSES.items()},
     HTTPStatus.UNAUTHORIZED: ForbiddenError,
+    HTTPStatus.BAD_GATEWAY: UnavailableError,
+    HTTPStatus.GATEWAY_TIMEOUT: UnavailableError,
 }
 
 T = TypeVar("T")
@@ -94,6 +100,7 @@ class Client:
 
     def __init__(self, api_url: str, token: str, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> None:
         self.api_url = api_url
+        self._timeout_seconds = timeout_seconds
         try:
             self._http = httpx.Client(
                 base_url=api_url,
@@ -288,8 +295,11 @@ class Client:
 
     def wait_for_result(self, session_id: str, timeout_seconds: float = math.inf) -> SessionResult:
         """Like `wait_until_final`, but return the result or raise SessionRefusedError."""
+        start_seconds = time.monotonic()
         check_not_refused(self.wait_until_final(session_id, timeout_seconds))
-        return self.get_result(session_id)
+        return retry_requests(
+            functools.partial(self.get_result, session_id), session_id, timeout_seconds, start_seconds
+        )
 
     def get_node(self) -> NodeInfo:
         return self._get_document("/v1/node", NodeInfo)
@@ -317,19 +327,20 @@ class Client:
         return {name: float(value) for name, _, value in samples}
 
     def _wait_for_status(self, session_id: str, timeout_seconds: float, until_final: bool) -> SessionInfo:
-        deadline = time.monotonic() + timeout_seconds
+        start_seconds = time.monotonic()
+
+        def poll_session() -> SessionInfo:
+            remaining_seconds = max(0.0, start_seconds + timeout_seconds - time.monotonic())
+            return self.get_session(
+                session_id, min(_LONG_POLL_SECONDS, remaining_seconds) if until_final else 0.0
+            )
+
         while True:
-            wait_seconds = max(0.0, min(_LONG_POLL_SECONDS, deadline - time.monotonic()))
-            session: SessionInfo | None
-            try:
-                session = self.get_session(session_id, wait_seconds if until_final else 0.0)
-                if session.is_final or not until_final:
-                    return session
+            session = retry_requests(poll_session, session_id, timeout_seconds, start_seconds)
+            if session.is_final or not until_final:
+                return session
+            if time.monotonic() - start_seconds >= timeout_seconds:
                 state = ": ".join(filter(None, (session.status, session.reason)))
-            except (NotFoundError, UnavailableError) as error:
-                session, state = None, str(error)
-                time.sleep(_RETRY_INTERVAL_SECONDS)
-            if time.monotonic() >= deadline:
                 raise WaitTimeoutError(session_id, timeout_seconds, state, session)
 
     def _get_document(self, path: str, document_type: type[T], **query: object) -> T:
@@ -356,10 +367,38 @@ class Client:
         raise _ERROR_CLASSES.get(response.status_code, PeermeanError)(message)
 
     def _send_request(self, request: httpx.Request) -> httpx.Response:
+        remaining_seconds = max(0.0, _request_deadline.get() - time.monotonic()) + _RESPONSE_TIMEOUT_SECONDS
+        if remaining_seconds < self._timeout_seconds:
+            request.extensions["timeout"] = httpx.Timeout(remaining_seconds).as_dict()
         try:
             return self._http.send(request)
         except httpx.TransportError as error:
             raise UnavailableError(f"no answer from the node at {self.api_url}: {error}") from error
+
+
+def retry_requests(
+    send_requests: Callable[[], T],
+    session_id: str,
+    timeout_seconds: float,
+    start_seconds: float,
+    error_classes: tuple[type[PeermeanError], ...] = (NotFoundError, UnavailableError),
+) -> T:
+    """Call `send_requests` until it raises none of `error_classes`, as it does while a node restarts.
+
+    Raise WaitTimeoutError `timeout_seconds` after the monotonic time `start_seconds`. That deadline also
+    limits each request of a Client in `send_requests`.
+    """
+    token = _request_deadline.set(start_seconds + timeout_seconds)
+    try:
+        while True:
+            try:
+                return send_requests()
+            except error_classes as error:
+                time.sleep(_RETRY_INTERVAL_SECONDS)
+                if time.monotonic() - start_seconds >= timeout_seconds:
+                    raise WaitTimeoutError(session_id, timeout_seconds, str(error), None) from error
+    finally:
+        _request_deadline.reset(token)
 
 
 def check_not_refused(session: SessionInfo) -> None:

@@ -41,6 +41,7 @@ def test_saved_file_is_private_and_loads_unchanged(tmp_path):
         (MINIMAL + 'api_address = "nowhere"', "'nowhere' must have the form host:port"),
         (MINIMAL.replace("0123456789abcdef", "short"), "token"),
         (MINIMAL.replace('"k"', "3"), "key_file"),
+        (MINIMAL + '[[recurring_sessions]]\nspec_file = "s"\nevery = "day"\nopen_hours = inf', "open_hours"),
         ("key_file", "invalid configuration file"),
     ],
 )

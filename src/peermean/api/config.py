@@ -18,6 +18,8 @@ CONFIG_FILE_NAME = "peermean.toml"
 DEFAULT_API_ADDRESS = "127.0.0.1:7401"
 DEFAULT_MAX_UPLOAD_BYTES = 32 * 1024 * 1024
 MINIMUM_TOKEN_LENGTH = 16
+MAX_OPEN_HOURS = 1_000_000
+"""Over a century. It keeps `closes_at` within the range of `datetime`."""
 
 
 class RecurringSession(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -26,7 +28,7 @@ class RecurringSession(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     spec_file: Path
     """A session document, in which the node sets `period` and `closes_at`."""
     every: Literal["day", "week", "month", "quarter"]
-    open_hours: Annotated[float, msgspec.Meta(gt=0)]
+    open_hours: Annotated[float, msgspec.Meta(gt=0, le=MAX_OPEN_HOURS)]
     """Time from the start of the period, in UTC, to `closes_at`."""
 
 

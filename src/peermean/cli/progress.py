@@ -29,7 +29,9 @@ def describe_state(session: SessionInfo) -> str:
     return escape_text(f"{state}{f': {session.reason}' if session.reason else ''}")
 
 
-def watch_session(client: Client, session_id: str, timeout_seconds: float | None) -> SessionInfo:
+def watch_session(
+    client: Client, session_id: str, timeout_seconds: float | None, start_seconds: float | None = None
+) -> SessionInfo:
     """Show the session's progress until it is final. The node may restart in the meantime."""
     from rich.console import Console
     from rich.progress import BarColumn, Progress, SpinnerColumn, TextColumn, TimeElapsedColumn
@@ -41,7 +43,7 @@ def watch_session(client: Client, session_id: str, timeout_seconds: float | None
         TimeElapsedColumn(),
         TextColumn("{task.description}", markup=False),
     )
-    start_seconds = time.monotonic()
+    start_seconds = start_seconds or time.monotonic()
     previous_state = None
     with Progress(*columns, console=console, transient=True, disable=not console.is_terminal) as progress:
         task = progress.add_task("", total=len(PHASES) - 1)

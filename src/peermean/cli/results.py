@@ -1,7 +1,9 @@
 """Commands that read results: show or export one, verify one offline, and propose the next ranges."""
 
 import contextlib
+import math
 import sys
+import time
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from enum import StrEnum
@@ -20,15 +22,15 @@ from peermean.cli.common import (
     print_table,
     write_output,
 )
-from peermean.cli.progress import watch_session
 from peermean.cli.sessions import (
     SHORT_ID_LENGTH,
     OutputOption,
     SessionArgument,
     TimeoutOption,
     resolve_session_id,
+    watch_session_by_prefix,
 )
-from peermean.client import Client, SessionRefusedError, check_not_refused, read_file
+from peermean.client import Client, SessionRefusedError, check_not_refused, read_file, retry_requests
 from peermean.errors import ConflictError, InvalidInputError, PeermeanError, UnavailableError
 from peermean.files.results import describe_protections, export_result, is_export_of
 from peermean.statistics.results import WITHHELD_DESCRIPTIONS
@@ -78,19 +80,34 @@ def show_result(
     """Show or export a session's result."""
     file_format = _choose_format(ResultFormat.JSON if as_json else file_format, output_file)
     with Client.from_config(config_file) as client:
-        session_id = resolve_session_id(client, session)
-        if should_wait or timeout_seconds is not None:
-            watch_session(client, session_id, timeout_seconds)
+        start_seconds, should_wait = time.monotonic(), should_wait or timeout_seconds is not None
+        if should_wait:
+            session_id = watch_session_by_prefix(client, session, timeout_seconds).id
+        else:
+            session_id = resolve_session_id(client, session)
+
+        def fetch_result() -> tuple[bytes, str]:
+            """Return the outcome or the JSON result, and this member's name."""
+            if file_format is ResultFormat.OUTCOME:
+                return client.get_outcome(session_id), ""
+            check_not_refused(client.get_session(session_id))
+            return client.export_result(session_id), client.get_node().name
+
+        max_seconds = math.inf if timeout_seconds is None else timeout_seconds
+        body, member_name = (
+            retry_requests(fetch_result, session_id, max_seconds, start_seconds)
+            if should_wait
+            else fetch_result()
+        )
         if file_format is ResultFormat.OUTCOME:
-            write_output(client.get_outcome(session_id), output_file)
+            write_output(body, output_file)
             return
-        check_not_refused(client.get_session(session_id))
-        document = msgspec.json.decode(client.export_result(session_id))
+        document = msgspec.json.decode(body)
         if file_format is ResultFormat.TABLE:
             _print_result(document)
         else:
             write_output(export_result(document, file_format), output_file)
-        if reason := document["excluded"].get(client.get_node().name):
+        if reason := document["excluded"].get(member_name):
             print(escape_text(f"Your costs were not counted: {reason}"), file=sys.stderr)
         elif document.get("protections", {}).get("has_bands"):
             _warn_about_limits(client, session_id)

@@ -3,6 +3,7 @@
 import functools
 import inspect
 import sys
+import time
 from collections.abc import Callable
 from datetime import UTC, datetime
 from pathlib import Path
@@ -22,8 +23,8 @@ from peermean.cli.common import (
     write_output,
 )
 from peermean.cli.progress import describe_state, watch_session
-from peermean.client import Client, check_not_refused
-from peermean.errors import ConflictError, InvalidInputError, NotFoundError
+from peermean.client import Client, check_not_refused, retry_requests
+from peermean.errors import ConflictError, InvalidInputError, NotFoundError, UnavailableError
 from peermean.files.cells import format_row_number
 from peermean.files.options import ReadOptions, get_option_descriptions, parse_option_pairs
 from peermean.files.previews import ReadReport, SubmissionPreview
@@ -52,6 +53,15 @@ def resolve_session_id(client: Client, prefix: str) -> str:
     if len(matches) > 1:
         raise InvalidInputError(f"several sessions have an id that starts with {prefix!r}")
     return matches[0]
+
+
+def watch_session_by_prefix(client: Client, prefix: str, timeout_seconds: float | None) -> SessionInfo:
+    """`watch_session`, whose timeout also covers the search for `prefix`."""
+    if timeout_seconds is None:
+        return watch_session(client, resolve_session_id(client, prefix), None)
+    start_seconds, resolve_prefix = time.monotonic(), functools.partial(resolve_session_id, client, prefix)
+    session_id = retry_requests(resolve_prefix, prefix, timeout_seconds, start_seconds, (UnavailableError,))
+    return watch_session(client, session_id, timeout_seconds, start_seconds)
 
 
 def _add_read_options(command: Callable[..., None]) -> Callable[..., None]:
@@ -208,7 +218,7 @@ def watch_progress(
 ) -> None:
     """Show progress until the session is done or refused."""
     with Client.from_config(config_file) as client:
-        final_session = watch_session(client, resolve_session_id(client, session), timeout_seconds)
+        final_session = watch_session_by_prefix(client, session, timeout_seconds)
     _print_session(final_session, as_json)
     check_not_refused(final_session)
 

@@ -6,6 +6,7 @@ command-line flags and configuration files share the same names.
 
 from collections.abc import Iterable, Mapping
 from datetime import date
+from enum import StrEnum
 from typing import Annotated, Any, Literal, get_type_hints
 
 import msgspec
@@ -35,8 +36,29 @@ _DEFAULT_LANE_COLUMNS = (
 )
 
 
+class _Default(StrEnum):
+    """msgspec omits a default by identity, so an explicit option is kept even if it equals one of these."""
+
+    LANE = "lane"
+    HYPHEN = "-"
+    COST = "cost"
+    CONVERT = "convert"
+    VOLUME = "volume"
+    COLUMN = "column"
+    ERROR = "error"
+    SKIP = "skip"
+    USE = "use"
+
+    def __repr__(self) -> str:
+        return repr(self.value)
+
+
+def _mark_default(value: str) -> Any:
+    return _Default(value)
+
+
 class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
-    lane_column: Annotated[str, Meta(description="Column with the lane name.")] = "lane"
+    lane_column: Annotated[str, Meta(description="Column with the lane name.")] = _mark_default("lane")
     origin_column: Annotated[
         Repeatable,
         Meta(
@@ -48,24 +70,24 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     ] = None
     lane_separator: Annotated[
         str, Meta(description="Text between origin and destination in the catalog's lane names.")
-    ] = "-"
+    ] = _mark_default("-")
     cost_column: Annotated[
         str | tuple[str, ...], Meta(description="Column with the cost. Repeat it to add up several columns.")
-    ] = "cost"
+    ] = _mark_default("cost")
     distance_column: Annotated[
         str | None, Meta(description="Column with the distance that multiplies a rate per mile or kilometer.")
     ] = None
     unit_rates: Annotated[
         Literal["convert", "keep"], Meta(description="With keep, a rate per mile or other unit is the cost.")
-    ] = "convert"
+    ] = _mark_default("convert")
     load_column: Annotated[
         str | None, Meta(description="Column with the load number. The rows of one load are added up.")
     ] = None
-    volume_column: Annotated[str, Meta(description="Column with the volume.")] = "volume"
+    volume_column: Annotated[str, Meta(description="Column with the volume.")] = _mark_default("volume")
     volume_source: Annotated[
         Literal["column", "rows"],
         Meta(description="With rows, each row is one load: a lane's volume is its number of rows."),
-    ] = "column"
+    ] = _mark_default("column")
     filter_column: Annotated[
         Repeatable,
         Meta(description="Read only the rows in which this column equals filter_value. May be repeated."),
@@ -84,25 +106,27 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     date_order: Annotated[
         DateOrder | None, Meta(description="Order in dates such as 01/02/2027; by default inferred.")
     ] = None
-    duplicates: Annotated[DuplicateRule, Meta(description="Rule for several rows on one lane.")] = "error"
+    duplicates: Annotated[DuplicateRule, Meta(description="Rule for several rows on one lane.")] = (
+        _mark_default("error")
+    )
     outliers: Annotated[
         Literal["error", "skip", "keep"],
         Meta(description="Rule for a row whose cost is far from those of the lane's other rows."),
-    ] = "error"
+    ] = _mark_default("error")
     total_rows: Annotated[
         Literal["skip", "keep"],
         Meta(description="Rule for total and subtotal rows that name a catalog lane."),
-    ] = "skip"
+    ] = _mark_default("skip")
     hidden_cells: Annotated[
         Literal["error", "skip", "keep"],
         Meta(description="Rule for a worksheet's hidden or filtered rows. Only keep reads a hidden column."),
-    ] = "error"
+    ] = _mark_default("error")
     unknown_lanes: Annotated[
         Literal["error", "skip"], Meta(description="Rule for rows whose lane is not in the catalog.")
-    ] = "error"
+    ] = _mark_default("error")
     rounding: Annotated[
         Literal["error", "nearest"], Meta(description="Rule for values with more decimals than the session.")
-    ] = "error"
+    ] = _mark_default("error")
     decimal_separator: Annotated[
         DecimalSeparator | None, Meta(description="Decimal separator; by default inferred from the values.")
     ] = None
@@ -119,7 +143,7 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     saved_options: Annotated[
         Literal["use", "ignore"],
         Meta(description="Whether the options of the topic's last submission apply."),
-    ] = "use"
+    ] = _mark_default("use")
 
     def __post_init__(self) -> None:
         if not self.cost_columns:
@@ -140,7 +164,13 @@ class ReadOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
 
     def __reduce__(self) -> tuple[Any, ...]:
         """Pickle only the explicit options. msgspec recognizes a default by identity, which pickle loses."""
-        return parse_read_options, (msgspec.to_builtins(self),)
+        return parse_read_options, (self.explicit_values,)
+
+    @property
+    def explicit_values(self) -> dict[str, Any]:
+        """The options that the caller has set, also to their default."""
+        values: dict[str, Any] = msgspec.to_builtins(self)
+        return values
 
     @property
     def lane_layouts(self) -> list[tuple[tuple[str, ...], ...]]:

@@ -28,9 +28,13 @@ def compute_period_key(period: str) -> bytes:
     """Return a key that sorts by format and then by date, or is empty without a date. Archives store it."""
     if not (date := _parse_date(period)):
         return b""
-    period_format = _COMPONENT_PATTERN.sub("#", period.casefold().strip())
-    digest = blake2s(period_format.encode(), digest_size=_FORMAT_DIGEST_SIZE).digest()
+    digest = blake2s(get_period_format(period).encode(), digest_size=_FORMAT_DIGEST_SIZE).digest()
     return digest + "".join(chr(len(digits)) + digits for digits in map(str, date)).encode()
+
+
+def get_period_format(period: str) -> str:
+    """Return `period` with `#` for each number and month, such as `#-w#` for `2027-W05`."""
+    return _COMPONENT_PATTERN.sub("#", period.casefold().strip())
 
 
 def _parse_date(period: str) -> tuple[int, ...]:

@@ -14,7 +14,6 @@ from peermean.files.options import DEFAULT_OPTIONS, ReadOptions
 from peermean.statistics.spec import SessionSpec
 from peermean.statistics.submission import Submission, validate_submission
 
-_PLAIN_OPTIONS = (DEFAULT_OPTIONS, ReadOptions(saved_options="ignore"))
 _MAX_DECIMALS = 7  # Keeps 11 digits times the scale within int64.
 # A lane is printable ASCII without quotes, commas or padding.
 _LANE_AND_COST = r"[!#-+\--~](?:[ !#-+\--~]*+(?<! )),[0-9]{1,9}+(?:\.[0-9]{1,2}+)?+"
@@ -27,7 +26,8 @@ _PLAIN_FILE = re.compile(
 def read_plain_submission(
     data: bytes, spec: SessionSpec, options: ReadOptions = DEFAULT_OPTIONS
 ) -> Submission | None:
-    if options not in _PLAIN_OPTIONS or spec.needs_curves or spec.decimals > _MAX_DECIMALS:
+    has_options = bool(options.explicit_values.keys() - {"saved_options"})
+    if has_options or spec.needs_curves or spec.decimals > _MAX_DECIMALS:
         return None
     data = data.removeprefix(codecs.BOM_UTF8).replace(b"\r\n", b"\n")
     if not data.endswith(b"\n"):

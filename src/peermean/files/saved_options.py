@@ -2,19 +2,32 @@
 
 A remembered option must never select the wrong rows. So `sheet` and `hidden_cells` are not remembered. A date
 range, a filter on a calendar column and a column named after a period do not carry over to another period.
+Names cannot show that in every language, so the file is also compared with the saved one.
 """
 
 import re
+from collections import Counter
+from itertools import islice
 from typing import Any
+from zlib import crc32
 
 import msgspec
+import numpy as np
 
 from peermean.errors import InvalidInputError
 from peermean.files.cells import normalize_column_name
+from peermean.files.cost_tables import CostFile
 from peermean.files.dates import parse_period
-from peermean.files.options import ReadOptions, parse_read_options
+from peermean.files.numbers import is_number
+from peermean.files.options import DEFAULT_OPTIONS, ReadOptions, parse_read_options
+from peermean.statistics.spec import SessionSpec
+from peermean.statistics.submission import Submission
 
-_TEMPLATE_COLUMNS = frozenset({"lane", "cost", "volume", "price", "min", "max", ""})
+_TEMPLATE_HEADERS = (["lane", "cost"], ["lane", "cost", "volume"], ["lane", "price", "cost"])
+_NUMBER = re.compile("[0-9]{1,18}")
+_SAMPLED_ROW_COUNT = 200
+_SAMPLED_COLUMN_COUNT = 500
+_SAMPLED_COST_COUNT = 32
 _COLUMN_OPTIONS = frozenset({"lane_column", "origin_column", "cost_column", "volume_column"})
 _DATE_OPTIONS = ("date_from", "date_to")
 _CALENDAR_COLUMN = re.compile(r"date|day|week|month|quarter|year|period|\b(?:qtr|wk|yr|fy|mo)\b")
@@ -25,28 +38,74 @@ _PERIOD_NAME = re.compile(
 )
 
 
+class Selection(msgspec.Struct, frozen=True):
+    """What a file offered, and what its options selected."""
+
+    numeric_columns: list[str]
+    filter_checksum: int
+    """Of all values in the filtered columns."""
+    cost_checksums: list[int]
+    """The lowest of the checksums of each lane with its cost."""
+
+
 class SavedOptions(msgspec.Struct, frozen=True):
     """`options` holds the values that differ from the defaults. `header` has the file's column names."""
 
     options: dict[str, Any]
     header: list[str]
     period: str
+    selection: Selection | None = None
+    """Releases before 0.4.0 did not store it."""
+
+    @property
+    def is_from_template(self) -> bool:
+        return _is_template(self.header)
 
     def select_options(self, requested: ReadOptions) -> dict[str, Any]:
         """Return the saved values that complete `requested`. A request that names columns stands alone."""
-        explicit = msgspec.to_builtins(requested)
+        explicit = requested.explicit_values
         if requested.saved_options == "ignore" or not _COLUMN_OPTIONS.isdisjoint(explicit):
             return {}
         replaced = {*explicit, *(_DATE_OPTIONS if requested.date_from or requested.date_to else ())}
+        if requested.distance_column or requested.unit_rates == "keep":
+            replaced |= {"distance_column", "unit_rates"}
         return {name: value for name, value in self.options.items() if name not in replaced}
 
     def matches_header(self, header: list[str]) -> bool:
-        """Whether a file that has all the saved columns is the same kind of export."""
+        """Whether a file that has all the saved columns is the same kind of export. A template is not."""
         has_named_columns = any(name.endswith("_column") for name in self.options)
-        return has_named_columns or set(header) == set(self.header)
+        return set(header) == set(self.header) or (has_named_columns and not _is_template(header))
 
-    def check_period(self, selected: dict[str, Any], period: str) -> None:
-        """Raise InvalidInputError if `selected` would read the rows of the saved period for `period`."""
+    def check_selection(self, selected: dict[str, Any], period: str, selection: Selection) -> None:
+        """Raise InvalidInputError if the file has new data for `period` that `selected` would pass over."""
+        if period == self.period:
+            return
+        saved = self.selection or Selection(self.header, selection.filter_checksum, [])
+        new_columns = [name for name in selection.numeric_columns if name not in saved.numeric_columns]
+        if new_columns and not {"cost_column", "volume_column"}.isdisjoint(selected):
+            raise InvalidInputError(
+                f"column {new_columns[0]!r} had no numbers in the submission for period {self.period!r}; "
+                f"set cost_column and the other options again for period {period!r}"
+            )
+        unchanged_count = len(set(saved.cost_checksums) & set(selection.cost_checksums))
+        is_unchanged = 2 * unchanged_count > len(saved.cost_checksums)
+        if (
+            "filter_column" in selected
+            and is_unchanged
+            and saved.filter_checksum != selection.filter_checksum
+        ):
+            raise InvalidInputError(
+                f"the saved filters select the same costs as for period {self.period!r}, although their "
+                f"columns now have other values; set all filters again for period {period!r}"
+            )
+
+    def check_names(self, selected: dict[str, Any], period: str, header: list[str]) -> None:
+        """Raise InvalidInputError if `selected` would ignore new volumes, or names the saved period."""
+        if "volume_source" in selected and "volume" in header and "volume" not in self.header:
+            raise InvalidInputError(
+                f"the submission for period {self.period!r} counted rows as volumes, but this file has a "
+                "volume column; set volume_source to column or rows"
+            )
         if period == self.period:
             return
         if dates := [f"{name} {selected[name]}" for name in _DATE_OPTIONS if name in selected]:
@@ -57,30 +116,65 @@ class SavedOptions(msgspec.Struct, frozen=True):
         options = parse_read_options(selected)
         for column in (*options.cost_columns, options.volume_column):
             names = _PERIOD_NAME.findall(normalize_column_name(column))
-            if not set(names) <= {period.lower(), *re.split(r"\W", period.lower())}:
+            is_other_period = not set(names) <= {period.lower(), *re.split(r"\W", period.lower())}
+            if is_other_period or self._is_numbered(column, period, header):
                 raise InvalidInputError(
                     f"the submission for period {self.period!r} read column {column!r}; "
                     f"set cost_column and the other options again for period {period!r}"
                 )
         for column, value in options.filters:
-            if _CALENDAR_COLUMN.search(normalize_column_name(column)):
+            if _CALENDAR_COLUMN.search(normalize_column_name(column)) or self._is_numbered(value, period, []):
                 raise InvalidInputError(
                     f"the submission for period {self.period!r} selected {value!r} in column {column!r}; "
                     f"set all filters again for period {period!r}"
                 )
 
+    def _is_numbered(self, name: str, period: str, header: list[str]) -> bool:
+        """Whether `name` has numbers that `period` lacks, of the saved period or of a series in `header`."""
+        numbers, saved_numbers, current_numbers = (
+            set(map(int, _NUMBER.findall(text))) for text in (name, self.period, period)
+        )
+        pattern = _NUMBER.sub("#", normalize_column_name(name))
+        is_in_series = len({other for other in header if _NUMBER.sub("#", other) == pattern}) > 1
+        return not numbers <= current_numbers and (numbers <= saved_numbers or is_in_series)
 
-def create_saved_options(options: ReadOptions, header: list[str], period: str) -> SavedOptions | None:
-    """Return None for a file with only the template's columns, which leaves the saved options as they are."""
-    if _TEMPLATE_COLUMNS.issuperset(header):
-        return None
+
+def describe_selection(
+    file: CostFile, filter_values: set[str], spec: SessionSpec, submission: Submission
+) -> Selection:
+    """A column is numeric if its first rows have at least half as many numbers as the cost column's."""
+    source, counts = file.tables[0], Counter[int]()
+    for _, cells in islice(source.table.read_rows(), _SAMPLED_ROW_COUNT):
+        counts.update(index for index, cell in enumerate(cells[:_SAMPLED_COLUMN_COUNT]) if is_number(cell))
+    min_count = max(1, counts[source.cost_indexes[0]] / 2)
+    costs = (
+        f"{spec.lane_names[index]} {submission.costs.item(index) / spec.scale}"
+        for index in np.flatnonzero(submission.present).tolist()
+    )
+    return Selection(
+        [name for index, name in enumerate(file.column_names) if counts[index] >= min_count],
+        crc32(ascii(sorted(filter_values)).encode()),
+        sorted(crc32(text.encode()) for text in costs)[:_SAMPLED_COST_COUNT],
+    )
+
+
+def create_saved_options(
+    options: ReadOptions, header: list[str], period: str, selection: Selection
+) -> SavedOptions | None:
+    """Return None for a template without options, which leaves the saved options as they are."""
     omitted = {
         "sheet",
         "hidden_cells",
         "saved_options",
         *(_DATE_OPTIONS if options.date_range == parse_period(period) else ()),
+        *(["outliers"] if options.outliers == "keep" else []),  # It vouches for the rows of one file.
     }
-    values = {name: value for name, value in msgspec.to_builtins(options).items() if name not in omitted}
-    if options.outliers == "keep":  # It vouches for the rows of one file.
-        del values["outliers"]
-    return SavedOptions(values, header, period)
+    values = {name: value for name, value in options.explicit_values.items() if name not in omitted}
+    if not values and _is_template(header):
+        return None
+    values = {name: value for name, value in values.items() if value != getattr(DEFAULT_OPTIONS, name)}
+    return SavedOptions(values, header, period, selection)
+
+
+def _is_template(header: list[str]) -> bool:
+    return [name for name in header if name not in ("min", "max", "")] in _TEMPLATE_HEADERS

@@ -20,11 +20,11 @@ from peermean.files.options import DEFAULT_OPTIONS, DecimalSeparator, ReadOption
 from peermean.files.plain import read_plain_submission
 from peermean.files.previews import ReadReport, SubmissionPreview, SubmittedLane
 from peermean.files.records import RecordReader
-from peermean.files.saved_options import SavedOptions, create_saved_options
+from peermean.files.saved_options import SavedOptions, create_saved_options, describe_selection
 from peermean.files.totals import remove_subtotals
 from peermean.files.unit_rates import convert_unit_rates
-from peermean.statistics.spec import SessionSpec, decode_encoded_spec
-from peermean.statistics.submission import Submission, validate_submission
+from peermean.statistics.spec import FloatArray, SessionSpec, decode_encoded_spec
+from peermean.statistics.submission import Submission, remove_limits, replace_ranges, validate_submission
 
 
 @dataclass(frozen=True)
@@ -36,46 +36,75 @@ class ParsedFile:
     options_to_save: SavedOptions | None = None
 
 
-def parse_plain_file(data: bytes, spec: SessionSpec, options: ReadOptions) -> ParsedFile | None:
+def parse_plain_file(
+    data: bytes,
+    spec: SessionSpec,
+    options: ReadOptions,
+    saved: SavedOptions | None = None,
+    ranges: FloatArray | None = None,
+) -> ParsedFile | None:
     """Return what `parse_file` would, or None if the fast path declines `data`."""
-    submission = read_plain_submission(data, spec, options)
+    if saved and saved.is_from_template and saved.select_options(options):
+        return None
+    submission = read_plain_submission(
+        data, spec if ranges is None else replace_ranges(spec, ranges), options
+    )
     if submission is None:
         return None
     return ParsedFile(submission, ReadReport(row_count=int(submission.present.sum())))
 
 
 def parse_file(
-    data: bytes, spec: SessionSpec, options: ReadOptions = DEFAULT_OPTIONS, saved: SavedOptions | None = None
+    data: bytes,
+    spec: SessionSpec,
+    options: ReadOptions = DEFAULT_OPTIONS,
+    saved: SavedOptions | None = None,
+    ranges: FloatArray | None = None,
 ) -> ParsedFile:
-    """Raise InvalidInputError or LimitExceededError unless `data` has a cost and no unacceptable row."""
-    if parsed := parse_plain_file(data, spec, options):
+    """Raise InvalidInputError or LimitExceededError unless `data` has a cost and no unacceptable row.
+
+    With `ranges`, the rows mean what they would if the lanes had those, and no value is out of range.
+    """
+    if parsed := parse_plain_file(data, spec, options, saved, ranges):
         return parsed
+    limits = spec
+    if ranges is not None:
+        spec, limits = replace_ranges(spec, ranges), remove_limits(spec)
     file, options, applied_options = _open_file(data, spec, options, saved)
     findings = Findings()
-    records = _read_records(file, spec, options, _select_decimal_separator(data, spec, options), findings)
+    separator = _select_decimal_separator(data, spec, options)
+    records, filter_values = _read_records(file, spec, options, separator, findings)
     if options.total_rows == "skip":
         remove_subtotals(records, spec, findings)
     _reject_hidden_records(records, findings)
     if spec.needs_curves:
         findings.raise_errors()
-        submission = _build_curve_submission(spec, records)
+        submission = _build_curve_submission(limits, records)
     else:
         convert_unit_rates(records, spec, options, findings)
         combine_charges(records, spec, options, findings)
-        submission = LaneAggregator(spec, options, findings).build_submission(records)
+        submission = LaneAggregator(spec, options, findings, limits).build_submission(records)
         findings.raise_errors()
     if not records:
         raise findings.create_empty_file_error()
-    validate_submission(spec, submission)
+    validate_submission(limits, submission)
+    selection = describe_selection(file, filter_values, spec, submission)
+    if saved:
+        saved.check_selection(applied_options, spec.period, selection)
     report = msgspec.structs.replace(findings.build_report(), saved_options=applied_options)
-    return ParsedFile(submission, report, create_saved_options(options, file.column_names, spec.period))
+    to_save = create_saved_options(options, file.column_names, spec.period, selection)
+    return ParsedFile(submission, report, to_save)
 
 
 def parse_file_for_encoded_spec(
-    data: bytes, encoded_spec: bytes, options: ReadOptions, saved: SavedOptions | None
+    data: bytes,
+    encoded_spec: bytes,
+    options: ReadOptions,
+    saved: SavedOptions | None,
+    ranges: FloatArray | None = None,
 ) -> ParsedFile:
     """`parse_file` with arguments that can be pickled."""
-    return parse_file(data, decode_encoded_spec(encoded_spec), options, saved)
+    return parse_file(data, decode_encoded_spec(encoded_spec), options, saved, ranges)
 
 
 def read_submission(data: bytes, spec: SessionSpec, options: ReadOptions = DEFAULT_OPTIONS) -> Submission:
@@ -102,11 +131,11 @@ def _open_file(
     selected = saved.select_options(options) if saved else {}
     hint = ""
     if saved and selected:
-        combined = parse_read_options(selected | msgspec.to_builtins(options))
+        combined = parse_read_options(selected | options.explicit_values)
         try:
             file = open_cost_file(data, spec, combined)
             if saved.matches_header(file.column_names):
-                saved.check_period(selected, spec.period)
+                saved.check_names(selected, spec.period, file.column_names)
                 return file, combined, selected
         except TableNotFoundError as error:
             hint = f"\nWith the options saved for topic {spec.topic!r}: {error}"
@@ -122,8 +151,8 @@ def _read_records(
     options: ReadOptions,
     separator: DecimalSeparator | None,
     findings: Findings,
-) -> dict[int, list[Record]]:
-    """Return the records of each served lane, by catalog index, in file order."""
+) -> tuple[dict[int, list[Record]], set[str]]:
+    """Return the records of each served lane, by catalog index, in file order, and all filtered values."""
     records: dict[int, list[Record]] = {}
     parser = NumberParser((cell for table in file.tables for cell in table.read_value_cells()), separator)
     readers = [RecordReader(table, spec, options, parser, findings, records) for table in file.tables]
@@ -135,7 +164,7 @@ def _read_records(
     if findings.counts["filtered_row_count"] and not any(reader.has_selected_row for reader in readers):
         findings.raise_errors()
         raise readers[0].filter.create_no_match_error()
-    return records
+    return records, {value for reader in readers for value in reader.filter.seen_values}
 
 
 def _select_decimal_separator(

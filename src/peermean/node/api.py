@@ -2,13 +2,14 @@
 
 import asyncio
 import contextlib
-import itertools
 from collections.abc import AsyncIterator, Callable
+from functools import partial
 from http import HTTPStatus
 from typing import TypeVar
 
 import msgspec
 from aiohttp import web
+from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from peermean.api.documents import (
@@ -45,8 +46,15 @@ from peermean.node.exports import Exporter
 from peermean.node.metrics import render_metrics
 from peermean.node.middleware import create_authentication, translate_errors
 from peermean.node.node import SOFTWARE_VERSION, Node
-from peermean.node.openapi import ENDPOINTS, build_openapi_document
+from peermean.node.openapi import ENDPOINTS, Endpoint, build_openapi_document
 from peermean.node.participation import build_participation_report
+from peermean.node.requests import (
+    check_client_connected,
+    check_query_names,
+    decompress_body,
+    estimate_arrival_time,
+)
+from peermean.node.sessions import InputRequest
 
 LARGE_UPLOAD_BYTES = 2 * 2**20
 MAX_LARGE_UPLOAD_COUNT = 2
@@ -60,12 +68,26 @@ def create_application(node: Node, is_stopping: Callable[[], bool]) -> web.Appli
     application = web.Application(
         middlewares=[create_authentication(node.config.token), translate_errors],
         client_max_size=node.config.max_upload_bytes + 1,
+        handler_args={"auto_decompress": False},  # aiohttp accepts a truncated gzip stream.
     )
     handlers = _Handlers(node, is_stopping)
     for endpoint in ENDPOINTS:
-        application.router.add_route(endpoint.method, endpoint.path, getattr(handlers, endpoint.operation))
+        handler = _add_request_checks(endpoint, getattr(handlers, endpoint.operation))
+        application.router.add_route(endpoint.method, endpoint.path, handler)
     mount_dashboard(application)
     return application
+
+
+def _add_request_checks(endpoint: Endpoint, handler: Handler) -> Handler:
+    names = [field.name for query in endpoint.queries for field in msgspec.structs.fields(query)]
+
+    async def handle_request(request: web.Request) -> web.StreamResponse:
+        check_query_names(request, names)
+        if endpoint.method != "GET":
+            check_client_connected(request)
+        return await handler(request)
+
+    return handle_request
 
 
 class _Handlers:
@@ -77,7 +99,6 @@ class _Handlers:
         self._sessions = node.sessions
         self._comparisons = ComparisonService(node.sessions, node.figures)
         self._exporter = Exporter()
-        self._request_numbers = itertools.count(1)
         self._large_upload_semaphore = asyncio.Semaphore(MAX_LARGE_UPLOAD_COUNT)
 
     async def get_health(self, request: web.Request) -> web.Response:
@@ -111,6 +132,7 @@ class _Handlers:
         query = _parse_query(request, AnnouncementQuery)
         async with self._receive_upload(request) as data:
             spec = await read_announcement(data, query, self._sessions)
+        check_client_connected(request)
         return _encode_response(CreatedSession(await self._sessions.announce_session(spec)))
 
     async def get_session(self, request: web.Request) -> web.Response:
@@ -143,20 +165,20 @@ class _Handlers:
         return _encode_response(preview)
 
     async def submit_input(self, request: web.Request) -> web.Response:
-        request_number = next(self._request_numbers)
+        input_request = _create_input_request(request)
         options, allow_repeat = _parse_submission_query(request)
         session_id = request.match_info["id"]
         async with self._receive_upload(request) as data:
             if request.content_type == SUBMISSION_MEDIA_TYPE:
-                receipt = await self._sessions.submit_encoded(session_id, data, allow_repeat, request_number)
+                receipt = await self._sessions.submit_encoded(session_id, data, allow_repeat, input_request)
             else:
                 receipt = await self._sessions.submit_file(
-                    session_id, data, options, allow_repeat, request_number
+                    session_id, data, options, allow_repeat, input_request
                 )
         return _encode_response(receipt)
 
     async def withdraw_input(self, request: web.Request) -> web.Response:
-        await self._sessions.withdraw_input(request.match_info["id"], next(self._request_numbers))
+        await self._sessions.withdraw_input(request.match_info["id"], _create_input_request(request))
         return _encode_response(self._sessions.get_session(request.match_info["id"]))
 
     async def get_input(self, request: web.Request) -> web.Response:
@@ -246,9 +268,19 @@ class _Handlers:
         if (request.content_length or 0) > limit:
             raise error
         try:
-            return await request.read()
+            body = await request.read()
         except web.HTTPRequestEntityTooLarge:
             raise error from None
+        encoding = request.headers.get("Content-Encoding", "identity").lower()
+        if encoding != "identity":
+            body = await asyncio.to_thread(decompress_body, body, encoding, limit + 1)
+        if len(body) > limit:
+            raise error
+        return body
+
+
+def _create_input_request(request: web.Request) -> InputRequest:
+    return InputRequest(estimate_arrival_time(request), partial(check_client_connected, request))
 
 
 def _parse_submission_query(request: web.Request) -> tuple[ReadOptions, bool]:

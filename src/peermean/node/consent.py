@@ -2,7 +2,10 @@
 
 Other members see whether this one has an input. That must not depend on how its costs compare with limits
 that the organizer chooses. So a file is rejected only under the first limits that it meets, which catches
-typos, and is limited under any others. A standing submission is always limited, and is read under terms that
+typos, and is limited under any others. Ranges also tell a load from a credit note or a rate per mile, so a
+file's rows are always interpreted under the first range that it met for their lane.
+
+A standing submission is always limited, and is read under terms that
 the owner has approved. If lanes have changed since, it is projected onto the unchanged ones, and remains an
 input even if it serves none of them. The organizer thus gets only a part of what the owner has approved.
 """
@@ -11,18 +14,24 @@ import contextlib
 from collections.abc import Callable
 
 import msgspec
+import numpy as np
 
 from peermean.crypto.hashing import compute_digest
 from peermean.errors import ConflictError, NotFoundError
-from peermean.statistics.names import normalize_name
+from peermean.files.periods import get_period_format
+from peermean.statistics.names import normalize_name, normalize_session_name
 from peermean.statistics.projection import are_parameters_approved, find_unchanged_lanes
-from peermean.statistics.spec import UNENCODED_GRACE_SECONDS, SessionSpec, encode_spec
-from peermean.statistics.submission import remove_limits
+from peermean.statistics.spec import UNENCODED_GRACE_SECONDS, FloatArray, SessionSpec, encode_spec
 from peermean.storage.store import Store
 
 _CHECKED_FILE_PREFIX = "node/checked-files/"
 _APPROVED_TERMS_PREFIX = "node/approved-terms/"
+_WITHDRAWN_PERIOD_PREFIX = "node/withdrawn-periods/"
 _LATEST_SESSION_NAME = "latest"
+_PREVIOUS_SESSION_NAME = "previous"
+_APPROVED, _REVOKED = b"1", b"revoked"
+"""Values of an approval. One that a withdrawal can still revoke is the ID of its session instead."""
+_DIGEST_SIZE = 16
 MIN_UNCHANGED_SHARE = 0.5
 """Of the approved lanes. A much smaller catalog could be opened at a finer resolution."""
 
@@ -31,22 +40,76 @@ class ConsentStore:
     def __init__(self, store: Store) -> None:
         self._store = store
 
-    def select_limits(self, data: bytes, spec: SessionSpec) -> SessionSpec:
-        """Return the specification to read `data` with: without limits, unless they are the file's first."""
-        key = _CHECKED_FILE_PREFIX + compute_digest("checked file", data)[:16].hex()
+    def select_ranges(
+        self, data: bytes, session_id: str, get_spec: Callable[[str], SessionSpec]
+    ) -> FloatArray | None:
+        """Return the `ranges` for `parse_file`: None under the file's first limits, or each lane's first.
+
+        The record of a file is the digest of its first limits, and the sessions that brought new lanes.
+        """
+        spec = get_spec(session_id)
+        key = _CHECKED_FILE_PREFIX + compute_digest("checked file", data)[:_DIGEST_SIZE].hex()
         max_slope = spec.objective and spec.objective.max_slope
         limits = compute_digest("limits", spec.bounds.tobytes(), spec.decimals, spec.max_volume, max_slope)
         # The names tie each range to its lane.
-        digest = compute_digest("lane limits", limits, spec.lane_names)[:16]
-        first_digest = self._store.read(key)
-        if first_digest is None:
-            self._store.write(key, digest)
-        return spec if first_digest in (None, digest) else remove_limits(spec)
+        digest = compute_digest("lane limits", limits, spec.lane_names)[:_DIGEST_SIZE]
+        record = self._store.read(key) or digest
+        earlier_ids = record[_DIGEST_SIZE:].decode().split()
+        if record.startswith(digest):
+            ranges, has_new_lanes = None, not earlier_ids
+        else:
+            ranges, has_new_lanes = _find_first_ranges(spec, earlier_ids, get_spec)
+        if has_new_lanes:
+            self._store.write(key, record + f"{session_id} ".encode())
+        return ranges
 
     def approve_terms(self, session_id: str, spec: SessionSpec) -> None:
-        if self._store.read(key := _get_terms_key(spec)) is None:
-            self._store.write(key, b"1")
-        self._store.write(_get_topic_prefix(spec) + _LATEST_SESSION_NAME, session_id.encode())
+        """Record the owner's submission. A withdrawal revokes what it has added to the topic's approvals."""
+        prefix = _get_topic_prefix(spec)
+        latest_id = self._store.read(prefix + _LATEST_SESSION_NAME)
+        for key in (_get_terms_key(spec), _get_period_format_key(spec)):
+            if not self._is_approved(key):
+                self._store.write(key, _APPROVED if latest_id is None else session_id.encode())
+        if latest_id != session_id.encode():
+            self._store.write(prefix + _PREVIOUS_SESSION_NAME, latest_id or session_id.encode())
+            self._store.write(prefix + _LATEST_SESSION_NAME, session_id.encode())
+        if self._store.read(key := _get_withdrawal_key(spec)):
+            self._store.write(key, b"")
+
+    def record_withdrawal(self, session_id: str, spec: SessionSpec) -> None:
+        self._store.write(_get_withdrawal_key(spec), session_id.encode())
+        for key in (_get_terms_key(spec), _get_period_format_key(spec)):
+            if self._store.read(key) == session_id.encode():
+                self._store.write(key, _REVOKED)
+        prefix = _get_topic_prefix(spec)
+        previous_id = self._store.read(prefix + _PREVIOUS_SESSION_NAME)
+        if previous_id and self._store.read(prefix + _LATEST_SESSION_NAME) == session_id.encode():
+            self._store.write(prefix + _LATEST_SESSION_NAME, previous_id)
+
+    def check_not_withdrawn(self, spec: SessionSpec) -> None:
+        """A withdrawal covers every session with its topic and period, until the owner submits to one."""
+        if session_id := self._store.read(_get_withdrawal_key(spec)):
+            raise ConflictError(
+                f"you withdrew from session {session_id.decode()}, which has the same topic and period; "
+                "submit to this session yourself to be counted"
+            )
+
+    def check_period_format(self, spec: SessionSpec, get_spec: Callable[[str], SessionSpec]) -> None:
+        """A period that selects rows or a file must have an approved format, so a day is not a month."""
+        key = _get_period_format_key(spec)
+        if self._store.read(key) is None:  # Releases before 0.4.0 recorded only the latest session.
+            latest_id = self._store.read(_get_topic_prefix(spec) + _LATEST_SESSION_NAME)
+            with contextlib.suppress(NotFoundError):
+                if _get_period_format_key(get_spec((latest_id or b"").decode())) == key:
+                    self._store.write(key, _APPROVED)
+        if not self._is_approved(key):
+            raise ConflictError(
+                f"period {spec.period!r} selects your data, and its format is not approved for topic "
+                f"{spec.topic!r}; submit to this session yourself, which approves it for later periods"
+            )
+
+    def _is_approved(self, key: str) -> bool:
+        return self._store.read(key) not in (None, _REVOKED)
 
     def select_approved_terms(self, session_id: str, get_spec: Callable[[str], SessionSpec]) -> SessionSpec:
         """Return the specification to read a standing file with, or raise ConflictError.
@@ -61,7 +124,7 @@ class ConsentStore:
         equivalent = msgspec.structs.replace(
             spec, grace_seconds=spec.grace_seconds or UNENCODED_GRACE_SECONDS
         )
-        if is_first or any(self._store.read(_get_terms_key(item)) for item in (spec, equivalent)):
+        if is_first or any(self._is_approved(_get_terms_key(item)) for item in (spec, equivalent)):
             if latest_id is None:
                 self.approve_terms(session_id, spec)
             return spec
@@ -69,7 +132,8 @@ class ConsentStore:
             approved = get_spec((latest_id or b"").decode())
             unchanged_count = (find_unchanged_lanes(approved, spec) >= 0).sum()
             if (
-                are_parameters_approved(approved, spec)
+                self._store.read(_get_terms_key(approved)) != _REVOKED
+                and are_parameters_approved(approved, spec)
                 and unchanged_count >= MIN_UNCHANGED_SHARE * approved.lane_count
             ):
                 return msgspec.structs.replace(approved, period=spec.period)
@@ -77,6 +141,37 @@ class ConsentStore:
             f"the session's lanes, ranges or parameters are not approved for topic {spec.topic!r}; "
             "review them and submit to this session yourself, which approves them for later periods"
         )
+
+
+def _find_first_ranges(
+    spec: SessionSpec, earlier_ids: list[str], get_spec: Callable[[str], SessionSpec]
+) -> tuple[FloatArray, bool]:
+    """Return each lane's range in the first session that has it, and whether some lane has only its own."""
+    ranges, is_new = spec.catalog.bounds, np.ones(spec.lane_count, np.bool_)
+    for session_id in earlier_ids:
+        with contextlib.suppress(NotFoundError):
+            earlier = get_spec(session_id)
+            by_name = {normalize_name(name): index for name, index in earlier.lane_indexes.items()}
+            by_name |= earlier.lane_indexes
+            indexes = np.array(
+                [by_name.get(name, by_name.get(normalize_name(name), -1)) for name in spec.lane_names]
+            )
+            is_found = is_new & (indexes >= 0)
+            ranges[:, is_found] = earlier.catalog.bounds[:, indexes[is_found]]
+            is_new &= ~is_found
+        if not is_new.any():
+            break
+    return ranges, bool(is_new.any())
+
+
+def _get_withdrawal_key(spec: SessionSpec) -> str:
+    name = normalize_session_name(spec.topic, spec.period)
+    return _WITHDRAWN_PERIOD_PREFIX + compute_digest("period", name)[:_DIGEST_SIZE].hex()
+
+
+def _get_period_format_key(spec: SessionSpec) -> str:
+    digest = compute_digest("period format", get_period_format(spec.period))
+    return _get_topic_prefix(spec) + digest[:_DIGEST_SIZE].hex()
 
 
 def _get_topic_prefix(spec: SessionSpec) -> str:

@@ -6,9 +6,10 @@ import dataclasses
 import re
 import time
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Callable, Iterable
 from datetime import UTC, datetime
-from typing import TypeVar
+from functools import partial
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
@@ -32,6 +33,7 @@ from peermean.node.engines import EngineGroup, RosterEngine
 from peermean.node.period_lookup import PeriodLookup
 from peermean.node.session_index import SessionIndex
 from peermean.node.solver_worker import SolverWorker
+from peermean.node.standing_notices import NoticeStore, describe_changes
 from peermean.node.state_loss import StateLossTracker
 from peermean.node.uploads import UploadParser
 from peermean.protocol.engine.owner_api import OwnerApi
@@ -44,7 +46,7 @@ from peermean.statistics.differencing import summarize_submission
 from peermean.statistics.exposure_report import ExposureReport
 from peermean.statistics.projection import find_unchanged_lanes, project_submission
 from peermean.statistics.results import SessionResult
-from peermean.statistics.spec import SessionSpec, decode_encoded_spec
+from peermean.statistics.spec import FloatArray, SessionSpec, decode_encoded_spec
 from peermean.statistics.submission import Submission, remove_limits, validate_submission
 from peermean.storage.session_table import PeriodRange, SessionFilter, SessionRow
 from peermean.storage.store import Store
@@ -60,6 +62,14 @@ _LIST_BATCH_SIZE = 200
 T = TypeVar("T")
 
 
+class InputRequest(NamedTuple):
+    """A request to change a session's input. It has no effect after one with a later `arrival_time`."""
+
+    arrival_time: int
+    check_current: Callable[[], None]
+    """It runs right before the change, and raises if the request no longer applies."""
+
+
 class SessionService:
     """Methods raise the classes of `peermean.errors`."""
 
@@ -73,9 +83,10 @@ class SessionService:
         self._index = SessionIndex(engines, store)
         self.periods = PeriodLookup(engines, self._index, self.earlier_results)
         self.uploads = UploadParser(store)
+        self.standing_notices = NoticeStore(store)
         self._solver = SolverWorker()
         self._status_events: dict[str, asyncio.Event] = {}
-        self._applied_request_numbers: dict[bytes, int] = {}
+        self._applied_arrival_times: dict[bytes, int] = {}
         engines.status_listeners.append(self._handle_status_change)
 
     async def announce_session(self, spec: SessionSpec) -> str:
@@ -103,65 +114,86 @@ class SessionService:
         return session_id
 
     async def submit_file(
-        self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool, request_number: int
+        self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool, request: InputRequest
     ) -> SubmissionReceipt:
-        """Make `data` this member's input, in place of one with a lower `request_number`."""
-        spec = self.get_spec(session_id)
-        parsed = await self.uploads.parse_upload(data, self._consent.select_limits(data, spec), options)
-        return await self._submit_parsed(session_id, parsed, allow_repeat, request_number)
+        """Make `data` this member's input."""
+        async with self._record_check(session_id, data) as ranges:
+            parsed = await self.uploads.parse_upload(data, self.get_spec(session_id), options, ranges)
+            return await self._submit_parsed(session_id, parsed, allow_repeat, request)
 
     async def submit_encoded(
-        self, session_id: str, data: bytes, allow_repeat: bool, request_number: int
+        self, session_id: str, data: bytes, allow_repeat: bool, request: InputRequest
     ) -> SubmissionReceipt:
         """Like `submit_file`, for the encoding of `Submission.to_bytes`."""
         try:
             submission = Submission.from_bytes(data)
         except (ValueError, MemoryError) as error:
             raise InvalidInputError(f"the body is not {SUBMISSION_MEDIA_TYPE}: {error}") from error
-        validate_submission(self._consent.select_limits(data, self.get_spec(session_id)), submission)
-        return await self._submit_parsed(session_id, ParsedFile(submission), allow_repeat, request_number)
+        async with self._record_check(session_id, data) as ranges:
+            spec = self.get_spec(session_id)
+            validate_submission(spec if ranges is None else remove_limits(spec), submission)
+            return await self._submit_parsed(session_id, ParsedFile(submission), allow_repeat, request)
 
-    async def submit_standing_file(
-        self, session_id: str, data: bytes, options: ReadOptions, max_repeats: int | None
-    ) -> tuple[SubmissionReceipt, int]:
-        """Submit `data` on the approved lanes. Also return the number of the session's other lanes."""
+    def awaits_standing_input(self, session_id: str, may_be_placeholder: bool) -> bool:
+        """Return whether the session has had no submission or withdrawal, or has an input without lanes."""
+        owner = self._find_version(session_id).engine.owner
+        if not may_be_placeholder:
+            return not owner.has_owner_request(session_id)
+        submission = owner.get_submission(session_id)
+        return submission is not None and not submission.present.any()
+
+    def select_standing_terms(self, session_id: str, checks_period_format: bool) -> SessionSpec:
+        """Return the specification to read a standing file with, or raise why the session gets none."""
         spec = self.get_spec(session_id)
         if not self._find_version(session_id).engine.owner.is_ready:
             raise UnavailableError("too few neighbors have confirmed that this node's store is current")
         self._state_loss.check_standing_submission(spec.topic, session_id)
         self._find_version(session_id).check_input_allowed(session_id, is_standing=True)
+        self._consent.check_not_withdrawn(spec)
         approved = self._consent.select_approved_terms(session_id, self.get_spec)
-        parsed = await self.uploads.parse_upload(data, remove_limits(approved), options)
+        if checks_period_format:
+            self._consent.check_period_format(spec, self.get_spec)
+        return approved
+
+    async def submit_standing_input(
+        self, session_id: str, approved: SessionSpec, parsed: ParsedFile, max_repeats: int | None
+    ) -> None:
+        """Submit `parsed`, which was read under `approved`, on the lanes that the session has kept."""
+        spec = self.get_spec(session_id)
         standing = StandingRequest(summarize_submission(approved, parsed.submission), max_repeats)
         indexes = find_unchanged_lanes(approved, spec)
-        parsed = dataclasses.replace(parsed, submission=project_submission(parsed.submission, indexes))
-        # The owner's requests are numbered from 1, so one that arrives during parsing takes precedence.
-        receipt = await self._submit_parsed(
-            session_id, parsed, allow_repeat=False, request_number=0, standing=standing
-        )
-        return receipt, int((indexes < 0).sum())
+        parsed = ParsedFile(project_submission(parsed.submission, indexes), parsed.report)
+        if self.get_session(session_id).has_input and not parsed.submission.present.any():
+            return
+        # With time 0, every request of the owner takes precedence.
+        request = InputRequest(0, partial(self._consent.check_not_withdrawn, spec))
+        await self._submit_parsed(session_id, parsed, False, request, standing, int((indexes < 0).sum()))
 
     async def preview_file(
         self, session_id: str, data: bytes, options: ReadOptions, allow_repeat: bool
     ) -> SubmissionPreview:
         """Raise what `submit_file` would, and submit nothing."""
         spec = self.get_spec(session_id)
-        parsed = await self.uploads.parse_upload(data, self._consent.select_limits(data, spec), options)
-        await self._prepare_locks(session_id, parsed.submission, allow_repeat, None)
-        self._check_storage()
-        self._find_version(session_id).check_input_allowed(session_id, submission=parsed.submission)
-        owner = self._find_version(session_id).engine.owner
-        exposure = owner.submit_input(session_id, parsed.submission, allow_repeat, is_dry_run=True)
+        async with self._record_check(session_id, data) as ranges:
+            parsed = await self.uploads.parse_upload(data, spec, options, ranges)
+            await self._prepare_locks(session_id, parsed.submission, allow_repeat, None)
+            self._check_storage()
+            self._find_version(session_id).check_input_allowed(session_id, submission=parsed.submission)
+            owner = self._find_version(session_id).engine.owner
+            exposure = owner.submit_input(session_id, parsed.submission, allow_repeat, is_dry_run=True)
         preview = build_preview(spec, self._report_limits(session_id, parsed))
+        await self.wait_until_durable()
         return msgspec.structs.replace(preview, exposure=exposure)
 
-    async def withdraw_input(self, session_id: str, request_number: int) -> None:
-        self._check_request_order(session_id, request_number).withdraw_input(session_id)
-        self._applied_request_numbers[bytes.fromhex(session_id)] = request_number
+    async def withdraw_input(self, session_id: str, request: InputRequest) -> None:
+        spec = self.get_spec(session_id)
+        is_open = self.get_session(session_id).status == "open"
+        self._check_request_order(session_id, request).withdraw_input(session_id)
+        self._applied_arrival_times[bytes.fromhex(session_id)] = request.arrival_time
+        if is_open:
+            self._consent.record_withdrawal(session_id, spec)
+            self.standing_notices.delete_notice(spec.topic, session_id)
         await self._wait_until_witnessed(session_id)
-
-    def has_owner_request(self, session_id: str) -> bool:
-        return self._find_version(session_id).engine.owner.has_owner_request(session_id)
 
     def describe_state_loss(self, standing_topics: Iterable[str]) -> StateLoss | None:
         owners = (version.engine.owner for version in self._engines.versions)
@@ -299,33 +331,50 @@ class SessionService:
         self._store.call_when_durable(lambda: future.set_result(None))
         await self._wait_for_acknowledgement(future)
 
+    @contextlib.asynccontextmanager
+    async def _record_check(self, session_id: str, data: bytes) -> AsyncIterator[FloatArray | None]:
+        """Yield the result of `select_ranges`. Its record of `data` is durable before a rejection leaves."""
+        ranges = self._consent.select_ranges(data, session_id, self.get_spec)
+        try:
+            yield ranges
+        except (InvalidInputError, ConflictError):
+            await self.wait_until_durable()
+            raise
+
     async def _submit_parsed(
         self,
         session_id: str,
         parsed: ParsedFile,
         allow_repeat: bool,
-        request_number: int,
+        request: InputRequest,
         standing: StandingRequest | None = None,
+        unapproved_count: int = 0,
     ) -> SubmissionReceipt:
         await self._prepare_locks(session_id, parsed.submission, allow_repeat, standing)
-        owner = self._check_request_order(session_id, request_number)
+        owner = self._check_request_order(session_id, request)
         self._find_version(session_id).check_input_allowed(
             session_id, standing is not None, parsed.submission
         )
         is_replacement = owner.may_have_earlier_input(session_id)
         exposure = owner.submit_input(session_id, parsed.submission, allow_repeat, standing=standing)
         spec = owner.get_spec(session_id)
+        self._applied_arrival_times[bytes.fromhex(session_id)] = request.arrival_time
+        report = self._report_limits(session_id, parsed).report
+        receipt = SubmissionReceipt(
+            session_id, int(parsed.submission.present.sum()), exposure, **msgspec.structs.asdict(report)
+        )
         if standing is None:
             self._consent.approve_terms(session_id, spec)
             self._state_loss.confirm_topic(spec.topic, self.list_unfinished_sessions)
+            self.standing_notices.delete_notice(spec.topic, session_id)
+        else:
+            unfinished_ids = {session.id for session in self.list_unfinished_sessions()}
+            changes = describe_changes(receipt, unapproved_count)
+            self.standing_notices.save_notice(spec.topic, session_id, changes, unfinished_ids)
         if parsed.options_to_save is not None:
             self.uploads.save_options(spec.topic, parsed.options_to_save)
-        self._applied_request_numbers[bytes.fromhex(session_id)] = request_number
-        report = self._report_limits(session_id, parsed).report
         await (self._wait_until_witnessed(session_id) if is_replacement else self.wait_until_durable())
-        return SubmissionReceipt(
-            session_id, int(parsed.submission.present.sum()), exposure, **msgspec.structs.asdict(report)
-        )
+        return receipt
 
     async def _prepare_locks(
         self, session_id: str, submission: Submission, allow_repeat: bool, standing: StandingRequest | None
@@ -366,12 +415,13 @@ class SessionService:
                 "lost with this node's disk; retry"
             ) from None
 
-    def _check_request_order(self, session_id: str, request_number: int) -> OwnerApi:
-        """Requests are numbered on arrival, because reading and parsing their bodies can end in any order."""
+    def _check_request_order(self, session_id: str, request: InputRequest) -> OwnerApi:
+        """Requests are ordered by arrival, because reading and parsing their bodies can end in any order."""
         self._check_storage()
         self._check_loaded()
         owner = self._find_version(session_id).engine.owner
-        if request_number < self._applied_request_numbers.get(bytes.fromhex(session_id), 0):
+        request.check_current()
+        if request.arrival_time < self._applied_arrival_times.get(bytes.fromhex(session_id), 0):
             raise ConflictError(
                 f"a later request has already submitted or withdrawn the input of {session_id}"
             )

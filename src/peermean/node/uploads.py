@@ -25,7 +25,7 @@ from peermean.files.saved_options import SavedOptions
 from peermean.files.submissions import ParsedFile, parse_file, parse_file_for_encoded_spec, parse_plain_file
 from peermean.files.workbooks import is_workbook
 from peermean.files.worker import LIMIT_HINT, MAX_DURATION_SECONDS, MAX_MEMORY_BYTES, WorkerRequest
-from peermean.statistics.spec import SessionSpec, encode_spec
+from peermean.statistics.spec import FloatArray, SessionSpec, encode_spec
 from peermean.storage.store import Store
 
 MAX_INLINE_BYTES = 100_000
@@ -44,17 +44,20 @@ class UploadParser:
         self._thread_lock = asyncio.Lock()
         self._worker_lock = asyncio.Lock()
 
-    async def parse_upload(self, data: bytes, spec: SessionSpec, options: ReadOptions) -> ParsedFile:
-        if len(data) < MAX_INLINE_BYTES and (parsed := parse_plain_file(data, spec, options)):
+    async def parse_upload(
+        self, data: bytes, spec: SessionSpec, options: ReadOptions, ranges: FloatArray | None
+    ) -> ParsedFile:
+        """See `parse_file`."""
+        arguments = options, self._read_saved_options(spec.topic), ranges
+        if len(data) < MAX_INLINE_BYTES and (parsed := parse_plain_file(data, spec, *arguments)):
             return parsed
-        saved = self._read_saved_options(spec.topic)
         if len(data) < MAX_PLAIN_THREAD_BYTES and not is_workbook(data):
             async with self._thread_lock:
                 if len(data) < MAX_THREAD_BYTES:
-                    return await asyncio.to_thread(parse_file, data, spec, options, saved)
-                if parsed := await asyncio.to_thread(parse_plain_file, data, spec, options):
+                    return await asyncio.to_thread(parse_file, data, spec, *arguments)
+                if parsed := await asyncio.to_thread(parse_plain_file, data, spec, *arguments):
                     return parsed
-        call = partial(parse_file_for_encoded_spec, data, encode_spec(spec), options, saved)
+        call = partial(parse_file_for_encoded_spec, data, encode_spec(spec), *arguments)
         return await self.run_in_worker(call, ["peermean.statistics.curves"] if spec.needs_curves else [])
 
     async def run_in_worker(self, call: Callable[[], T], module_names: Sequence[str] = ()) -> T:

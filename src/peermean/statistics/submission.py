@@ -59,15 +59,21 @@ class Submission:
         return f"Submission(lane_count={len(self.present)})"
 
     def to_bytes(self) -> bytes:
+        """Raise InvalidInputError if an array has the wrong shape, or a value that encoding would change."""
+        present = self.present
+        if type(present) is not np.ndarray or present.dtype != np.bool_ or present.ndim != 1:
+            raise InvalidInputError("present must be a one-dimensional numpy array with dtype bool")
         remainders = self.remainders
         encoded = _EncodedSubmission(
-            lane_count=len(self.present),
-            present=np.packbits(self.present).tobytes(),
-            costs=self.costs[self.present].astype("<i8").tobytes(),
-            volumes=None if self.volumes is None else self.volumes[self.present].astype("<i8").tobytes(),
-            slopes=None if self.slopes is None else self.slopes[self.present].astype("<f8").tobytes(),
+            lane_count=len(present),
+            present=np.packbits(present).tobytes(),
+            costs=_encode_array("costs", self.costs, present, "<i8"),
+            volumes=None if self.volumes is None else _encode_array("volumes", self.volumes, present, "<i8"),
+            slopes=None if self.slopes is None else _encode_array("slopes", self.slopes, present, "<f8", 2),
             grid_size=0 if self.slopes is None else self.slopes.shape[1],
-            remainders=None if remainders is None else remainders[self.present].astype("<f8").tobytes(),
+            remainders=None
+            if remainders is None
+            else _encode_array("remainders", remainders, present, "<f8"),
         )
         # Without remainders, the bytes equal those that earlier releases stored.
         return msgspec.msgpack.encode(msgspec.structs.astuple(encoded)[: -1 if remainders is None else None])
@@ -97,6 +103,29 @@ class Submission:
             None if encoded.slopes is None else expand_column(encoded.slopes, "<f8", encoded.grid_size),
             None if encoded.remainders is None else expand_column(encoded.remainders, "<f8"),
         )
+
+
+def _encode_array(
+    name: str, array: np.ndarray, present: BooleanArray, dtype: str, dimension_count: int = 1
+) -> bytes:
+    is_numeric = type(array) is np.ndarray and array.dtype.kind in "iuf"
+    if not is_numeric or array.ndim != dimension_count or len(array) != len(present):
+        raise InvalidInputError(
+            f"{name} must be a {dimension_count}-dimensional numpy array of numbers for {len(present)} lanes"
+        )
+    values = array[present]
+    with np.errstate(invalid="ignore"):
+        converted = values.astype(dtype)
+    if converted.dtype.kind == "i":
+        for index in np.flatnonzero(present)[converted != values][:1]:
+            raise InvalidInputError(
+                f"{name}[{index}] is {array.item(index)!r}, which is not a 64-bit integer; round it first"
+            )
+    return converted.tobytes()
+
+
+def create_empty_submission(spec: SessionSpec) -> Submission:
+    return Submission(np.zeros(spec.lane_count, np.bool_), np.zeros(spec.lane_count, np.int64))
 
 
 def create_extreme_submission(spec: SessionSpec) -> Submission:
@@ -180,14 +209,22 @@ def list_changes(spec: SessionSpec, submission: Submission, limited: Submission)
 
 
 def remove_limits(spec: SessionSpec) -> SessionSpec:
-    """Return a specification under which a file reads as under `spec`, but with no value out of range."""
+    """Return a specification for validation, under which no value is out of range."""
     spec = msgspec.structs.replace(spec, max_volume=MAX_SUBMITTED_VOLUME if spec.needs_volumes else None)
     if spec.objective is not None and spec.needs_curves:
         # The ranges define the grid, and never reject a curve.
         objective = msgspec.structs.replace(spec.objective, max_slope=sys.float_info.max)
         return msgspec.structs.replace(spec, objective=objective)
+    return replace_ranges(spec, np.repeat([[-np.inf], [np.inf]], spec.lane_count, axis=1))
+
+
+def replace_ranges(spec: SessionSpec, ranges: FloatArray) -> SessionSpec:
+    """`ranges` has the minimum costs in row 0 and the maximum costs in row 1."""
     bound = 10**18 // spec.scale
-    lanes = tuple(msgspec.structs.replace(lane, min=-bound, max=bound) for lane in spec.lanes)
+    lanes = tuple(
+        msgspec.structs.replace(lane, min=minimum, max=maximum)
+        for lane, minimum, maximum in zip(spec.lanes, *ranges.clip(-bound, bound).tolist(), strict=True)
+    )
     return msgspec.structs.replace(spec, lanes=lanes)
 
 

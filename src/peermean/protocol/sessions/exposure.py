@@ -5,6 +5,8 @@ the contributions to protected sessions into cost sets, whatever their topic (jo
 
 - A contribution joins a matching set with about the same lanes, whose costs then follow it, so a slow drift
   earns no new budget. Otherwise it starts a set.
+- Before its costs move, a set leaves them in an anchor, unless one matches them. Costs that match an anchor
+  count as its set's, so neither a drift nor a refunded contribution makes the ledger forget earlier costs.
 - A lane's exposure is the number of its contributions in all sets that it repeats. A submission's exposure is
   that of its most exposed lane.
 - Standing submissions may use only half of the budget, unless their owner allows more.
@@ -82,6 +84,11 @@ class _CostSet(msgspec.Struct, array_like=True):
     """Of the latest contribution. A set with fewer records is a sample."""
     charged_revision: int = 0
     uses: list[_Use] = []
+    """An anchor has only the latest, with which it expires."""
+    parent: tuple[int, int] | None = None
+    """For an anchor, the row and ID of its set."""
+    is_anchored: bool = False
+    """Whether an anchor matches the records."""
 
     @property
     def records(self) -> Records:
@@ -97,6 +104,8 @@ class Assessment(NamedTuple):
     standing_count: int
     row: int | None
     """The set that the submission joins."""
+    anchor_row: int | None
+    """An anchor of that set that matches the submission."""
 
 
 _cost_set_decoder = msgspec.msgpack.Decoder(_CostSet)
@@ -114,27 +123,46 @@ class ExposureLedger:
         self._load_index()
         records = create_records(summary)
         comparison = self._index.compare_submission(records)
-        rows, positions = np.unique(comparison.rows, return_inverse=True)
-        set_counts, topic_rows, joined_row = np.zeros((2, len(rows))), defaultdict(list), None
-        for position, row in enumerate(rows.tolist()):
-            cost_set = self._read_set(row, replaced)
-            set_counts[:, position] = len(cost_set.uses), sum(use.is_standing for use in cost_set.uses)
+        joined_row, anchor_rows, counts_by_row, topic_rows = None, {}, {}, defaultdict(list)
+        set_rows = comparison.rows.copy()
+        for row in np.unique(comparison.rows).tolist():
+            matched = self._read_set(row, replaced)
+            set_row, cost_set = row, matched
+            if matched.parent:
+                set_row, set_id = matched.parent
+                cost_set = self._read_set(set_row, replaced)
+                if cost_set.set_id != set_id or not matched.uses:
+                    counts_by_row[row] = 0, 0
+                    continue
+                set_rows[comparison.rows == row] = set_row
+            counts_by_row[set_row] = len(cost_set.uses), sum(use.is_standing for use in cost_set.uses)
             for lost_key in self._list_lost_keys(cost_set):
                 topic_rows[lost_key].append(row)
-            lanes_per_record = max(1, cost_set.lane_count / self._index.sizes.item(row))
+            lanes_per_record = max(1, matched.lane_count / self._index.sizes.item(row))
             shared_count = comparison.shared_counts.get(row, 0) * lanes_per_record
-            if shared_count >= _MIN_JOINING_SHARE * max(cost_set.lane_count, len(records)):
-                joined_row = row
+            if shared_count >= _MIN_JOINING_SHARE * max(matched.lane_count, len(records)):
+                joined_row = set_row
+                if matched.parent:
+                    anchor_rows[set_row] = row
         lost_counts = np.full(max(1, len(records)), len(self._list_lost_days(_get_lost_key(topic))))
         for lost_key in topic_rows.keys() - {_get_lost_key(topic)}:
             lane_indexes = comparison.lane_indexes[np.isin(comparison.rows, topic_rows[lost_key])]
             lost_counts[lane_indexes] += len(self._list_lost_days(lost_key))
-        max_counts = np.where(comparison.use_counts < MAX_USE_COUNT, comparison.use_counts, np.inf)
-        used_count, standing_count = (
-            int((np.bincount(comparison.lane_indexes, counts, len(lost_counts)) + lost_counts).max())
-            for counts in np.minimum(set_counts[:, positions], max_counts)
+        # A lane counts once for each set. Only the set itself knows how many contributions had the lane.
+        is_anchor = set_rows != comparison.rows
+        order = np.argsort(is_anchor, kind="stable")
+        keys = set_rows.astype(np.int64) * len(records) + comparison.lane_indexes
+        items = order[np.unique(keys[order], return_index=True)[1]]
+        max_counts = np.where(
+            is_anchor | (comparison.use_counts == MAX_USE_COUNT), np.inf, comparison.use_counts
         )
-        return Assessment(topic, records, used_count, standing_count, joined_row)
+        rows, positions = np.unique(set_rows[items], return_inverse=True)
+        set_counts = np.array([counts_by_row[row] for row in rows.tolist()]).reshape(-1, 2).T
+        used_count, standing_count = (
+            int((np.bincount(comparison.lane_indexes[items], counts, len(lost_counts)) + lost_counts).max())
+            for counts in np.minimum(set_counts[:, positions], max_counts[items])
+        )
+        return Assessment(topic, records, used_count, standing_count, joined_row, anchor_rows.get(joined_row))
 
     def check_budget(self, assessment: Assessment, standing: StandingRequest | None) -> None:
         if assessment.used_count >= self._budget:
@@ -152,17 +180,23 @@ class ExposureLedger:
     def describe_exposure(self, used_count: int) -> Exposure:
         return Exposure(self._budget, used_count, max(0, self._budget - used_count))
 
-    def charge_submission(self, assessment: Assessment, is_standing: bool) -> Charge:
+    def charge_submission(self, assessment: Assessment, is_standing: bool) -> Charge | None:
+        """A submission without lanes is free, so that it cannot evict a set."""
         records, row = assessment.records, assessment.row
+        if not len(records):
+            return None
+        use = _Use(self._get_day(), is_standing, assessment.topic)
         if row is None:
-            priorities = self._priorities * (self._last_days > self._get_day() - WINDOW_DAYS)
-            row = int(priorities.argmin())
-            cost_set = _CostSet(self._revision, priorities.item(row), records.tobytes())
+            row, priority = self._select_evicted_row()
+            cost_set = _CostSet(self._revision, priority, records.tobytes())
         else:
             cost_set = self._read_set(row)
+            # `merge_records` needs close costs, and the submission may match only an anchor.
+            moved = _replace_costs(cost_set.records, records)
+            is_moving = moved.tobytes() != cost_set.encoded_records
+            self._update_anchors(row, cost_set, assessment.anchor_row, use, is_moving)
             is_sampled = len(cost_set.records) < cost_set.lane_count
-            cost_set.encoded_records = merge_records(records, cost_set.records, is_sampled)
-        use = _Use(self._get_day(), is_standing, assessment.topic)
+            cost_set.encoded_records = merge_records(records, moved, is_sampled)
         cost_set.lane_count = len(records)
         cost_set.priority += 1
         cost_set.charged_revision = self._revision
@@ -182,9 +216,38 @@ class ExposureLedger:
             self._host.write(key, encode((lost_count, self._get_day())))
 
     def build_report(self) -> ExposureReport:
-        exposures = [self._describe_set(cost_set) for _, cost_set in self._read_sets() if cost_set.uses]
+        exposures = [
+            self._describe_set(cost_set)
+            for _, cost_set in self._read_sets()
+            if cost_set.uses and not cost_set.parent
+        ]
         exposures.sort(key=lambda exposure: -exposure.used_count)
         return ExposureReport(self._budget, exposures[:MAX_REPORTED_SET_COUNT])
+
+    def _select_evicted_row(self, kept_row: int | None = None) -> tuple[int, int]:
+        """Return the row for a new set or anchor, and the priority of what it evicts."""
+        priorities = self._priorities * (self._last_days > self._get_day() - WINDOW_DAYS)
+        if kept_row is not None:
+            priorities[kept_row] = priorities.max() + 1
+        row = int(priorities.argmin())
+        return row, priorities.item(row)
+
+    def _update_anchors(
+        self, row: int, cost_set: _CostSet, anchor_row: int | None, use: _Use, is_moving: bool
+    ) -> None:
+        """Renew the anchor that `use` matches, and keep the costs of `cost_set` recognizable if they move."""
+        if anchor_row is not None and (anchor := self._read_set(anchor_row)).uses[-1:] != [use]:
+            anchor.uses, anchor.priority, anchor.charged_revision = [use], cost_set.priority, self._revision
+            self._write_set(anchor_row, anchor)
+        if not is_moving:
+            return
+        needs_anchor = bool(cost_set.uses) and not cost_set.is_anchored
+        if needs_anchor:
+            anchor = msgspec.structs.replace(
+                cost_set, set_id=self._revision, uses=[use], parent=(row, cost_set.set_id)
+            )
+            self._write_set(self._select_evicted_row(row)[0], anchor)
+        cost_set.is_anchored = needs_anchor or anchor_row is not None
 
     def _describe_set(self, cost_set: _CostSet) -> CostSetExposure:
         days = [use.day for use in cost_set.uses]
@@ -218,7 +281,8 @@ class ExposureLedger:
             self._revision = revision
 
     def _index_set(self, row: int, cost_set: _CostSet) -> None:
-        self._index.set_records(row, cost_set.encoded_records if cost_set.uses else b"", len(cost_set.uses))
+        use_count = 0 if cost_set.parent else len(cost_set.uses)
+        self._index.set_records(row, cost_set.encoded_records if cost_set.uses else b"", use_count)
         self._priorities[row], self._charged_revisions[row] = cost_set.priority, cost_set.charged_revision
         self._last_days[row] = cost_set.uses[-1].day if cost_set.uses else 0
 
@@ -258,6 +322,16 @@ class ExposureLedger:
 
     def _get_day(self) -> int:
         return int(self._host.get_unix_seconds() // SECONDS_PER_DAY)
+
+
+def _replace_costs(earlier: Records, records: Records) -> Records:
+    """Return `earlier` with the costs of `records` on the lanes that both have."""
+    _, earlier_indexes, indexes = np.intersect1d(
+        earlier["lane_key"], records["lane_key"], return_indices=True
+    )
+    moved = earlier.copy()
+    moved["cost"][earlier_indexes] = records["cost"][indexes]
+    return moved
 
 
 def _get_lost_key(topic: str) -> str:

@@ -8,19 +8,14 @@ function createOptionField({ name, schema }) {
   const alternatives = schema.anyOf ?? [schema];
   const choices = alternatives.find((alternative) => alternative.enum)?.enum;
   const label = registerControl(name);
-  const createOption = (value) =>
-    createElement(
-      "option",
-      { value: value === schema.default ? "" : value, selected: value === schema.default },
-      value,
-    );
+  const createOption = (value) => createElement("option", { value }, value);
   const createInput = () =>
     createElement("input", { name, placeholder: schema.default, "aria-label": label });
   const input = choices
     ? createElement(
         "select",
         { name, "aria-label": label },
-        schema.default === null && createOption(null),
+        createElement("option", { value: "" }, `saved, or ${schema.default ?? "inferred"}`),
         choices.map(createOption),
       )
     : createInput();
@@ -34,7 +29,7 @@ function createOptionField({ name, schema }) {
   return { label, controls: [input, isRepeatable && addButton], description: schema.description };
 }
 
-/** Return the element, and a function that lists the options that differ from their defaults as pairs. */
+/** Return the element, and a function that lists the options that the user has set as pairs. */
 export async function createReadOptions() {
   const { paths } = await getImmutableJson("/openapi.json");
   const fields = paths["/v1/sessions/{id}/preview"].post.parameters

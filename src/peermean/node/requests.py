@@ -1,0 +1,77 @@
+"""Decides whether an HTTP request is complete and still awaited, and when it arrived.
+
+A node that was paused reads its established connections before it accepts queued ones, and also reads the
+requests of clients that have timed out. So the order and the liveness of requests come from the kernel.
+"""
+
+import gzip
+import io
+import select
+import socket
+import struct
+import time
+import zlib
+from collections.abc import Iterable
+
+from aiohttp import web
+
+from peermean.errors import ConflictError, InvalidInputError
+
+_LAST_DATA_RECEIVED = struct.Struct("52xI")
+"""`tcpi_last_data_recv` of Linux's `struct tcp_info`: the milliseconds since data last arrived."""
+_MAX_KERNEL_TICK_MILLISECONDS = 20
+
+
+def check_client_connected(request: web.Request) -> None:
+    """Raise ConflictError if the client has closed its connection, even if the event loop is unaware."""
+    poller = select.poll()
+    poller.register(_get_socket(request).fileno(), select.POLLRDHUP)
+    if poller.poll(0):
+        raise _create_disconnection_error()
+
+
+def estimate_arrival_time(request: web.Request) -> int:
+    """Return monotonic nanoseconds that are neither before the request's arrival nor after now.
+
+    A request that was sent after another's response therefore always has the later time.
+    """
+    info = _get_socket(request).getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECEIVED.size)
+    age_milliseconds: int = _LAST_DATA_RECEIVED.unpack(info)[0]
+    return time.monotonic_ns() - max(0, age_milliseconds - _MAX_KERNEL_TICK_MILLISECONDS) * 10**6
+
+
+def check_query_names(request: web.Request, known_names: Iterable[str]) -> None:
+    """An ignored parameter, such as a misspelled `own_costs=false`, could disclose the member's costs."""
+    names = sorted(known_names)
+    for name in request.query:
+        if name not in names:
+            raise InvalidInputError(
+                f"unknown query parameter {name[:80]!r}; this request takes {', '.join(names) or 'none'}"
+            )
+
+
+def decompress_body(body: bytes, encoding: str, max_length: int) -> bytes:
+    """Return at most `max_length` bytes. Raise InvalidInputError for a damaged or truncated stream."""
+    try:
+        if encoding == "gzip":
+            return gzip.GzipFile(fileobj=io.BytesIO(body)).read(max_length)
+        if encoding == "deflate":
+            decompressor = zlib.decompressobj()
+            data = decompressor.decompress(body, max_length)
+            if len(data) < max_length and (not decompressor.eof or decompressor.unused_data):
+                raise EOFError("the stream does not end with the body")
+            return data
+    except (EOFError, OSError, zlib.error) as error:
+        raise InvalidInputError(f"the {encoding} body is incomplete or damaged: {error}") from error
+    raise InvalidInputError(f"Content-Encoding {encoding[:80]!r} is not gzip, deflate or identity")
+
+
+def _get_socket(request: web.Request) -> socket.socket:
+    if request.transport is None or request.transport.is_closing():
+        raise _create_disconnection_error()
+    connection: socket.socket = request.transport.get_extra_info("socket")
+    return connection
+
+
+def _create_disconnection_error() -> ConflictError:
+    return ConflictError("the client has closed the connection, so its request changes nothing")

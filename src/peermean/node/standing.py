@@ -1,0 +1,154 @@
+"""Standing submissions: which session gets which file, and when.
+
+A standing submission never replaces a cost, undoes a withdrawal or overrides a differencing lock. Whether it
+is made must not depend on both the member's data and the organizer's choices (see `consent`). If the period
+selects the rows, a session whose rows are missing or rejected therefore gets an input without lanes. The rows
+take its place once they are acceptable.
+"""
+
+import re
+import time
+from collections import defaultdict
+from collections.abc import Callable, Coroutine, Iterator, Sequence
+from functools import partial
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+
+from peermean.api.config import StandingSubmission
+from peermean.api.documents import SessionInfo
+from peermean.crypto.hashing import compute_digest
+from peermean.errors import InvalidInputError, RepeatedDataError
+from peermean.files.dates import parse_period
+from peermean.files.options import ReadOptions, parse_read_options
+from peermean.files.submissions import ParsedFile
+from peermean.node.sessions import SessionService
+from peermean.statistics.spec import SessionSpec, encode_spec
+from peermean.statistics.submission import create_empty_submission
+
+MIN_FILE_AGE_SECONDS = 2.0
+"""A file that changed more recently may be incomplete."""
+MAX_QUEUE_SECONDS = 1.0
+"""In one pass, no further session of an organizer and topic starts after its others have taken this long."""
+_DEFAULT_OPTIONS = {"unknown_lanes": "skip", "rounding": "nearest"}
+_SAFE_PERIOD = re.compile(r"\w[\w. -]*")
+
+
+def get_source_file(source: StandingSubmission, period: str) -> Path:
+    """Return the file to submit. The organizer chooses `period`, so it must not name another directory."""
+    if "{period}" in source.file.name and not _SAFE_PERIOD.fullmatch(period):
+        raise InvalidInputError(f"period {period!r} cannot be part of a file name")
+    return source.file.with_name(source.file.name.replace("{period}", period))
+
+
+def get_action_name(session_id: str) -> str:
+    return f"standing submission to session {session_id}"
+
+
+class _Reading(NamedTuple):
+    """`key` covers the file and the terms. `result` is the message of a rejected file."""
+
+    key: bytes
+    result: ParsedFile | str
+
+
+class StandingSubmitter:
+    def __init__(self, sources: Sequence[StandingSubmission], sessions: SessionService) -> None:
+        self._sources = {source.topic: source for source in sources}
+        self._rule_notices = {
+            f"rule {index}": f"standing submission of {source.file}: a later rule for topic {source.topic!r} "
+            "replaces it; keep one"
+            for index, source in enumerate(sources)
+            if source != self._sources[source.topic]
+        }
+        self._sessions = sessions
+        self._readings: dict[str, _Reading] = {}
+        self._attempt_times: dict[str, float] = {}
+        self._file_versions: dict[Path, tuple[tuple[int, int], float]] = {}
+        """For a file with a future modification time: that time, its size, and when they were first seen."""
+
+    def list_due_sessions(self) -> list[SessionInfo]:
+        """Return the sessions that await a file, and forget the readings of all others."""
+        sessions = [
+            session
+            for session in (self._sessions.list_unfinished_sessions() if self._sources else ())
+            if session.status == "open" and session.topic in self._sources
+            if self._sessions.awaits_standing_input(session.id, self._may_be_placeholder(session))
+        ]
+        self._readings = {item.id: self._readings[item.id] for item in sessions if item.id in self._readings}
+        self._attempt_times = {item.id: self._attempt_times.get(item.id, 0.0) for item in sessions}
+        return sessions
+
+    def schedule_actions(
+        self, sessions: Sequence[SessionInfo]
+    ) -> Iterator[tuple[str, Callable[[], Coroutine[Any, Any, None]]]]:
+        """Yield the named actions of one pass, least recently tried first. Run each before the next."""
+        elapsed_seconds: dict[tuple[str, str], float] = defaultdict(float)
+        for session in sorted(sessions, key=lambda item: self._attempt_times[item.id]):
+            queue = self._sessions.get_organizer(session.id), session.topic
+            if elapsed_seconds[queue] < MAX_QUEUE_SECONDS:
+                self._attempt_times[session.id] = start_seconds = time.monotonic()
+                yield get_action_name(session.id), partial(self._submit_file, session)
+                elapsed_seconds[queue] += time.monotonic() - start_seconds
+
+    def list_notices(self) -> dict[str, str]:
+        """Describe the inputs that differ from their files, and the rules that never apply."""
+        notices = self._sessions.standing_notices.list_notices(self._sources)
+        return self._rule_notices | {key: f"{get_action_name(key)}: {text}" for key, text in notices.items()}
+
+    def _may_be_placeholder(self, session: SessionInfo) -> bool:
+        return session.has_input and "date_column" in self._sources[session.topic].read_options
+
+    async def _submit_file(self, session: SessionInfo) -> None:
+        source = self._sources[session.topic]
+        options = parse_read_options(_DEFAULT_OPTIONS | source.read_options | {"saved_options": "ignore"})
+        file = get_source_file(source, session.period)
+        selects_rows = bool(options.date_column) and not (options.date_from and options.date_to)
+        selects_file = file != source.file and parse_period(session.period) is None
+        approved = self._sessions.select_standing_terms(session.id, selects_rows or selects_file)
+        if (data := self._read_complete_file(file)) is None:
+            return
+        try:
+            terms = msgspec.structs.replace(
+                approved, period=session.period if selects_rows else "", closes_at=None
+            )
+            parsed = await self._parse_file(session.id, data, terms, options)
+            await self._submit_parsed(session, approved, parsed)
+        except (InvalidInputError, RepeatedDataError) as error:
+            if not selects_rows:
+                raise
+            await self._submit_parsed(session, approved, ParsedFile(create_empty_submission(approved)))
+            raise type(error)(f"the input has no lanes until this is resolved: {error}") from error
+
+    async def _submit_parsed(self, session: SessionInfo, approved: SessionSpec, parsed: ParsedFile) -> None:
+        max_repeats = self._sources[session.topic].max_repeats
+        await self._sessions.submit_standing_input(session.id, approved, parsed, max_repeats)
+
+    async def _parse_file(
+        self, session_id: str, data: bytes, terms: SessionSpec, options: ReadOptions
+    ) -> ParsedFile:
+        key = compute_digest("standing file", data, encode_spec(terms))
+        reading = next((item for item in self._readings.values() if item.key == key), None)
+        if reading is None:
+            try:
+                reading = _Reading(
+                    key, await self._sessions.uploads.parse_upload(data, terms, options, terms.catalog.bounds)
+                )
+            except InvalidInputError as error:
+                reading = _Reading(key, str(error))
+        self._readings[session_id] = reading
+        if isinstance(reading.result, str):
+            raise InvalidInputError(reading.result)
+        return reading.result
+
+    def _read_complete_file(self, file: Path) -> bytes | None:
+        """Return None if the file may have changed in the last MIN_FILE_AGE_SECONDS."""
+        data, status = file.read_bytes(), file.stat()
+        age_seconds = time.time() - status.st_mtime
+        if age_seconds < 0:  # The file server's clock is ahead, so only this node's observations count.
+            version = status.st_mtime_ns, status.st_size
+            if file not in self._file_versions or self._file_versions[file][0] != version:
+                self._file_versions[file] = version, time.monotonic()
+            age_seconds = time.monotonic() - self._file_versions[file][1]
+        return data if age_seconds >= MIN_FILE_AGE_SECONDS else None

@@ -1,0 +1,102 @@
+"""The passes of standing submissions, with a stub for the sessions and a manual clock."""
+
+import asyncio
+import os
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from peermean.api.config import StandingSubmission
+from peermean.errors import ConflictError
+from peermean.node import standing
+from peermean.node.automation import Automation
+from tests.files.support import SPEC
+
+
+class Node:
+    """Every submission is rejected after `rejection_seconds`."""
+
+    def __init__(self, file, monkeypatch):
+        self.now_seconds, self.rejection_seconds = 1000.0, 0.0
+        self.open_sessions, self.attempted_ids, self.errors_during_attempts = [], [], []
+        clock = SimpleNamespace(time=lambda: self.now_seconds, monotonic=lambda: self.now_seconds)
+        monkeypatch.setattr(standing, "time", clock)
+        self.file = file
+        self.write_file(b"lane,cost\n", modified_at=0)
+        self.sessions = Mock(
+            list_unfinished_sessions=lambda: self.open_sessions,
+            get_organizer=lambda session_id: session_id.split()[0],
+            select_standing_terms=lambda *_: SPEC,
+            submit_standing_input=self._reject_input,
+        )
+        self.sessions.uploads.parse_upload = AsyncMock()
+        self.sessions.standing_notices.list_notices.return_value = {}
+        config = Mock(
+            recurring_sessions=(), standing_submissions=[StandingSubmission(topic="van", file=file)]
+        )
+        engines = Mock(versions=[])
+        engines.scheduler.guard.history.is_suspended.return_value = False
+        engines.scheduler.guard.store.is_stopped = False
+        self.automation = Automation(config, engines, self.sessions, Mock(list_schedules=list))
+
+    def write_file(self, data, modified_at):
+        self.file.write_bytes(data)
+        os.utime(self.file, (modified_at, modified_at))
+
+    def open_session(self, session_id):
+        fields = {"topic": "van", "period": "2027-01", "status": "open", "has_input": False}
+        self.open_sessions.append(SimpleNamespace(id=session_id, **fields))
+
+    def run_pass(self):
+        self.attempted_ids = []
+        asyncio.run(self.automation.run_due_actions(can_announce=True))
+        self.now_seconds += 2
+        return self.attempted_ids
+
+    async def _reject_input(self, session_id, *_):
+        self.attempted_ids.append(session_id)
+        self.errors_during_attempts.append(len(self.automation.errors))
+        self.now_seconds += self.rejection_seconds
+        raise ConflictError("rejected")
+
+
+@pytest.fixture
+def node(tmp_path, monkeypatch):
+    return Node(tmp_path / "costs.csv", monkeypatch)
+
+
+def test_surplus_sessions_share_one_reading_of_the_file(node):
+    for index in range(150):
+        node.open_session(f"flooder {index}")
+    assert len(node.run_pass()) == len(node.run_pass()) == 150
+    assert node.sessions.uploads.parse_upload.await_count == 1
+    node.write_file(b"lane,cost\nA,1\n", modified_at=0)
+    node.run_pass()
+    assert node.sessions.uploads.parse_upload.await_count == 2
+
+
+def test_slow_sessions_of_one_organizer_take_turns_and_delay_no_other(node):
+    node.rejection_seconds = 5
+    for session_id in ("flooder 0", "flooder 1", "flooder 2", "other 0"):
+        node.open_session(session_id)
+    assert [node.run_pass() for _ in range(3)] == [[f"flooder {index}", "other 0"] for index in range(3)]
+    assert len(node.automation.errors) == 4
+
+
+def test_failure_is_reported_during_the_next_attempt_and_until_the_session_closes(node):
+    node.open_session("organizer 0")
+    node.run_pass()
+    node.run_pass()
+    assert node.errors_during_attempts == [0, 1]
+    node.open_sessions.clear()
+    node.run_pass()
+    assert not node.automation.errors
+
+
+def test_file_with_a_future_modification_time_is_read_only_once_it_stops_changing(node):
+    node.open_session("organizer 0")
+    for row_count in range(3):
+        node.write_file(b"lane,cost\n" + b"A,1\n" * row_count, modified_at=node.now_seconds + 3600)
+        assert not node.run_pass()
+    assert node.run_pass()
