@@ -5,7 +5,7 @@
 - **Cause.** The scheduler logged any exception and went on, so the queued writes committed. API requests did the same.
 - **Fix.** `JobGuard` runs every job, frame handler and step of a request or background task. One that raises after a write aborts the store's queued batch and the
   unsent frames, and the node restarts within its process. So does an engine job whose read fails, because its memory may be half changed.
-  Two aborts suspend the session, the request, or that peer's frames of that type for 10 minutes, and five a slot; suspended jobs are skipped before they start.
+  Two aborts suspend the session, the request, the automatic action, or that peer's frames of that type for 10 minutes, and five a slot; suspended jobs are skipped before they start.
   At its first start, a node lists the finished sessions without an outcome, fetches those, and settles their locks and histories.
 - **Elsewhere.** A failed read left the exposure ledger with a partial index, which counted too few uses. A `MemoryError` in a commit ended the writer thread.
 - **Rejected.** Undoing only the failed job's writes and going on: memory is then ahead of the disk, and a vote could leave without being stored.

@@ -1,11 +1,15 @@
 """A job that raises commits none of its writes, and a lasting defect causes only a few restarts."""
 
 from collections import Counter
+from unittest import mock
 
 import pytest
 
 from peermean.errors import UnavailableError
+from peermean.protocol.core import frames
+from peermean.protocol.core.frames import Close
 from peermean.protocol.core.job_guard import FIRST_SUSPENSION_SECONDS, MAX_ABORT_COUNT, MAX_SLOT_ABORT_COUNT
+from peermean.protocol.sessions.announcement import sign_close
 from peermean.protocol.sessions.outcome import decode_outcome
 from peermean.storage.store_format import StorageError
 from peermean.testing.fault_injector import get_record_kind
@@ -159,6 +163,16 @@ def test_peer_whose_frames_always_fail_causes_few_restarts(monkeypatch, is_writt
     check_member_is_counted(simulation, 0)
     assert failures[1] >= MAX_ABORT_COUNT
     assert (node.abort_count, "partial" in node.disk) == (MAX_ABORT_COUNT * is_written, False)
+
+
+def test_frame_whose_decoding_raises_keeps_the_writes_of_earlier_frames(monkeypatch):
+    simulation = Simulation(len(MEMBERS), seed=1)
+    session, node = FreightSession(simulation), plant_defect(simulation, lambda _: False)
+    close = sign_close(simulation.identities[ORGANIZER], Close(bytes.fromhex(session.id)))
+    with monkeypatch.context() as patch:
+        patch.setattr(frames, "decode_frame", mock.Mock(side_effect=[close, InjectedError]))
+        node.execute(node.host, lambda: node.engine.receive_frames(ORGANIZER, [b"close", b"other"]))
+    assert (node.abort_count, simulation.get_status(MEMBER, session.id)) == (0, "running")
 
 
 def test_session_that_an_earlier_release_finished_without_its_outcome_gets_it():

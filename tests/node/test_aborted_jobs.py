@@ -9,15 +9,15 @@ import pytest
 
 from peermean.errors import ConflictError, UnavailableError
 from peermean.node import guarded_tasks
+from peermean.node.automation import Automation
 from peermean.node.engines import EngineGroup
 from peermean.node.guarded_tasks import run_guarded, run_with_retries
+from peermean.protocol.core.job_guard import MAX_ABORT_COUNT, AbortHistory
 from peermean.protocol.engine.engine import Engine
 from peermean.storage.database import Database
 from peermean.storage.store_format import StorageError
 from peermean.testing.simulator import create_members
 from tests.node.test_store import create_durable_future, open_store
-
-SCOPE = ("request", "PUT /")
 
 
 @contextlib.asynccontextmanager
@@ -77,7 +77,7 @@ def test_request_is_aborted_if_it_fails_in_the_step_that_wrote(tmp_path, error, 
 
     async def run():
         async with open_engines(tmp_path) as (store, engines):
-            run_request = partial(run_guarded, engines.scheduler.guard, scope=SCOPE)
+            run_request = partial(run_guarded, engines.scheduler.guard)
             with pytest.raises(error):
                 await run_request(handle_request(store))
             with pytest.raises(UnavailableError) if is_aborted else contextlib.nullcontext():
@@ -85,6 +85,26 @@ def test_request_is_aborted_if_it_fails_in_the_step_that_wrote(tmp_path, error, 
 
     asyncio.run(run())
     assert read_value(tmp_path) == (b"committed" if is_aborted else b"new")
+
+
+def test_automatic_action_that_always_fails_after_a_write_is_suspended_and_others_run(tmp_path):
+    history = AbortHistory(lambda: 0.0)
+
+    async def submit_half(store):
+        store.write("key", b"half")
+        raise KeyError
+
+    async def run_actions():
+        async with open_engines(tmp_path) as (store, engines):
+            engines.scheduler.guard.history, other_action = history, mock.AsyncMock()
+            automation = Automation(mock.Mock(), engines, mock.Mock(), mock.Mock())
+            await automation._run_action("failing", submit_half(store))
+            await automation._run_action("other", other_action())
+            return store.is_stopped, other_action.await_count
+
+    outcomes = [asyncio.run(run_actions()) for _ in range(MAX_ABORT_COUNT + 1)]
+    assert outcomes == [(True, 0)] * MAX_ABORT_COUNT + [(False, 1)]
+    assert read_value(tmp_path) == b"committed"
 
 
 def test_background_task_continues_after_a_failed_read(tmp_path, monkeypatch):

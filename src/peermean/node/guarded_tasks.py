@@ -19,10 +19,10 @@ logger = logging.getLogger(__name__)
 
 
 @types.coroutine
-def run_guarded(guard: JobGuard, coroutine: Coroutine[Any, Any, T], scope: Scope) -> Generator[Any, Any, T]:
+def run_guarded(guard: JobGuard, coroutine: Coroutine[Any, Any, T], *scopes: Scope) -> Generator[Any, Any, T]:
     """Await `coroutine`. Raise UnavailableError after an abort, because it may see half of a job's writes."""
     pending_error: BaseException | None = None
-    if guard.history.is_suspended([scope]):
+    if guard.history.is_suspended(scopes):
         pending_error = UnavailableError("this operation is suspended, because it has failed; see the log")
     while True:
         write_count = guard.store.write_count
@@ -37,7 +37,7 @@ def run_guarded(guard: JobGuard, coroutine: Coroutine[Any, Any, T], scope: Scope
             return result
         except Exception as error:
             if not isinstance(error, PeermeanError):
-                guard.abort_if_incomplete(error, write_count, [scope], is_repeated=True)
+                guard.abort_if_incomplete(error, write_count, scopes, is_repeated=True)
             raise
         try:
             pending_error = None
@@ -52,10 +52,13 @@ async def run_with_retries(
     create_task: Callable[[], Coroutine[Any, Any, None]],
     can_retry: Callable[[], bool],
 ) -> None:
-    """Run an endless task, and start it again after an exception, until the store stops."""
+    """Run an endless task, and start it again after an exception, until the store stops.
+
+    It has no scope, because the node cannot run without it. It must name one for the work of each session.
+    """
     while not guard.store.is_stopped:
         try:
-            await run_guarded(guard, create_task(), ("task", name))
+            await run_guarded(guard, create_task())
         except CorruptionError:
             raise
         except Exception as error:
