@@ -1,6 +1,6 @@
 """Moves each session from its announcement through its close to its stored outcome."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import replace
 from functools import partial
 from itertools import filterfalse
@@ -102,6 +102,7 @@ class SessionLifecycle:
         if is_own and not record.is_backfilled:
             self._update_backfill()
         self.unreported_ids.add(record.session_id)
+        self._confirm_outdated_sessions([record])
         self.catch_up.publish_inventory()
         self.chain.queue_update()
         self._notify_listeners(record)
@@ -203,6 +204,7 @@ class SessionLifecycle:
         steps: tuple[Callable[[], None], ...] = (
             self._handle_deadlines,
             self._schedule_deadlines,
+            partial(self._confirm_outdated_sessions, self.registry.unfinished.values()),
             lambda: self.backfill.handle_round(chain.list_missing_sessions(), chain.is_active),
             self._update_backfill,
             self.catch_up.fetch_damaged_outcomes,
@@ -223,6 +225,13 @@ class SessionLifecycle:
             item for item in deadlines if item and 0 < item - now_seconds < 2 * IDLE_ROUND_SECONDS
         }:
             host.call_later(closes_at - now_seconds, self._handle_deadlines)
+
+    def _confirm_outdated_sessions(self, records: Iterable[SessionRecord]) -> None:
+        """After a lost disk, only the neighbors know that a session of 0.1.0 preceded the upgrade."""
+        for record in records:
+            if record.is_outdated and self.catch_up.predates_upgrade(record.session_id):
+                record.is_outdated = False
+                self.registry.save_record(record)
 
     def _list_pending_records(self) -> Iterator[SessionRecord]:
         return filterfalse(self.chain.eligibility.may_be_consumed, self.registry.unfinished.values())
