@@ -29,6 +29,7 @@ from peermean.membership.roster import Roster
 from peermean.node.consent import ConsentStore
 from peermean.node.earlier_result_store import EarlierResultStore
 from peermean.node.engines import EngineGroup, RosterEngine
+from peermean.node.period_lookup import PeriodLookup
 from peermean.node.session_index import SessionIndex
 from peermean.node.solver_worker import SolverWorker
 from peermean.node.state_loss import StateLossTracker
@@ -70,6 +71,7 @@ class SessionService:
         engines.loss_listeners.append(self._state_loss.handle_loss)
         self.earlier_results = EarlierResultStore(store)
         self._index = SessionIndex(engines, store)
+        self.periods = PeriodLookup(engines, self._index, self.earlier_results)
         self.uploads = UploadParser(store)
         self._solver = SolverWorker()
         self._status_events: dict[str, asyncio.Event] = {}
@@ -80,8 +82,15 @@ class SessionService:
         """Announce `spec` under the newest roster and return the session's identifier."""
         self._check_loaded()
         if self._engines.current is not None:
-            self._engines.current.engine.owner.check_announcement(spec)
+            owner = self._engines.current.engine.owner
+            _, spec = owner.check_announcement(spec)
+            if earlier_id := await self.periods.find_earlier_announcement(self._engines.current, spec):
+                await self._wait_until_replicated(earlier_id, "announcement")
+                return earlier_id
             await self._solver.check_feasibility(spec)
+            deadline = time.monotonic() + PERIOD_CHECK_TIMEOUT_SECONDS
+            while not owner.check_own_period(spec) and time.monotonic() < deadline:
+                await asyncio.sleep(_PERIOD_POLL_SECONDS)
         self._check_storage()
         if self._engines.current is None:
             raise ForbiddenError("the newest roster does not list this member")
@@ -120,6 +129,7 @@ class SessionService:
         if not self._find_version(session_id).engine.owner.is_ready:
             raise UnavailableError("too few neighbors have confirmed that this node's store is current")
         self._state_loss.check_standing_submission(spec.topic, session_id)
+        self._find_version(session_id).check_input_allowed(session_id, is_standing=True)
         approved = self._consent.select_approved_terms(session_id, self.get_spec)
         parsed = await self.uploads.parse_upload(data, remove_limits(approved), options)
         standing = StandingRequest(summarize_submission(approved, parsed.submission), max_repeats)
@@ -139,6 +149,7 @@ class SessionService:
         parsed = await self.uploads.parse_upload(data, self._consent.select_limits(data, spec), options)
         await self._prepare_locks(session_id, parsed.submission, allow_repeat, None)
         self._check_storage()
+        self._find_version(session_id).check_input_allowed(session_id, submission=parsed.submission)
         owner = self._find_version(session_id).engine.owner
         exposure = owner.submit_input(session_id, parsed.submission, allow_repeat, is_dry_run=True)
         preview = build_preview(spec, self._report_limits(session_id, parsed))
@@ -228,10 +239,6 @@ class SessionService:
         versions = tuple(version.roster.version for version in self._engines.versions)
         return self.find_rows(SessionFilter(limit, finished_since=since_seconds, roster_versions=versions))
 
-    def count_skipped_sessions(self) -> int:
-        """Return how many sessions of the newest roster version this node has yet to fetch."""
-        return self._engines.current.engine.owner.skipped_session_count if self._engines.current else 0
-
     def lacks_own_sessions(self) -> bool:
         return self._engines.current is not None and self._engines.current.engine.owner.lacks_own_sessions
 
@@ -302,6 +309,9 @@ class SessionService:
     ) -> SubmissionReceipt:
         await self._prepare_locks(session_id, parsed.submission, allow_repeat, standing)
         owner = self._check_request_order(session_id, request_number)
+        self._find_version(session_id).check_input_allowed(
+            session_id, standing is not None, parsed.submission
+        )
         is_replacement = owner.may_have_earlier_input(session_id)
         exposure = owner.submit_input(session_id, parsed.submission, allow_repeat, standing=standing)
         spec = owner.get_spec(session_id)
@@ -321,6 +331,7 @@ class SessionService:
         self, session_id: str, submission: Submission, allow_repeat: bool, standing: StandingRequest | None
     ) -> None:
         """While old sessions are being fetched, a new one takes inputs one round trip after it arrives."""
+        await self.periods.restore_locks(self._find_version(session_id), session_id)
         deadline = time.monotonic() + PERIOD_CHECK_TIMEOUT_SECONDS
         owner = self._find_version(session_id).engine.owner
         while owner.is_period_unchecked(session_id) and time.monotonic() < deadline:
@@ -402,9 +413,7 @@ class SessionService:
         """Reject a new session that would close at once. A repeated announcement stays idempotent."""
         if spec.closes_at is None or not 0 <= spec.closes_at <= time.time():
             return
-        query = SessionFilter(topic=spec.topic, period=spec.period, roster_versions=(version.roster.version,))
-        rows = self.find_rows(query)
-        if not any(row.status != "refused" and self.get_spec(row.id.hex()) == spec for row in rows):
+        if not version.engine.owner.has_announced(spec):
             close_time = datetime.fromtimestamp(spec.closes_at, UTC)
             raise InvalidInputError(f"closes_at {close_time:%Y-%m-%d %H:%M:%S} UTC is in the past")
 

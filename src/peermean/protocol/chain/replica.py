@@ -145,10 +145,21 @@ class Chain:
         )
 
     def list_missing_sessions(self) -> list[bytes]:
-        """Return the sessions of decided compositions whose announcements this member lacks."""
+        """Return the sessions of decided slots, cancelled ones too, whose announcements this member lacks."""
         slots = (slot for slot in self.slots.values() if slot.decided and slot.instance is None)
-        session_ids = (session_id for slot in slots for session_id in slot.composition.session_ids)
+        session_ids = {
+            key: None for slot in slots for key in (*slot.composition.session_ids, *slot.session_ids)
+        }
         return [session_id for session_id in session_ids if self._registry.get_record(session_id) is None]
+
+    def list_consumed_sequences(self, organizer: int) -> list[range]:
+        ranges = self.eligibility.checkpoint.consumed_ranges
+        return [range(item.start, item.stop) for item in ranges if item.organizer == organizer]
+
+    def has_unexplained_sequences(self) -> bool:
+        """Return whether a consumed sequence number may belong to a session that this member lacks."""
+        unfinished = self._registry.unfinished
+        return bool(self.eligibility.checkpoint.consumed_forks) or any(map(self._lacks_decision, unfinished))
 
     def list_slot_numbers(self) -> list[int]:
         return list(self.slots)
@@ -211,7 +222,7 @@ class Chain:
             if slot.decided and all(map(self._registry.is_finished, slot.session_ids)):
                 self._end_slot_after_lingering(slot)
             else:
-                slot.update_state()
+                self._services.host.job_guard.run_job(slot.update_state, slot.context.scope)
         # A proposer that was away may have been replaced, and a second composition would fail the slot.
         is_delayed = self.queue.is_retry_delayed or self._services.clock.is_resuming
         if self._has_work and not is_delayed and self._has_capacity():

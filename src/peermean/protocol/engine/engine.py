@@ -74,6 +74,7 @@ class Engine:
         request_handlers: dict[type, Callable[[int, Any], None]] = {
             frames.OutcomeRequest: lifecycle.catch_up.handle_outcome_request,
             frames.HistoryRequest: lifecycle.histories.handle_request,
+            frames.HistoryRecordRequest: lifecycle.histories.handle_request,
             frames.Inventory: lifecycle.catch_up.handle_inventory,
             frames.AnnouncementRequest: lifecycle.catch_up.handle_announcement_request,
             frames.AnnouncementReply: lifecycle.handle_announcement_reply,
@@ -84,6 +85,7 @@ class Engine:
             frames.OutcomeQuery: lifecycle.outcome_poll.handle_query,
             frames.MissingOutcome: lifecycle.outcome_poll.handle_report,
         }
+        self._request_types = request_handlers.keys()
         self._control_handlers: dict[type, Callable[[int, Any], None]] = {
             **{key: partial(self._handle_request, handler) for key, handler in request_handlers.items()},
             frames.Probe: self._handle_probe,
@@ -92,6 +94,9 @@ class Engine:
             frames.Finished: lifecycle.handle_finished,
             frames.OutcomeReply: lifecycle.handle_outcome_reply,
             frames.HistoryReply: lifecycle.histories.handle_reply,
+            frames.HistoryOffer: lifecycle.histories.handle_offer,
+            frames.ReplyChunk: lifecycle.downloader.handle_chunk,
+            frames.ChunkAcknowledgement: lifecycle.uploader.handle_acknowledgement,
             frames.HeadAnswer: lifecycle.guest_check.handle_answer,
             frames.ReplicationQuery: lifecycle.replication.handle_query,
             frames.ReplicationAnswer: lifecycle.replication.handle_answer,
@@ -115,12 +120,14 @@ class Engine:
         """Handle every frame, even if an earlier one raises an exception: none would be resent."""
         self._failure_detector.record_frame(peer)
         failure = None
+        guard, name = self.services.host.job_guard, self.services.roster.members[peer].name
         for data in encoded_frames:
             try:
                 frame: Any = frames.decode_frame(data)
                 handler = self._control_handlers.get(type(frame))
                 if handler is not None:
-                    handler(peer, frame)
+                    scope, is_request = (type(frame).__name__, name), type(frame) in self._request_types
+                    guard.run_job(partial(handler, peer, frame), scope, is_repeated=is_request)
                 elif type(frame) is not frames.Relayed:
                     self.router.handle_frame(peer, frame, len(data))
                 elif self._relay.handle_frame(peer, frame):
@@ -135,6 +142,7 @@ class Engine:
     def handle_link_loss(self, peer: int) -> None:
         self._failure_detector.record_link_loss(peer)
         self.router.handle_link_loss(peer)
+        self.lifecycle.catch_up.handle_link_loss(peer)
         self._vote_witnesses.handle_link_loss(peer)
         if peer in self._neighbors:
             self._unsynchronized_neighbors.add(peer)
