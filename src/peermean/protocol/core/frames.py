@@ -144,6 +144,8 @@ class Inventory(_Frame, tag=13, frozen=True):
     due_ids: tuple[bytes, ...] = ()
     """Those of `open_ids` whose `closes_at` has passed on the sender's clock."""
     half_opened_ids: tuple[bytes, ...] = ()
+    outdated_ids: tuple[bytes, ...] = ()
+    """Those of `open_ids` that have the format of release 0.1.0, and reached the sender after its upgrade."""
 
 
 class AnnouncementRequest(_Frame, tag=14, frozen=True):

@@ -139,6 +139,14 @@ class CatchUp:
             and self._registry.is_filled_by_pending(organizer, self._chain.list_consumed_sequences(organizer))
         )
 
+    def predates_upgrade(self, session_id: bytes) -> bool:
+        """Return whether F + 1 neighbors, of which one is honest, take inputs for the outdated session."""
+        inventories = self._peer_inventories.values()
+        count = sum(
+            session_id in item.open_ids and session_id not in item.outdated_ids for item in inventories
+        )
+        return count > FAULT_BOUND
+
     def has_all_decisions(self, head_number: int) -> bool:
         """Return whether at most F neighbors have reported a later head than `head_number`."""
         numbers = (max(item.slot_numbers, default=0) for item in self._peer_inventories.values())
@@ -350,6 +358,7 @@ class CatchUp:
                 forked_ids,
                 due_ids,
                 half_opened_ids,
+                tuple(key for key in open_ids if registry.unfinished[key].is_outdated),
             )
         )
 
