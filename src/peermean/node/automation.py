@@ -7,11 +7,11 @@ standing submission never replaces an input, undoes a withdrawal or overrides a 
 import logging
 import re
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable, Coroutine
 from datetime import UTC, datetime, timedelta
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -20,6 +20,7 @@ from peermean.api.documents import Schedule, SessionInfo, SubmissionReceipt
 from peermean.errors import InvalidInputError, PeermeanError, RepeatedDataError
 from peermean.files.options import parse_read_options
 from peermean.node.engines import EngineGroup
+from peermean.node.guarded_tasks import run_guarded
 from peermean.node.schedules import ScheduleStore, check_period
 from peermean.node.sessions import SessionService
 from peermean.statistics.names import normalize_session_name
@@ -108,14 +109,18 @@ class Automation:
                 await self._run_action(f"standing submission to session {session.id}", action)
         self.errors |= self._notices
 
-    async def _run_action(self, name: str, action: Awaitable[None]) -> None:
+    async def _run_action(self, name: str, action: Coroutine[Any, Any, None]) -> None:
         try:
-            await action
+            await run_guarded(self._engines.scheduler.guard, action, ("action", name))
         except (PeermeanError, OSError) as error:
             self.errors[name] = f"{name}: {error}"
             if self._previous_errors.get(name) != self.errors[name]:
                 # The message can quote a cost, so it goes to the API and not to the log.
                 logger.warning("automatic action failed; see `peermean node status`", extra={"action": name})
+        except Exception:  # The other actions must still run.
+            self.errors[name] = f"{name}: internal error; see the node's log"
+            if self._previous_errors.get(name) != self.errors[name]:
+                logger.exception("automatic action failed", extra={"action": name})
 
     async def _announce_period(
         self, rule: RecurringSession | Schedule, read_spec: Callable[[], SessionSpec]

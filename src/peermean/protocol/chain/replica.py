@@ -226,7 +226,9 @@ class Chain:
         # A proposer that was away may have been replaced, and a second composition would fail the slot.
         is_delayed = self.queue.is_retry_delayed or self._services.clock.is_resuming
         if self._has_work and not is_delayed and self._has_capacity():
-            self.head.exchange.request_proposal()
+            self._services.host.job_guard.run_job(
+                self.head.exchange.request_proposal, self.head.context.scope
+            )
         if self.is_active:
             self._services.clock.set_active(True)
 

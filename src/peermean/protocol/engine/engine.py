@@ -123,15 +123,7 @@ class Engine:
         guard, name = self.services.host.job_guard, self.services.roster.members[peer].name
         for data in encoded_frames:
             try:
-                frame: Any = frames.decode_frame(data)
-                handler = self._control_handlers.get(type(frame))
-                if handler is not None:
-                    scope, is_request = (type(frame).__name__, name), type(frame) in self._request_types
-                    guard.run_job(partial(handler, peer, frame), scope, is_repeated=is_request)
-                elif type(frame) is not frames.Relayed:
-                    self.router.handle_frame(peer, frame, len(data))
-                elif self._relay.handle_frame(peer, frame):
-                    self.router.handle_frame(frame.source, frame, len(data))
+                guard.run_job(partial(self._receive_frame, peer, name, data), ("frames", name))
             except ProtocolViolationError:
                 self.counters["protocol_violations"] += 1
             except Exception as error:
@@ -160,6 +152,17 @@ class Engine:
         except ProtocolViolationError:
             self.counters["protocol_violations"] += 1
         return True
+
+    def _receive_frame(self, peer: int, name: str, data: bytes) -> None:
+        frame: Any = frames.decode_frame(data)
+        handler = self._control_handlers.get(type(frame))
+        if handler is not None:
+            scope, is_request = (type(frame).__name__, name), type(frame) in self._request_types
+            self.services.host.job_guard.run_job(partial(handler, peer, frame), scope, is_repeated=is_request)
+        elif type(frame) is not frames.Relayed:
+            self.router.handle_frame(peer, frame, len(data))
+        elif self._relay.handle_frame(peer, frame):
+            self.router.handle_frame(frame.source, frame, len(data))
 
     def _handle_request(self, handler: Callable[[int, Any], None], peer: int, frame: object) -> None:
         self._request_counts[peer] += 1
