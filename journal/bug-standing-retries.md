@@ -6,7 +6,7 @@
 
 **Cause.** Each pass parsed the file for every session. To limit that, repeat errors were cached.
 
-**Fix.** The reading is cached instead of the verdict, by file and terms. Each organizer and topic gets about 1 s of a pass, and its sessions take turns.
+**Fix.** The reading is cached instead of the verdict, by file and terms. Each organizer and topic gets about 1 s of a pass, and its sessions take turns. The first attempt approved a topic's terms before it read the file, so a missing file counted as an incomplete job and restarted the node.
 
 **Cost.** A node keeps the reading of each session that still awaits its file in memory.
 

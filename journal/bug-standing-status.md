@@ -6,8 +6,8 @@
 
 **Cause.** A pass cleared all errors before it awaited the reader, and notices were kept in memory, one per topic.
 
-**Fix.** An error stays until its action succeeds or is no longer due. Notices are stored per session with the input, and a replaced rule is reported.
+**Fix.** An error stays until its action succeeds or is no longer due. Notices are stored per session with the input. Two different rules for a topic are an invalid configuration.
 
 **Cost.** One stored key for each standing topic.
 
-**Test.** `tests/node/test_standing_passes.py` and `tests/node/test_standing_rules.py`.
+**Test.** `tests/node/test_standing_passes.py`, `tests/node/test_config.py` and `tests/node/test_standing_rules.py`.

@@ -42,6 +42,10 @@ def test_saved_file_is_private_and_loads_unchanged(tmp_path):
         (MINIMAL.replace("0123456789abcdef", "short"), "token"),
         (MINIMAL.replace('"k"', "3"), "key_file"),
         (MINIMAL + '[[recurring_sessions]]\nspec_file = "s"\nevery = "day"\nopen_hours = inf', "open_hours"),
+        (
+            MINIMAL + "".join(f'[[standing_submissions]]\ntopic = "van"\nfile = "{name}"\n' for name in "ab"),
+            "two rules",
+        ),
         ("key_file", "invalid configuration file"),
     ],
 )

@@ -24,12 +24,11 @@ FILES = {
 """Each file has its options, and the expected error or input."""
 DATED = {"date_column": "shipped"}
 RULES = {name: options for name, (_, options, _) in FILES.items()} | {"daily": DATED, "monthly": DATED}
-RULES |= {name: {} for name in ("saved", "withdrawn", "freed", "revoked", "zero", "notices")}
+RULES |= {name: {} for name in ("saved", "withdrawn", "freed", "revoked", "zero", "late", "notices")}
 
 
 def configure_rules(cluster):
-    rules = [("named", "named-{period}.csv", {}), ("named", "named-{period}.csv", {})]
-    rules += [("twice", "first.csv", {}), ("twice", "second.csv", {})]
+    rules = [("named", "named-{period}.csv", {})]
     rules += [(topic, f"{topic}.csv", options) for topic, options in RULES.items()]
     with Path(cluster.nodes[1].config_file).open("a") as file:
         for topic, name, options in rules:
@@ -189,9 +188,11 @@ def test_lane_without_loads_is_skipped_and_reported(cluster, member):
     wait_until(lambda: has_warning(member, "row 3 was skipped: a volume of 0"))
 
 
-def test_replaced_rule_is_reported(member):
-    wait_until(lambda: has_warning(member, "first.csv: a later rule for topic 'twice'"))
-    assert not has_warning(member, "a later rule for topic 'named'")
+def test_first_session_waits_for_a_missing_file(cluster, member):
+    session_id = announce_session(cluster, "late")
+    assert "No such file" in wait_for_rejection(member, session_id)
+    write_file(cluster, "late", "lane,cost\nA,2600\n")
+    assert wait_for_input(member, session_id) == [(2600, None)]
 
 
 def test_notice_lasts_across_a_later_session_and_a_restart_until_the_input_is_replaced(cluster, member):

@@ -82,6 +82,12 @@ class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_onl
         for address in (self.listen_address, self.api_address):
             if address is not None:
                 parse_address(address)
+        rules = {rule.topic: rule for rule in self.standing_submissions}
+        for rule in self.standing_submissions:
+            if rule != rules[rule.topic]:
+                raise InvalidInputError(
+                    f"standing_submissions has two rules for topic {rule.topic!r}; keep one"
+                )
 
     @property
     def api_url(self) -> str:

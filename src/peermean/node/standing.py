@@ -56,12 +56,6 @@ class _Reading(NamedTuple):
 class StandingSubmitter:
     def __init__(self, sources: Sequence[StandingSubmission], sessions: SessionService) -> None:
         self._sources = {source.topic: source for source in sources}
-        self._rule_notices = {
-            f"rule {index}": f"standing submission of {source.file}: a later rule for topic {source.topic!r} "
-            "replaces it; keep one"
-            for index, source in enumerate(sources)
-            if source != self._sources[source.topic]
-        }
         self._sessions = sessions
         self._readings: dict[str, _Reading] = {}
         self._attempt_times: dict[str, float] = {}
@@ -93,9 +87,9 @@ class StandingSubmitter:
                 elapsed_seconds[queue] += time.monotonic() - start_seconds
 
     def list_notices(self) -> dict[str, str]:
-        """Describe the inputs that differ from their files, and the rules that never apply."""
+        """Describe the inputs that differ from their files."""
         notices = self._sessions.standing_notices.list_notices(self._sources)
-        return self._rule_notices | {key: f"{get_action_name(key)}: {text}" for key, text in notices.items()}
+        return {key: f"{get_action_name(key)}: {text}" for key, text in notices.items()}
 
     def _may_be_placeholder(self, session: SessionInfo) -> bool:
         return session.has_input and "date_column" in self._sources[session.topic].read_options
@@ -104,11 +98,12 @@ class StandingSubmitter:
         source = self._sources[session.topic]
         options = parse_read_options(_DEFAULT_OPTIONS | source.read_options | {"saved_options": "ignore"})
         file = get_source_file(source, session.period)
+        # An OSError after the approval's write would count as an incomplete job, so the read comes first.
+        if (data := self._read_complete_file(file)) is None:
+            return
         selects_rows = bool(options.date_column) and not (options.date_from and options.date_to)
         selects_file = file != source.file and parse_period(session.period) is None
         approved = self._sessions.select_standing_terms(session.id, selects_rows or selects_file)
-        if (data := self._read_complete_file(file)) is None:
-            return
         try:
             terms = msgspec.structs.replace(
                 approved, period=session.period if selects_rows else "", closes_at=None
