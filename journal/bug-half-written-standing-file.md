@@ -6,7 +6,7 @@
 
 **Cause.** The file's age was the absolute difference of two clocks.
 
-**Fix.** A file with a future modification time must keep that time and its size for 2 s on the node's own clock.
+**Fix.** A file whose modification time is in the future or in the last hour must keep that time and its size for 2 s on the node's own clock.
 
 **Cost.** Such a file is submitted one pass later.
 

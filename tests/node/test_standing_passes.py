@@ -18,7 +18,7 @@ class Node:
     """Every submission is rejected after `rejection_seconds`."""
 
     def __init__(self, file, monkeypatch):
-        self.now_seconds, self.rejection_seconds = 1000.0, 0.0
+        self.now_seconds, self.rejection_seconds = 10_000.0, 0.0
         self.open_sessions, self.attempted_ids, self.errors_during_attempts = [], [], []
         clock = SimpleNamespace(time=lambda: self.now_seconds, monotonic=lambda: self.now_seconds)
         monkeypatch.setattr(standing, "time", clock)
@@ -94,9 +94,12 @@ def test_failure_is_reported_during_the_next_attempt_and_until_the_session_close
     assert not node.automation.errors
 
 
-def test_file_with_a_future_modification_time_is_read_only_once_it_stops_changing(node):
+@pytest.mark.parametrize("clock_offset_seconds", [-30, 0, 5, 86_400])
+def test_file_is_read_only_once_it_stops_changing(node, clock_offset_seconds):
     node.open_session("organizer 0")
     for row_count in range(3):
-        node.write_file(b"lane,cost\n" + b"A,1\n" * row_count, modified_at=node.now_seconds + 3600)
+        node.write_file(
+            b"lane,cost\n" + b"A,1\n" * row_count, modified_at=node.now_seconds + clock_offset_seconds
+        )
         assert not node.run_pass()
     assert node.run_pass()

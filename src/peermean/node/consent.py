@@ -97,10 +97,13 @@ class ConsentStore:
     def check_period_format(self, spec: SessionSpec, get_spec: Callable[[str], SessionSpec]) -> None:
         """A period that selects rows or a file must have an approved format, so a day is not a month."""
         key = _get_period_format_key(spec)
-        if self._store.read(key) is None:  # Releases before 0.4.0 recorded only the latest session.
+        if not self._is_approved(key):  # Releases before 0.4.0 recorded only the latest session.
             latest_id = self._store.read(_get_topic_prefix(spec) + _LATEST_SESSION_NAME)
             with contextlib.suppress(NotFoundError):
-                if _get_period_format_key(get_spec((latest_id or b"").decode())) == key:
+                latest = get_spec((latest_id or b"").decode())
+                if _get_period_format_key(latest) == key and not self._store.read(
+                    _get_withdrawal_key(latest)
+                ):
                     self._store.write(key, _APPROVED)
         if not self._is_approved(key):
             raise ConflictError(

@@ -29,6 +29,8 @@ from peermean.statistics.submission import create_empty_submission
 
 MIN_FILE_AGE_SECONDS = 2.0
 """A file that changed more recently may be incomplete."""
+MAX_CLOCK_LAG_SECONDS = 3600.0
+"""A file server has its own clock, so only this node's observations show the age of a younger file."""
 MAX_QUEUE_SECONDS = 1.0
 """In one pass, no further session of an organizer and topic starts after its others have taken this long."""
 _DEFAULT_OPTIONS = {"unknown_lanes": "skip", "rounding": "nearest"}
@@ -60,7 +62,7 @@ class StandingSubmitter:
         self._readings: dict[str, _Reading] = {}
         self._attempt_times: dict[str, float] = {}
         self._file_versions: dict[Path, tuple[tuple[int, int], float]] = {}
-        """For a file with a future modification time: that time, its size, and when they were first seen."""
+        """For a young file: its modification time and size, and when they were first seen."""
 
     def list_due_sessions(self) -> list[SessionInfo]:
         """Return the sessions that await a file, and forget the readings of all others."""
@@ -141,7 +143,7 @@ class StandingSubmitter:
         """Return None if the file may have changed in the last MIN_FILE_AGE_SECONDS."""
         data, status = file.read_bytes(), file.stat()
         age_seconds = time.time() - status.st_mtime
-        if age_seconds < 0:  # The file server's clock is ahead, so only this node's observations count.
+        if age_seconds < MAX_CLOCK_LAG_SECONDS:
             version = status.st_mtime_ns, status.st_size
             if file not in self._file_versions or self._file_versions[file][0] != version:
                 self._file_versions[file] = version, time.monotonic()
