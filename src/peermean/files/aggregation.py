@@ -35,8 +35,12 @@ class _LaneError(Exception):
 
 
 class LaneAggregator:
-    def __init__(self, spec: SessionSpec, options: ReadOptions, findings: Findings) -> None:
+    def __init__(
+        self, spec: SessionSpec, options: ReadOptions, findings: Findings, limits: SessionSpec
+    ) -> None:
+        """The ranges of `spec` interpret the rows. Only a value beyond `limits` is out of range."""
         self._spec = spec
+        self._limits = limits
         self._options = options
         self._findings = findings
         self._cost_name = options.cost_name
@@ -50,7 +54,12 @@ class LaneAggregator:
         present = np.zeros(spec.lane_count, np.bool_)
         costs, volumes = np.zeros((2, spec.lane_count), np.int64)
         remainders = np.zeros(spec.lane_count)
+        skips_zero_volumes = self._needs_volumes and self._limits is not spec
         for index, records in lane_records.items():
+            if skips_zero_volumes and not any(record.quantity for record in records):
+                for record in records:
+                    self._findings.skip_record(record, spec.lane_names[index], "a volume of 0")
+                continue
             try:
                 costs[index], remainders[index], volumes[index] = self._read_lane(index, records)
                 present[index] = True
@@ -80,12 +89,13 @@ class LaneAggregator:
             selected, self._cost_name, cost, self._spec.decimals, selected[0].cost_decimals
         )
         self._check_range(index, selected, cost, units)
+        self._check_credits(index, selected)
         remainder += float(cost.scaleb(self._spec.decimals, _EXACT) - units)
         volume = self._sum_volumes(records if self._counts_rows else selected) if self._needs_volumes else 0
         return units, remainder, volume
 
     def _check_range(self, index: int, records: list[Record], cost: Decimal, units: int) -> None:
-        if not self._spec.minimums.item(index) <= units <= self._spec.maximums.item(index):
+        if not self._limits.minimums.item(index) <= units <= self._limits.maximums.item(index):
             lane, decimals = self._spec.lanes[index], self._spec.decimals
             raise _LaneError(
                 records,
@@ -161,7 +171,7 @@ class LaneAggregator:
         total = sum((record.quantity for record in records), Decimal(0))
         volume = self._convert_to_integer(records, column, total, 0, records[0].quantity_decimals)
         # A protected session limits the volume instead.
-        max_volume = (self._spec.max_volume or 1) if self._spec.mode == "exact" else MAX_SUBMITTED_VOLUME
+        max_volume = (self._limits.max_volume or 1) if self._spec.mode == "exact" else MAX_SUBMITTED_VOLUME
         if not 1 <= volume <= max_volume:
             raise _LaneError(
                 records, f"{column} {total:f} is outside the range 1 to {self._spec.max_volume} (max_volume)"

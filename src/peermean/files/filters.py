@@ -25,6 +25,7 @@ class RowFilter:
         for index, value in self._filters:
             self._values.setdefault(index, set()).add(value)
         self._unmatched = set(self._filters)
+        self.seen_values: set[str] = set()
         self.date_index = date_index = indexes[options.date_column] if options.date_column else None
         self._date_range = _select_date_range(options, period)
         date_cells = (
@@ -43,6 +44,7 @@ class RowFilter:
         for index, values in self._values.items():
             value = normalize_text(str(cells[index]))
             self._unmatched.discard((index, value))
+            self.seen_values.add(value)
             is_match = is_match and value in values
         return is_match
 
