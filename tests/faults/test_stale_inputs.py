@@ -109,6 +109,36 @@ def test_stale_input_of_a_finished_session_is_not_shown_as_the_counted_one(simul
         get_owner(simulation).prepare_contribution_report(session.id)()
 
 
+def test_restored_withdrawal_is_not_acknowledged_after_a_later_input_was_counted(simulation):
+    session = FreightSession(simulation, dense=True)
+    simulation.run_until(change_input(session, None).copy)
+    backup = dict(simulation.nodes[MEMBER].disk)
+    simulation.run_until(change_input(session, session.market.get_submission(MEMBER)).copy)
+    assert close_and_check_counted(session)
+    restart_with_disk(simulation, backup)
+    simulation.run_for(3)
+    with pytest.raises(ConflictError, match="is closed"):
+        change_input(session, None)
+
+
+def test_withdrawal_on_a_current_disk_is_acknowledged_again_after_the_close(simulation):
+    session = FreightSession(simulation, dense=True)
+    simulation.run_until(change_input(session, None).copy)
+    restart_with_disk(simulation, simulation.nodes[MEMBER].disk)
+    assert not close_and_check_counted(session)
+    simulation.run_until(change_input(session, None).copy)
+
+
+def test_contribution_to_a_finished_session_needs_no_disk_check(simulation):
+    session = FreightSession(simulation, dense=True)
+    assert close_and_check_counted(session)
+    expected = get_owner(simulation).prepare_contribution_report(session.id)()
+    for neighbor in simulation.roster.neighbors[MEMBER]:
+        simulation.crash(neighbor)
+    simulation.restart(MEMBER)
+    assert get_owner(simulation).prepare_contribution_report(session.id)() == expected
+
+
 def test_current_backup_keeps_its_input(simulation):
     session = FreightSession(simulation, dense=True)
     causes = restart_with_disk(simulation, simulation.nodes[MEMBER].disk)
@@ -142,11 +172,13 @@ def test_unverifiable_disk_keeps_only_the_inputs_submitted_since_the_start(simul
     stale_session, session = (FreightSession(simulation, number, dense=True) for number in range(2))
     wiped, *unreachable = simulation.roster.neighbors[MEMBER][-3:]
     simulation.crash(MEMBER)
-    replace_disk(simulation, wiped, {})
+    for neighbor in (wiped, *unreachable):
+        replace_disk(simulation, neighbor, {})
     simulation.partition([MEMBER], unreachable)
     causes = restart_with_disk(simulation, simulation.nodes[MEMBER].disk)
     simulation.submit(MEMBER, session.id, session.market.get_submission(0))
     assert causes == []
+    simulation.heal()
     simulation.run_until(causes.copy, timeout_seconds=150)
     assert causes == ["unverified-disk"]
     assert get_owner(simulation).list_discarded_inputs() == [stale_session.id]

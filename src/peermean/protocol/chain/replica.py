@@ -102,6 +102,11 @@ class Chain:
         return len(self.slots) > 1 or self.is_head_active
 
     @property
+    def unfinished_slot_number(self) -> int:
+        """That of the first slot that is undecided, or has an unfinished session."""
+        return min(number for number, slot in self.slots.items() if not self._is_slot_finished(slot))
+
+    @property
     def has_reached_lost_slot(self) -> bool:
         """Whether every slot is decided in which this member may have dealt before it lost its state.
 
@@ -209,7 +214,7 @@ class Chain:
             if self.may_count_lost_input(record) or (not record.has_input and self._may_be_counted(record)):
                 self._environment.submissions.restore_lock(record)
         for slot in list(self.slots.values()):
-            if slot.decided and all(map(self._registry.is_finished, slot.session_ids)):
+            if self._is_slot_finished(slot):
                 self._end_slot_after_lingering(slot)
             else:
                 slot.update_state()
@@ -219,6 +224,9 @@ class Chain:
             self.head.exchange.request_proposal()
         if self.is_active:
             self._services.clock.set_active(True)
+
+    def _is_slot_finished(self, slot: Slot) -> bool:
+        return slot.decided is not None and all(map(self._registry.is_finished, slot.session_ids))
 
     def _may_be_counted(self, record: SessionRecord) -> bool:
         """The disk check does not reveal a lost dealing as a guest, but the decision does."""

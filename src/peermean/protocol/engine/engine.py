@@ -21,6 +21,7 @@ from peermean.protocol.instance.state_machine import Instance
 from peermean.protocol.liveness.clock import Clock
 from peermean.protocol.liveness.epoch import Epoch
 from peermean.protocol.liveness.failure_detector import FailureDetector
+from peermean.protocol.liveness.record_recovery import RecordRecovery
 from peermean.protocol.liveness.rollback_detector import RollbackDetector
 from peermean.protocol.liveness.vote_witnesses import VoteWitnesses
 from peermean.protocol.liveness.witness import Witness, list_witness_groups
@@ -54,6 +55,7 @@ class Engine:
             )
             for index in range(len(list_witness_groups(roster, own_index)))
         ]
+        recovery = self._record_recovery = RecordRecovery(roster, own_index, host, witness, epoch.value)
         vote_witnesses = self._vote_witnesses = VoteWitnesses(host, detector, epoch, rollback_detectors)
         self.services = Services(
             roster,
@@ -83,6 +85,8 @@ class Engine:
             frames.HeadQuery: lifecycle.guest_check.handle_query,
             frames.OutcomeQuery: lifecycle.outcome_poll.handle_query,
             frames.MissingOutcome: lifecycle.outcome_poll.handle_report,
+            frames.RecordQuery: recovery.handle_query,
+            frames.RecordReply: recovery.handle_reply,
         }
         self._control_handlers: dict[type, Callable[[int, Any], None]] = {
             **{key: partial(self._handle_request, handler) for key, handler in request_handlers.items()},
@@ -185,7 +189,13 @@ class Engine:
         for detector in self._vote_witnesses.detectors:
             if not detector.is_checked and has_settled and lifecycle.is_caught_up():
                 # Nobody acts in a slot before a session or a proposal has reached it.
-                detector.abandon_check(self.chain.head.number - (not self.chain.is_head_active))
+                begun_slot_number = self.chain.head.number - (not self.chain.is_head_active)
+                detector.abandon_check(
+                    begun_slot_number,
+                    self.chain.unfinished_slot_number,
+                    lifecycle.repair.has_unchecked_inputs,
+                )
+        self._record_recovery.handle_round()
         self._vote_witnesses.handle_round()
         self._relay.handle_round()
         if not self.chain.is_active and has_settled:

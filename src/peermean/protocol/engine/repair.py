@@ -1,7 +1,8 @@
 """Recovery from an old disk (journal/stale-inputs.md), and from damaged values (journal/store-damage.md).
 
-At each start, unfinished sessions have their inputs marked as unchecked, until those change or the disk
-check ends. If the disk fails the check they are discarded, because a later request may have replaced them.
+At each start, unfinished sessions have their inputs and withdrawals marked as unchecked, until those change
+or the disk has a verdict. If it fails the check they are discarded, because a later request may have replaced
+them. A timeout discards nothing.
 
 | Lost key      | Consequence                                                                         |
 |---------------|-------------------------------------------------------------------------------------|
@@ -33,6 +34,9 @@ _DISCARDED_SUBMISSION_REASON = (
     "this node discarded its submission, because its disk may lack a correction or withdrawal; "
     "submit again before the close"
 )
+_SUSPENDED_SUBMISSION_REASON = (
+    "this node's submission is suspended until more neighbors return to confirm that its disk is current"
+)
 _ABSTENTION_REASON = "this node lost data after it may have joined the session, so it abstains"
 
 
@@ -52,6 +56,11 @@ class StoreRepair:
         self._submissions = submissions
         self._rollback_detector = services.rollback_detector
 
+    @property
+    def has_unchecked_inputs(self) -> bool:
+        """Whether an unfinished session has a submission that waits for the disk check."""
+        return any(map(self._is_input_suspended, self._registry.unfinished.values()))
+
     def start(self) -> None:
         """Call it before any session runs."""
         if lost_ids := self._list_lost_ids(_SCRATCH_PREFIX):
@@ -65,9 +74,13 @@ class StoreRepair:
             if session_id not in self._registry.unfinished:
                 self._host.delete_prefix(_SUBMISSION_PREFIX + session_id.hex())
         for record in self._registry.unfinished.values():
-            if record.has_input:
+            if record.has_input or self._submissions.is_withdrawn(record):
                 self._host.write(_UNCHECKED_INPUT_PREFIX + record.session_id.hex(), b"1")
         self._rollback_detector.check_listeners.append(self._resolve_unchecked_inputs)
+
+    def is_input_unchecked(self, record: SessionRecord) -> bool:
+        """Return whether a lost request may have replaced the stored submission or withdrawal."""
+        return self._host.read(_UNCHECKED_INPUT_PREFIX + record.session_id.hex()) is not None
 
     def handle_input_change(self, record: SessionRecord) -> None:
         self._host.delete_prefix(_UNCHECKED_INPUT_PREFIX + record.session_id.hex())
@@ -84,17 +97,26 @@ class StoreRepair:
             reason = _LOST_SUBMISSION_REASON
         elif self._submissions.is_discarded(record):
             reason = _DISCARDED_SUBMISSION_REASON
+        elif self._rollback_detector.is_overdue and self._is_input_suspended(record):
+            reason = _SUSPENDED_SUBMISSION_REASON
         else:
             return status
         return msgspec.structs.replace(status, reason="; ".join(filter(None, (status.reason, reason))))
 
+    def _is_input_suspended(self, record: SessionRecord) -> bool:
+        return record.has_input and record.finished_at is None and self.is_input_unchecked(record)
+
     def _resolve_unchecked_inputs(self) -> None:
-        if (cause := self._rollback_detector.loss_cause) is not None:
-            for key in self._host.list_keys(_UNCHECKED_INPUT_PREFIX):
-                record = self._registry.read_required_record(_parse_id(key))
-                self._submissions.discard_stale_submission(record, stays_readable=cause == "unverified-disk")
+        cause, is_unconfirmed = self._rollback_detector.loss_cause, self._rollback_detector.is_unconfirmed
+        for key in self._host.list_keys(_UNCHECKED_INPUT_PREFIX):
+            record = self._registry.read_required_record(_parse_id(key))
+            if cause is not None:
+                stays_readable = cause == "unverified-disk" and record.has_input
+                self._submissions.discard_stale_submission(record, stays_readable)
                 self._registry.save_record(record)
-        self._host.delete_prefix(_UNCHECKED_INPUT_PREFIX)
+            # No check ends without a verdict while an input is suspended, so a later one has confirmed it.
+            if not is_unconfirmed or self._is_input_suspended(record):
+                self._host.delete_prefix(key)
 
     def _list_lost_ids(self, prefix: str) -> list[bytes]:
         return sorted(set(map(_parse_id, self._host.list_lost_keys(prefix))))

@@ -1,34 +1,56 @@
 """Detection of a lost or rolled-back disk, so that a member never acts twice or counts a stale input.
 
-Before an action that must not be repeated, a member stores a signed progress record at 2F + 1 neighbors: a
-counter, and the highest slot in which it has acted. One record covers all actions of a commit. On each start
-the member asks `degree - F` neighbors. The two sets share F + 1 members, one of them honest, so a disk that
-is behind is noticed. The member then neither deals nor votes in any slot that the record covers.
+Before an action that must not be repeated, a member stores a signed progress record at 2F + 1 of its g
+witnesses, after which the record is *witnessed*. It has a counter, and the highest slot in which the member
+has acted. One record covers all actions of a commit. Every change of an input also raises the counter. A
+correction or withdrawal is acknowledged to the owner only once it is witnessed. A first submission replaces
+nothing, so nobody waits for its record, which only exposes the loss.
 
-Every change of an input also raises the counter. A correction or withdrawal is acknowledged to the owner only
-once it is witnessed, so a disk that passes the check holds no input that an acknowledged request has
-replaced. A first submission replaces nothing, so nobody waits for its record, which only exposes the loss.
+On each start the member asks its witnesses, and neither deals nor votes until that check ends. If an answer
+shows a later record than the disk, the member abstains in every slot that the answers cover, and discards its
+inputs to unfinished sessions.
 
-A neighbor that has itself lost data says so. If too few others remain, the member cannot check its disk, and
-abstains in every slot that has begun by the time it has caught up. Abstention is permanent, so the member
-first waits for unreachable neighbors whose answers could still complete the check.
+**Assumption.** At most F witnesses of a group are *faulty*: they cheat, or they answer from an old disk
+before a record of their own has exposed it. A disk from before a roster version is an old disk of that
+version, because it starts the version with `GENESIS_RECORDS`. Any number may have lost their records and know
+it. Those answer `LOST`, until the member resends its record (`DIRECT`) or they get a `COPY` from the others.
 
-A copy of the member may run at the same time. As in Paxos, the check therefore carries an `Epoch`, and a
+**Conclusive answers** show every witnessed record r, or a later one. They are one of these:
+
+1. g - F direct answers. F + 1 of them are from witnesses that acknowledged r, and one of those is not faulty.
+2. Answers of all g witnesses, of which g - F are direct or copies. Any acknowledger that is not faulty and
+   has kept its disk shows r. If all of them, at least F + 1, have lost their disks, then one has a copy. That
+   was taken after its loss from conclusive answers, so by induction it shows r, unless an acknowledger lost
+   its disk and took its copy before r had its last acknowledgement. That needs F + 1 lost disks in the group.
+
+**Without conclusive answers** the member can bound its earlier actions only by the chain. Once g - F
+witnesses have answered, and it has caught up with its neighbors, it takes the last slot that has begun as
+that bound. This is sound unless an earlier process acted in a slot that is unknown to those neighbors.
+
+3. If more than F have answered `LOST`, no answer can help. The member abstains up to the bound, and discards
+   its inputs. This needs over F cheaters and simultaneously lost disks.
+4. Otherwise it waits. A timeout gives up nothing: after `OUTAGE_SECONDS` the member fixes the bound, but ends
+   the check only once every slot up to it has ended, and no unfinished session has an input from before the
+   start. It thus acts in a subset of the slots of rule 3, and never on an unchecked input. The verdict on the
+   disk stays open in `unconfirmed_starts`, and a witness gets no new record before it has answered.
+
+With at most F cheaters and lost disks, the other g - F witnesses satisfy rule 1 when they return, so an
+intact member loses neither a vote nor an input, however late that is.
+
+**Copies of the member** may run at the same time. As in Paxos, the check therefore carries an `Epoch`, and a
 witness that answers refuses all lower ones from then on. Any record of a lower epoch that is ever witnessed
 thus precedes an honest answer. A process that is refused repeats its check in a higher epoch. Once it sees a
 record of a copy, it acts no more, and its node restarts it: the next check treats its disk as an old one.
-A witness that loses its disk forgets the epoch, so while copies run it counts as one of the F cheaters.
+A witness that loses its disk forgets the epoch, so while copies run it counts as faulty.
 """
 
 from collections import deque
 from functools import partial
+from itertools import filterfalse
 from typing import cast
 
 import msgspec
 
-from peermean.crypto.hashing import compute_digest
-from peermean.crypto.signatures import verify_signature
-from peermean.decoding import decode_peer_data
 from peermean.membership.identity import Identity
 from peermean.membership.roster import FAULT_BOUND, Roster
 from peermean.protocol.core.certificates import RECEIPT_THRESHOLD
@@ -42,9 +64,20 @@ from peermean.protocol.core.frames import (
 )
 from peermean.protocol.core.host import DeferrableFrame, Host
 from peermean.protocol.core.job_queue import JobQueue
-from peermean.protocol.core.step import Callback, ProtocolViolationError
+from peermean.protocol.core.step import Callback
 from peermean.protocol.core.timeouts import OUTAGE_SECONDS, PROBE_INTERVAL_SECONDS
 from peermean.protocol.liveness.epoch import Epoch
+from peermean.protocol.liveness.progress_record import (
+    Answer,
+    Progress,
+    RecordSource,
+    is_conclusive,
+    is_unverifiable,
+    sign_progress,
+    verify_answer,
+    verify_progress,
+)
+from peermean.protocol.liveness.unconfirmed_starts import UnconfirmedStarts
 from peermean.protocol.liveness.witness import (
     COMPLETE_KEY,
     Witness,
@@ -54,30 +87,10 @@ from peermean.protocol.liveness.witness import (
 from peermean.protocol.status import LossCause
 
 _OWN_KEY = "witness/own"
+_UNCONFIRMED_KEY = "witness/unconfirmed"
 RECORD_PRIORITY = -1
-
-
-class Progress(msgspec.Struct, array_like=True):
-    counter: int = 0
-    unused_1: object = None
-    unused_2: object = None
-    """The records of protocol versions 1 and 2 have sequence numbers here."""
-    action_counter: int = 0
-    """Those versions had no epochs, and raised this only for actions."""
-    joined_slot_number: int = -1
-    lost_slot_number: int = -1
-    """The disk may lack an action in any slot up to this one."""
-    epoch: bytes = b""
-    """That of the last complete check. Records are ordered by it, and then by `counter`."""
-
-
-class _SignedProgress(msgspec.Struct, array_like=True):
-    progress: msgspec.Raw
-    signature: bytes
-
-
 GENESIS_RECORDS = {COMPLETE_KEY: b"1", _OWN_KEY: encode(Progress())}
-"""What a store holds when it is created for a new member. A store without them is a lost disk."""
+"""What a roster version starts with, unless the member's disk is empty because it was lost."""
 
 
 class RollbackDetector:
@@ -103,7 +116,10 @@ class RollbackDetector:
         self.loss_cause: LossCause | None = None
         """Set by the check if the disk may lack something that this member has done."""
         self.check_listeners: list[Callback] = []
-        """Called before `on_ready`. Their writes commit atomically with the end of the check."""
+        """Called when the first check ends, and when a late answer ends `is_unconfirmed`.
+
+        Their writes commit atomically with that event.
+        """
         self._roster = roster
         self._identity = identity
         self._own_index = roster.get_index(identity.name)
@@ -120,7 +136,12 @@ class RollbackDetector:
         self._progress = msgspec.msgpack.decode(stored, type=Progress) if stored else Progress()
         self._started_at_seconds = host.get_monotonic_seconds()
         epoch.advance_past(self._progress.epoch)
-        self._answers: dict[int, Progress | None] = {}
+        self._answers: dict[int, Answer] = {}
+        self._begun_slot_number: int | None = None
+        """The bound of an inconclusive check."""
+        self._unconfirmed_starts = UnconfirmedStarts(
+            host, _UNCONFIRMED_KEY + get_group_suffix(group_index), len(self.witnesses)
+        )
         self._store_frame: bytes | None = None
         self._unsent_progress: Progress | None = None
         self._acknowledged_counters = dict.fromkeys(self.witnesses, 0)
@@ -130,7 +151,17 @@ class RollbackDetector:
 
     @property
     def is_storage_intact(self) -> bool:
-        return self.is_ready and self._witness.is_complete
+        return self.is_ready and self.loss_cause is None and not self.is_unconfirmed
+
+    @property
+    def is_unconfirmed(self) -> bool:
+        """Whether a check has ended without a verdict, which absent witnesses can still give."""
+        return bool(self._unconfirmed_starts)
+
+    @property
+    def is_overdue(self) -> bool:
+        elapsed_seconds = self._host.get_monotonic_seconds() - self._started_at_seconds
+        return not self.is_checked and elapsed_seconds > OUTAGE_SECONDS
 
     @property
     def has_settled(self) -> bool:
@@ -144,9 +175,9 @@ class RollbackDetector:
         They include F of the witnesses of any record, so only F cheaters could hide a rollback. That suffices
         for taking a submission, which no other member sees before the check is complete.
         """
-        reported = self._list_reported_progress()
-        is_nearly_complete = len(reported) >= self._get_required_answer_count() - 1
-        return self.has_settled and is_nearly_complete and not self._is_behind(reported)
+        direct_count = self._list_sources().count(RecordSource.DIRECT)
+        is_nearly_complete = direct_count >= self._get_required_answer_count() - 1
+        return self.has_settled and is_nearly_complete and not self._is_behind(self._list_reported_progress())
 
     @property
     def is_checked(self) -> bool:
@@ -183,7 +214,7 @@ class RollbackDetector:
             self._startup_actions.append(on_witnessed)
 
     def handle_link_restored(self, peer: int) -> None:
-        if not self.is_checked:
+        if not self.is_checked or self._is_verdict_awaited(peer):
             self._host.send_frame(peer, encode(WitnessQuery(self._epoch.value, self._group_index)))
         elif self._store_frame is not None:
             self._host.send_frame(peer, self._store_frame)
@@ -191,12 +222,15 @@ class RollbackDetector:
     def repeat_check(self) -> None:
         """Call it whenever the epoch has advanced."""
         self._answers.clear()
+        self._begun_slot_number = None
         self._store_frame, self._started_at_seconds = None, self._host.get_monotonic_seconds()
         for peer in self.witnesses:
             self.handle_link_restored(peer)
 
     def handle_conflict(self, frame: WitnessConflict) -> None:
-        self.is_superseded |= self.is_ready and self._is_behind([self._decode_own_record(frame.record)])
+        if self.is_ready:
+            progress = verify_progress(self._roster, self._own_index, self._group_index, frame.record)
+            self.is_superseded |= self._is_behind([progress])
 
     def handle_acknowledgement(self, peer: int, frame: WitnessAcknowledgement) -> None:
         counters = self._acknowledged_counters
@@ -207,46 +241,50 @@ class RollbackDetector:
                 self._recorded_actions.popleft()[1]()
 
     def handle_answer(self, peer: int, frame: WitnessAnswer) -> None:
-        if self.is_checked or peer not in self.witnesses or frame.epoch != self._epoch.value:
+        is_awaited = not self.is_checked or self._is_verdict_awaited(peer)
+        if not is_awaited or peer not in self.witnesses or frame.epoch != self._epoch.value:
             return
-        self._answers[peer] = None if frame.record is None else self._decode_own_record(frame.record)
-        if len(self._list_reported_progress()) >= self._get_required_answer_count():
+        answer = self._answers[peer] = verify_answer(self._roster, self._own_index, self._group_index, frame)
+        if self.is_checked:
+            self._update_verdict()
+            self._host.call_when_durable(partial(self.handle_link_restored, peer))
+            if not self.is_unconfirmed:
+                self._handle_late_verdict()
+            return
+        if not self.is_ready and self._has_own_record and self._is_behind([answer.progress]):
+            self._witness.discard_records()
+        if is_conclusive(self._list_sources(), len(self.witnesses)):
             self._finish_check(unverified_slot_number=None)
 
-    def abandon_check(self, begun_slot_number: int) -> None:
-        """Become ready if enough neighbors have answered but too many of them have lost their records."""
+    def abandon_check(
+        self, begun_slot_number: int, unfinished_slot_number: int, has_unchecked_inputs: bool
+    ) -> None:
+        """Apply rules 3 and 4. The numbers are those of the last begun and the first unfinished slot."""
         if self.is_checked or len(self._answers) < self._get_required_answer_count():
             return
-        lost_count = sum(answer is None for answer in self._answers.values())
-        elapsed_seconds = self._host.get_monotonic_seconds() - self._started_at_seconds
-        if lost_count > FAULT_BOUND or elapsed_seconds > OUTAGE_SECONDS:
-            self._finish_check(begun_slot_number)
+        is_final = is_unverifiable(self._list_sources())
+        if not (is_final or self.is_overdue):
+            return
+        if self._begun_slot_number is None:
+            self._begun_slot_number = begun_slot_number
+        has_valid_inputs = has_unchecked_inputs and not self._is_behind(self._list_reported_progress())
+        if is_final or (unfinished_slot_number > self._begun_slot_number and not has_valid_inputs):
+            self._finish_check(self._begun_slot_number)
 
     def _get_required_answer_count(self) -> int:
         return len(self.witnesses) - FAULT_BOUND
 
+    def _list_sources(self) -> list[RecordSource]:
+        return [answer.source for answer in self._answers.values()]
+
     def _list_reported_progress(self) -> list[Progress]:
-        return [answer for answer in self._answers.values() if answer is not None]
+        return [answer.progress for answer in self._answers.values()]
 
     def _is_behind(self, reported: list[Progress]) -> bool:
-        return not self._has_own_record or any(
-            (answer.epoch, answer.counter) > (self._progress.epoch, self._progress.counter)
-            or (not self._progress.epoch and answer.action_counter > self._progress.action_counter)
-            for answer in reported
-        )
+        return not self._has_own_record or any(answer.is_later_than(self._progress) for answer in reported)
 
-    def _compute_statement(self, progress: msgspec.Raw) -> bytes:
-        domain = "progress" + get_group_suffix(self._group_index)
-        return compute_digest(domain, self._roster.roster_id, self._own_index, progress)
-
-    def _decode_own_record(self, record: bytes) -> Progress:
-        if not record:
-            return Progress()
-        signed = decode_peer_data(record, msgspec.msgpack.Decoder(_SignedProgress), "progress record")
-        signing_key = self._roster.members[self._own_index].signing_key
-        if not verify_signature(signing_key, self._compute_statement(signed.progress), signed.signature):
-            raise ProtocolViolationError("progress record has a wrong signature")
-        return msgspec.msgpack.decode(signed.progress, type=Progress)
+    def _is_verdict_awaited(self, peer: int) -> bool:
+        return self.is_unconfirmed and peer not in self._answers
 
     def _finish_check(self, unverified_slot_number: int | None) -> None:
         progress = self._progress
@@ -256,28 +294,50 @@ class RollbackDetector:
             self.is_superseded = True
         if self.is_superseded:
             return
+        was_unconfirmed = self.is_unconfirmed
         # A roster version that the member has never run also lacks an own record, and has lost nothing.
         if is_behind and any(answer.counter for answer in reported):
             self.loss_cause = "old-disk" if self._has_own_record else "empty-disk"
+            self._unconfirmed_starts.clear()
         elif unverified_slot_number is not None:
-            self.loss_cause = "unverified-disk"
+            self._unconfirmed_starts.add_start(progress, self._epoch.value)
         if is_behind or unverified_slot_number is not None:
-            slot_numbers = [progress.lost_slot_number, *(answer.joined_slot_number for answer in reported)]
-            if unverified_slot_number is not None:
-                slot_numbers.append(unverified_slot_number)
-            progress.lost_slot_number = max(slot_numbers)
-            progress.joined_slot_number = max(progress.joined_slot_number, progress.lost_slot_number)
-        if is_behind and self._has_own_record:
-            self._witness.discard_records()
+            self._mark_slots_lost(-1 if unverified_slot_number is None else unverified_slot_number)
+        if self.is_unconfirmed:
+            self._update_verdict()
         is_first_check, self.is_ready, self._has_own_record = not self.is_ready, True, True
         progress.epoch = self._epoch.value
         self._acknowledged_counters = dict.fromkeys(self.witnesses, 0)  # Only those of one epoch add up.
         actions, self._startup_actions = self._startup_actions, []
         for action in (None, *actions):
             self._advance_counter(action)
-        for listener in self.check_listeners if is_first_check else ():
-            listener()
+        if is_first_check or was_unconfirmed != self.is_unconfirmed:
+            for listener in self.check_listeners:
+                listener()
         self._on_ready()
+
+    def _mark_slots_lost(self, slot_number: int) -> None:
+        """Abstain up to `slot_number`, and in every slot that an answer covers."""
+        progress = self._progress
+        joined_numbers = (answer.joined_slot_number for answer in self._list_reported_progress())
+        progress.lost_slot_number = max(progress.lost_slot_number, slot_number, *joined_numbers)
+        progress.joined_slot_number = max(progress.joined_slot_number, progress.lost_slot_number)
+
+    def _update_verdict(self) -> None:
+        if (cause := self._unconfirmed_starts.apply_answers(self._answers)) is not None:
+            self.loss_cause = cause
+            self._unconfirmed_starts.clear()
+        if cause == "old-disk":
+            self._mark_slots_lost(-1)
+            self._witness.discard_records()
+            self._host.write(self._own_key, encode(self._progress))
+
+    def _handle_late_verdict(self) -> None:
+        for listener in self.check_listeners:
+            listener()
+        for peer in self.witnesses:
+            if peer not in self._answers:
+                self._host.call_when_durable(partial(self.handle_link_restored, peer))
 
     def _advance_counter(self, on_witnessed: Callback | None) -> None:
         progress = self._progress
@@ -296,11 +356,10 @@ class RollbackDetector:
 
     def _send_record(self) -> None:
         progress, self._unsent_progress = cast(Progress, self._unsent_progress), None
-        encoded = msgspec.Raw(encode(progress))
-        record = encode(_SignedProgress(encoded, self._identity.sign(self._compute_statement(encoded))))
+        record = sign_progress(self._roster, self._identity, self._group_index, progress)
         is_awaited = bool(self._recorded_actions)
         frame = self._store_frame = encode(
             WitnessStore(progress.counter, record, is_awaited, self._group_index, progress.epoch)
         )
-        for peer in self.witnesses:
+        for peer in filterfalse(self._is_verdict_awaited, self.witnesses):
             self._host.send_frame(peer, frame if is_awaited else DeferrableFrame(frame))

@@ -20,6 +20,7 @@ MAX_RECORD_BYTES = 65_536
 _PEERS_PREFIX = "witness/peers/"
 COMPLETE_KEY = _PEERS_PREFIX + "complete"
 """Present if this disk has every record that was ever acknowledged."""
+_COPY_PREFIX = _PEERS_PREFIX + "copy/"
 _NO_RECORD = WitnessStore(0, b"")
 
 
@@ -50,56 +51,78 @@ class Witness:
         self._host = host
         self._records: dict[str, WitnessStore] = {}
         """Those that were used since the start, by key."""
+        self._received_keys: set[str] = set()
+        """Those whose record this process has received, so that it is current even on an old disk."""
+        self._has_discarded_records = False
 
     @property
     def is_complete(self) -> bool:
         return self._host.read(COMPLETE_KEY) is not None
 
     def discard_records(self) -> None:
-        """The records are as old as the disk. The epochs that this process has seen remain."""
+        """Drop the records that are as old as the disk. The epochs that this process has seen remain."""
+        if self._has_discarded_records:
+            return
+        self._has_discarded_records = True
         self._host.delete_prefix(_PEERS_PREFIX)
         for key, stored in self._records.items():
-            self._records[key] = msgspec.structs.replace(stored, counter=0, record=b"")
-            self._host.write(key, encode(self._records[key]))
+            is_current = key in self._received_keys
+            self._write_record(
+                key, stored if is_current else msgspec.structs.replace(stored, counter=0, record=b"")
+            )
+
+    def read_record(self, member: int, group_index: int) -> tuple[bytes | None, bool]:
+        """Return the `record` and `is_copy` of a `WitnessAnswer`."""
+        record = self._load_record(member, group_index).record
+        if record or self.is_complete:
+            return record, False
+        copy = None if group_index else self._host.read(f"{_COPY_PREFIX}{member}")
+        return copy, copy is not None
+
+    def store_copy(self, neighbor: int, record: bytes) -> None:
+        self._host.write(f"{_COPY_PREFIX}{neighbor}", record)
 
     def handle_store(self, peer: int, frame: WitnessStore) -> None:
         if len(frame.record) > MAX_RECORD_BYTES:
             raise ProtocolViolationError(f"the progress record exceeds {MAX_RECORD_BYTES} bytes")
         if stored := self._admit_request(peer, frame):
+            key = _get_key(peer, frame.group_index)
+            self._received_keys.add(key)
             if frame != stored:
-                self._write_record(peer, frame)
+                self._write_record(key, frame)
             if frame.needs_acknowledgement:
                 self._send_reply(peer, WitnessAcknowledgement(frame.counter, frame.group_index, frame.epoch))
 
     def handle_query(self, peer: int, frame: WitnessQuery) -> None:
         if stored := self._admit_request(peer, frame):
             if frame.epoch > stored.epoch:
-                self._write_record(
-                    peer, WitnessStore(0, stored.record, False, frame.group_index, frame.epoch)
-                )
-            record = stored.record or (b"" if self.is_complete else None)
-            self._send_reply(peer, WitnessAnswer(frame.epoch, record, frame.group_index))
+                promise = WitnessStore(0, stored.record, False, frame.group_index, frame.epoch)
+                self._write_record(_get_key(peer, frame.group_index), promise)
+            record, is_copy = self.read_record(peer, frame.group_index)
+            self._send_reply(peer, WitnessAnswer(frame.epoch, record, frame.group_index, is_copy))
 
     def _admit_request(self, peer: int, frame: WitnessQuery | WitnessStore) -> WitnessStore | None:
         """Return the stored record. If that has a higher epoch, refuse `frame` and return None."""
-        key = _get_key(peer, frame.group_index)
-        if key not in self._records:
-            groups = dict(enumerate(list_witness_groups(self._roster, peer)))
-            if self._own_index not in groups.get(frame.group_index, ()):
-                raise ProtocolViolationError(f"this member is not in witness group {frame.group_index}")
-            data = self._host.read(key)
-            self._records[key] = msgspec.msgpack.decode(data, type=WitnessStore) if data else _NO_RECORD
+        stored = self._load_record(peer, frame.group_index)
         if len(frame.epoch) != EPOCH_SIZE:
             raise ProtocolViolationError(f"the epoch has {len(frame.epoch)} bytes instead of {EPOCH_SIZE}")
-        stored = self._records[key]
         counter = frame.counter if isinstance(frame, WitnessStore) else stored.counter
         if (frame.epoch, counter) >= (stored.epoch, stored.counter):
             return stored
         self._host.send_frame(peer, encode(WitnessConflict(stored.epoch, stored.record, frame.group_index)))
         return None
 
-    def _write_record(self, peer: int, record: WitnessStore) -> None:
-        key = _get_key(peer, record.group_index)
+    def _load_record(self, member: int, group_index: int) -> WitnessStore:
+        key = _get_key(member, group_index)
+        if key not in self._records:
+            groups = dict(enumerate(list_witness_groups(self._roster, member)))
+            if self._own_index not in groups.get(group_index, ()):
+                raise ProtocolViolationError(f"this member is not in witness group {group_index}")
+            data = self._host.read(key)
+            self._records[key] = msgspec.msgpack.decode(data, type=WitnessStore) if data else _NO_RECORD
+        return self._records[key]
+
+    def _write_record(self, key: str, record: WitnessStore) -> None:
         self._records[key] = record
         self._host.write(key, encode(record))
 

@@ -82,7 +82,7 @@ class OutcomePoll:
     def accept_earlier_outcome(self, peer: int, record: SessionRecord) -> bool:
         """Note that `peer` has sent a valid outcome of an earlier release, and return whether it is final."""
         services = self._services
-        if services.rollback_detector.is_ready and not (
+        if services.rollback_detector.is_storage_intact and not (
             record.denial or services.host.read(_FAILED_CHECK_KEY)
         ):
             return True
