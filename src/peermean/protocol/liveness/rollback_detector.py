@@ -37,6 +37,11 @@ that bound. This is sound unless an earlier process acted in a slot that is unkn
 With at most F cheaters and lost disks, the other g - F witnesses satisfy rule 1 when they return, so an
 intact member loses neither a vote nor an input, however late that is.
 
+**A joint restore** makes more than F witnesses faulty. A backup therefore carries `RESTORED_KEY`. A member
+that starts with it does not rely on restored witnesses for its inputs, and discards those if over F answers
+are restored or `LOST`. Its votes follow the rules above, or the chain could never continue from the backups.
+Protocol version 2 did not witness inputs, so no answer confirms those of its backups.
+
 **Copies of the member** may run at the same time. As in Paxos, the check therefore carries an `Epoch`, and a
 witness that answers refuses all lower ones from then on. Any record of a lower epoch that is ever witnessed
 thus precedes an honest answer. A process that is refused repeats its check in a higher epoch. Once it sees a
@@ -86,10 +91,12 @@ from peermean.protocol.liveness.witness import (
 )
 from peermean.protocol.status import LossCause
 
-_OWN_KEY = "witness/own"
+OWN_KEY = "witness/own"
+RESTORED_KEY = "witness/backup"
+"""Present in a backup, and after its restore until the first check has ended."""
 _UNCONFIRMED_KEY = "witness/unconfirmed"
 RECORD_PRIORITY = -1
-GENESIS_RECORDS = {COMPLETE_KEY: b"1", _OWN_KEY: encode(Progress())}
+GENESIS_RECORDS = {COMPLETE_KEY: b"1", OWN_KEY: encode(Progress())}
 """What a roster version starts with, unless the member's disk is empty because it was lost."""
 
 
@@ -125,7 +132,7 @@ class RollbackDetector:
         self._own_index = roster.get_index(identity.name)
         self.witnesses = list_witness_groups(roster, self._own_index)[group_index]
         self._group_index = group_index
-        self._own_key = _OWN_KEY + get_group_suffix(group_index)
+        self._own_key = OWN_KEY + get_group_suffix(group_index)
         self._witness = witness
         self._epoch = epoch
         self._host = host
@@ -134,9 +141,15 @@ class RollbackDetector:
         stored = host.read(self._own_key)
         self._has_own_record = stored is not None
         self._progress = msgspec.msgpack.decode(stored, type=Progress) if stored else Progress()
+        self._is_restored = not group_index and host.read(RESTORED_KEY) is not None
+        if self._is_restored:
+            witness.mark_records_restored()
+        self._is_disk_replaced = self._is_restored or not self._has_own_record
         self._started_at_seconds = host.get_monotonic_seconds()
         epoch.advance_past(self._progress.epoch)
         self._answers: dict[int, Answer] = {}
+        self._input_answers: dict[int, Answer] = {}
+        """Like `_answers`, but `LOST` for each that cannot confirm the inputs of a restored backup."""
         self._begun_slot_number: int | None = None
         """The bound of an inconclusive check."""
         self._unconfirmed_starts = UnconfirmedStarts(
@@ -159,6 +172,11 @@ class RollbackDetector:
         return bool(self._unconfirmed_starts)
 
     @property
+    def may_lack_requests(self) -> bool:
+        """Whether the disk may lack a request of the owner. A first submission may have left no record."""
+        return self._is_disk_replaced or self.loss_cause is not None or self.is_unconfirmed
+
+    @property
     def is_overdue(self) -> bool:
         elapsed_seconds = self._host.get_monotonic_seconds() - self._started_at_seconds
         return not self.is_checked and elapsed_seconds > OUTAGE_SECONDS
@@ -175,7 +193,7 @@ class RollbackDetector:
         They include F of the witnesses of any record, so only F cheaters could hide a rollback. That suffices
         for taking a submission, which no other member sees before the check is complete.
         """
-        direct_count = self._list_sources().count(RecordSource.DIRECT)
+        direct_count = _list_sources(self._input_answers).count(RecordSource.DIRECT)
         is_nearly_complete = direct_count >= self._get_required_answer_count() - 1
         return self.has_settled and is_nearly_complete and not self._is_behind(self._list_reported_progress())
 
@@ -222,6 +240,7 @@ class RollbackDetector:
     def repeat_check(self) -> None:
         """Call it whenever the epoch has advanced."""
         self._answers.clear()
+        self._input_answers.clear()
         self._begun_slot_number = None
         self._store_frame, self._started_at_seconds = None, self._host.get_monotonic_seconds()
         for peer in self.witnesses:
@@ -245,6 +264,9 @@ class RollbackDetector:
         if not is_awaited or peer not in self.witnesses or frame.epoch != self._epoch.value:
             return
         answer = self._answers[peer] = verify_answer(self._roster, self._own_index, self._group_index, frame)
+        is_version2 = self._progress.counter > 0 and not self._progress.epoch
+        is_unreliable = self._is_restored and (frame.is_restored or is_version2)
+        self._input_answers[peer] = answer._replace(source=RecordSource.LOST) if is_unreliable else answer
         if self.is_checked:
             self._update_verdict()
             self._host.call_when_durable(partial(self.handle_link_restored, peer))
@@ -253,7 +275,9 @@ class RollbackDetector:
             return
         if not self.is_ready and self._has_own_record and self._is_behind([answer.progress]):
             self._witness.discard_records()
-        if is_conclusive(self._list_sources(), len(self.witnesses)):
+        if self._is_conclusive(self._answers) and (
+            self._is_conclusive(self._input_answers) or is_unverifiable(_list_sources(self._input_answers))
+        ):
             self._finish_check(unverified_slot_number=None)
 
     def abandon_check(
@@ -262,7 +286,7 @@ class RollbackDetector:
         """Apply rules 3 and 4. The numbers are those of the last begun and the first unfinished slot."""
         if self.is_checked or len(self._answers) < self._get_required_answer_count():
             return
-        is_final = is_unverifiable(self._list_sources())
+        is_final = is_unverifiable(_list_sources(self._answers))
         if not (is_final or self.is_overdue):
             return
         if self._begun_slot_number is None:
@@ -274,8 +298,8 @@ class RollbackDetector:
     def _get_required_answer_count(self) -> int:
         return len(self.witnesses) - FAULT_BOUND
 
-    def _list_sources(self) -> list[RecordSource]:
-        return [answer.source for answer in self._answers.values()]
+    def _is_conclusive(self, answers: dict[int, Answer]) -> bool:
+        return is_conclusive(_list_sources(answers), len(self.witnesses))
 
     def _list_reported_progress(self) -> list[Progress]:
         return [answer.progress for answer in self._answers.values()]
@@ -299,7 +323,7 @@ class RollbackDetector:
         if is_behind and any(answer.counter for answer in reported):
             self.loss_cause = "old-disk" if self._has_own_record else "empty-disk"
             self._unconfirmed_starts.clear()
-        elif unverified_slot_number is not None:
+        elif not self._is_conclusive(self._input_answers):
             self._unconfirmed_starts.add_start(progress, self._epoch.value)
         if is_behind or unverified_slot_number is not None:
             self._mark_slots_lost(-1 if unverified_slot_number is None else unverified_slot_number)
@@ -307,6 +331,9 @@ class RollbackDetector:
             self._update_verdict()
         is_first_check, self.is_ready, self._has_own_record = not self.is_ready, True, True
         progress.epoch = self._epoch.value
+        if self._is_restored:
+            self._is_restored = False
+            self._host.delete_prefix(RESTORED_KEY)
         self._acknowledged_counters = dict.fromkeys(self.witnesses, 0)  # Only those of one epoch add up.
         actions, self._startup_actions = self._startup_actions, []
         for action in (None, *actions):
@@ -324,7 +351,7 @@ class RollbackDetector:
         progress.joined_slot_number = max(progress.joined_slot_number, progress.lost_slot_number)
 
     def _update_verdict(self) -> None:
-        if (cause := self._unconfirmed_starts.apply_answers(self._answers)) is not None:
+        if (cause := self._unconfirmed_starts.apply_answers(self._input_answers)) is not None:
             self.loss_cause = cause
             self._unconfirmed_starts.clear()
         if cause == "old-disk":
@@ -363,3 +390,7 @@ class RollbackDetector:
         )
         for peer in filterfalse(self._is_verdict_awaited, self.witnesses):
             self._host.send_frame(peer, frame if is_awaited else DeferrableFrame(frame))
+
+
+def _list_sources(answers: dict[int, Answer]) -> list[RecordSource]:
+    return [answer.source for answer in answers.values()]

@@ -21,6 +21,7 @@ _PEERS_PREFIX = "witness/peers/"
 COMPLETE_KEY = _PEERS_PREFIX + "complete"
 """Present if this disk has every record that was ever acknowledged."""
 _COPY_PREFIX = _PEERS_PREFIX + "copy/"
+_RESTORED_PREFIX = "witness/restored-peers/"
 _NO_RECORD = WitnessStore(0, b"")
 
 
@@ -71,6 +72,10 @@ class Witness:
                 key, stored if is_current else msgspec.structs.replace(stored, counter=0, record=b"")
             )
 
+    def mark_records_restored(self) -> None:
+        for neighbor in self._roster.neighbors[self._own_index]:
+            self._host.write(_get_restored_key(neighbor), b"1")
+
     def read_record(self, member: int, group_index: int) -> tuple[bytes | None, bool]:
         """Return the `record` and `is_copy` of a `WitnessAnswer`."""
         record = self._load_record(member, group_index).record
@@ -87,6 +92,8 @@ class Witness:
             raise ProtocolViolationError(f"the progress record exceeds {MAX_RECORD_BYTES} bytes")
         if stored := self._admit_request(peer, frame):
             key = _get_key(peer, frame.group_index)
+            if key not in self._received_keys and self._is_record_restored(peer, frame.group_index):
+                self._host.delete_prefix(_get_restored_key(peer))
             self._received_keys.add(key)
             if frame != stored:
                 self._write_record(key, frame)
@@ -99,7 +106,12 @@ class Witness:
                 promise = WitnessStore(0, stored.record, False, frame.group_index, frame.epoch)
                 self._write_record(_get_key(peer, frame.group_index), promise)
             record, is_copy = self.read_record(peer, frame.group_index)
-            self._send_reply(peer, WitnessAnswer(frame.epoch, record, frame.group_index, is_copy))
+            is_restored = self._is_record_restored(peer, frame.group_index)
+            answer = WitnessAnswer(frame.epoch, record, frame.group_index, is_copy, is_restored)
+            self._send_reply(peer, answer)
+
+    def _is_record_restored(self, member: int, group_index: int) -> bool:
+        return not group_index and self._host.read(_get_restored_key(member)) is not None
 
     def _admit_request(self, peer: int, frame: WitnessQuery | WitnessStore) -> WitnessStore | None:
         """Return the stored record. If that has a higher epoch, refuse `frame` and return None."""
@@ -128,6 +140,11 @@ class Witness:
 
     def _send_reply(self, peer: int, reply: WitnessAcknowledgement | WitnessAnswer) -> None:
         self._host.call_when_durable(lambda: self._host.send_frame(peer, encode(reply)))
+
+
+def _get_restored_key(neighbor: int) -> str:
+    """It ends with a separator, so that it is no prefix of another neighbor's key."""
+    return f"{_RESTORED_PREFIX}{neighbor}/"
 
 
 def _get_key(peer: int, group_index: int) -> str:

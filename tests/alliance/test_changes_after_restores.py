@@ -1,0 +1,70 @@
+"""Restores and roster changes on running nodes. A member with an intact disk never reports a loss."""
+
+import shutil
+import signal
+from pathlib import Path
+
+import pytest
+
+from peermean.alliance.drafts import RosterChanges
+from peermean.storage.backup import back_up_database, back_up_store
+from peermean.storage.database import DATABASE_FILE_NAME
+from tests.alliance.test_live_changes import (
+    adopt_changes,
+    assert_genesis_records,
+    install_roster,
+    kill_nodes,
+    run_node,
+    wait_for_version,
+)
+from tests.node.support import finish_session, open_session, run_cluster, wait_until
+from tests.node.test_recovery import stop_node
+from tests.node.test_restore import restore_store
+
+AMENDMENT = RosterChanges(policy={"minimum_inputs": 6})
+
+
+def test_members_that_have_recovered_are_complete_witnesses_in_the_next_version(tmp_path):
+    with run_cluster(tmp_path / "cluster", node_count=9) as cluster:
+        clients = [node.create_client() for node in cluster.nodes]
+        for index in (3, 4, 5):
+            node, backup_file = cluster.nodes[index], tmp_path / "backup.db"
+            back_up_database(Path(node.state_directory), backup_file)
+            finish_session(clients, *open_session(clients, seed=index))
+            restore_store(cluster, node, None if index == 5 else backup_file)
+        install_roster(cluster.nodes, adopt_changes(cluster.nodes, AMENDMENT))
+        wait_for_version(cluster.nodes, 2)
+        assert len(finish_session(clients, *open_session(clients, seed=1)).counted) == 9
+        assert [client.get_node().state_loss for client in clients[:3] + clients[6:]] == [None] * 6
+
+
+def test_member_that_starts_a_version_alone_is_a_complete_witness(tmp_path):
+    with run_cluster(tmp_path, node_count=9) as cluster:
+        node = cluster.nodes[0]
+        kill_nodes(cluster.nodes)
+        install_roster([node], adopt_changes(cluster.nodes, AMENDMENT))
+        with run_node(node), node.create_client() as client:
+            wait_until(lambda: client.get_node().neighbors and client.list_sessions() == [])
+        cluster.start()
+    assert_genesis_records(node, version_count=2)
+
+
+@pytest.mark.parametrize("is_joint", [False, True])
+def test_restore_of_marked_backups_revives_no_withdrawal_and_keeps_a_current_input(tmp_path, is_joint):
+    with run_cluster(tmp_path / "cluster", node_count=9) as cluster:
+        clients = [node.create_client() for node in cluster.nodes]
+        session_id, _ = open_session(clients, seed=1)
+        restored_nodes = cluster.nodes if is_joint else cluster.nodes[5:6]
+        for node in restored_nodes:
+            back_up_store(Path(node.state_directory), tmp_path / node.name)
+        if is_joint:
+            clients[5].withdraw_input(session_id)
+        for node in restored_nodes:
+            stop_node(node, signal.SIGKILL)
+            shutil.rmtree(node.state_directory)
+            Path(node.state_directory).mkdir()
+            shutil.copy(tmp_path / node.name, Path(node.state_directory, DATABASE_FILE_NAME))
+        cluster.start()
+        assert clients[5].get_session(session_id).has_input != is_joint
+        assert bool(clients[5].get_node().state_loss) == is_joint
+        assert len(finish_session(clients, *open_session(clients, seed=2)).counted) == 9
