@@ -12,7 +12,7 @@ from peermean.membership.roster import Roster
 from peermean.protocol.chain.checkpoint import ChainRecord
 from peermean.protocol.chain.eligibility import Eligibility
 from peermean.protocol.chain.grace import GracePeriod
-from peermean.protocol.chain.parts import PartLoader, can_share_instance
+from peermean.protocol.chain.parts import PartLoader, can_share_instance, can_share_proof
 from peermean.protocol.chain.rules import MAX_SHORTFALL_COUNT
 from peermean.protocol.core.host import Host
 from peermean.protocol.core.step import Callback
@@ -27,6 +27,7 @@ from peermean.protocol.instance.session_part import SessionPart
 from peermean.protocol.manifest.model import Manifest
 from peermean.protocol.phases.composition.messages import Composition, Participant
 from peermean.protocol.sessions.registry import Registry, SessionRecord
+from peermean.statistics.versions import FORMAT_VERSION
 
 SESSIONS_PER_IDLE_PERIOD = 15
 """A larger batch waits longer for further closes, because it would delay them more."""
@@ -89,7 +90,8 @@ class SessionQueue:
                 self._host.call_later(delay_seconds, self._on_timeout)
                 return None
             participants = self._select_participants(eligibility, records)
-        return Composition(participants, eligibility.needs_retry([item.session_id for item in participants]))
+        is_retry = eligibility.needs_retry([item.session_id for item in participants])
+        return Composition(participants, is_retry, FORMAT_VERSION)
 
     def delay_sessions(self, record: ChainRecord, manifest: Manifest) -> None:
         """Give absent members time to return, before what a slot has left unopened is proposed again."""
@@ -119,6 +121,8 @@ class SessionQueue:
                 parts[Participant(record.session_id, part.progress.history_id)] = part
             elif index - len(parts) >= MAX_SKIPPED_SESSIONS:
                 break
+        while not can_share_proof(list(parts.values())):
+            parts = dict(itertools.islice(parts.items(), len(parts) // 2))
         ranks = {record.session_id: (record.sequence, record.session_id) for record in records}
         return tuple(sorted(parts, key=lambda item: ranks[item.session_id]))
 
