@@ -1,9 +1,17 @@
 """A witness that returns late costs only time, and one that has recovered from a lost disk counts again."""
 
 import pytest
+from msgspec.structs import replace
 
 from peermean.errors import UnavailableError
-from peermean.protocol.core.frames import RecordReply, WitnessAnswer, WitnessStore, decode_frame, encode
+from peermean.protocol.core.frames import (
+    RecordQuery,
+    RecordReply,
+    WitnessAnswer,
+    WitnessStore,
+    decode_frame,
+    encode,
+)
 from peermean.protocol.core.timeouts import OUTAGE_SECONDS
 from peermean.testing.scenario import FreightSession
 from peermean.testing.simulator import Simulation
@@ -193,3 +201,35 @@ def test_restored_witnesses_keep_the_records_that_they_receive_during_their_own_
     assert causes == []
     assert get_owner(simulation).is_ready
     assert get_owner(simulation).get_status(session.id).has_input
+
+
+@pytest.mark.parametrize("member", [-1, MEMBER, len(MEMBERS)])
+def test_record_of_a_member_that_is_no_common_neighbor_is_neither_served_nor_taken(simulation, member):
+    engine = simulation.nodes[MEMBER].engine
+    frames = [RecordQuery(b"", member), RecordReply(b"", member, b"", is_copy=False)]
+    engine.receive_frames(simulation.roster.neighbors[MEMBER][0], map(encode, frames))
+    assert engine.counters["protocol_violations"] == len(frames)
+
+
+@pytest.mark.parametrize("defect", [None, "nonce", "signature", "too few"])
+def test_witness_copies_a_record_only_from_enough_valid_replies_to_its_own_query(simulation, defect):
+    witness, *others = simulation.roster.neighbors[MEMBER]
+    replies = {}
+
+    def intercept_reply(source, _, data):
+        if is_reply := isinstance(frame := decode_frame(data), RecordReply):
+            replies[source, frame.member] = frame
+        return is_reply
+
+    simulation.drop_frames(intercept_reply)
+    simulation.crash(MEMBER)
+    replace_disk(simulation, witness, {})
+    simulation.run_for(5)
+    node, frames = simulation.nodes[witness], [replies[peer, MEMBER] for peer in others[:6]]
+    if defect == "nonce":
+        frames[0] = replace(frames[0], nonce=b"of an earlier process")
+    elif defect == "signature":
+        frames[0] = replace(frames[0], record=frames[0].record[:-1] + bytes([frames[0].record[-1] ^ 1]))
+    for peer, frame in zip(others, frames[: 5 if defect == "too few" else 6], strict=False):
+        node.engine.receive_frames(peer, [encode(frame)])
+    assert (node.host.read(f"witness/peers/copy/{MEMBER}") is None) == (defect is not None)
