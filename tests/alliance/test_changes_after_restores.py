@@ -45,7 +45,8 @@ def test_member_that_starts_a_version_alone_is_a_complete_witness(tmp_path):
         install_roster([node], adopt_changes(cluster.nodes, AMENDMENT))
         with run_node(node), node.create_client() as client:
             wait_until(lambda: client.get_node().neighbors and client.list_sessions() == [])
-        cluster.start()
+            cluster.start([other.name for other in cluster.nodes[1:]])
+            wait_for_version(cluster.nodes, 2)
     assert_genesis_records(node, version_count=2)
 
 
