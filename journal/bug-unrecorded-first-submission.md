@@ -3,7 +3,7 @@
 - **Found by** a model that reviewed the disk check; see [stale-inputs](stale-inputs.md).
 - **Symptom.** A guest was counted while six neighbors were cut off, and restored among them. Its next submission was acknowledged at once.
 - **Cause.** No neighbor had a record of the first submission, so the disk passed its check, and the second was taken for a first one.
-- **Fix.** After a start from an empty disk or a [marked backup](bug-joint-restore.md), every submission is acknowledged like a correction.
-- **Open.** An unmarked file copy is the same state as a restart without a submission, in which a node must accept one with three neighbors down. The rule also ends with the next restart.
+- **Fix.** After a start from an empty disk or a [marked backup](bug-joint-restore.md), every submission is acknowledged like a correction, until the member has an entry in a later slot.
+- **Open.** An unmarked file copy is the same state as a restart without a submission, in which a node must accept one with three neighbors down.
 - **Cost.** Those submissions answer 503 where a correction would.
 - **Test.** The last test of `tests/faults/test_marked_backups.py`.

@@ -69,6 +69,18 @@ def test_current_backups_that_are_restored_in_turn_keep_their_inputs():
     assert session.list_counted(session.wait_for_result(MEMBERS)) == list(MEMBERS)
 
 
+def test_first_submissions_need_no_witness_once_a_restored_member_has_been_counted():
+    simulation = Simulation(len(MEMBERS), seed=1)
+    replace_disk(simulation, MEMBER, simulation.nodes[MEMBER].disk | MARK)
+    session, later_session = FreightSession(simulation), FreightSession(simulation, 1, submitters=[])
+    assert get_owner(simulation).may_have_earlier_input(later_session.id)
+    for item in (session, FreightSession(simulation, 2)):
+        item.close()
+        item.wait_for_result(MEMBERS)
+        simulation.run_for(5)
+    assert not get_owner(simulation).may_have_earlier_input(later_session.id)
+
+
 @pytest.mark.parametrize("mark", create_mark_cases("a plain copy of a 0.2.0 store passes as current"))
 def test_backup_of_protocol_version2_has_no_confirmed_input(mark):
     """That version did not witness inputs, so the witnesses have no record later than any backup."""
@@ -118,6 +130,8 @@ def test_replacement_of_a_counted_first_submission_that_no_neighbor_recorded_is_
     replace_disk(simulation, GUEST, disk)
     simulation._blocked_links.clear()
     simulation.partition([GUEST, *uninformed], informed)
+    simulation.run_for(10)
+    simulation.restart(GUEST)
     simulation.run_until(lambda: node.engine.owner.accepts_submissions)
     owner, acknowledgements = node.engine.owner, []
     is_replacement = owner.may_have_earlier_input(session.id)

@@ -8,7 +8,6 @@ A frame for a version that has not started is dropped. Once a version starts, ea
 receives an empty batch, which it treats as a link loss, so it resends.
 """
 
-import asyncio
 import logging
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
@@ -40,8 +39,6 @@ VIOLATION_FRAME_COUNT = 20
 """An invalid frame can cost a signature check, so it is charged to its sender like this many frames."""
 PEER_REQUEST_FRAME_COUNT = 200
 """The charge for a peer request, whose answer can list every stored session."""
-STORAGE_CHECK_TIMEOUT_SECONDS = 20.0
-_POLL_INTERVAL_SECONDS = 0.1
 
 logger = logging.getLogger(__name__)
 
@@ -124,16 +121,13 @@ class EngineGroup:
 
     async def install_rosters(self, rosters: Sequence[Roster]) -> None:
         """Start the versions in `rosters`, oldest first, that are newer than the installed ones."""
-        is_first_call = self.latest_roster is None
         is_new_member = self._store.read(NEW_MEMBER_KEY) is not None
-        is_disk_lost = is_first_call and not is_new_member and not any(map(self._has_started, rosters))
+        is_disk_lost = not is_new_member and not any(map(self._has_started, rosters))
         for roster in rosters:
             if self.latest_roster is not None and roster.version <= self.latest_roster.version:
                 continue
             if (identity := self._find_identity(roster)) is not None:
-                is_unused = not self._has_started(roster) and (
-                    is_new_member or (not is_disk_lost and await self._check_previous_storage(roster))
-                )
+                is_unused = not is_disk_lost and not self._has_started(roster)
                 self._start_version(roster, identity, needs_genesis=is_unused)
             else:
                 self._supersede_versions(roster)
@@ -172,17 +166,6 @@ class EngineGroup:
 
     def _has_started(self, roster: Roster) -> bool:
         return self._create_host(roster).read(STARTED_KEY) is not None
-
-    async def _check_previous_storage(self, next_roster: Roster) -> bool:
-        """Return whether the disk is known to be current, so that it would show a use of `next_roster`."""
-        if not self.versions:
-            return False
-        engine = self.versions[-1].engine
-        for _ in range(round(STORAGE_CHECK_TIMEOUT_SECONDS / _POLL_INTERVAL_SECONDS)):
-            if engine.owner.is_ready:
-                return engine.owner.is_storage_intact
-            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-        return False
 
     def _start_version(self, roster: Roster, identity: Identity, needs_genesis: bool) -> None:
         host = self._create_host(roster)

@@ -145,7 +145,7 @@ class SessionService:
     def select_standing_terms(self, session_id: str, checks_period_format: bool) -> SessionSpec:
         """Return the specification to read a standing file with, or raise why the session gets none."""
         spec = self.get_spec(session_id)
-        if not self._find_version(session_id).engine.owner.is_ready:
+        if not self._find_version(session_id).engine.owner.accepts_standing_submissions:
             raise UnavailableError("too few neighbors have confirmed that this node's store is current")
         self._state_loss.check_standing_submission(spec.topic, session_id)
         self._find_version(session_id).check_input_allowed(session_id, is_standing=True)

@@ -11,6 +11,7 @@ from pathlib import Path
 from peermean.documents import sync_directory
 from peermean.storage.archive_file import ArchiveFile, has_write_ahead_log, remove_file
 from peermean.storage.database import DATABASE_FILE_NAME, Database, translate_os_errors
+from peermean.storage.restore_marks import mark_as_backup
 from peermean.storage.store_format import (
     ARCHIVE_FILE_NAMES,
     LOST_VALUE,
@@ -37,11 +38,13 @@ def back_up_store(directory: Path, output_file: Path) -> None:
     The log is copied first, so a value that moves meanwhile is in the copy of the archive.
     """
     with translate_os_errors(), tempfile.TemporaryDirectory(dir=output_file.parent) as temporary_directory:
-        member_path, tar_path = Path(temporary_directory, "member"), Path(temporary_directory, "backup")
+        member_path = Path(temporary_directory, DATABASE_FILE_NAME)
+        tar_path = Path(temporary_directory, "backup")
         tar_path.touch(0o600)
         with tar_path.open("wb") as output:
             with tarfile.open(fileobj=output, mode="w") as backup:
                 back_up_database(directory, member_path)
+                mark_as_backup(member_path.parent)
                 backup.add(member_path, DATABASE_FILE_NAME)
                 names, damaged_count = [name for name in ARCHIVE_FILE_NAMES if (directory / name).exists()], 0
                 for name in names:

@@ -18,6 +18,7 @@ from peermean.storage.database import (
     quarantine_database,
     translate_os_errors,
 )
+from peermean.storage.restore_marks import is_version2_backup, mark_as_backup
 from peermean.storage.store_format import (
     ARCHIVE_FILE_NAMES,
     COPY_COUNT,
@@ -43,7 +44,7 @@ def open_database(directory: Path, lost_keys: Sequence[str] = ()) -> Database:
 
     A backup, a file of format version 1 and a mostly unused file are first replaced, atomically.
     """
-    path = directory / DATABASE_FILE_NAME
+    path, needs_mark = directory / DATABASE_FILE_NAME, False
     with translate_os_errors(), ExitStack() as resources:
         if path.exists():
             lock_directory(directory, resources)
@@ -55,11 +56,15 @@ def open_database(directory: Path, lost_keys: Sequence[str] = ()) -> Database:
             elif _is_mostly_unused(descriptor, header):
                 with suppress(StorageError):  # The disk may have no space for the copy.
                     _replace_with_copy(directory)
+            else:
+                needs_mark = is_version2_backup(descriptor)
             # It remains after a crash during the migration, and may hold shares that must be erased.
             shutil.rmtree(directory / _WORK_DIRECTORY_NAME, ignore_errors=True)
         elif any((directory / name).exists() for name in ARCHIVE_FILE_NAMES):
             lock_directory(directory, resources)
             quarantine_database(directory)  # A new store would overwrite this archive.
+    if needs_mark:
+        mark_as_backup(directory)
     database = Database(directory)
     if lost_keys := sorted(set(lost_keys).difference(database.list_keys())):
         with ExitStack() as resources:

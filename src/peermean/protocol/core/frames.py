@@ -271,6 +271,26 @@ class WitnessAnswer(_Frame, tag=19, frozen=True):
     epoch: bytes
     record: bytes | None
     group_index: int = 0
+    is_copy: bool = False
+    """Whether the witness has `record` from the other witnesses, after losing its own."""
+    is_restored: bool = False
+    """Whether the witness was restored from a marked backup, and has had no record from the member since."""
+
+
+class RecordQuery(_Frame, tag=36, frozen=True):
+    """Asks for the progress record of `member`, a neighbor of both ends."""
+
+    nonce: bytes
+    member: int
+
+
+class RecordReply(_Frame, tag=37, frozen=True):
+    """`record` and `is_copy` are as in a `WitnessAnswer`."""
+
+    nonce: bytes
+    member: int
+    record: bytes | None
+    is_copy: bool
 
 
 ProbeFrame = Probe | ProbeReply
@@ -307,6 +327,8 @@ Frame = (
     | WitnessConflict
     | WitnessQuery
     | WitnessAnswer
+    | RecordQuery
+    | RecordReply
 )
 
 encode = msgspec.msgpack.Encoder().encode

@@ -101,6 +101,7 @@ class GuestCheck:
         for number, slot in self._chain.slots.items() if detector.is_ready else ():
             if number > earlier_slot_number and self._has_witnessed_entry(slot):
                 self._entry_slot_number = min(self._entry_slot_number, number)
+                detector.handle_new_entry()
         for record in list(map(self._registry.read_required_record, self._callbacks)):
             if (is_confirmed := self._is_confirmed(record)) or record.finished_at is not None:
                 self._host.delete_prefix(_UNCONFIRMED_PREFIX + record.session_id.hex())

@@ -70,6 +70,11 @@ class OwnerApi:
         return self._services.rollback_detector.is_storage_intact
 
     @property
+    def accepts_standing_submissions(self) -> bool:
+        """A disk without a verdict may lack a withdrawal, which a standing submission would undo."""
+        return self.is_ready and not self._services.rollback_detector.is_unconfirmed
+
+    @property
     def skipped_session_count(self) -> int:
         return len(self._registry.skipped)
 
@@ -176,7 +181,7 @@ class OwnerApi:
 
     def may_have_earlier_input(self, session_id: str) -> bool:
         """Return whether a submission may replace one that a copy of the disk holds."""
-        return self.has_owner_request(session_id) or self._services.rollback_detector.loss_cause is not None
+        return self.has_owner_request(session_id) or self._services.rollback_detector.may_lack_requests
 
     def call_when_input_witnessed(self, session_id: str, callback: Callable[[], None]) -> None:
         """Call `callback` once no copy of the disk can make the session count an earlier input."""
@@ -199,7 +204,7 @@ class OwnerApi:
     def prepare_contribution_report(self, session_id: str) -> Callable[[], ContributionReport]:
         """Return a function that computes this member's contribution. It may run on another thread."""
         record, outcome = self._find_record(session_id), self.get_outcome(session_id)
-        if not self.is_ready:
+        if self._lifecycle.repair.is_input_unchecked(record):
             raise UnavailableError(_NOT_READY_MESSAGE)
         submission = self._submissions.read_submission(record)
         return partial(build_contribution_report, self._roster, self._services.identity, outcome, submission)
@@ -359,6 +364,8 @@ class OwnerApi:
     def _check_submission_allowed(self, record: SessionRecord) -> None:
         """On an old disk, a session can look open although it has counted an earlier input."""
         if not self.accepts_submissions or self.is_period_unchecked(record.session_id.hex()):
+            raise UnavailableError(_NOT_READY_MESSAGE)
+        if not self._is_input_mutable(record) and self._lifecycle.repair.is_input_unchecked(record):
             raise UnavailableError(_NOT_READY_MESSAGE)
         if record.is_outdated:
             raise ConflictError(

@@ -94,6 +94,7 @@ from peermean.protocol.status import LossCause
 OWN_KEY = "witness/own"
 RESTORED_KEY = "witness/backup"
 """Present in a backup, and after its restore until the first check has ended."""
+_REPLACED_KEY = "witness/replaced"
 _UNCONFIRMED_KEY = "witness/unconfirmed"
 RECORD_PRIORITY = -1
 GENESIS_RECORDS = {COMPLETE_KEY: b"1", OWN_KEY: encode(Progress())}
@@ -144,7 +145,8 @@ class RollbackDetector:
         self._is_restored = not group_index and host.read(RESTORED_KEY) is not None
         if self._is_restored:
             witness.mark_records_restored()
-        self._is_disk_replaced = self._is_restored or not self._has_own_record
+        if self._is_restored or not (group_index or self._has_own_record):
+            host.write(_REPLACED_KEY, b"1")
         self._started_at_seconds = host.get_monotonic_seconds()
         epoch.advance_past(self._progress.epoch)
         self._answers: dict[int, Answer] = {}
@@ -174,7 +176,9 @@ class RollbackDetector:
     @property
     def may_lack_requests(self) -> bool:
         """Whether the disk may lack a request of the owner. A first submission may have left no record."""
-        return self._is_disk_replaced or self.loss_cause is not None or self.is_unconfirmed
+        return (
+            self._host.read(_REPLACED_KEY) is not None or self.loss_cause is not None or self.is_unconfirmed
+        )
 
     @property
     def is_overdue(self) -> bool:
@@ -209,6 +213,11 @@ class RollbackDetector:
     def is_state_lost(self, slot_number: int) -> bool:
         """Return whether the disk may lack an action that this member took in that slot."""
         return slot_number <= self._progress.lost_slot_number
+
+    def handle_new_entry(self) -> None:
+        """Note an entry of this process in a slot that no earlier process, with another disk, has reached."""
+        if self._host.read(_REPLACED_KEY) is not None:
+            self._host.delete_prefix(_REPLACED_KEY)
 
     def mark_joined_slots_lost(self) -> None:
         """Abstain as after a rollback, because a record on an otherwise current disk is damaged."""
