@@ -5,6 +5,7 @@
 - **Cause.** After 120 s the check took "no answer yet" for "lost", stored that, and ignored later answers.
 - **Fix.** The check stays open while a slot that the member may have joined is unfinished, or an input is unchecked. Only then may a timeout end it, and even so the verdict stays open, across restarts, for late answers. Standing submissions wait for that verdict.
 - **Rejected.** Acting in later slots while inputs are suspended: a session that closes meanwhile would end without them. Never ending the check: one lost disk and two departures would exclude a member until an amendment.
+- **Found in review.** A late verdict on an earlier start discarded an input that a later start had confirmed, and late witnesses from a joint restore confirmed a backup. `tests/faults/test_witness_counterexamples.py` has both.
 - **Cost.** A member with an unchecked input, one neighbor without its record and two absent ones misses all batches, as with three absent ones, until one returns or it submits again.
 - **Upgrade.** The abstention that 0.3.0 stored cannot be revoked, because that release overwrote the witnesses' records. One amendment starts a new chain; `tests/upgrade/check_stalled_upgrade.py` checks that with the release's command.
 - **Test.** `tests/faults/test_late_witnesses.py`, and `test_staggered_starts.py`, of whose 12 seeds 11 fail on 0.3.0. Both cases on node processes now end.

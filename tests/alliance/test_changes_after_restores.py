@@ -2,13 +2,15 @@
 
 import shutil
 import signal
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 
 from peermean.alliance.drafts import RosterChanges
+from peermean.protocol.liveness.witness import COMPLETE_KEY
 from peermean.storage.backup import back_up_database, back_up_store
-from peermean.storage.database import DATABASE_FILE_NAME
+from peermean.storage.database import DATABASE_FILE_NAME, Database
 from tests.alliance.test_live_changes import (
     adopt_changes,
     assert_genesis_records,
@@ -69,3 +71,13 @@ def test_restore_of_marked_backups_revives_no_withdrawal_and_keeps_a_current_inp
         assert clients[5].get_session(session_id).has_input != is_joint
         assert bool(clients[5].get_node().state_loss) == is_joint
         assert len(finish_session(clients, *open_session(clients, seed=2)).counted) == 9
+
+
+def test_empty_disk_is_no_complete_witness_of_a_version_that_it_installs_later(tmp_path):
+    with run_cluster(tmp_path, node_count=9) as cluster:
+        node = cluster.nodes[5]
+        restore_store(cluster, node, None)
+        install_roster(cluster.nodes, adopt_changes(cluster.nodes, AMENDMENT))
+        wait_for_version(cluster.nodes, 2)
+    with closing(Database(Path(node.state_directory))) as database:
+        assert not [key for key in database.list_keys() if key.endswith(COMPLETE_KEY)]

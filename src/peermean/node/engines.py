@@ -122,12 +122,15 @@ class EngineGroup:
     async def install_rosters(self, rosters: Sequence[Roster]) -> None:
         """Start the versions in `rosters`, oldest first, that are newer than the installed ones."""
         is_new_member = self._store.read(NEW_MEMBER_KEY) is not None
-        is_disk_lost = not is_new_member and not any(map(self._has_started, rosters))
         for roster in rosters:
             if self.latest_roster is not None and roster.version <= self.latest_roster.version:
                 continue
             if (identity := self._find_identity(roster)) is not None:
-                is_unused = not is_disk_lost and not self._has_started(roster)
+                # A replaced disk may hide a use of `roster`, until it has taken part in the previous version.
+                is_current = any(
+                    not item.engine.services.rollback_detector.is_disk_replaced for item in self.versions[-1:]
+                )
+                is_unused = (is_new_member or is_current) and not self._has_started(roster)
                 self._start_version(roster, identity, needs_genesis=is_unused)
             else:
                 self._supersede_versions(roster)

@@ -399,6 +399,7 @@ class SessionLifecycle:
 
     def _publish_finish(self, record: SessionRecord) -> None:
         services = self._services
+        record = self.registry.read_required_record(record.session_id)  # The disk check may have changed it.
         record.finished_at = services.host.get_unix_seconds()  # Now it includes the commit.
         self.registry.save_record(record)
         services.host.call_when_durable(lambda: None)  # Otherwise the write waits for the next commit.

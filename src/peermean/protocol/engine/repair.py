@@ -116,7 +116,8 @@ class StoreRepair:
         cause, is_unconfirmed = self._rollback_detector.loss_cause, self._rollback_detector.is_unconfirmed
         for key in self._host.list_keys(_UNCHECKED_INPUT_PREFIX):
             record = self._registry.read_required_record(_parse_id(key))
-            if cause is not None:
+            is_confirmed = self._rollback_detector.is_start_confirmed and self._is_input_suspended(record)
+            if cause is not None and not is_confirmed:
                 stays_readable = cause == "unverified-disk" and record.has_input
                 self._submissions.discard_stale_submission(record, stays_readable)
                 self._registry.save_record(record)

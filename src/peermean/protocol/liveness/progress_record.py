@@ -49,6 +49,7 @@ class Answer(NamedTuple):
     source: RecordSource
     progress: Progress
     """The default value if there is no record."""
+    is_restored: bool = False
 
 
 class _SignedProgress(msgspec.Struct, array_like=True):

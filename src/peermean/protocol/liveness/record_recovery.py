@@ -60,7 +60,8 @@ class RecordRecovery:
         sources = [RecordSource.LOST, *(item.source for item, _ in replies.values())]
         if is_conclusive(sources, len(self._roster.neighbors[member])):
             records = [(item.progress.epoch, item.progress.counter, data) for item, data in replies.values()]
-            self._witness.store_copy(member, max(records)[2])
+            epoch, _, latest_record = max(records)
+            self._witness.store_copy(member, latest_record, epoch)
             del self._replies[member]
 
     def _is_record_lost(self, member: int) -> bool:

@@ -11,9 +11,9 @@ shows a later record than the disk, the member abstains in every slot that the a
 inputs to unfinished sessions.
 
 **Assumption.** At most F witnesses of a group are *faulty*: they cheat, or they answer from an old disk
-before a record of their own has exposed it. A disk from before a roster version is an old disk of that
-version, because it starts the version with `GENESIS_RECORDS`. Any number may have lost their records and know
-it. Those answer `LOST`, until the member resends its record (`DIRECT`) or they get a `COPY` from the others.
+before a record of their own has exposed it. A disk that is known to be replaced starts no roster version with
+`GENESIS_RECORDS`. Any number may have lost their records and know it. Those answer `LOST`, until the member
+resends its record (`DIRECT`) or they get a `COPY` from the others.
 
 **Conclusive answers** show every witnessed record r, or a later one. They are one of these:
 
@@ -21,7 +21,9 @@ it. Those answer `LOST`, until the member resends its record (`DIRECT`) or they 
 2. Answers of all g witnesses, of which g - F are direct or copies. Any acknowledger that is not faulty and
    has kept its disk shows r. If all of them, at least F + 1, have lost their disks, then one has a copy. That
    was taken after its loss from conclusive answers, so by induction it shows r, unless an acknowledger lost
-   its disk and took its copy before r had its last acknowledgement. That needs F + 1 lost disks in the group.
+   its disk and took its copy before r had its last acknowledgement. That needs F + 1 lost disks in the group,
+   and a restart that the member did not notice, because it drops the acknowledgements of a lost link. So this
+   rule confirms only inputs. For dealings and votes, the member also abstains as in rule 3.
 
 **Without conclusive answers** the member can bound its earlier actions only by the chain. Once g - F
 witnesses have answered, and it has caught up with its neighbors, it takes the last slot that has begun as
@@ -98,7 +100,7 @@ _REPLACED_KEY = "witness/replaced"
 _UNCONFIRMED_KEY = "witness/unconfirmed"
 RECORD_PRIORITY = -1
 GENESIS_RECORDS = {COMPLETE_KEY: b"1", OWN_KEY: encode(Progress())}
-"""What a roster version starts with, unless the member's disk is empty because it was lost."""
+"""What a roster version starts with, unless the member's disk may hide a use of that version."""
 
 
 class RollbackDetector:
@@ -123,6 +125,8 @@ class RollbackDetector:
         """Whether a witness has shown a later record than this process has written."""
         self.loss_cause: LossCause | None = None
         """Set by the check if the disk may lack something that this member has done."""
+        self.is_start_confirmed = False
+        """Whether this process's disk has passed, whatever the verdict on an earlier start is."""
         self.check_listeners: list[Callback] = []
         """Called when the first check ends, and when a late answer ends `is_unconfirmed`.
 
@@ -176,9 +180,12 @@ class RollbackDetector:
     @property
     def may_lack_requests(self) -> bool:
         """Whether the disk may lack a request of the owner. A first submission may have left no record."""
-        return (
-            self._host.read(_REPLACED_KEY) is not None or self.loss_cause is not None or self.is_unconfirmed
-        )
+        return self.is_disk_replaced or self.loss_cause is not None or self.is_unconfirmed
+
+    @property
+    def is_disk_replaced(self) -> bool:
+        """Whether the disk was empty, restored or found to be old, and has had no entry in a slot since."""
+        return self._host.read(_REPLACED_KEY) is not None
 
     @property
     def is_overdue(self) -> bool:
@@ -216,7 +223,7 @@ class RollbackDetector:
 
     def handle_new_entry(self) -> None:
         """Note an entry of this process in a slot that no earlier process, with another disk, has reached."""
-        if self._host.read(_REPLACED_KEY) is not None:
+        if self.is_disk_replaced:
             self._host.delete_prefix(_REPLACED_KEY)
 
     def mark_joined_slots_lost(self) -> None:
@@ -246,6 +253,11 @@ class RollbackDetector:
         elif self._store_frame is not None:
             self._host.send_frame(peer, self._store_frame)
 
+    def handle_link_loss(self, peer: int) -> None:
+        """The witness may have lost its disk, so it must acknowledge a pending record again."""
+        if peer in self._acknowledged_counters:
+            self._acknowledged_counters[peer] = 0
+
     def repeat_check(self) -> None:
         """Call it whenever the epoch has advanced."""
         self._answers.clear()
@@ -272,7 +284,8 @@ class RollbackDetector:
         is_awaited = not self.is_checked or self._is_verdict_awaited(peer)
         if not is_awaited or peer not in self.witnesses or frame.epoch != self._epoch.value:
             return
-        answer = self._answers[peer] = verify_answer(self._roster, self._own_index, self._group_index, frame)
+        answer = verify_answer(self._roster, self._own_index, self._group_index, frame)
+        answer = self._answers[peer] = answer._replace(is_restored=frame.is_restored)
         is_version2 = self._progress.counter > 0 and not self._progress.epoch
         is_unreliable = self._is_restored and (frame.is_restored or is_version2)
         self._input_answers[peer] = answer._replace(source=RecordSource.LOST) if is_unreliable else answer
@@ -283,19 +296,20 @@ class RollbackDetector:
                 self._handle_late_verdict()
             return
         if not self.is_ready and self._has_own_record and self._is_behind([answer.progress]):
-            self._witness.discard_records()
-        if self._is_conclusive(self._answers) and (
-            self._is_conclusive(self._input_answers) or is_unverifiable(_list_sources(self._input_answers))
-        ):
+            self._mark_disk_old()
+        direct_count = _list_sources(self._answers).count(RecordSource.DIRECT)
+        if direct_count >= self._get_required_answer_count() and self._has_input_verdict():
             self._finish_check(unverified_slot_number=None)
 
     def abandon_check(
         self, begun_slot_number: int, unfinished_slot_number: int, has_unchecked_inputs: bool
     ) -> None:
-        """Apply rules 3 and 4. The numbers are those of the last begun and the first unfinished slot."""
+        """Apply rules 2 to 4. The numbers are those of the last begun and the first unfinished slot."""
         if self.is_checked or len(self._answers) < self._get_required_answer_count():
             return
-        is_final = is_unverifiable(_list_sources(self._answers))
+        is_final = is_unverifiable(_list_sources(self._answers)) or (
+            self._is_conclusive(self._answers) and self._has_input_verdict()
+        )
         if not (is_final or self.is_overdue):
             return
         if self._begun_slot_number is None:
@@ -309,6 +323,10 @@ class RollbackDetector:
 
     def _is_conclusive(self, answers: dict[int, Answer]) -> bool:
         return is_conclusive(_list_sources(answers), len(self.witnesses))
+
+    def _has_input_verdict(self) -> bool:
+        answers = self._input_answers
+        return self._is_conclusive(answers) or is_unverifiable(_list_sources(answers))
 
     def _list_reported_progress(self) -> list[Progress]:
         return [answer.progress for answer in self._answers.values()]
@@ -333,7 +351,9 @@ class RollbackDetector:
             self.loss_cause = "old-disk" if self._has_own_record else "empty-disk"
             self._unconfirmed_starts.clear()
         elif not self._is_conclusive(self._input_answers):
-            self._unconfirmed_starts.add_start(progress, self._epoch.value)
+            self._unconfirmed_starts.add_start(progress, self._epoch.value, self._is_restored)
+        else:
+            self.is_start_confirmed = not is_behind
         if is_behind or unverified_slot_number is not None:
             self._mark_slots_lost(-1 if unverified_slot_number is None else unverified_slot_number)
         if self.is_unconfirmed:
@@ -365,8 +385,12 @@ class RollbackDetector:
             self._unconfirmed_starts.clear()
         if cause == "old-disk":
             self._mark_slots_lost(-1)
-            self._witness.discard_records()
+            self._mark_disk_old()
             self._host.write(self._own_key, encode(self._progress))
+
+    def _mark_disk_old(self) -> None:
+        self._witness.discard_records()
+        self._host.write(_REPLACED_KEY, b"1")
 
     def _handle_late_verdict(self) -> None:
         for listener in self.check_listeners:

@@ -19,6 +19,8 @@ class _Start(msgspec.Struct, array_like=True):
     """What the disk held before the check."""
     epoch: bytes
     """That of the check. A record of this or a later epoch has replaced the one that the check needs."""
+    is_restored: bool
+    """Whether the disk was a backup, which no restored witness can confirm."""
     sources: dict[int, RecordSource] = {}
 
 
@@ -33,8 +35,8 @@ class UnconfirmedStarts:
     def __len__(self) -> int:
         return len(self._starts)
 
-    def add_start(self, progress: Progress, epoch: bytes) -> None:
-        self._save_starts([*self._starts, _Start(msgspec.structs.replace(progress), epoch)])
+    def add_start(self, progress: Progress, epoch: bytes, is_restored: bool) -> None:
+        self._save_starts([*self._starts, _Start(msgspec.structs.replace(progress), epoch, is_restored)])
 
     def clear(self) -> None:
         if self._starts:
@@ -43,11 +45,13 @@ class UnconfirmedStarts:
     def apply_answers(self, answers: dict[int, Answer]) -> LossCause | None:
         """Remove the starts that `answers` confirm. If one has failed its check, return the cause."""
         for start in self._starts:
-            for peer, (source, progress) in answers.items():
+            for peer, (source, progress, is_restored) in answers.items():
                 if progress.epoch >= start.epoch:
                     source = RecordSource.LOST
                 elif progress.is_later_than(start.progress):
                     return "old-disk"
+                elif start.is_restored and is_restored:
+                    source = RecordSource.LOST
                 start.sources[peer] = max(source, start.sources.get(peer, source))
         if any(is_unverifiable(start.sources.values()) for start in self._starts):
             return "unverified-disk"

@@ -76,6 +76,7 @@ class VoteWitnesses:
                     detector.repeat_check()
 
     def handle_link_loss(self, peer: int) -> None:
+        self.detectors[0].handle_link_loss(peer)
         if peer in self._substitutes:
             self._unsynchronized_peers.add(peer)
 

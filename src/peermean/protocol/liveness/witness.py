@@ -84,7 +84,10 @@ class Witness:
         copy = None if group_index else self._host.read(f"{_COPY_PREFIX}{member}")
         return copy, copy is not None
 
-    def store_copy(self, neighbor: int, record: bytes) -> None:
+    def store_copy(self, neighbor: int, record: bytes, epoch: bytes) -> None:
+        """Also refuse epochs below that of `record`, whose records would be ordered before it."""
+        if epoch > self._load_record(neighbor, group_index=0).epoch:
+            self._write_record(_get_key(neighbor, 0), WitnessStore(0, b"", False, 0, epoch))
         self._host.write(f"{_COPY_PREFIX}{neighbor}", record)
 
     def handle_store(self, peer: int, frame: WitnessStore) -> None:
