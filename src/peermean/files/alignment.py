@@ -10,9 +10,12 @@ import re
 from collections.abc import Sequence
 from itertools import pairwise
 from statistics import median
+from typing import cast
 
+from peermean.errors import InvalidInputError
 from peermean.files.cells import Cell, Record, quote_cells
 from peermean.files.findings import MAX_REPORTED_ERRORS, Findings
+from peermean.files.lanes import LaneMatcher
 from peermean.files.numbers import is_number
 from peermean.files.tables import Table
 
@@ -20,6 +23,7 @@ _SPLIT_THOUSANDS = re.compile(r"\D{0,4}[1-9][0-9]{0,2},[0-9]{3}(?:\.[0-9]+)?\D{0
 _SPLIT_DECIMALS = re.compile(r"\D{0,4}[0-9][0-9. \u00a0]*,[0-9]{1,2}\D{0,4}")
 _QUANTITY_COLUMN = re.compile(r"\b(?:volume|loads|shipments|count|qty|quantity|miles|km|distance|weight)\b")
 _NON_NUMERIC = re.compile(r"[^0-9.]|\.(?![0-9])|(?<![0-9])\.")
+_LINE_BREAK = re.compile(r"\r\n?|\n")
 _MAX_SAMPLE_SIZE = 1000
 NOTE_COLUMN = re.compile(r"notes?|comments?|remarks?")
 _TEXT_COLUMN = re.compile(rf"|{NOTE_COLUMN.pattern}|description|customer|currency")
@@ -29,6 +33,30 @@ def describe_misaligned_row(row_number: int, cells: Sequence[Cell], width: int) 
     hint = "; quote values that contain the delimiter" if len(cells) > width else ""
     fields = quote_cells(cells[:10])
     return f"row {row_number}: the header has {width} fields, this row {len(cells)} ({fields}){hint}"
+
+
+def check_quoting(
+    table: Table, row_number: int, cells: Sequence[Cell], lanes: LaneMatcher | None = None
+) -> None:
+    """Raise InvalidInputError if two stray quotes may have enclosed other rows in one field of `cells`."""
+    if table.delimiter is None:
+        return
+    text = table.delimiter.join(cast(Sequence[str], cells))
+    if "\n" not in text and "\r" not in text:
+        return
+    lines = [line.split(table.delimiter) for line in _LINE_BREAK.split(text)]
+    amount_count = sum(len(line) > max(table.indexes) and is_number(line[table.indexes[0]]) for line in lines)
+    enclosed_fields = [
+        line.split(table.delimiter)
+        for cell in map(str, cells)
+        if _LINE_BREAK.search(cell) and cell.count(table.delimiter) >= max(table.indexes)
+        for line in _LINE_BREAK.split(cell)
+    ]
+    if amount_count > 1 or (lanes and any(map(lanes.find_lanes, enclosed_fields))):
+        raise InvalidInputError(
+            f"row {row_number}: a quoted field spans {len(lines)} lines that look like rows; remove the "
+            "stray quotes or the line breaks, or save the file as xlsx"
+        )
 
 
 class AlignmentChecker:

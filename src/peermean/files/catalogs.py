@@ -2,13 +2,17 @@
 
 import contextlib
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from peermean.errors import InvalidInputError, LimitExceededError
-from peermean.files.cells import Cell, quote_cell, quote_cells
-from peermean.files.numbers import NumberFormatError, NumberParser
+from peermean.files.alignment import check_quoting
+from peermean.files.cells import Cell, Grid, quote_cell, quote_cells
+from peermean.files.currency_columns import CurrencyColumns
+from peermean.files.grids import open_grids
+from peermean.files.numbers import NumberFormatError, NumberParser, has_currency, is_number
 from peermean.files.options import ReadOptions
-from peermean.files.tables import Table, TableNotFoundError, normalize_column_name, open_table
+from peermean.files.tables import Table, TableNotFoundError, find_tables, normalize_column_name
+from peermean.files.totals import find_total_label
 from peermean.statistics.catalog import DISTANCE_ATTRIBUTES, LaneSpec
 from peermean.statistics.validation import MAX_LANE_COUNT
 
@@ -17,13 +21,19 @@ DEFAULT_ATTRIBUTES = (*DISTANCE_ATTRIBUTES, "equipment")
 
 _RANGE_COLUMNS = (("min", "max"), ("minimum", "maximum"))
 _LANE_COLUMNS = (("lane",), ("origin", "destination"))
+_AMOUNT_TEXT = re.compile(r"[$€£]|[0-9][.,][0-9]{2}")
+_LENGTH = re.compile(r"[0-9]{2} ?ft\.?", re.I)  # `Ft` is also the sign of the forint.
 
 
 def read_catalog(data: bytes, attribute_names: Sequence[str] | None, options: ReadOptions) -> list[LaneSpec]:
     """Return the lanes of a CSV or xlsx file. None selects the `DEFAULT_ATTRIBUTES` that it has."""
-    table = _open_catalog(data, options)
+    grids = open_grids(data, options)
+    table = _find_catalog(grids, options)
+    _check_unread_rows(table, grids)
     rows = _read_rows(table)
     attribute_indexes = _find_attributes(table, attribute_names)
+    if attribute_names is None:
+        _check_default_attributes(table, attribute_indexes, rows)
     minimum_index, maximum_index, *name_indexes = table.indexes
     price_indexes = [index for index, name in enumerate(table.names) if name == "default price"]
     if len(price_indexes) > 1:
@@ -34,7 +44,14 @@ def read_catalog(data: bytes, attribute_names: Sequence[str] | None, options: Re
         cells = (row[index] for row in rows.values() for index in number_indexes)
         return NumberParser(cells, options.decimal_separator)
 
+    _check_hidden_cells(table, [*number_indexes, *name_indexes], rows)
     parser = create_parser()
+    currencies = CurrencyColumns(table, [minimum_index, maximum_index, *price_indexes])
+
+    def parse_amount(row_number: int, column: str, index: int) -> float:
+        cells = rows[row_number]
+        return _parse_number(parser, row_number, column, cells[index], currencies.get_currency(cells, index))
+
     columns = {
         name: _read_attribute(name, rows, index, create_parser()) for name, index in attribute_indexes.items()
     }
@@ -43,33 +60,83 @@ def read_catalog(data: bytes, attribute_names: Sequence[str] | None, options: Re
         parts = [str(cells[index]) for index in name_indexes]
         if not all(parts):
             raise InvalidInputError(f"row {row_number}: {table.columns[2 + parts.index('')]} is empty")
-        minimum = _parse_number(parser, row_number, table.columns[0], cells[minimum_index])
-        maximum = _parse_number(parser, row_number, table.columns[1], cells[maximum_index])
+        if label := find_total_label(parts):
+            raise InvalidInputError(
+                f"row {row_number}: {label!r} may be a total; remove the row, or announce a JSON document"
+            )
+        minimum = parse_amount(row_number, table.columns[0], minimum_index)
+        maximum = parse_amount(row_number, table.columns[1], maximum_index)
         attributes = {name: values[row_number] for name, values in columns.items() if row_number in values}
         prices = [
-            _parse_number(parser, row_number, "default_price", cells[index])
-            for index in price_indexes
-            if cells[index] != ""
+            parse_amount(row_number, "default_price", index) for index in price_indexes if cells[index] != ""
         ]
         lanes.append(LaneSpec(options.lane_separator.join(parts), minimum, maximum, attributes, *prices))
     return lanes
 
 
-def _open_catalog(data: bytes, options: ReadOptions) -> Table:
+def _find_catalog(grids: Sequence[Grid], options: ReadOptions) -> Table:
+    column_lists = [(*bounds, *names) for names in _LANE_COLUMNS for bounds in _RANGE_COLUMNS]
     try:
-        return open_table(
-            data, [(*bounds, *names) for names in _LANE_COLUMNS for bounds in _RANGE_COLUMNS], options
-        )
+        [table] = find_tables(grids, column_lists, options)
     except TableNotFoundError:
         raise InvalidInputError(
             "no header row has the columns 'lane' (or 'origin' and 'destination'), 'min' and 'max'"
         ) from None
+    return table
+
+
+def _check_unread_rows(table: Table, grids: Sequence[Grid]) -> None:
+    """Raise InvalidInputError if a row above the header or on another worksheet may be a lane."""
+
+    def has_range(cells: Sequence[Cell]) -> bool:
+        return sum(map(is_number, cells)) >= 2 and sum(map(bool, cells)) >= 3
+
+    for row_number, cells in table.read_title_rows():
+        if has_range(cells):
+            raise InvalidInputError(
+                f"row {row_number} ({quote_cells(cells[:10])}) may be a lane, but is above the header in "
+                f"row {table.header.row_number}; move it below the header, or remove it"
+            )
+    for grid in grids:
+        for row_number, cells in grid.read_rows() if grid.title != table.grid.title else ():
+            if has_range(cells):
+                raise InvalidInputError(
+                    f"sheet {grid.title!r} may have a lane in row {row_number}; move all lanes to sheet "
+                    f"{table.grid.title!r}, or set sheet to read only that one"
+                )
+
+
+def _check_hidden_cells(table: Table, column_indexes: Sequence[int], row_numbers: Iterable[int]) -> None:
+    hidden = table.grid.find_hidden_cells()
+    names = [f"column {table.names[index]!r}" for index in column_indexes if index in hidden.column_indexes]
+    names += [f"row {row_number}" for row_number in row_numbers if row_number in hidden.row_numbers]
+    if names:
+        raise InvalidInputError(f"{', '.join(names[:5])}: hidden in the worksheet; unhide or remove it")
+
+
+def _check_default_attributes(table: Table, indexes: dict[str, int], rows: dict[int, list[Cell]]) -> None:
+    """Raise InvalidInputError if a column that the organizer did not request may hold its own costs."""
+    for name, index in indexes.items():
+        cells = (row[index] for row in rows.values())
+        is_amount = has_currency if name in DISTANCE_ATTRIBUTES else _is_equipment_cost
+        if table.has_group_name(index) or any(map(is_amount, cells)):
+            raise InvalidInputError(
+                f"column {name!r} has amounts or a further name above it, so it may hold your own costs; "
+                "set attributes to the columns that all members may see, or rename the column"
+            )
+
+
+def _is_equipment_cost(cell: Cell) -> bool:
+    return bool(_AMOUNT_TEXT.search(str(cell))) or (is_number(cell) and not _LENGTH.fullmatch(str(cell)))
 
 
 def _read_rows(table: Table) -> dict[int, list[Cell]]:
     """Return the non-empty rows by row number, each with one cell per header cell."""
     rows, width = {}, len(table.names)
-    for row_number, row in table.read_rows():
+    for row_number, row in table.grid.read_rows():
+        check_quoting(table, row_number, row)
+        if row_number <= table.header.row_number:
+            continue
         cells = [cell.strip() if isinstance(cell, str) else cell for cell in row]
         if table.delimiter is not None and len(cells) != width and any(cells):
             raise InvalidInputError(
@@ -115,8 +182,10 @@ def _read_attribute(
     return {row_number: str(cell) for row_number, cell in cells.items()}
 
 
-def _parse_number(parser: NumberParser, row_number: int, column: str, cell: Cell) -> float:
+def _parse_number(
+    parser: NumberParser, row_number: int, column: str, cell: Cell, currency: str = ""
+) -> float:
     try:
-        return float(parser.parse_cell(cell))
+        return float(parser.parse_cell(cell, currency))
     except NumberFormatError as error:
         raise InvalidInputError(f"row {row_number}: {column} {quote_cell(cell)} {error}") from error

@@ -69,12 +69,25 @@ class Grid:
     delimiter: str | None = None
 
 
+class ChargeMarks(msgspec.Struct, frozen=True, gc=False):
+    """What a row's other cells, and the names of the cost columns, state about its amount.
+
+    `unit` is a key of `charges.UNIT_PATTERNS`, or `conflicting`. `has_unit_cell` is set if the row itself
+    states it. `surcharge_words` has the cells such as `fuel`.
+    """
+
+    unit: str | None = None
+    has_unit_cell: bool = False
+    is_credit: bool = False
+    surcharge_words: frozenset[str] = frozenset()
+
+
 class Record(msgspec.Struct, gc=False):
     """A row's `cost` and its `quantity`, which is the volume or a curve's price.
 
     `cost_decimals` and `quantity_decimals` are the decimals that a worksheet displays: 0 for a formula, whose
     result may be rounded to any precision, and None for text. `empty_cell_count` and `label` mark totals.
-    `sheet` is set if several worksheets are read. `charge_type` is a key of `charges.CHARGE_PATTERNS`.
+    `sheet` is set if several worksheets are read. `cost_parts` has the non-zero terms of several cost columns.
     """
 
     row_number: int
@@ -85,12 +98,13 @@ class Record(msgspec.Struct, gc=False):
     empty_cell_count: int
     label: str | None
     sheet: str | None
-    charge_type: str | None
+    marks: ChargeMarks
     load_id: str
     distance: Decimal | None
     is_hidden: bool
     charge_label: str
     """The text in a column such as `Charge code`, or empty."""
+    cost_parts: tuple[Decimal, ...]
 
 
 def format_row_number(row_number: int, sheet: str | None) -> str:

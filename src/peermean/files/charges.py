@@ -1,10 +1,9 @@
 """Recognizes rows whose amount is not the cost of a whole load, and adds up the rows of one load.
 
-A word such as `Detention` may also be a remark on a whole load. So it rejects a file only if most rows of its
-charge type are less than half of their lane's other rows.
+A word such as `Detention` may also be a remark on a whole load. So it rejects a file only if a quarter of the
+rows with that word are less than half of their lane's other rows.
 """
 
-import re
 from collections import defaultdict
 from collections.abc import Sequence
 from decimal import Decimal
@@ -12,114 +11,18 @@ from statistics import median_high
 
 from msgspec.structs import replace
 
-from peermean.errors import InvalidInputError
-from peermean.files.cells import Cell, Record, quote_cells
-from peermean.files.cost_tables import CostTable
+from peermean.files.cells import Record
 from peermean.files.findings import Findings
-from peermean.files.numbers import NumberFormatError, NumberParser
 from peermean.files.options import ReadOptions
 from peermean.statistics.spec import SessionSpec
 
-_PER = r"(?:(?:[$€£]|usd|cad|eur|rate|cost|price|fuel|fsc|linehaul)? ?/ ?|(?:[^\n ]{1,20} )?per[ _-]?)"
-CHARGE_PATTERNS = {
-    "rate_per_mile": rf"{_PER}(?:loaded )?mi(?:le)?|[rc]pm|mileage",
-    "rate_per_kilometer": rf"{_PER}(?:km|kilomet(?:er|re))",
-    "rate_per_unit": rf"{_PER}(?:cwt|lb|kg|ton|tonne|pallet|hour|hr)|cwt|hourly",
-    "flat_rate": rf"flat(?: rate)?|{_PER}(?:load|trip)",
-    "credit_note": r"credit[ _-]?(?:note|memo)|refund|reversal|gutschrift",
-    "partial_charge": r"(?:fuel|fsc|detention|lumper|tolls?|accessorials?|layover|stop[ -]?off|tarp)"
-    r"(?:[ _](?:surcharge|charge|fee))?|surcharge|credit|rebate|discount|adjustment|tax|vat",
-}
 PARTIAL_COST_HINT = (
     "set load_column to add up the rows of each load, filter such rows out, or set outliers to keep if each "
     "is a whole load"
 )
 
 _MIN_MINOR_COUNT, _MIN_MINOR_SHARE = 2, 0.8
-_ANY_CHARGE = "|".join(f"(?P<{name}>{pattern})" for name, pattern in CHARGE_PATTERNS.items())
-_CHARGE_CELL = re.compile(rf"\n(?![0-9\n])(?:{_ANY_CHARGE})(?=\n)")
-_DISTANCE_COLUMNS = {
-    "rate_per_mile": re.compile(r"(?:\w+ )?\(?(?:miles|mileage|mi)\)?|distance"),
-    "rate_per_kilometer": re.compile(r"(?:\w+ )?\(?(?:km|kilomet(?:er|re)s)\)?|distance"),
-}
-_LOAD_COLUMN = re.compile(r"(?:load|shipment|order|trip|pro|bol) ?(?:id|no\.?|nbr|num|number|#)?")
-_LABEL_COLUMN = re.compile(
-    r"(?:charge|cost|fee|line|item|accessorial)[ _]?(?:type|code|name|category|item|desc|description)"
-    r"|charge|fee|item|accessorial|description|type|kostenart"
-)
-_PERCENTAGE_COLUMN = re.compile(r"%|\b(?:pct|percent|percentage)\b")
-
-
-def is_unit_rate(charge_type: str | None) -> bool:
-    return charge_type is not None and charge_type.startswith("rate_per_")
-
-
-def describe_charge(record: Record) -> str:
-    return f"{record.cost:f} is marked as a {str(record.charge_type).replace('_', ' ')}"
-
-
-class ChargeColumns:
-    """Reads what a row's other columns, and the names of the cost columns, state about its amount."""
-
-    def __init__(self, source: CostTable, options: ReadOptions) -> None:
-        table = source.table
-        used_indexes = {*source.value_indexes, *source.lane_indexes}
-        self._indexes = [index for index in range(len(table.names)) if index not in used_indexes]
-
-        def find_columns(column: str | None, pattern: re.Pattern[str]) -> list[int]:
-            if column:
-                return [table.get_index(column)]
-            return [index for index in self._indexes if pattern.fullmatch(table.names[index])]
-
-        self.load_index = next(iter(find_columns(options.load_column, _LOAD_COLUMN)), None)
-        self._label_indexes = find_columns(None, _LABEL_COLUMN)
-        self._distance_indexes: dict[str | None, list[int]] = {
-            name: find_columns(options.distance_column, pattern)
-            for name, pattern in _DISTANCE_COLUMNS.items()
-        }
-        if options.distance_column:
-            self._distance_indexes[None] = self._distance_indexes["partial_charge"] = [
-                table.get_index(options.distance_column)
-            ]
-        names = [table.names[index] for index in source.cost_indexes]
-        self._column_type, *other_types = set(map(_find_unit, names))
-        if other_types or (len(names) > 1 and any(map(_PERCENTAGE_COLUMN.search, names))):
-            raise InvalidInputError(
-                f"columns {quote_cells(names)} have different units, so they cannot be added up"
-            )
-        if len(names) > 1 and not self._column_type and not options.distance_column:
-            self._distance_indexes.clear()  # A row's rate type may apply to only one of the cost columns.
-
-    def find_charge_type(self, texts: Sequence[str]) -> str | None:
-        if not self._indexes:
-            return self._column_type
-        text = "\n".join([texts[index] for index in self._indexes]).lower()
-        types = [match.lastgroup for match in _CHARGE_CELL.finditer(f"\n{text}\n")]
-        if not types or (self._column_type and types == ["partial_charge"]):
-            return self._column_type
-        return next((name for name in types if name != "flat_rate"), "flat_rate")
-
-    def get_charge_label(self, texts: Sequence[str]) -> str:
-        return texts[self._label_indexes[0]] if self._label_indexes else ""
-
-    def parse_distance(
-        self, cells: Sequence[Cell], charge_type: str | None, parser: NumberParser
-    ) -> Decimal | None:
-        """Return None unless exactly one column has the unit of `charge_type`, and a positive number."""
-        indexes = self._distance_indexes.get(charge_type, ())
-        try:
-            return (
-                max(parser.parse_cell(cells[indexes[0]]), Decimal(0)) or None if len(indexes) == 1 else None
-            )
-        except NumberFormatError:
-            return None
-
-
-def _find_unit(column_name: str) -> str | None:
-    for name in filter(is_unit_rate, CHARGE_PATTERNS):
-        if re.search(rf"(?:(?<![a-z])|(?=/))(?!mileage)(?:{CHARGE_PATTERNS[name]})\b", column_name[:200]):
-            return name
-    return None
+_MIN_SURCHARGE_SHARE = 0.25
 
 
 def combine_charges(
@@ -162,26 +65,48 @@ def _sum_load(records: list[Record], lane: str, findings: Findings) -> Record | 
 
 def _find_partial_costs(lanes: dict[int, list[Record]], adds_loads: bool) -> list[tuple[int, Record, str]]:
     """Return the lane index, the record and the problem of each record that must not count as it is."""
+    problem = "is marked as a credit note, but is positive; negate it, or filter such rows out"
+    problems = [
+        (index, record, f"{record.cost:f} {problem}")
+        for index, records in lanes.items()
+        for record in records
+        if record.marks.is_credit and record.cost > 0
+    ]
+    if problems or adds_loads:
+        return problems
+    return _find_surcharges(lanes, PARTIAL_COST_HINT) or _find_split_loads(lanes) or _find_minor_labels(lanes)
+
+
+def _find_surcharges(lanes: dict[int, list[Record]], hint: str) -> list[tuple[int, Record, str]]:
+    """Compare the records of each set of surcharge words with those of their lane, or else of the file."""
+    file_costs = _compute_typical_costs([record for records in lanes.values() for record in records])
+    comparisons: dict[frozenset[str], list[tuple[int, Record, bool]]] = defaultdict(list)
+    for index, records in lanes.items() if any(file_costs) else ():
+        lane_costs = _compute_typical_costs(records)
+        typical_costs = lane_costs if len(lane_costs) > 1 else file_costs
+        for record in records:
+            if words := record.marks.surcharge_words:
+                # A word such as `TAX` may be on the whole loads as well.
+                costs = [cost for other, cost in typical_costs.items() if other < words]
+                is_small = 2 * record.cost < max(costs or typical_costs.values())
+                comparisons[words].append((index, record, is_small and len(typical_costs) > 1))
     problems = []
-    comparisons: dict[str, list[tuple[int, Record, bool]]] = defaultdict(list)
-    for index, records in lanes.items():
-        marked = [record for record in records if record.charge_type not in (None, "flat_rate")]
-        costs = [record.cost for record in records if record.charge_type in (None, "flat_rate")]
-        typical_cost = median_high(costs) if marked and costs else None
-        for record in marked:
-            if record.charge_type == "credit_note" and record.cost > 0:
-                problem = f"{describe_charge(record)}, but is positive; negate it, or filter such rows out"
-                problems.append((index, record, problem))
-            elif typical_cost is not None and not adds_loads:
-                comparisons[str(record.charge_type)].append((index, record, 2 * record.cost < typical_cost))
     for items in comparisons.values():
         small_items = [(index, record) for index, record, is_small in items if is_small]
-        if 2 * len(small_items) > len(items):
+        if len(small_items) >= _MIN_SURCHARGE_SHARE * len(items):
             problems += [
-                (index, record, f"{describe_charge(record)}; {PARTIAL_COST_HINT}")
+                (index, record, f"{record.cost:f} is marked as a partial charge; {hint}")
                 for index, record in small_items
             ]
-    return problems if problems or adds_loads else _find_split_loads(lanes) or _find_minor_labels(lanes)
+    return problems
+
+
+def _compute_typical_costs(records: Sequence[Record]) -> dict[frozenset[str], Decimal]:
+    """Return the median cost for each set of surcharge words."""
+    costs: dict[frozenset[str], list[Decimal]] = defaultdict(list)
+    for record in records:
+        costs[record.marks.surcharge_words].append(record.cost)
+    return {words: median_high(values) for words, values in costs.items()}
 
 
 def _find_minor_labels(lanes: dict[int, list[Record]]) -> list[tuple[int, Record, str]]:

@@ -1,23 +1,19 @@
 """Opens the tables of a member's file, and assigns their columns to costs, quantities and lanes."""
 
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from itertools import islice
 
 from peermean.errors import InvalidInputError
-from peermean.files.cells import Cell, Grid, normalize_column_name
+from peermean.files.cells import Cell, Grid
 from peermean.files.filters import list_filter_columns
 from peermean.files.grids import TableNotFoundError, open_grids
 from peermean.files.lanes import LaneMatcher
-from peermean.files.matrices import COST_WORD, unpivot_matrix
-from peermean.files.numbers import is_number
+from peermean.files.matrices import unpivot_matrix
 from peermean.files.options import ReadOptions
 from peermean.files.tables import Table, find_tables
 from peermean.statistics.spec import SessionSpec
 
 PRICE_COLUMN = "price"
-
-_MAX_SCANNED_ROW_COUNT = 200
 
 
 class CostTable:
@@ -54,32 +50,6 @@ class CostFile:
     @property
     def column_names(self) -> list[str]:
         return self.tables[0].table.names
-
-    def check_unread_worksheets(self, named_lanes: Container[int]) -> None:
-        """Raise InvalidInputError if a worksheet may continue the table, whose rows have `named_lanes`."""
-        for grid in self.unread_worksheets:
-            if row_number := self._find_unread_cost(grid, named_lanes):
-                raise InvalidInputError(
-                    f"sheet {grid.title!r} has a lane and an amount in row {row_number}, but not the header "
-                    f"of sheet {self.tables[0].table.grid.title!r}; set sheet, once for each one to read"
-                )
-
-    def _find_unread_cost(self, grid: Grid, named_lanes: Container[int]) -> int | None:
-        """A list of other data by lane is no continuation, nor is a summary of the costs of `named_lanes`."""
-        source = self.tables[0]
-        has_lane_column = has_cost_column = False
-        for row_number, row in islice(grid.scan_rows(), _MAX_SCANNED_ROW_COUNT):
-            cells = [cell for cell in row[:100] if cell != ""]
-            lane_index, has_number = source.lanes.search_row(cells), any(map(is_number, cells))
-            if lane_index is None and not has_number and len(cells) > 1:
-                names = [normalize_column_name(str(cell)) for cell in cells]
-                has_lane_column = normalize_column_name(source.lane_columns[0]) in names
-                has_cost_column = any(map(COST_WORD.search, names[not has_lane_column :]))
-            elif lane_index is not None and has_number:
-                is_explained = lane_index in named_lanes if has_cost_column else has_lane_column
-                if not is_explained:
-                    return row_number
-        return None
 
 
 def open_cost_file(data: bytes, spec: SessionSpec, options: ReadOptions) -> CostFile:

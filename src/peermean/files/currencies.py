@@ -18,7 +18,7 @@ _SIGN_TABLE = """
     GTQ q; BOB bs; EGP e£; AED د.إ; SAR ر.س ﷼; MAD dh; XOF cfa; XAF fcfa
 """  # noqa: RUF001
 _SIGN_ENTRIES = [entry.split() for entry in _SIGN_TABLE.split(";")]
-_SHARED_SIGNS = frozenset({"$", "£", "¥", "￥", "kr", "fr", "rs", "cfa", "dh", "lei"})
+SHARED_SIGNS = frozenset({"$", "£", "¥", "￥", "kr", "fr", "rs", "cfa", "dh", "lei"})
 """Signs of several currencies. Each stands for its code in the table, unless its row states another."""
 _CODES = {code.casefold(): code for code in _ISO_4217_CODES.split()} | {
     sign: code for code, *signs in _SIGN_ENTRIES for sign in signs
@@ -49,9 +49,11 @@ class CurrencyChecker:
         if not mark:
             return
         code = find_currency_code(mark) or mark.upper()
-        is_specific = cell_mark and cell_mark.casefold().removesuffix(".") not in _SHARED_SIGNS
+        is_specific = cell_mark and cell_mark.casefold().removesuffix(".") not in SHARED_SIGNS
         if cell_mark and is_specific and (find_currency_code(cell_mark) or cell_mark.upper()) != code:
-            raise CurrencyError(f"has currency {cell_mark}, but its currency column has {column_mark[:20]}")
+            raise CurrencyError(
+                f"has currency {cell_mark}, but its header or currency column has {column_mark[:20]}"
+            )
         if not self._first_code:
             self._first_mark, self._first_code = mark, code
         elif code != self._first_code:

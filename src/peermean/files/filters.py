@@ -73,7 +73,18 @@ def _select_date_range(options: ReadOptions, period: str) -> tuple[date, date]:
     has_range = bool(options.date_from or options.date_to)
     if has_range and not options.date_column:
         raise InvalidInputError("date_from and date_to need date_column")
-    date_range = parse_period(period) if options.date_column and not has_range else options.date_range
-    if date_range is None:
-        raise InvalidInputError(f"period {period!r} is not a calendar period; set date_from and date_to")
-    return date_range
+    if not options.date_column or (options.date_from and options.date_to):
+        return options.date_range
+    period_range = parse_period(period)
+    if period_range is None:
+        if not has_range:
+            raise InvalidInputError(f"period {period!r} is not a calendar period; set date_from and date_to")
+        return options.date_range
+    first_date = options.date_range[0] if options.date_from else period_range[0]
+    last_date = options.date_range[1] if options.date_to else period_range[1]
+    if first_date > last_date:
+        raise InvalidInputError(
+            f"the date range from {first_date} to {last_date} is empty, because one end defaults to that of "
+            f"period {period!r}; set both date_from and date_to"
+        )
+    return first_date, last_date

@@ -46,6 +46,21 @@ class Header:
             )
         return indexes or [index for index, cell in self._dates if is_same_date(cell, name)]
 
+    def has_ambiguous_group(self, index: int, requested_indexes: Sequence[int]) -> bool:
+        """Whether the groups' names may be centered, so that column `index` belongs to the next group.
+
+        The sign is an earlier column of the same name that has no group, or that of a column like the lane.
+        """
+        groups, names = self._row_names[0], self._row_names[-1]
+        if len(self.rows) == 1 or not index or not groups[index] or groups[index] != groups[index - 1]:
+            return False
+        other_groups = {
+            groups[other] for other in requested_indexes if not names[other] or names.count(names[other]) == 1
+        }
+        return any(
+            names[other] == names[index] and groups[other] in {"", *other_groups} for other in range(index)
+        )
+
     @cached_property
     def _dates(self) -> list[tuple[int, DateText]]:
         return [(index, cell) for index, cell in enumerate(self.rows[-1]) if isinstance(cell, DateText)]
@@ -110,9 +125,12 @@ def _match_pair(
 
 
 def _subdivides_columns(pair: HeaderMatch, upper: HeaderMatch) -> bool:
-    """Whether the row below a complete header splits its first column, or completes a preferred list."""
-    groups, index = pair.header.rows[0], upper.header.find_column(upper.columns[0])[0]
-    return pair.columns != upper.columns or groups[index] in groups[index + 1 : index + 2]
+    """Whether the row below a complete header splits a requested column, or completes a preferred list."""
+    groups = pair.header.rows[0]
+    indexes = [upper.header.find_column(column)[0] for column in upper.columns]
+    return pair.columns != upper.columns or any(
+        groups[index] in groups[index + 1 : index + 2] for index in indexes
+    )
 
 
 def _format_name(cell: Cell) -> str:

@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Sequence
-from functools import cached_property
+from functools import cached_property, lru_cache
 
 from peermean.files.cells import Cell
 from peermean.files.export import TEXT_PREFIX
@@ -13,6 +13,14 @@ from peermean.statistics.spec import SessionSpec
 
 _PART_SEPARATOR = ", "  # Between a city and its state.
 _ANY_DELIMITER = re.compile(f"[{DELIMITERS}]")
+_WORD = re.compile(r"[^\W_]+")
+
+
+@lru_cache(maxsize=4096)
+def _split_words(text: str, separator: str) -> tuple[str, ...]:
+    """Return the words of a name or its part, without those that only separate an origin and destination."""
+    separators = {"to", *_WORD.findall(separator.casefold())}
+    return tuple(word for word in _WORD.findall(normalize_name(text)) if word not in separators)
 
 
 class LaneMatcher:
@@ -37,19 +45,40 @@ class LaneMatcher:
         return self._normalized_indexes.get(normalize_name(name)) if index is None else index
 
     def has_misplaced_lane(self, cells: Sequence[Cell]) -> bool:
-        return self.search_row(cells) is not None
-
-    def search_row(self, cells: Sequence[Cell]) -> int | None:
-        """Return the catalog index of a lane in any adjacent columns, or in one cell with an amount."""
+        """Whether a catalog lane is in any adjacent columns, or in one cell with an amount."""
         texts = [
             text for cell in cells[:100] for text in _ANY_DELIMITER.split(str(cell)[:500]) if text.strip()
         ]
         if len(texts) == 1 and is_number((words := texts[0].rpartition(" "))[2]):
-            return self.find_lane(words[0])
+            return self.find_lane(words[0]) is not None
         count = sum(self._part_counts)
         windows = (texts[start : start + count] for start in range(len(texts) - count + 1))
-        indexes = (self.find_lane(self.join_name(window)) for window in windows)
-        return next((index for index in indexes if index is not None), None)
+        return any(self.find_lane(self.join_name(window)) is not None for window in windows)
+
+    def find_lanes(self, cells: Sequence[Cell]) -> set[int]:
+        """Return the catalog indexes of all lanes whose names consist of any of `cells`, in any order."""
+        parts = {_split_words(str(cell)[:500], self._separator) for cell in cells} - {()}
+        indexes: set[int] = set()
+        prefixes: set[tuple[str, ...]] = {()}
+        while prefixes:
+            prefixes = {prefix + part for prefix in prefixes for part in parts} & self._prefixes.keys()
+            indexes.update(index for prefix in prefixes for index in self._prefixes[prefix])
+        return indexes
+
+    def is_name_part(self, cell: Cell, lane_index: int) -> bool:
+        words = _split_words(self._spec.lane_names[lane_index], self._separator)
+        return set(_split_words(str(cell), self._separator)) <= set(words)
+
+    @cached_property
+    def _prefixes(self) -> dict[tuple[str, ...], list[int]]:
+        """Maps the leading words of every lane's name to the lanes that have no further word."""
+        prefixes: dict[tuple[str, ...], list[int]] = {}
+        for index, name in enumerate(self._spec.lane_names):
+            words = _split_words(name, self._separator)
+            for length in range(1, len(words)):
+                prefixes.setdefault(words[:length], [])
+            prefixes.setdefault(words, []).append(index)
+        return prefixes
 
     @cached_property
     def _normalized_indexes(self) -> dict[str, int | None]:

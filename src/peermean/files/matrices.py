@@ -4,7 +4,7 @@ import math
 import re
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from itertools import islice, pairwise
+from itertools import islice, pairwise, takewhile
 
 from peermean.errors import InvalidInputError
 from peermean.files.alignment import NOTE_COLUMN, describe_misaligned_row
@@ -15,9 +15,10 @@ from peermean.files.numbers import is_number, is_placeholder
 from peermean.statistics.catalog import DISTANCE_ATTRIBUTES, Catalog
 
 COST_WORD = re.compile(r"cost|rate|price|amount|charge|total|line ?haul")
+OTHER_QUANTITY = re.compile(r"\b(?:miles?|mileage|km|distances?|transit|volumes?|rpm|cwt)\b", re.I)
 
-_ROW_AXIS = re.compile(r"(?P<origin>origins?|orig|from|o)\b|(?:destinations?|dest|to)\b")
-_OTHER_QUANTITY = re.compile(r"\b(?:miles?|mileage|km|distances?|transit|volumes?|rpm|cwt)\b", re.I)
+_AXIS = re.compile(r"\b(?:(?P<origin>origins?|orig|from|o)|destinations?|dest|to|d)\b")
+_RIGHT_ARROW = re.compile("[>\u2192\u21d2\u25b6\u25ba\u2794\u27a1\u27f6]")
 _MAX_SCANNED_COLUMN_COUNT = 50
 _MAX_SCANNED_CELL_COUNT = 5000
 _MIN_SYMMETRIC_CELL_COUNT = 6
@@ -35,8 +36,12 @@ class _Matrix:
     has_origin_rows: bool
 
     def read_rows(self) -> Iterator[Row]:
+        yield from takewhile(lambda row: row[0] < self.header_row_number, self.grid.read_rows())
         ends = ["origin", "destination"] if self.has_origin_rows else ["destination", "origin"]
         yield self.header_row_number, [*ends, "cost"]
+        yield from self.read_cost_rows()
+
+    def read_cost_rows(self) -> Iterator[Row]:
         indexes = _list_cost_indexes(self.names, self.label_index)
         for row_number, cells, texts in self._read_data_rows(indexes):
             label = texts[self.label_index]
@@ -101,17 +106,25 @@ def unpivot_matrix(grid: Grid, lanes: LaneMatcher, catalog: Catalog) -> Grid | N
             *(text for _, texts in rows[:index] for text in texts),
             names[label_index],
         ]
-        if quantity := _OTHER_QUANTITY.search(" ".join(titles)):
+        if quantity := OTHER_QUANTITY.search(" ".join(titles)):
             raise InvalidInputError(
                 f"row {row_number}: the matrix has {quantity[0]!r} in its title or sheet name, so it may not "
                 "hold costs; remove that word, or set sheet"
             )
-        if axis := _ROW_AXIS.match(normalize_column_name(names[label_index])):
-            orientations = {bool(axis["origin"])}
+        next_label = "".join(next_texts[label_index : label_index + 1])
+        has_heading = not any(next_texts[label_index + 1 :] + next_texts[:label_index]) and not any(
+            lanes.find_lanes([next_label, name]) for name in columns
+        )
+        # Below a heading, as in a pandas pivot table, the corner may name the columns.
+        row_axis = next_label if has_heading else names[label_index]
+        side_texts = [text for _, texts in rows[index:] for text in texts[:label_index]]
+        has_side_axis = any(_AXIS.fullmatch(normalize_column_name(text)) for text in side_texts)
+        if not has_side_axis and (has_origin_rows := _parse_row_axis(row_axis)) is not None:
+            orientations = {has_origin_rows}
         if len(orientations) > 1:
             raise InvalidInputError(
                 f"row {row_number}: the rows of the matrix may be origins or destinations; write 'Origin' or "
-                "'Destination' above their names"
+                "'Destination', and nothing else, directly above their names"
             )
         matrix = _Matrix(grid, row_number, names, label_index, orientations.pop())
         if not COST_WORD.search(" ".join(titles).lower()) and (
@@ -125,9 +138,24 @@ def unpivot_matrix(grid: Grid, lanes: LaneMatcher, catalog: Catalog) -> Grid | N
     return None
 
 
+def _parse_row_axis(text: str) -> bool | None:
+    """Return whether the cell above the rows' names calls them origins, or None if it does not decide that.
+
+    Of two axes, the rows' one is first on the last line. People also write `To/From` above origins, so such a
+    cell only confirms the usual orientation.
+    """
+    lines = [normalize_column_name(line) for line in text.splitlines()]
+    axes = [[bool(match["origin"]) for match in _AXIS.finditer(line)] for line in lines]
+    if not any(map(_AXIS.match, lines)):
+        return None
+    if len({axis for line in axes for axis in line}) > 1:
+        return next(filter(None, reversed(axes)))[0] or None
+    return None if _RIGHT_ARROW.search(text) else next(filter(None, axes))[0]
+
+
 def _find_distance_evidence(matrix: _Matrix, lanes: LaneMatcher, catalog: Catalog) -> str | None:
     values: dict[tuple[str, ...], float] = {}
-    for _, (*labels, cell) in islice(matrix.read_rows(), 1, _MAX_SCANNED_CELL_COUNT):
+    for _, (*labels, cell) in islice(matrix.read_cost_rows(), _MAX_SCANNED_CELL_COUNT):
         has_currency = isinstance(cell, Number) and cell.format.currency
         if not has_currency and re.fullmatch(r"[0-9]{1,3}(,?[0-9]{3})?(\.[0-9])?", text := str(cell).strip()):
             values[tuple(map(str, labels[:: 1 if matrix.has_origin_rows else -1]))] = float(

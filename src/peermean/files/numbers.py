@@ -62,6 +62,10 @@ def is_number(cell: Cell) -> bool:
     return isinstance(cell, Number) or bool(_parse_readings(cell.strip())[0])
 
 
+def has_currency(cell: Cell) -> bool:
+    return bool(cell.format.currency if isinstance(cell, Number) else _parse_readings(cell.strip())[1])
+
+
 def is_placeholder(cell: Cell) -> bool:
     """Whether `cell` states that there is no amount, as `-`, `$-` and `N/A` do."""
     if isinstance(cell, Number):

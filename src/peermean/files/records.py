@@ -6,11 +6,11 @@ from decimal import Decimal
 from typing import cast
 
 from peermean.files import totals
-from peermean.files.alignment import AlignmentChecker, describe_misaligned_row
+from peermean.files.alignment import AlignmentChecker, check_quoting, describe_misaligned_row
 from peermean.files.cells import Cell, HiddenCells, Number, Record, quote_cell, quote_cells
-from peermean.files.charges import ChargeColumns
+from peermean.files.charge_columns import ChargeColumns
 from peermean.files.cost_tables import CostTable
-from peermean.files.currencies import COMMON_CODES
+from peermean.files.currency_columns import CurrencyColumns
 from peermean.files.dates import DateFormatError
 from peermean.files.filters import RowFilter
 from peermean.files.findings import Findings
@@ -18,9 +18,6 @@ from peermean.files.numbers import NumberFormatError, NumberParser, is_number, i
 from peermean.files.options import ReadOptions
 from peermean.statistics.spec import SessionSpec
 
-_CURRENCY_COLUMN = re.compile(
-    r"(?:.* )?(?:currency|curr?|ccy|währung|devise|moneda|waluta|valuta)(?: code| cd)?"
-)
 _NONZERO_DIGIT = re.compile("[1-9]")
 _NOTE = re.compile(
     r".*:$|(?:notes?|source|report|created|generated|printed|exported|page)(?::| [^-]*$)", re.I
@@ -62,7 +59,7 @@ class RecordReader:
             for index in range(len(table.names))
             if index not in table.indexes or index == self._charges.load_index
         ]
-        self._currency_index = self._find_currency_column()
+        self._currencies = CurrencyColumns(table, source.cost_indexes)
         self._other_header_error: str | None = None
         self._cost_sum = Decimal(0)
         self._unit_quantity = Decimal(1)
@@ -75,9 +72,10 @@ class RecordReader:
                     "or set hidden_cells to keep"
                 )
         counts = self._findings.counts
-        for row_number, cells in self._table.read_rows():
+        for row_number, cells in self._table.grid.read_rows():
+            check_quoting(self._table, row_number, cells, self._lanes)
             texts = [str(cell).strip() for cell in cells]
-            if any(texts):
+            if any(texts) and row_number > self._table.header.row_number:
                 counts["row_count" if self._read_row(row_number, cells, texts) else "filtered_row_count"] += 1
         self._alignment.report_suspects()
 
@@ -118,7 +116,7 @@ class RecordReader:
             self._findings.skip_row(row_number, row, "a hidden row")
         elif lane_index is not None and (not _has_no_amount(cost_cell) or self._has_surcharge(cells)):
             self._add_record(row_number, lane_index, cells, texts, label, len(row))
-        elif cost_cell == "" and (lane_index is not None or not self._lanes.has_misplaced_lane(cells)):
+        elif cost_cell == "" and (lane_index is not None or not self._has_unassigned_value(cells)):
             self._findings.counts["empty_row_count"] += 1
         elif is_placeholder(cost_cell):
             self._findings.skip_row(row_number, row, f"no {self._options.cost_name}")
@@ -214,10 +212,9 @@ class RecordReader:
     def _parse_values(self, row_number: int, lane_index: int, cells: Sequence[Cell]) -> list[Decimal] | None:
         """A cost column other than the first may be empty, as for a load without a surcharge."""
         values: list[Decimal] = []
-        currency = self._get_row_currency(cells)
         try:
             for index in self._source.value_indexes:
-                cell = cells[index]
+                cell, currency = cells[index], self._currencies.get_currency(cells, index)
                 if values and isinstance(cell, Number) and cell.is_merged_copy:
                     raise NumberFormatError("is in a merged cell; give each row its own value")
                 is_omitted = 0 < len(values) < len(self._cost_indexes) and _has_no_amount(cell)
@@ -229,6 +226,15 @@ class RecordReader:
             )
             return None
         return values
+
+    def _has_unassigned_value(self, cells: Sequence[Cell]) -> bool:
+        """Whether a row without a catalog lane and a first cost continues a load or the header."""
+        is_subheader = not self.named_lanes and not any(cells[index] for index in self._lane_indexes)
+        return (
+            self._has_surcharge(cells)
+            or (is_subheader and is_number(cells[self._source.value_indexes[-1]]))
+            or self._lanes.has_misplaced_lane(cells)
+        )
 
     def _has_surcharge(self, cells: Sequence[Cell]) -> bool:
         return any(_NONZERO_DIGIT.search(str(cells[index])) for index in self._cost_indexes[1:])
@@ -246,7 +252,7 @@ class RecordReader:
         if values is None:
             return
         quantity = values.pop() if len(values) > len(self._cost_indexes) else self._unit_quantity
-        charge_type = self._charges.find_charge_type(texts)
+        marks = self._charges.find_marks(texts)
         record = Record(
             row_number,
             sum(values[1:], values[0]),
@@ -256,30 +262,17 @@ class RecordReader:
             cells.count(""),
             label,
             self._findings.sheet,
-            charge_type,
+            marks,
             "" if self._charges.load_index is None else texts[self._charges.load_index],
-            self._charges.parse_distance(cells, charge_type, self._parser),
+            self._charges.parse_distance(cells, marks.unit, self._parser),
             row_number in self._hidden.row_numbers,
             self._charges.get_charge_label(texts),
+            tuple(filter(None, values)) if len(values) > 1 else (),
         )
         self._cost_sum += record.cost
         self._records.setdefault(lane_index, []).append(record)
         if self._table.delimiter == ",":
             self._alignment.check_record(record, cells, row_length, self._spec.lanes[lane_index].max)
-
-    def _find_currency_column(self) -> int | None:
-        """Of several currency columns, the nearest to the cost applies."""
-        names, cost_index = self._table.names, self._cost_indexes[0]
-        indexes = [index for index, name in enumerate(names) if _CURRENCY_COLUMN.fullmatch(name)]
-        return min(indexes, key=lambda index: abs(index - cost_index - 0.1), default=None)
-
-    def _get_row_currency(self, cells: Sequence[Cell]) -> str:
-        """Without a named currency column, a code right after the cost counts as the cost's currency."""
-        if self._currency_index is not None:
-            return str(cells[self._currency_index])
-        index = self._cost_indexes[0] + 1
-        is_code = index < len(cells) and cells[index] in COMMON_CODES and index not in self._table.indexes
-        return str(cells[index]) if is_code else ""
 
 
 def _has_no_amount(cell: Cell) -> bool:

@@ -23,6 +23,7 @@ from peermean.files.records import RecordReader
 from peermean.files.saved_options import SavedOptions, create_saved_options
 from peermean.files.totals import remove_subtotals
 from peermean.files.unit_rates import convert_unit_rates
+from peermean.files.unread_rows import check_rows_above_header, check_unread_worksheet
 from peermean.statistics.spec import SessionSpec, decode_encoded_spec
 from peermean.statistics.submission import Submission, validate_submission
 
@@ -129,9 +130,11 @@ def _read_records(
     readers = [RecordReader(table, spec, options, parser, findings, records) for table in file.tables]
     for source, reader in zip(file.tables, readers, strict=True):
         findings.sheet = source.table.grid.title if len(readers) > 1 else None
+        check_rows_above_header(source, findings)
         reader.read_rows()
     findings.sheet = None
-    file.check_unread_worksheets(readers[0].named_lanes)
+    for grid in file.unread_worksheets:
+        check_unread_worksheet(grid, file.tables[0], readers[0].named_lanes, records, findings)
     if findings.counts["filtered_row_count"] and not any(reader.has_selected_row for reader in readers):
         findings.raise_errors()
         raise readers[0].filter.create_no_match_error()

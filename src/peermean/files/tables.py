@@ -5,15 +5,15 @@ Rows above the header are a title. For text, the delimiter is the one under whic
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
-from itertools import dropwhile
+from itertools import dropwhile, takewhile
 
 from peermean.errors import InvalidInputError
 from peermean.files.cells import Grid, Row, normalize_column_name, quote_cells
-from peermean.files.grids import TableNotFoundError, open_grids
+from peermean.files.grids import TableNotFoundError
 from peermean.files.headers import Header, HeaderMatch, find_header
 from peermean.files.options import ReadOptions
 
-__all__ = ["Table", "TableNotFoundError", "find_tables", "normalize_column_name", "open_table"]
+__all__ = ["Table", "TableNotFoundError", "find_tables", "normalize_column_name"]
 
 
 @dataclass(frozen=True)
@@ -31,6 +31,19 @@ class Table:
         """Yield the rows below the header, with any number of cells each. Every call starts anew."""
         return dropwhile(lambda row: row[0] <= self.header.row_number, self.grid.read_rows())
 
+    def read_title_rows(self) -> Iterator[Row]:
+        """Yield the rows above the header."""
+        last_row_number = self.header.row_number - len(self.header.rows)
+        return takewhile(lambda row: row[0] <= last_row_number, self.grid.read_rows())
+
+    def has_group_name(self, index: int) -> bool:
+        """Whether a text directly above the header may qualify the name of the unrequested column `index`."""
+        start = max((other + 1 for other in self.indexes if other < index), default=0)
+        end = min((other for other in self.indexes if other > index), default=None)
+        rows = {row_number: cells for row_number, cells in self.read_title_rows() if any(cells)}
+        row_numbers = range(self.header.row_number - len(self.header.rows), 0, -1)
+        return any(any(rows[number][start:end]) for number in takewhile(rows.__contains__, row_numbers))
+
     def get_index(self, column: str) -> int:
         return self.indexes[self.columns.index(column)]
 
@@ -47,12 +60,6 @@ class Table:
     def has_columns(self, texts: Sequence[str]) -> bool:
         """Whether a row names all `columns`, in any order."""
         return all(map(Header(0, [texts]).find_column, self.columns))
-
-
-def open_table(data: bytes, column_lists: Sequence[Sequence[str]], options: ReadOptions) -> Table:
-    """`find_tables` for `options` that name at most one sheet."""
-    [table] = find_tables(open_grids(data, options), column_lists, options)
-    return table
 
 
 def find_tables(
@@ -99,6 +106,12 @@ def _create_table(match: HeaderMatch, grid: Grid) -> Table:
                 f"row {header.row_number}: the header has column {column!r} more than once ({names})"
             )
         indexes += candidates
+    for index in indexes:
+        if header.has_ambiguous_group(index, indexes):
+            raise InvalidInputError(
+                f"row {header.row_number}: column {index + 1} ({header.names[index]!r}) may belong to "
+                "another group; write each group's name above the first of its columns"
+            )
     return Table(header.names, match.columns, indexes, grid.delimiter, header, grid)
 
 

@@ -123,7 +123,7 @@ def _find_subtotals(
     indexes |= {
         index
         for index, runs in _summarize_runs(costs, labels)
-        if is_sum(costs[index], runs, min_count=1) or _is_mean(costs[index], runs)
+        if is_sum(costs[index], runs, min_count=1) or is_mean(costs[index], runs)
     }
     contradicted_indexes = [index for index in labels if index not in indexes]
     if not needs_label:
@@ -142,7 +142,7 @@ def is_sum(cost: Decimal, runs: Iterable[Run], min_count: int = 2) -> bool:
     )
 
 
-def _is_mean(cost: Decimal, runs: Iterable[Run]) -> bool:
+def is_mean(cost: Decimal, runs: Iterable[Run]) -> bool:
     return any(count and abs(total / count - cost) <= _TOLERANCE for total, count in runs)
 
 

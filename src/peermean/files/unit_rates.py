@@ -4,11 +4,11 @@ A session states no unit, and a row marked `Per mile` may hold the load's total.
 select the candidates, and one decision for all of them follows from the lanes' ranges.
 """
 
-import math
+from decimal import Decimal
 from statistics import median_low
 
 from peermean.files.cells import Record
-from peermean.files.charges import describe_charge, is_unit_rate
+from peermean.files.charge_columns import is_unit_rate
 from peermean.files.findings import Findings
 from peermean.files.options import ReadOptions
 from peermean.statistics.spec import SessionSpec
@@ -24,54 +24,94 @@ def convert_unit_rates(
     """Replace each rate in `lanes` with its load's cost. Raise InvalidInputError if that is ambiguous."""
     if options.unit_rates == "keep":
         return
-    rates = [
-        (index, record) for index in lanes for record in lanes[index] if is_unit_rate(record.charge_type)
-    ]
-    if options.distance_column:
-        limit = max((record.cost * _MIN_FLAT_TO_RATE_RATIO for _, record in rates), default=math.inf)
-        rates += [
-            (index, record)
-            for index in lanes
-            for record in lanes[index]
-            if record.charge_type in (None, "partial_charge") and record.cost < limit
-        ]
-    is_certain = bool(options.distance_column) or _are_below_load_costs(rates, lanes, spec)
-    small_count = sum(
-        record.cost * _MIN_RANGE_TO_RATE_RATIO < spec.lanes[index].max for index, record in rates
-    )
-    if not rates or (not is_certain and 2 * small_count < len(rates)):
-        return
+    rows = [(index, record) for index in lanes for record in lanes[index]]
+    rates = _select_rates(rows, spec, options)
+    is_certain = bool(options.distance_column) or _are_below_load_costs(rates, rows, spec)
+    small_rates = [(index, record) for index, record in rates if _is_small(record, spec.lanes[index].max)]
+    _reject_mixed_units(rows, spec, findings)
+    if rates and not is_certain and 2 * len(small_rates) < len(rates):
+        # Most amounts are in the session's unit. One that is far below them is still a rate.
+        typical_cost = median_low(record.cost for _, record in rates)
+        rates = [(index, record) for index, record in small_rates if _is_small(record, float(typical_cost))]
+        rates = [(index, record) for index, record in rates if record.cost]
+    has_unit_cells = any(record.marks.has_unit_cell and is_unit_rate(record.marks.unit) for _, record in rows)
+    max_rate = max((record.cost for _, record in rates if not record.marks.surcharge_words), default=None)
     for index, record in rates:
-        if is_certain and record.distance:
+        if _has_ambiguous_unit(record, has_unit_cells, max_rate):
+            problem = (
+                f"{record.cost:f} may be a flat amount or a rate per another unit; mark the row only as "
+                "'Per mile' or 'Per km', give the cost of the load, or filter such rows out"
+            )
+        elif is_certain and record.distance:
             record.cost *= record.distance
-            record.cost_decimals, record.charge_type = 0, None
+            record.cost_decimals = 0
+            continue
         elif options.distance_column:
             problem = (
                 f"{options.distance_column} is no positive, unambiguous distance for rate {record.cost:f}"
             )
-            findings.reject_records([record], spec.lane_names[index], problem)
         else:
+            problem = (
+                f"{record.cost:f} is marked as a {str(record.marks.unit).replace('_', ' ')}; give the cost "
+                "of the load, set distance_column to multiply a rate by a distance, or set unit_rates to "
+                "keep if the session asks for such rates"
+            )
+        findings.reject_records([record], spec.lane_names[index], problem)
+    if rates:
+        findings.raise_errors()
+
+
+def _is_small(record: Record, reference_cost: float) -> bool:
+    return abs(record.cost) * _MIN_RANGE_TO_RATE_RATIO < reference_cost
+
+
+def _select_rates(
+    rows: list[tuple[int, Record]], spec: SessionSpec, options: ReadOptions
+) -> list[tuple[int, Record]]:
+    """Return the marked rates, and the rows of a rate's size whose unit is uncertain."""
+    rates = [(index, record) for index, record in rows if is_unit_rate(record.marks.unit)]
+    limit = max((record.cost * _MIN_FLAT_TO_RATE_RATIO for _, record in rates), default=Decimal("inf"))
+    units = ("conflicting", "unknown", None) if options.distance_column else ("conflicting",)
+    return rates + [
+        (index, record)
+        for index, record in rows
+        if record.marks.unit in units
+        and (abs(record.cost) < limit or (record.marks.unit and _is_small(record, spec.lanes[index].max)))
+    ]
+
+
+def _has_ambiguous_unit(record: Record, has_unit_cells: bool, max_rate: Decimal | None) -> bool:
+    """`has_unit_cells` is set if other rows state a rate's unit. `max_rate` is that of whole loads."""
+    marks, parts = record.marks, record.cost_parts
+    if marks.unit in ("conflicting", "unknown") or (parts and max(parts) > parts[0]):
+        return True
+    if marks.has_unit_cell or not record.cost:
+        return False
+    is_large_surcharge = bool(marks.surcharge_words) and max_rate is not None and record.cost > max_rate
+    return is_large_surcharge or (has_unit_cells and marks.unit is None)
+
+
+def _reject_mixed_units(rows: list[tuple[int, Record]], spec: SessionSpec, findings: Findings) -> None:
+    """A row's unit may apply to only one of several cost columns, which is then far below the others."""
+    for index, record in rows:
+        parts, marks = list(map(abs, record.cost_parts)), record.marks
+        has_unit = marks.unit == "unknown" or (marks.has_unit_cell and marks.unit != "flat_rate")
+        if parts and has_unit and min(parts) * _MIN_FLAT_TO_RATE_RATIO < max(parts):
             findings.reject_records(
                 [record],
                 spec.lane_names[index],
-                f"{describe_charge(record)}; give the cost of the load, set distance_column to multiply a "
-                "rate by a distance, or set unit_rates to keep if the session asks for such rates",
+                f"the row states a unit, so {min(parts):f} may be a rate that cannot be added to "
+                f"{max(parts):f}; give amounts in all cost columns, or set unit_rates to keep if they are",
             )
-    findings.raise_errors()
 
 
 def _are_below_load_costs(
-    rates: list[tuple[int, Record]], lanes: dict[int, list[Record]], spec: SessionSpec
+    rates: list[tuple[int, Record]], rows: list[tuple[int, Record]], spec: SessionSpec
 ) -> bool:
     """Whether all `rates` are below their lane's range, or far below the file's other costs."""
     if all(record.cost < spec.lanes[index].min / 2 for index, record in rates):
         return True
-    costs = [
-        record.cost
-        for records in lanes.values()
-        for record in records
-        if not is_unit_rate(record.charge_type)
-    ]
+    costs = [record.cost for _, record in rows if not is_unit_rate(record.marks.unit)]
     return bool(costs) and max(record.cost for _, record in rates) * _MIN_FLAT_TO_RATE_RATIO < median_low(
         costs
     )

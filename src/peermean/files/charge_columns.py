@@ -1,0 +1,131 @@
+"""Reads what a row's other cells state about its amount: its unit, its distance, and its kind of charge."""
+
+import re
+from collections.abc import Sequence
+from decimal import Decimal
+
+from peermean.errors import InvalidInputError
+from peermean.files.cells import Cell, ChargeMarks, quote_cells
+from peermean.files.cost_tables import CostTable
+from peermean.files.numbers import NumberFormatError, NumberParser
+from peermean.files.options import ReadOptions
+
+_PER = r"(?:(?:[$€£]|usd|cad|eur|rate|cost|price|fuel|fsc|linehaul)? ?/ ?|(?:[^\n ]{1,20} )?per[ _-]?)"
+UNIT_PATTERNS = {
+    "rate_per_mile": rf"{_PER}(?:loaded )?mi(?:les?)?|[rc]pm|mileage",
+    "rate_per_kilometer": rf"{_PER}(?:km|kilomet(?:er|re))s?",
+    "rate_per_unit": rf"{_PER}(?:100 ?)?(?:cwt|lb|kg|ton|tonne|pallet|hour|hr)s?|cwt|hourly",
+    "flat_rate": rf"flat(?: rate)?|{_PER}(?:load|trip)",
+    "unknown": r"(?:(?:[^\n ]{1,20} )?per[ _-]|(?:[$€£]|usd|cad|eur|rate)? ?/)[^\n]{1,30}|%|percent(?:age)?",
+}
+_CHARGE_PATTERNS = {
+    "credit_note": r"credit[ _-]?(?:note|memo)|refund|reversal|gutschrift",
+    "surcharge": r"(?:fuel|fsc|detention|lumper|tolls?|accessorials?|layover|stop[ -]?off|tarp)"
+    r"(?:[ _](?:surcharge|charge|fee))?|surcharge|credit|rebate|discount|adjustment|tax|vat",
+}
+_ANY_MARK = "|".join(f"(?P<{name}>{pattern})" for name, pattern in (UNIT_PATTERNS | _CHARGE_PATTERNS).items())
+_MARK_CELL = re.compile(rf"\n(?![0-9\n])(?:{_ANY_MARK})(?=\n)")
+_DISTANCE_WORDS = {
+    "rate_per_mile": re.compile(r"\b(?:miles?|mileage|mi)\b"),
+    "rate_per_kilometer": re.compile(r"\b(?:kms?|kilomet(?:er|re)s?)\b"),
+}
+_LANE_DISTANCE_COLUMN = re.compile(r"(?:loaded |distance )?\(?\w+\)?")
+_LOAD_COLUMN = re.compile(r"(?:load|shipment|order|trip|pro|bol) ?(?:id|no\.?|nbr|num|number|#)?")
+_LABEL_COLUMN = re.compile(
+    r"(?:charge|cost|fee|line|item|accessorial)[ _]?(?:type|code|name|category|item|desc|description)"
+    r"|charge|fee|item|accessorial|description|type|kostenart"
+)
+_PERCENTAGE_COLUMN = re.compile(r"%|\b(?:pct|percent|percentage)\b")
+
+
+def is_unit_rate(unit: str | None) -> bool:
+    return unit is not None and unit.startswith("rate_per_")
+
+
+class ChargeColumns:
+    def __init__(self, source: CostTable, options: ReadOptions) -> None:
+        self._table = table = source.table
+        used_indexes = {*source.value_indexes, *source.lane_indexes}
+        self._indexes = [index for index in range(len(table.names)) if index not in used_indexes]
+        load_indexes = self._find_columns(_LOAD_COLUMN)
+        self.load_index = (
+            table.get_index(options.load_column) if options.load_column else next(iter(load_indexes), None)
+        )
+        self._label_indexes = self._find_columns(_LABEL_COLUMN)
+        names = [table.names[index] for index in source.cost_indexes]
+        units = list(map(_find_unit, names))
+        has_two_units = len({unit if is_unit_rate(unit) else None for unit in units}) > 1
+        if has_two_units or (len(names) > 1 and any(map(_PERCENTAGE_COLUMN.search, names))):
+            raise InvalidInputError(
+                f"columns {quote_cells(names)} have different units, so they cannot be added up"
+            )
+        self._column_marks = ChargeMarks(next(filter(None, units), None))
+        self._has_several_costs = len(names) > 1
+        self._distance_indexes: dict[str | None, int | None] = {}
+        if options.distance_column:
+            index = table.get_index(options.distance_column)
+            self._distance_indexes = dict.fromkeys([None, *_DISTANCE_WORDS], index)
+        elif len(names) == 1 or is_unit_rate(units[0]):  # A row's unit may apply to only one cost column.
+            self._distance_indexes = {unit: self._find_distance_column(unit) for unit in _DISTANCE_WORDS}
+
+    def find_marks(self, texts: Sequence[str]) -> ChargeMarks:
+        text = "\n".join([texts[index] for index in self._indexes]).lower()
+        matches = list(_MARK_CELL.finditer(f"\n{text}\n"))
+        if not matches:
+            return self._column_marks
+        kinds = {str(match.lastgroup) for match in matches}
+        words = frozenset(match["surcharge"] for match in matches if match["surcharge"])
+        units = kinds.intersection(UNIT_PATTERNS)
+        return ChargeMarks(self._select_unit(units), bool(units), "credit_note" in kinds, words)
+
+    def get_charge_label(self, texts: Sequence[str]) -> str:
+        return texts[self._label_indexes[0]] if self._label_indexes else ""
+
+    def parse_distance(self, cells: Sequence[Cell], unit: str | None, parser: NumberParser) -> Decimal | None:
+        """Return None unless the row has a positive distance that may be in the unit of the rate."""
+        index = self._distance_indexes.get(unit)
+        if index is None:
+            return None
+        for other_unit, pattern in _DISTANCE_WORDS.items() if unit else ():
+            if other_unit != unit and not _DISTANCE_WORDS[str(unit)].search(self._table.names[index]):
+                texts = (str(cells[other]).lower() for other in self._indexes)
+                has_unit_cell = any(pattern.fullmatch(text) for text in texts)
+                if has_unit_cell or pattern.search(self._table.names[index]):
+                    return None
+        try:
+            return max(parser.parse_cell(cells[index]), Decimal(0)) or None
+        except NumberFormatError:
+            return None
+
+    def _select_unit(self, row_units: set[str]) -> str | None:
+        """Beside a rate's unit in the same row, `Flat` is equipment and `Per contract` a remark."""
+        column_unit = self._column_marks.unit
+        rate_units = set(filter(is_unit_rate, row_units))
+        if len(rate_units) > 1 or (rate_units and "flat_rate" in row_units and self._has_several_costs):
+            return "conflicting"
+        if rate_units or not row_units:
+            return next(iter(rate_units), column_unit)
+        return "conflicting" if is_unit_rate(column_unit) else min(row_units)
+
+    def _find_columns(self, pattern: re.Pattern[str]) -> list[int]:
+        return [index for index in self._indexes if pattern.fullmatch(self._table.names[index])]
+
+    def _find_distance_column(self, unit: str) -> int | None:
+        """Return the only column with distances in `unit`, unless it is qualified, as `Empty miles` is."""
+        names = self._table.names
+        indexes = [
+            index
+            for index in self._indexes
+            if names[index] == "distance"
+            or (_DISTANCE_WORDS[unit].search(names[index]) and not _find_unit(names[index]))
+        ]
+        if len(indexes) != 1 or not _LANE_DISTANCE_COLUMN.fullmatch(names[indexes[0]]):
+            return None
+        return None if self._table.has_group_name(indexes[0]) else indexes[0]
+
+
+def _find_unit(column_name: str) -> str | None:
+    for unit, pattern in UNIT_PATTERNS.items():
+        if re.search(rf"(?:(?<![a-z])|(?=/))(?!mileage)(?:{pattern})\b", column_name[:200]):
+            return None if unit == "flat_rate" else unit
+    return None
