@@ -239,7 +239,9 @@ def create_formula_workbook(formula, result, calculation):
 @pytest.mark.parametrize(
     "calculation", [b'fullCalcOnLoad="1"', b'calcMode="manual" calcOnSave="0"', b'calcCompleted="0"']
 )
-@pytest.mark.parametrize("formula", ["B2+$C2", "SUM(B2:C2,E2)", "ROUND(B2*(1+C2/B2),2)"])
+@pytest.mark.parametrize(
+    "formula", ["B2+$C2", "SUM(B2:C2,E2)", "ROUND(B2*(1+C2/B2),2)", "MAX(B2+C2,MIN(B2:C2))"]
+)
 def test_stale_formula_result_is_an_error(formula, calculation):
     assert read_costs(create_formula_workbook(formula, 1412.5, calculation)) == {"SEA-PDX": 1412.5}
     with pytest.raises(InvalidInputError, match=r"row 2, .* or with a stale one"):
@@ -247,7 +249,7 @@ def test_stale_formula_result_is_an_error(formula, calculation):
 
 
 @pytest.mark.parametrize(
-    "formula", ["B2*C1", "Fuel!B2", "B2*10%", "MAX(B2,C2)", "A2+B2", "B2/0", "B2*rate", "SUM(B:C)", "B2^2"]
+    "formula", ["B2*C1", "Fuel!B2", "B2*10%", "ABS(B2)", "A2+B2", "B2/0", "B2*rate", "SUM(B:C)", "B2^2"]
 )
 def test_result_of_another_formula_is_read_as_stored(formula):
     assert read_costs(create_formula_workbook(formula, 1410, b'fullCalcOnLoad="1"')) == {"SEA-PDX": 1410}

@@ -3,7 +3,8 @@
 A row with a value beyond the header is always shifted. One that ends in extra empty fields may be, or its
 exporter may end every row with a delimiter. That shows only at the end of the file. In a row of the
 header's length, `1,873` is taken for one number if that fits the lane's range and the file's other costs.
-`1873,25` is taken for one if no cost has decimals, and only such rows are full or a quantity would be `05`.
+`1873,25` is taken for one if no cost has decimals, and only such rows are full or a quantity would be `05`,
+or every row has such a pair.
 """
 
 import re
@@ -18,10 +19,13 @@ from peermean.files.findings import MAX_REPORTED_ERRORS, Findings
 from peermean.files.lanes import LaneMatcher
 from peermean.files.numbers import is_number
 from peermean.files.tables import Table
+from peermean.statistics.catalog import LaneSpec
 
 _SPLIT_THOUSANDS = re.compile(r"\D{0,4}[1-9][0-9]{0,2},[0-9]{3}(?:\.[0-9]+)?\D{0,4}")
 _SPLIT_DECIMALS = re.compile(r"\D{0,4}[0-9][0-9. \u00a0]*,[0-9]{1,2}\D{0,4}")
-_QUANTITY_COLUMN = re.compile(r"\b(?:volume|loads|shipments|count|qty|quantity|miles|km|distance|weight)\b")
+_COUNT_COLUMN = re.compile(r"\b(?:volume|loads|shipments|count|qty|quantity)\b")
+_QUANTITY_COLUMN = re.compile(rf"{_COUNT_COLUMN.pattern}|\b(?:miles|km|distance|weight)\b")
+_MAX_MONTH = 12
 _NON_NUMERIC = re.compile(r"[^0-9.]|\.(?![0-9])|(?<![0-9])\.")
 _LINE_BREAK = re.compile(r"\r\n?|\n")
 _MAX_SAMPLE_SIZE = 1000
@@ -105,8 +109,8 @@ class AlignmentChecker:
             self._suspects.append((row_number, cells))
         return True
 
-    def check_record(self, record: Record, cells: Sequence[Cell], row_length: int, max_cost: float) -> None:
-        """Note whether a cost and the next field also read as one number of at most `max_cost`."""
+    def check_record(self, record: Record, cells: Sequence[Cell], row_length: int, lane: LaneSpec) -> None:
+        """Note whether a cost and the next field also read as one number of at most `lane.max`."""
         self._has_decimal_point |= "." in str(record.cost)
         if not self._has_decimal_point:
             self._check_decimal_comma(record.row_number, cells, row_length)
@@ -114,7 +118,10 @@ class AlignmentChecker:
             pair = cells[index : index + 2]
             if self._is_split_number(pair) and "," not in f"{pair[0]}{pair[1]}":
                 joined_cost = float(_NON_NUMERIC.sub("", f"{pair[0]}{pair[1]}"))
-                if joined_cost <= max_cost:
+                is_range_start = self._table.names[index + 1] == "min" and (
+                    float(_NON_NUMERIC.sub("", str(pair[1]))) == lane.min
+                )
+                if joined_cost <= lane.max and not is_range_start:
                     self._split_costs.append((record.row_number, pair, float(record.cost), joined_cost))
                     return
         if len(self._intact_costs) < _MAX_SAMPLE_SIZE:
@@ -129,7 +136,8 @@ class AlignmentChecker:
             if cost * joined_cost < typical_cost**2  # By ratio, joined_cost is the closer one.
         }
         is_split_row_longer = 0 < self._max_unsplit_length < max(self._lengths, default=0)
-        if not self._has_decimal_point and (is_split_row_longer or self._has_zero_padded_quantity):
+        may_be_cents = is_split_row_longer or self._has_zero_padded_quantity or self._has_only_cents()
+        if not self._has_decimal_point and may_be_cents:
             for row_number, pair in self._split_decimals.items():
                 errors[row_number] = (
                     f"row {row_number}: fields {quote_cells(pair)} may be one {self._table.columns[0]} with "
@@ -143,6 +151,17 @@ class AlignmentChecker:
                 errors[row_number] = self._describe_displaced_cost(row_number, self._get_cost_pair(cells))
         for row_number in sorted(errors):
             self._findings.add_error(errors[row_number])
+
+    def _has_only_cents(self) -> bool:
+        """Whether every cost precedes an unused one or two digits that are no count of loads, nor months."""
+        values = {int(_NON_NUMERIC.sub("", str(pair[1]))) for pair in self._split_decimals.values()}
+        return (
+            self._is_next_column_unused
+            and not _COUNT_COLUMN.search(self._table.names[self._cost_index + 1])
+            and not self._max_unsplit_length
+            and len(values) > 1
+            and max(values) > _MAX_MONTH
+        )
 
     def _check_decimal_comma(self, row_number: int, cells: Sequence[Cell], row_length: int) -> None:
         pair = self._get_cost_pair(cells)

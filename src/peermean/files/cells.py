@@ -42,6 +42,12 @@ class DateText(str):
     format_code: str
 
 
+class MergedText(str):
+    """The text of a merged range, in a row other than its first."""
+
+    __slots__ = ()
+
+
 Cell = str | Number
 Row = tuple[int, Sequence[Cell]]
 """The row number that a spreadsheet program displays, and the row's cells."""
@@ -72,7 +78,7 @@ class Grid:
 class ChargeMarks(msgspec.Struct, frozen=True, gc=False):
     """What a row's other cells, and the names of the cost columns, state about its amount.
 
-    `unit` is a key of `charges.UNIT_PATTERNS`, or `conflicting`. `has_unit_cell` is set if the row itself
+    `unit` is a key of `UNIT_PATTERNS`, or `conflicting`. `has_unit_cell` is set if the row itself
     states it. `surcharge_words` has the cells such as `fuel`.
     """
 
@@ -87,7 +93,7 @@ class Record(msgspec.Struct, gc=False):
 
     `cost_decimals` and `quantity_decimals` are the decimals that a worksheet displays: 0 for a formula, whose
     result may be rounded to any precision, and None for text. `empty_cell_count` and `label` mark totals.
-    `sheet` is set if several worksheets are read. `cost_parts` has the non-zero terms of several cost columns.
+    `sheet` is set if several worksheets are read. `cost_parts` has the non-zero terms of a sum of columns.
     """
 
     row_number: int
@@ -105,6 +111,11 @@ class Record(msgspec.Struct, gc=False):
     charge_label: str
     """The text in a column such as `Charge code`, or empty."""
     cost_parts: tuple[Decimal, ...]
+    is_merged_copy: bool
+
+
+def is_merged_copy(cell: Cell) -> bool:
+    return cell.is_merged_copy if isinstance(cell, Number) else isinstance(cell, MergedText)
 
 
 def format_row_number(row_number: int, sheet: str | None) -> str:

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from decimal import Decimal
 
 from peermean.errors import InvalidInputError
+from peermean.files.alignment import NOTE_COLUMN
 from peermean.files.cells import Cell, ChargeMarks, quote_cells
 from peermean.files.cost_tables import CostTable
 from peermean.files.numbers import NumberFormatError, NumberParser
@@ -30,11 +31,14 @@ _DISTANCE_WORDS = {
     "rate_per_kilometer": re.compile(r"\b(?:kms?|kilomet(?:er|re)s?)\b"),
 }
 _LANE_DISTANCE_COLUMN = re.compile(r"(?:loaded |distance )?\(?\w+\)?")
-_LOAD_COLUMN = re.compile(r"(?:load|shipment|order|trip|pro|bol) ?(?:id|no\.?|nbr|num|number|#)?")
+_NUMBER_SUFFIX = r" ?(?:id|no\.?|nbr|num|number|#)?"
+_LOAD_COLUMN = re.compile(rf"(?:load|shipment|order|trip|pro|bol){_NUMBER_SUFFIX}")
+_INVOICE_COLUMN = re.compile(rf"invoice{_NUMBER_SUFFIX}")
 _LABEL_COLUMN = re.compile(
     r"(?:charge|cost|fee|line|item|accessorial)[ _]?(?:type|code|name|category|item|desc|description)"
     r"|charge|fee|item|accessorial|description|type|kostenart"
 )
+_CREDIT_REMARK_COLUMN = re.compile(rf"{NOTE_COLUMN.pattern}|.*(?:pay|terms).*")
 _PERCENTAGE_COLUMN = re.compile(r"%|\b(?:pct|percent|percentage)\b")
 
 
@@ -47,11 +51,13 @@ class ChargeColumns:
         self._table = table = source.table
         used_indexes = {*source.value_indexes, *source.lane_indexes}
         self._indexes = [index for index in range(len(table.names)) if index not in used_indexes]
-        load_indexes = self._find_columns(_LOAD_COLUMN)
+        load_indexes = self._find_columns(_LOAD_COLUMN) or self._find_columns(_INVOICE_COLUMN)
         self.load_index = (
             table.get_index(options.load_column) if options.load_column else next(iter(load_indexes), None)
         )
         self._label_indexes = self._find_columns(_LABEL_COLUMN)
+        remark_indexes = self._find_columns(_CREDIT_REMARK_COLUMN)
+        self._credit_indexes = [index for index in self._indexes if index not in remark_indexes]
         names = [table.names[index] for index in source.cost_indexes]
         units = list(map(_find_unit, names))
         has_two_units = len({unit if is_unit_rate(unit) else None for unit in units}) > 1
@@ -76,7 +82,10 @@ class ChargeColumns:
         kinds = {str(match.lastgroup) for match in matches}
         words = frozenset(match["surcharge"] for match in matches if match["surcharge"])
         units = kinds.intersection(UNIT_PATTERNS)
-        return ChargeMarks(self._select_unit(units), bool(units), "credit_note" in kinds, words)
+        is_credit = "credit_note" in kinds or (
+            "credit" in words and any(texts[index].lower() == "credit" for index in self._credit_indexes)
+        )
+        return ChargeMarks(self._select_unit(units), bool(units), is_credit, words)
 
     def get_charge_label(self, texts: Sequence[str]) -> str:
         return texts[self._label_indexes[0]] if self._label_indexes else ""

@@ -4,6 +4,7 @@ A word such as `Detention` may also be a remark on a whole load. So it rejects a
 rows with that word are less than half of their lane's other rows.
 """
 
+import re
 from collections import defaultdict
 from collections.abc import Sequence
 from decimal import Decimal
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 
 from peermean.files.cells import Record
 from peermean.files.findings import Findings
+from peermean.files.numbers import is_placeholder
 from peermean.files.options import ReadOptions
 from peermean.statistics.spec import SessionSpec
 
@@ -23,6 +25,8 @@ PARTIAL_COST_HINT = (
 
 _MIN_MINOR_COUNT, _MIN_MINOR_SHARE = 2, 0.8
 _MIN_SURCHARGE_SHARE = 0.25
+_NONZERO_DIGIT = re.compile("[1-9]")
+_ROUNDED_NUMBER = re.compile(r"[0-9](?:[.,][0-9]+)?[eE]\+[0-9]+")
 
 
 def combine_charges(
@@ -33,12 +37,24 @@ def combine_charges(
         for index, record, problem in _find_partial_costs(lanes, bool(options.load_column)):
             findings.reject_records([record], spec.lane_names[index], problem)
             lanes.pop(index, None)
-    if options.load_column:
-        for index, records in list(lanes.items()):
-            loads = (_sum_load(rows, spec.lane_names[index], findings) for rows in _group_by_load(records))
-            lanes[index] = [load for load in loads if load]
-            if not lanes[index]:
-                del lanes[index]
+    if not options.load_column:
+        return
+    has_load_numbers = any(_NONZERO_DIGIT.search(row.load_id) for rows in lanes.values() for row in rows)
+    for index, records in list(lanes.items()):
+        loads = []
+        for rows in _group_by_load(records):
+            if load_problem := _find_load_problem(rows, has_load_numbers):
+                findings.reject_records(rows, spec.lane_names[index], load_problem)
+            loads.append(_sum_load(rows, spec.lane_names[index], findings))
+        lanes[index] = list(filter(None, loads))
+        if not lanes[index]:
+            del lanes[index]
+    hint = (
+        "its load has no other cost among the selected rows; give it the load's number and date, filter it "
+        "out, or set outliers to keep if it is a whole load"
+    )
+    for index, record, problem in _find_surcharges(lanes, hint) if options.outliers != "keep" else ():
+        findings.reject_records([record], spec.lane_names[index], problem)
 
 
 def _group_by_load(records: list[Record]) -> list[list[Record]]:
@@ -48,19 +64,33 @@ def _group_by_load(records: list[Record]) -> list[list[Record]]:
     return list(loads.values())
 
 
+def _find_load_problem(records: list[Record], has_load_numbers: bool) -> str | None:
+    """Return why `records`, which share a cell in `load_column`, cannot be added up."""
+    load_id = records[0].load_id
+    if not load_id:
+        return "load_column is empty"
+    if len(records) == 1:
+        return None
+    is_unnumbered = is_placeholder(load_id) or (has_load_numbers and not _NONZERO_DIGIT.search(load_id))
+    if is_unnumbered or _ROUNDED_NUMBER.fullmatch(load_id):
+        return f"{load_id[:40]!r} in load_column does not identify one load; give each load its own number"
+    if any(record.is_merged_copy for record in records):
+        return "the rows of one load share a merged cost; give each row its own amount"
+    if any(record.quantity != records[0].quantity for record in records):
+        return "the rows of one load have different volumes"
+    return None
+
+
 def _sum_load(records: list[Record], lane: str, findings: Findings) -> Record | None:
-    """Return None for a load that was credited in full."""
+    """Return None for a load that was credited in full. A load has the marks of its least marked row."""
     first, cost = records[0], sum((record.cost for record in records), Decimal(0))
-    if not first.load_id:
-        findings.reject_records(records, lane, "load_column is empty")
-    if any(record.quantity != first.quantity for record in records):
-        findings.reject_records(records, lane, "the rows of one load have different volumes")
     if cost == 0 and first.cost != 0:
         for record in records:
             findings.skip_record(record, lane, "the load was credited in full")
         return None
     findings.counts["merged_row_count"] += len(records) - 1
-    return replace(first, cost=cost)
+    marks = min((record.marks for record in records), key=lambda item: len(item.surcharge_words))
+    return replace(first, cost=cost, marks=marks)
 
 
 def _find_partial_costs(lanes: dict[int, list[Record]], adds_loads: bool) -> list[tuple[int, Record, str]]:
@@ -83,13 +113,11 @@ def _find_surcharges(lanes: dict[int, list[Record]], hint: str) -> list[tuple[in
     comparisons: dict[frozenset[str], list[tuple[int, Record, bool]]] = defaultdict(list)
     for index, records in lanes.items() if any(file_costs) else ():
         lane_costs = _compute_typical_costs(records)
-        typical_costs = lane_costs if len(lane_costs) > 1 else file_costs
         for record in records:
             if words := record.marks.surcharge_words:
-                # A word such as `TAX` may be on the whole loads as well.
-                costs = [cost for other, cost in typical_costs.items() if other < words]
-                is_small = 2 * record.cost < max(costs or typical_costs.values())
-                comparisons[words].append((index, record, is_small and len(typical_costs) > 1))
+                reference_cost = _select_reference_cost(words, lane_costs, file_costs)
+                is_small = reference_cost is not None and 2 * record.cost < reference_cost
+                comparisons[words].append((index, record, is_small))
     problems = []
     for items in comparisons.values():
         small_items = [(index, record) for index, record, is_small in items if is_small]
@@ -99,6 +127,13 @@ def _find_surcharges(lanes: dict[int, list[Record]], hint: str) -> list[tuple[in
                 for index, record in small_items
             ]
     return problems
+
+
+def _select_reference_cost(words: frozenset[str], *scopes: dict[frozenset[str], Decimal]) -> Decimal | None:
+    """Prefer rows with fewer words to rows with other ones, because `TAX` may be on whole loads as well."""
+    subset_costs = [[cost for other, cost in costs.items() if other < words] for costs in scopes]
+    other_costs = [[cost for other, cost in costs.items() if other != words] for costs in scopes]
+    return next((max(costs) for costs in (*subset_costs, *other_costs) if costs), None)
 
 
 def _compute_typical_costs(records: Sequence[Record]) -> dict[frozenset[str], Decimal]:

@@ -51,9 +51,7 @@ class CurrencyChecker:
         code = find_currency_code(mark) or mark.upper()
         is_specific = cell_mark and cell_mark.casefold().removesuffix(".") not in SHARED_SIGNS
         if cell_mark and is_specific and (find_currency_code(cell_mark) or cell_mark.upper()) != code:
-            raise CurrencyError(
-                f"has currency {cell_mark}, but its header or currency column has {column_mark[:20]}"
-            )
+            raise CurrencyError(f"has currency {cell_mark}, but its row or header has {column_mark[:20]}")
         if not self._first_code:
             self._first_mark, self._first_code = mark, code
         elif code != self._first_code:

@@ -1,11 +1,13 @@
 """Selects the rows of a table by the options' filters and date range."""
 
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from datetime import date
 
 from peermean.errors import InvalidInputError
 from peermean.files.cells import Cell, normalize_text
 from peermean.files.dates import DateParser, parse_period
+from peermean.files.findings import Findings
 from peermean.files.options import ReadOptions
 from peermean.files.tables import Table
 
@@ -46,6 +48,9 @@ class RowFilter:
             is_match = is_match and value in values
         return is_match
 
+    def matches_cell(self, index: int, text: str) -> bool:
+        return normalize_text(text) in self._values[index]
+
     def matches_date(self, cells: Sequence[Cell]) -> bool:
         """Raise DateFormatError if the row's date cannot be read."""
         if self.date_index is None:
@@ -67,6 +72,62 @@ class RowFilter:
                 f"a date from {first_date} to {last_date} in column {self._options.date_column!r}"
             )
         return InvalidInputError(f"no row has {' and '.join(conditions)}")
+
+
+class FilterGapChecker:
+    """Detects rows that an empty filter cell excludes, although it may stand for the value of another row.
+
+    That is so within one load, and in an outline, which never has one value on two adjacent rows. A column
+    with a single recurring value is a flag, whose empty cells mean what they say.
+    """
+
+    def __init__(self, table: Table, row_filter: RowFilter, load_index: int | None) -> None:
+        self._table = table
+        self._filter = row_filter
+        self._load_index = load_index
+        self._previous_texts: Sequence[str] = []
+        self._last_values: dict[int, str] = {}
+        self._value_counts: dict[int, Counter[str]] = defaultdict(Counter)
+        self._outline_indexes = row_filter.column_indexes
+        self._outline_gaps: dict[int, int] = {}
+        self._load_gaps: dict[str, tuple[int, int]] = {}
+        self._selected_loads: set[str] = set()
+
+    def add_row(self, row_number: int, texts: Sequence[str], is_selected: bool) -> None:
+        """Take the next row that has a catalog lane and a cost."""
+        indexes = self._filter.column_indexes
+        for index in indexes:
+            # An outline starts with a value, and does not repeat it.
+            is_repeated = bool(self._previous_texts) and texts[index] == self._previous_texts[index]
+            if is_repeated if texts[index] else not self._previous_texts:
+                self._outline_indexes.discard(index)
+            if texts[index] and index in self._outline_indexes:
+                self._last_values[index] = texts[index]
+                self._value_counts[index][texts[index]] += 1
+        self._previous_texts = texts
+        load_id = "" if self._load_index is None else texts[self._load_index]
+        if is_selected:
+            self._selected_loads.add(load_id)
+            return
+        gaps = [index for index in indexes if not self._filter.matches_cell(index, texts[index])]
+        if any(texts[index] for index in gaps):
+            return
+        if load_id:
+            self._load_gaps.setdefault(load_id, (gaps[0], row_number))
+        if all(self._filter.matches_cell(index, self._last_values.get(index, "")) for index in gaps):
+            self._outline_gaps.setdefault(gaps[0], row_number)
+
+    def report_suspects(self, findings: Findings) -> None:
+        gaps = {gap for load_id, gap in self._load_gaps.items() if load_id in self._selected_loads}
+        for index, row_number in self._outline_gaps.items():
+            counts = self._value_counts[index]
+            if index in self._outline_indexes and (len(counts) > 1 or counts.total() == 1):
+                gaps.add((index, row_number))
+        for index, row_number in sorted(gaps):
+            findings.add_error(
+                f"row {row_number}: filter_column {self._table.names[index]!r} is empty, and may stand for "
+                "the value of its load or of the rows above; give each row its own value"
+            )
 
 
 def _select_date_range(options: ReadOptions, period: str) -> tuple[date, date]:

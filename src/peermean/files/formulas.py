@@ -1,8 +1,8 @@
-"""Recalculates arithmetic over a row's own cells, to detect a stale result after a program edits them."""
+"""Recalculates arithmetic over a sheet's cells, to detect a stale result after a program edits them."""
 
 import ast
 import operator
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from openpyxl.utils.cell import coordinate_to_tuple
 
@@ -15,36 +15,40 @@ _OPERATORS: dict[type[ast.operator], Callable[[float, float], float]] = {
     ast.Mult: operator.mul,
     ast.Div: operator.truediv,
 }
+_FUNCTIONS: dict[str, Callable[[list[float]], float]] = {"SUM": sum, "MIN": min, "MAX": max}
 
 
-def is_result_stale(formula: str, result: Number, row_number: int, cells: Sequence[Cell]) -> bool:
-    """Return False for a formula with other rows, text or functions besides SUM and an outer ROUND."""
+def is_result_stale(formula: str, result: Number, rows: Mapping[int, Sequence[Cell]]) -> bool:
+    """Return False for a formula with text, a row outside `rows`, or an unsupported function."""
 
-    def find_column(reference: str) -> int:
-        row, column = coordinate_to_tuple(reference)
-        if row != row_number:
-            raise ValueError(f"{reference} is not in row {row_number}")
-        return column
-
-    def sum_range(first: str, last: str) -> float:
-        operands = [cell for cell in cells[find_column(first) - 1 : find_column(last)] if cell != ""]
+    def list_operands(first: str, last: str) -> list[float]:
+        (row_number, start), (last_row_number, end) = coordinate_to_tuple(first), coordinate_to_tuple(last)
+        if row_number != last_row_number or row_number not in rows:
+            raise ValueError(f"{first}:{last} is not within one known row")
+        operands = [cell for cell in rows[row_number][start - 1 : end] if cell != ""]
         numbers = [float(cell.value) for cell in operands if isinstance(cell, Number)]
         if len(numbers) < len(operands):
             raise ValueError(f"{first}:{last} has text")
-        return sum(numbers)
+        return numbers
+
+    def evaluate_argument(node: ast.expr) -> list[float]:
+        match node:
+            case ast.Name(reference):
+                return list_operands(reference, reference)
+            case ast.BinOp(ast.Name(first), ast.BitOr(), ast.Name(last)):
+                return list_operands(first, last)
+        return [evaluate_node(node)]
 
     def evaluate_node(node: ast.expr) -> float:
         match node:
             case ast.Constant(int() | float() as value):
                 return float(value)
-            case ast.Name(reference):
-                return sum_range(reference, reference)
-            case ast.BinOp(ast.Name(first), ast.BitOr(), ast.Name(last)):
-                return sum_range(first, last)
+            case ast.Name():
+                return sum(evaluate_argument(node))
             case ast.BinOp(left, operation, right) if type(operation) in _OPERATORS:
                 return _OPERATORS[type(operation)](evaluate_node(left), evaluate_node(right))
-            case ast.Call(ast.Name("SUM"), arguments):
-                return sum(map(evaluate_node, arguments))
+            case ast.Call(ast.Name(name), arguments) if name in _FUNCTIONS:
+                return _FUNCTIONS[name]([value for item in arguments for value in evaluate_argument(item)])
         raise ValueError("unsupported expression")
 
     if len(formula) > _MAX_FORMULA_LENGTH:

@@ -57,9 +57,9 @@ def _decode_text(data: bytes, encoding: str | None) -> str:
                 "the file is neither xlsx nor text in UTF-8, UTF-16 or Windows-1252; save it as xlsx or "
                 "'CSV UTF-8', or set encoding"
             )
-        return str(match)
+        return str(match).replace("\ufeff", "")  # Concatenated files have several byte order marks.
     try:
-        return data.decode(encoding).removeprefix("\ufeff")
+        return data.decode(encoding).replace("\ufeff", "")
     except LookupError as error:
         raise InvalidInputError(f"encoding {encoding!r} is not a known text encoding") from error
     except ValueError as error:

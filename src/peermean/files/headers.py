@@ -18,6 +18,8 @@ from peermean.files.numbers import is_number, is_placeholder
 
 MAX_HEADER_ROW = 50
 
+_QUARTER = re.compile("Q[1-4]", re.I)  # `Q` is also the sign of the quetzal.
+_PERIOD_NAME = re.compile(rf"{_QUARTER.pattern}|20[0-9]{{2}}", re.I)
 _NAME_WITH_UNIT = re.compile(r"(?P<name>.+?) ?(?: in | |\(|\[)(?P<unit>[^ ()\[\]]+)[)\]]?")
 
 
@@ -113,7 +115,10 @@ def _match_pair(
     upper: Sequence[Cell], lower: Row, column_lists: Sequence[Sequence[str]]
 ) -> HeaderMatch | None:
     row_number, cells = lower
-    if not any(upper) or not any(cells) or any(is_number(cell) or is_placeholder(cell) for cell in cells):
+    # A cost of 2027 has its lane beside it, so a row with years is a header only if it has nothing else.
+    has_only_periods = all(_PERIOD_NAME.fullmatch(str(cell).strip()) for cell in cells if cell)
+    values = [cell for cell in cells if not has_only_periods and not _QUARTER.fullmatch(str(cell))]
+    if not any(upper) or not any(cells) or any(is_number(cell) or is_placeholder(cell) for cell in values):
         return None
     groups: list[Cell] = []
     names: list[Cell] = []

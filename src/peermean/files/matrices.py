@@ -23,6 +23,7 @@ _MAX_SCANNED_COLUMN_COUNT = 50
 _MAX_SCANNED_CELL_COUNT = 5000
 _MIN_SYMMETRIC_CELL_COUNT = 6
 _DISTANCE_TOLERANCE = 0.05
+_SYMMETRY_TOLERANCE = 0.02
 
 
 @dataclass(frozen=True)
@@ -173,12 +174,12 @@ def _find_distance_evidence(matrix: _Matrix, lanes: LaneMatcher, catalog: Catalo
         if 4 * sum(are_close) > 3 * len(are_close):
             return f"its values are about the {name} of the session's lanes"
     are_equal = [
-        value == values[ends[::-1]]
+        math.isclose(value, values[ends[::-1]], rel_tol=_SYMMETRY_TOLERANCE)
         for ends, value in values.items()
         if ends[0] != ends[1] and ends[::-1] in values
     ]
     is_symmetric = len(are_equal) >= _MIN_SYMMETRIC_CELL_COUNT and all(are_equal)
-    return "both directions of every lane have one value without a currency" if is_symmetric else None
+    return "both directions of every lane have about one value without a currency" if is_symmetric else None
 
 
 def _find_label_index(names: list[str], first_row: list[str]) -> int:

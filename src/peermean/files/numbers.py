@@ -17,6 +17,10 @@ from peermean.files.currencies import CurrencyChecker, CurrencyError, find_curre
 from peermean.files.options import DecimalSeparator
 
 MAX_CELL_LENGTH = 64
+UNCALCULATED_FORMULA_PROBLEM = (
+    "is a formula without a calculated result, or with a stale one; recalculate and save the workbook in a "
+    "spreadsheet program"
+)
 
 # A candidate, which `find_currency_code` confirms.
 _CURRENCY = r"[^\d\s.,()+\u2212-][^\d\s,()+\u2212-]{0,4}"
@@ -126,10 +130,7 @@ class NumberParser:
         elif self._decimal_separator != "," and _PLAIN_NUMBER.fullmatch(cell):
             value, currency = Decimal(cell), None
         elif cell == UNCALCULATED_FORMULA:
-            raise NumberFormatError(
-                "is a formula without a calculated result, or with a stale one; recalculate and save the "
-                "workbook in a spreadsheet program"
-            )
+            raise NumberFormatError(UNCALCULATED_FORMULA_PROBLEM)
         else:
             readings, currency = _parse_readings(cell)
             if not readings:

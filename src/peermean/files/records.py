@@ -1,20 +1,34 @@
 """Turns a table's rows into numeric records grouped by catalog lane. Every other row is accounted for."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from decimal import Decimal
 from typing import cast
 
 from peermean.files import totals
 from peermean.files.alignment import AlignmentChecker, check_quoting, describe_misaligned_row
-from peermean.files.cells import Cell, HiddenCells, Number, Record, quote_cell, quote_cells
+from peermean.files.cells import (
+    UNCALCULATED_FORMULA,
+    Cell,
+    HiddenCells,
+    Record,
+    is_merged_copy,
+    quote_cell,
+    quote_cells,
+)
 from peermean.files.charge_columns import ChargeColumns
 from peermean.files.cost_tables import CostTable
 from peermean.files.currency_columns import CurrencyColumns
 from peermean.files.dates import DateFormatError
-from peermean.files.filters import RowFilter
+from peermean.files.filters import FilterGapChecker, RowFilter
 from peermean.files.findings import Findings
-from peermean.files.numbers import NumberFormatError, NumberParser, is_number, is_placeholder
+from peermean.files.numbers import (
+    UNCALCULATED_FORMULA_PROBLEM,
+    NumberFormatError,
+    NumberParser,
+    is_number,
+    is_placeholder,
+)
 from peermean.files.options import ReadOptions
 from peermean.statistics.spec import SessionSpec
 
@@ -61,6 +75,10 @@ class RecordReader:
         ]
         self._currencies = CurrencyColumns(table, source.cost_indexes)
         self._other_header_error: str | None = None
+        self._filter_gaps = FilterGapChecker(
+            table, self.filter, self._charges.load_index if options.load_column else None
+        )
+        self._points_without_cost: dict[int, int] = {}
         self._cost_sum = Decimal(0)
         self._unit_quantity = Decimal(1)
 
@@ -78,6 +96,13 @@ class RecordReader:
             if any(texts) and row_number > self._table.header.row_number:
                 counts["row_count" if self._read_row(row_number, cells, texts) else "filtered_row_count"] += 1
         self._alignment.report_suspects()
+        self._filter_gaps.report_suspects(self._findings)
+        for lane_index, row_number in self._points_without_cost.items():
+            if lane_index in self._records:
+                self._findings.add_error(
+                    f"row {row_number}, lane {self._spec.lane_names[lane_index]!r}: a point of the curve has "
+                    "a placeholder, which may stand for 0; write 0 in a plain format, or remove the row"
+                )
 
     def _read_row(self, row_number: int, row: Sequence[Cell], texts: list[str]) -> bool:
         """Return False if the filters exclude the row."""
@@ -85,7 +110,7 @@ class RecordReader:
         texts += padding
         cells: Sequence[Cell] = texts
         if self._table.delimiter is None:
-            cells = [cell.strip() if isinstance(cell, str) else cell for cell in (*row, *padding)]
+            cells = [cell.strip() if type(cell) is str else cell for cell in (*row, *padding)]
         name = self._lanes.join_name([texts[index] for index in self._lane_indexes])
         lane_index = self._lanes.find_lane(name)
         cost_cell = cells[self._cost_indexes[0]]
@@ -94,14 +119,21 @@ class RecordReader:
             if self._other_header_error:
                 self._findings.add_error(self._other_header_error)
                 self._other_header_error = None
-        elif self._read_header_row(row_number, cells, texts):
+        elif self._reject_missing_result(row_number, cells, self._lane_indexes) or self._read_header_row(
+            row_number, cells, texts
+        ):
             return True
         elif reason := self._classify_other_row(cells, texts, name):
             self._findings.skip_row(row_number, row, reason)
             return True
         if self._table.delimiter is not None and not self._check_alignment(row_number, row):
             return True
-        if not self.filter.matches_values(cells):
+        if self._reject_missing_result(row_number, cells, self.filter.column_indexes):
+            return True
+        is_match = self.filter.matches_values(cells)
+        if self._options.filters and lane_index is not None and not _has_no_amount(cost_cell):
+            self._filter_gaps.add_row(row_number, texts, is_match)
+        if not is_match:
             return False
         label = totals.find_total_label([texts[index] for index in self._label_indexes])
         try:
@@ -119,10 +151,22 @@ class RecordReader:
         elif cost_cell == "" and (lane_index is not None or not self._has_unassigned_value(cells)):
             self._findings.counts["empty_row_count"] += 1
         elif is_placeholder(cost_cell):
+            if self._spec.needs_curves and lane_index is not None:
+                self._points_without_cost.setdefault(lane_index, row_number)
             self._findings.skip_row(row_number, row, f"no {self._options.cost_name}")
         else:
             self._handle_unknown_lane(row_number, cells, name)
         return True
+
+    def _reject_missing_result(self, row_number: int, cells: Sequence[Cell], indexes: Iterable[int]) -> bool:
+        """Return True, after adding an error, if a row with a cost has an uncalculated cell at `indexes`."""
+        for index in indexes:
+            if cells[index] == UNCALCULATED_FORMULA and not _has_no_amount(cells[self._cost_indexes[0]]):
+                self._findings.add_error(
+                    f"row {row_number}: {self._table.names[index]} {UNCALCULATED_FORMULA_PROBLEM}"
+                )
+                return True
+        return False
 
     def _read_header_row(self, row_number: int, cells: Sequence[Cell], texts: list[str]) -> bool:
         """Return whether a row without a catalog lane is a header. No lane may follow one that differs."""
@@ -215,9 +259,9 @@ class RecordReader:
         try:
             for index in self._source.value_indexes:
                 cell, currency = cells[index], self._currencies.get_currency(cells, index)
-                if values and isinstance(cell, Number) and cell.is_merged_copy:
+                is_omitted = 0 < len(values) < len(self._cost_indexes) and _is_omitted_term(cell)
+                if values and not is_omitted and is_merged_copy(cell):
                     raise NumberFormatError("is in a merged cell; give each row its own value")
-                is_omitted = 0 < len(values) < len(self._cost_indexes) and _has_no_amount(cell)
                 values.append(Decimal(0) if is_omitted else self._parser.parse_cell(cell, currency))
         except NumberFormatError as error:
             self._findings.add_error(
@@ -268,15 +312,21 @@ class RecordReader:
             row_number in self._hidden.row_numbers,
             self._charges.get_charge_label(texts),
             tuple(filter(None, values)) if len(values) > 1 else (),
+            is_merged_copy(cells[self._cost_indexes[0]]),
         )
         self._cost_sum += record.cost
         self._records.setdefault(lane_index, []).append(record)
         if self._table.delimiter == ",":
-            self._alignment.check_record(record, cells, row_length, self._spec.lanes[lane_index].max)
+            self._alignment.check_record(record, cells, row_length, self._spec.lanes[lane_index])
 
 
 def _has_no_amount(cell: Cell) -> bool:
     return cell == "" or is_placeholder(cell)
+
+
+def _is_omitted_term(cell: Cell) -> bool:
+    """`#N/A` is a failed lookup, whose amount is unknown and not zero."""
+    return _has_no_amount(cell) and not str(cell).startswith("#")
 
 
 def _get_displayed_decimals(cells: Sequence[Cell], indexes: Sequence[int]) -> int | None:

@@ -3,6 +3,7 @@
 Every error names the row, the lane and the value, and all errors of a file are reported together.
 """
 
+from codecs import BOM_UTF8
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -145,7 +146,7 @@ def _select_decimal_separator(
     data: bytes, spec: SessionSpec, options: ReadOptions
 ) -> DecimalSeparator | None:
     """In an unquoted `lane,cost` file, `1.234` is a fraction if the session admits three decimals."""
-    is_plain_csv = data.startswith(b"lane,cost") and b'"' not in data
+    is_plain_csv = data.removeprefix(BOM_UTF8)[:9].lower() == b"lane,cost" and b'"' not in data
     return options.decimal_separator or ("." if is_plain_csv and spec.decimals >= 3 else None)
 
 

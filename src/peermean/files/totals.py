@@ -6,6 +6,7 @@ alone prove nothing, so sums without another sign are an error if they are too r
 """
 
 import re
+from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from decimal import Decimal
 from itertools import pairwise
@@ -14,6 +15,7 @@ from typing import NamedTuple
 
 from peermean.files.cells import Record, normalize_text
 from peermean.files.findings import Findings
+from peermean.files.numbers import is_placeholder
 from peermean.statistics.spec import SessionSpec
 
 TOTAL_ROW = "a total row"
@@ -22,6 +24,7 @@ _HINT = "delete the row, or set total_rows to keep"
 _CERTAIN = r"(?:sub|grand)[ -]?totals?|zwischensumme|gesamtergebnis|sous-total|total général|subtotaal"
 _WORD = rf"(?:{_CERTAIN}|totals?|totale|totaal|sum|summe|suma|gesamt|razem|average|avg|mean)"
 _KEYWORD = re.compile(r"tota|sum|gesamt|razem|average|avg|mean")
+_MEAN_WORD = re.compile("average|avg|mean", re.I)
 _CERTAIN_LABEL = re.compile(rf"(?:.*\W)?(?:{_CERTAIN})(?:\W.*)?")
 _LABEL = re.compile(rf"\W*(?:.*\s)?{_WORD}\W*|\W*{_WORD}(?:\s?[:(]|\s(?:for|of)\s|\s\S+-\S).*")
 _LEADING_LABEL = re.compile(rf"\W*{_WORD}\s.*")
@@ -55,14 +58,27 @@ def remove_subtotals(lanes: dict[int, list[Record]], spec: SessionSpec, findings
     """Remove the totals that repeat their lane from `lanes`, and add an error for each ambiguous row."""
     candidates = {index: records for index, records in lanes.items() if len(records) > 1 or records[0].label}
     results = {index: _find_subtotals(records, spec.needs_curves, 2) for index, records in candidates.items()}
-    if any(not lanes[lane][index].label for lane, (indexes, _) in results.items() for index in indexes):
-        # A report with unlabelled subtotals also has them under groups of one row.
+    unlabelled = [
+        (lane_index, lanes[lane_index][index])
+        for lane_index, (indexes, _) in results.items()
+        for index in sorted(indexes)
+        if not lanes[lane_index][index].label
+    ]
+    if unlabelled:
+        # A report with unlabelled subtotals has them on every lane, also under groups of one row.
         results = {index: _find_subtotals(records, False, 1) for index, records in candidates.items()}
+        groups = [(indexes, len(lanes[index])) for index, (indexes, _) in results.items()]
+        are_above = all(0 in indexes for indexes, count in groups if count > 1)
+        if not are_above and not all(count - 1 in indexes for indexes, count in groups if count > 1):
+            for lane_index, record in unlabelled:
+                problem = f"{record.cost:f} totals the adjacent rows, but other rows have no subtotal"
+                findings.reject_records([record], spec.lane_names[lane_index], f"{problem}; {_HINT}")
     for lane_index, (indexes, contradicted_indexes) in results.items():
         lane, records = spec.lane_names[lane_index], lanes[lane_index]
         for record in (records[index] for index in contradicted_indexes):
             problem = f"the row has the label {record.label!r}, but {record.cost:f} is not the total"
-            findings.reject_records([record], lane, f"{problem} of the lane's other rows; {_HINT}")
+            problem += " of the lane's other rows, or may be the cost of a load"
+            findings.reject_records([record], lane, f"{problem}; {_HINT}")
         for index in sorted(indexes):
             findings.skip_record(records[index], lane, TOTAL_ROW)
         lanes[lane_index] = [record for index, record in enumerate(records) if index not in indexes]
@@ -75,25 +91,36 @@ def remove_subtotals(lanes: dict[int, list[Record]], spec: SessionSpec, findings
 def _reject_unmarked_sums(lanes: dict[int, list[Record]], spec: SessionSpec, findings: Findings) -> None:
     """700, 700 and 1,400 are plausible loads, so a sum of two rows must recur on half of the lanes."""
     results = {index: _find_unmarked_sum(records) for index, records in lanes.items() if len(records) > 2}
-    sums = {
-        index: result
-        for index, result in results.items()
-        if result and not _has_own_load_id(result[0], lanes[index])
-    }
+    sums = {index: result for index, result in results.items() if result}
+    # A load number proves a load, unless the sums recur: a report may add up the load numbers too.
+    if len(sums) < 2 or 2 * len(sums) <= len(results):
+        sums = {
+            index: (record, term_count)
+            for index, (record, term_count) in sums.items()
+            if record.load_id not in _find_own_load_ids(lanes[index])
+        }
     for index, (record, term_count) in sums.items():
         if term_count > 2 or 2 * len(sums) >= len(results):
             problem = f"{record.cost:f} is the sum of {term_count} adjacent rows, so it may be a subtotal"
             findings.reject_records([record], spec.lane_names[index], f"{problem}; {_HINT}")
 
 
-def _has_own_load_id(record: Record, records: Sequence[Record]) -> bool:
-    """The length tells a load number from a subtotal's count of loads."""
-    load_ids = {other.load_id for other in records if other is not record}
-    return record.load_id not in load_ids and len(record.load_id) in map(len, load_ids)
+def _find_own_load_ids(records: Sequence[Record]) -> set[str]:
+    """Return the load numbers that occur once, and have the form of another one.
+
+    The form tells a load number from a subtotal's count of loads, and from a text such as `NULL`.
+    """
+    counts = Counter(record.load_id for record in records if not is_placeholder(record.load_id))
+    forms = {load_id: (len(load_id), any(map(str.isdigit, load_id))) for load_id in counts if load_id}
+    form_counts = Counter(forms.values())
+    return {load_id for load_id, form in forms.items() if counts[load_id] == 1 and form_counts[form] > 1}
 
 
 def _find_unmarked_sum(records: Sequence[Record]) -> tuple[Record, int] | None:
     """Return a record that is the sum of all records before it or after it, and their count."""
+    for index in (0, len(records) - 1) if records[0].quantity != records[-1].quantity else ():
+        if _find_volume_totals(records, [index]):
+            return records[index], len(records) - 1
     max_total = 2 * max(record.cost for record in records)
     for ordered in (records, reversed(records)):
         total, count = Decimal(0), 0
@@ -120,30 +147,65 @@ def _find_subtotals(
     indexes = {index for index, label in labels.items() if _CERTAIN_LABEL.fullmatch(normalize_text(label))}
     if len(labels) == len(records):
         return indexes, []
-    indexes |= {
+    load_ids = _find_own_load_ids(records)
+    # Among equal costs, any load has the mean.
+    has_one_cost = len({cost for index, cost in enumerate(costs) if index not in labels}) == 1
+    confirmed = _find_volume_totals(records, labels) | {
         index
         for index, runs in _summarize_runs(costs, labels)
-        if is_sum(costs[index], runs, min_count=1) or is_mean(costs[index], runs)
+        if is_sum(costs[index], runs, min_count=1)
+        or (is_mean(costs[index], runs) and (not has_one_cost or _MEAN_WORD.search(labels[index])))
     }
+    indexes |= {index for index in confirmed if records[index].load_id not in load_ids}
     contradicted_indexes = [index for index in labels if index not in indexes]
     if not needs_label:
         usual_count = min(multimode(record.empty_cell_count for record in records if not record.label))
-        sparse = {index for index, record in enumerate(records) if record.empty_cell_count > usual_count}
+        sparse = {
+            index
+            for index, record in enumerate(records)
+            if record.empty_cell_count > usual_count and record.load_id not in load_ids
+        }
         all_runs = _summarize_runs(costs, sparse.union(labels))
         indexes |= {index for index, runs in all_runs if is_sum(costs[index], runs, min_count)}
+        indexes |= _find_volume_totals(records, sparse.union(labels))
     return indexes, contradicted_indexes
+
+
+def _find_volume_totals(records: Sequence[Record], indexes: Collection[int]) -> set[int]:
+    """Return those of `indexes` that have the summed volume, and the mean or weighted mean cost, of a run."""
+    if not indexes:
+        return set()
+    all_runs = zip(
+        _summarize_runs([record.quantity for record in records], indexes),
+        _summarize_runs([record.cost for record in records], indexes),
+        _summarize_runs([record.cost * record.quantity for record in records], indexes),
+        strict=True,
+    )
+    return {
+        index
+        for (index, volume_runs), (_, cost_runs), (_, weighted_runs) in all_runs
+        for volume, cost, weighted in zip(volume_runs, cost_runs, weighted_runs, strict=True)
+        if volume.row_count > 1
+        and volume.total == records[index].quantity != 0
+        and is_mean(records[index].cost, [cost, Run(weighted.total / volume.total, 1)])
+    }
 
 
 def is_sum(cost: Decimal, runs: Iterable[Run], min_count: int = 2) -> bool:
     """Each term may have been rounded for display."""
     return any(
-        count >= min_count and abs(total - cost) <= min(_TOLERANCE * count / 2, abs(total) / 100)
+        count >= min_count
+        and abs(total - cost) <= min(_get_precision(cost, total) * count / 2, abs(total) / 100)
         for total, count in runs
     )
 
 
 def is_mean(cost: Decimal, runs: Iterable[Run]) -> bool:
     return any(count and abs(total / count - cost) <= _TOLERANCE for total, count in runs)
+
+
+def _get_precision(*amounts: Decimal) -> Decimal:
+    return Decimal(1) if all(amount == int(amount) for amount in amounts) else _TOLERANCE
 
 
 def _summarize_runs(costs: Sequence[Decimal], indexes: Collection[int]) -> Iterator[tuple[int, list[Run]]]:

@@ -87,9 +87,7 @@ def _list_amount_indexes(cells: Sequence[Cell], lane_indexes: set[int], lanes: L
 
 def _is_other_quantity(column_name: str, sheet_title: str) -> bool:
     is_named = OTHER_QUANTITY.search(column_name) or OTHER_QUANTITY.fullmatch(sheet_title)
-    return (
-        bool(is_named) and not COST_WORD.search(column_name) and not re.search("rpm|cwt|per |/", column_name)
-    )
+    return bool(is_named) and not re.search(f"{COST_WORD.pattern}|rpm|cwt|per |/", column_name)
 
 
 def _is_summary(amounts: Sequence[tuple[str, Cell]], records: Sequence[Record]) -> bool:

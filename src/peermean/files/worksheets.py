@@ -15,12 +15,15 @@ from functools import cached_property, lru_cache
 from typing import Any
 from xml.etree.ElementTree import Element, fromstring
 from xml.parsers import expat
+from zipfile import ZipFile
 
 from msgspec.structs import replace
-from openpyxl.cell.read_only import ReadOnlyCell
 from openpyxl.reader.excel import ExcelReader
-from openpyxl.worksheet._reader import FORMULA_TAG, INLINE_STRING, WorkSheetParser
+from openpyxl.styles.numbers import BUILTIN_FORMATS, is_date_format
+from openpyxl.utils.escape import unescape
+from openpyxl.worksheet._reader import FORMULA_TAG, INLINE_STRING, VALUE_TAG, WorkSheetParser
 from openpyxl.worksheet.cell_range import CellRange
+from openpyxl.xml.constants import ARC_STYLE
 
 from peermean.errors import InvalidInputError, LimitExceededError
 from peermean.files.cells import (
@@ -31,6 +34,7 @@ from peermean.files.cells import (
     DateText,
     Grid,
     HiddenCells,
+    MergedText,
     Number,
     NumberFormat,
     Row,
@@ -39,11 +43,16 @@ from peermean.files.currencies import find_currency_code
 from peermean.files.formulas import is_result_stale
 from peermean.files.workbooks import check_workbook_limits, convert_strict_workbook, translate_workbook_errors
 
+_MAX_PARAMETER_ROW = 50  # Formulas are checked against their own row, and the rows above it up to this one.
 _TRUE_VALUES = ("1", "true")
 _LOCALE_CURRENCY = re.compile(r"\[\$([^\]-]+)(?:-([^\]]*))?")
-_DOLLARS_BY_LOCALE = {
-    locale: code
-    for code, *locales in map(str.split, ("CAD 1009 c0c en-ca fr-ca", "MXN 80a es-mx", "AUD c09 en-au"))
+_LOCALE_TABLE = """
+    $ CAD 1009 c0c en-ca fr-ca; $ MXN 80a es-mx; $ AUD c09 en-au; $ NZD 1409 en-nz; kr SEK 41d sv-se;
+    kr DKK 406 da-dk; kr NOK 414 814 nb-no nn-no; kr ISK 40f is-is; ¥ CNY 804 zh-cn
+"""
+_CODES_BY_SIGN_AND_LOCALE = {
+    (sign, locale): code
+    for sign, code, *locales in map(str.split, _LOCALE_TABLE.split(";"))
     for locale in locales
 }
 _BRACKETS_AND_PADDING = re.compile(r"\[[^\]]*\]|[_*].")
@@ -58,7 +67,12 @@ def open_worksheets(data: bytes, titles: Sequence[str]) -> list[Grid]:
     with translate_workbook_errors():
         stream = io.BytesIO(convert_strict_workbook(data))
         loader: Any = ExcelReader(stream, read_only=True, data_only=True, keep_links=False)
-        loader.read()
+        # `loader.read` would also validate fonts, fills and defined names, which no value depends on.
+        loader.read_manifest()
+        loader.read_strings()
+        loader.read_workbook()
+        loader.read_worksheets()
+        format_codes = _read_format_codes(loader.archive)
         # Spreadsheet programs write calcPr. Export libraries omit it, or request a calculation on load.
         calculation = fromstring(loader.archive.read(loader.parser.workbook_part_name)).find("{*}calcPr")
     is_calculated = calculation is not None and _is_calculated(calculation)
@@ -68,10 +82,23 @@ def open_worksheets(data: bytes, titles: Sequence[str]) -> list[Grid]:
                 f"sheet {title!r} does not exist; the workbook has {loader.wb.sheetnames[:30]}"
             )
     return [
-        _WorksheetReader(worksheet, is_calculated).create_grid()
+        _WorksheetReader(worksheet, format_codes, is_calculated).create_grid()
         for worksheet in loader.wb.worksheets
         if (worksheet.title in titles if titles else worksheet.sheet_state == "visible")
     ]
+
+
+def _read_format_codes(archive: ZipFile) -> list[str]:
+    """Return the number format of each cell style."""
+    if ARC_STYLE not in archive.namelist():
+        return ["General"]
+    root = fromstring(archive.read(ARC_STYLE))
+    codes = BUILTIN_FORMATS | {
+        int(element.attrib["numFmtId"]): element.get("formatCode", "")
+        for element in root.iterfind("{*}numFmts/{*}numFmt")
+    }
+    styles = root.iterfind("{*}cellXfs/{*}xf")
+    return [codes.get(int(style.get("numFmtId", 0))) or "General" for style in styles] or ["General"]
 
 
 def _is_calculated(calculation: Element) -> bool:
@@ -86,10 +113,15 @@ def _is_calculated(calculation: Element) -> bool:
 def parse_number_format(code: str) -> NumberFormat:
     """Interpret a format code such as `#,##0.00 [$€-407]`, whose sections are positive;negative;zero."""
     sections = _BRACKETS_AND_PADDING.sub("", code).split(";")
+    zero_sections = sections[2:3]
+    for index, section in enumerate(code.split(";")[: len(sections)]):
+        if "[=0]" in section and len(sections) > 1:
+            zero_sections = [sections.pop(index)]
+            break
     pattern = _QUOTED_LITERAL.sub("", sections[0]).strip()
     literals = _LITERAL_SEPARATOR.split(re.sub(r'["\\]', "", sections[0]))
     marks = [
-        _DOLLARS_BY_LOCALE.get(locale.lower(), mark) if mark == "$" else mark
+        _CODES_BY_SIGN_AND_LOCALE.get((mark.lower().rstrip(". "), locale.lower().lstrip("0")), mark)
         for mark, locale in _LOCALE_CURRENCY.findall(code)
     ] or list(filter(find_currency_code, literals))
     digits = re.search(r"[0#?][0#?,]*(?:\.([0#?]*))?", pattern)
@@ -98,7 +130,7 @@ def parse_number_format(code: str) -> NumberFormat:
         decimals=len(digits[1] or "") if digits and "E" not in pattern.upper() else None,
         zero_padded_width=len(pattern) if not pattern.strip("0") else 0,
         is_percentage="%" in pattern,
-        shows_zero_as_dash=len(sections) > 2 and "-" in sections[2] and "0" not in sections[2],
+        shows_zero_as_dash=any(not re.search("0|general|@", section, re.I) for section in zero_sections),
     )
 
 
@@ -112,15 +144,17 @@ class _CellParser(WorkSheetParser):
         cell: dict[str, Any] = dict(super().parse_cell(element))
         cell["formula"] = element.findtext(FORMULA_TAG)  # It is empty in the copies of a shared formula.
         cell["is_formula"] = cell["formula"] is not None
+        cell["is_empty_text"] = element.get("t") == "str" and element.find(VALUE_TAG) is not None
         return cell
 
 
 class _WorksheetReader:
-    def __init__(self, worksheet: Any, is_calculated: bool) -> None:
+    def __init__(self, worksheet: Any, format_codes: Sequence[str], is_calculated: bool) -> None:
         """Unless the workbook `is_calculated`, a formula's result may be stale, and 0 is a placeholder."""
         self._is_calculated = is_calculated
         self._worksheet = worksheet
-        self._formats: dict[int, NumberFormat] = {}
+        self._format_codes = format_codes
+        self._date_styles = {index for index, code in enumerate(format_codes) if is_date_format(code)}
 
     def create_grid(self) -> Grid:
         return Grid(self.read_stored_rows, self.read_rows, lambda: self._layout[1], self._worksheet.title)
@@ -128,9 +162,10 @@ class _WorksheetReader:
     def read_stored_rows(self) -> Iterator[tuple[int, list[Cell]]]:
         """Yield the rows that the file stores, each up to its last cell with a value."""
         workbook = self._worksheet.parent
+        known_rows: dict[int, list[Cell]] = {}
         with translate_workbook_errors(), self._worksheet._get_source() as source:
             parser: Any = _CellParser(
-                source, self._worksheet._shared_strings, True, workbook.epoch, workbook._date_formats
+                source, self._worksheet._shared_strings, True, workbook.epoch, self._date_styles
             )
             for row_number, stored_cells in parser.parse():
                 parser.row_dimensions.clear()
@@ -139,7 +174,10 @@ class _WorksheetReader:
                     if (cell := self._convert_cell(stored)) != "":
                         _set_cell(cells, stored["column"], cell)
                 if not self._is_calculated:
-                    _mark_stale_results(row_number, cells, stored_cells)
+                    known_rows[row_number] = cells
+                    _mark_stale_results(cells, stored_cells, known_rows)
+                    if row_number > _MAX_PARAMETER_ROW:
+                        del known_rows[row_number]
                 if row_number > MAX_ROW_COUNT:
                     raise LimitExceededError(f"the worksheet has more than {MAX_ROW_COUNT:,} rows")
                 yield row_number, cells
@@ -194,37 +232,32 @@ class _WorksheetReader:
         value = stored["value"]
         if value is None:
             # A formula without a stored result must not read as an empty cell, which means "not served".
-            return UNCALCULATED_FORMULA if stored["is_formula"] and stored["data_type"] != "str" else ""
+            return UNCALCULATED_FORMULA if stored["is_formula"] and not stored["is_empty_text"] else ""
         if stored["is_formula"] and value == 0 and not self._is_calculated:
             return UNCALCULATED_FORMULA
+        if isinstance(value, str):
+            return unescape(value)
+        format_code = self._format_codes[stored["style_id"] or 0]
         if type(value) in (int, float) and abs(value) < 1e100:
             # Spreadsheets keep 15 significant digits; further ones are binary representation error.
-            return Number(
-                Decimal(f"{value:.15g}"), self._get_format(stored["style_id"]), stored["is_formula"]
-            )
+            return Number(Decimal(f"{value:.15g}"), parse_number_format(format_code), stored["is_formula"])
         if isinstance(value, date):
             text = DateText(value)
-            text.format_code = self._get_format_code(stored["style_id"])
+            text.format_code = format_code
             return text
         return str(value)
 
-    def _get_format_code(self, style_id: int) -> str:
-        return ReadOnlyCell(self._worksheet, 1, 1, None, style_id=style_id or 0).number_format or "General"
 
-    def _get_format(self, style_id: int) -> NumberFormat:
-        if style_id not in self._formats:
-            self._formats[style_id] = parse_number_format(self._get_format_code(style_id))
-        return self._formats[style_id]
-
-
-def _mark_stale_results(row_number: int, cells: list[Cell], stored_cells: list[dict[str, Any]]) -> None:
+def _mark_stale_results(
+    cells: list[Cell], stored_cells: list[dict[str, Any]], known_rows: dict[int, list[Cell]]
+) -> None:
     stale_indexes = [
         index
         for stored in stored_cells
         if stored.get("formula")
         and (index := stored["column"] - 1) < len(cells)
         and isinstance(result := cells[index], Number)
-        and is_result_stale(stored["formula"], result, row_number, cells)
+        and is_result_stale(stored["formula"], result, known_rows)
     ]
     # Any other formula of the row may depend on a stale one.
     for index, cell in enumerate(cells if stale_indexes else ()):
@@ -234,7 +267,7 @@ def _mark_stale_results(row_number: int, cells: list[Cell], stored_cells: list[d
 
 def _fill_merged_cells(row_number: int, cells: list[Cell], merged: CellRange, value: Cell) -> None:
     if isinstance(value, str):
-        _set_cell(cells, merged.min_col, value)
+        _set_cell(cells, merged.min_col, MergedText(value.strip()) if row_number > merged.min_row else value)
         return
     copy = replace(value, is_merged_copy=True)
     for column in range(merged.min_col + (row_number == merged.min_row), merged.max_col + 1):
