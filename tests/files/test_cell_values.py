@@ -38,6 +38,16 @@ def test_lane_or_filter_formula_without_a_result_is_an_error(row):
         read_costs(data, filter_column="trailer", filter_value="Dry", unknown_lanes="skip")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stale result of IF is read as stored")
+def test_stale_result_of_any_function_does_not_count():
+    data = create_workbook([["lane", "base", "cost"], ["SEA-PDX", 800, 7]])
+    try:
+        costs = read_costs(replace_in_workbook(data, SHEET, b"<v>7<", b"<f>IF(B2,B2,0)</f><v>1000<"))
+    except InvalidInputError:
+        costs = {}
+    assert costs != {"SEA-PDX": 1000}
+
+
 def test_result_that_contradicts_a_parameter_above_is_an_error():
     def create_data(factor):
         data = create_workbook([["Factor", factor], ["lane", "base", "cost"], ["SEA-PDX", 800, 7]])

@@ -103,6 +103,11 @@ def test_surcharge_is_no_load(rows, load_column):
         read_loads(f"ref,lane,service,code,cost\n{rows}", load_column=load_column)
 
 
+def test_remark_on_the_only_load_of_a_short_lane_changes_nothing():
+    text = "lane,remark,cost\nSEA-PDX,Tarp,600\nDEN-SLC,,1500\nDEN-SLC,Tarp,1600\nDEN-SLC,Tarp,1700\n"
+    assert read_loads(text) == [(600, 1), (1600, 3)]
+
+
 def test_rows_of_one_invoice_are_no_loads():
     with pytest.raises(InvalidInputError, match="520 and 1500 are charges of load '41'"):
         read_loads("invoice,lane,service,cost\n41,SEA-PDX,Haulage,1500\n41,SEA-PDX,Floater,520\n")

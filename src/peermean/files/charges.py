@@ -5,7 +5,7 @@ rows with that word are less than half of their lane's other rows.
 """
 
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from decimal import Decimal
 from statistics import median_high
@@ -24,7 +24,8 @@ PARTIAL_COST_HINT = (
 )
 
 _MIN_MINOR_COUNT, _MIN_MINOR_SHARE = 2, 0.8
-_MIN_SURCHARGE_SHARE = 0.25
+_LANE_EVIDENCE_WEIGHT, _FILE_EVIDENCE_WEIGHT = 4, 2
+"""A quarter of a word's rows must be small for their lane, or half for the file, which has longer lanes."""
 _NONZERO_DIGIT = re.compile("[1-9]")
 _ROUNDED_NUMBER = re.compile(r"[0-9](?:[.,][0-9]+)?[eE]\+[0-9]+")
 
@@ -110,23 +111,24 @@ def _find_partial_costs(lanes: dict[int, list[Record]], adds_loads: bool) -> lis
 def _find_surcharges(lanes: dict[int, list[Record]], hint: str) -> list[tuple[int, Record, str]]:
     """Compare the records of each set of surcharge words with those of their lane, or else of the file."""
     file_costs = _compute_typical_costs([record for records in lanes.values() for record in records])
-    comparisons: dict[frozenset[str], list[tuple[int, Record, bool]]] = defaultdict(list)
+    counts: Counter[frozenset[str]] = Counter()
+    weights: Counter[frozenset[str]] = Counter()
+    small_items = []
     for index, records in lanes.items() if any(file_costs) else ():
         lane_costs = _compute_typical_costs(records)
         for record in records:
             if words := record.marks.surcharge_words:
+                counts[words] += 1
                 reference_cost = _select_reference_cost(words, lane_costs, file_costs)
-                is_small = reference_cost is not None and 2 * record.cost < reference_cost
-                comparisons[words].append((index, record, is_small))
-    problems = []
-    for items in comparisons.values():
-        small_items = [(index, record) for index, record, is_small in items if is_small]
-        if len(small_items) >= _MIN_SURCHARGE_SHARE * len(items):
-            problems += [
-                (index, record, f"{record.cost:f} is marked as a partial charge; {hint}")
-                for index, record in small_items
-            ]
-    return problems
+                if reference_cost is not None and 2 * record.cost < reference_cost:
+                    small_items.append((index, record))
+                    has_lane_reference = any(other < words for other in lane_costs)
+                    weights[words] += _LANE_EVIDENCE_WEIGHT if has_lane_reference else _FILE_EVIDENCE_WEIGHT
+    return [
+        (index, record, f"{record.cost:f} is marked as a partial charge; {hint}")
+        for index, record in small_items
+        if weights[record.marks.surcharge_words] >= counts[record.marks.surcharge_words]
+    ]
 
 
 def _select_reference_cost(words: frozenset[str], *scopes: dict[frozenset[str], Decimal]) -> Decimal | None:

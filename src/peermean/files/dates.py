@@ -86,6 +86,7 @@ def _parse_readings(text: str) -> dict[DateOrder, date]:
     return readings
 
 
+@lru_cache(maxsize=4096)
 def _parse_year_first(text: str) -> date | None:
     """Return the reading of a date such as `27-01-05` as year, month and day."""
     match = _DATE.fullmatch(text.lower())

@@ -1,0 +1,26 @@
+# Decimal commas, unknown surcharges, stale results and mileage matrices were misread
+
+**Found by** a model that tested files.
+
+**Symptom.** `1873,25` under `cost,miles` was 1873. `Diesel floater` counted as a load. Stale results of `MAX` or of a parameter cell counted. A
+matrix of miles was read as costs.
+
+**Cause.** The checks needed rows of unequal length, a load number, a formula within one row, or exact symmetry.
+
+**Fix.** Cents in every row of an unused column are an error, as are unequal rows of one invoice. Formulas with `MIN`, `MAX` and the first 50 rows are
+recalculated. Symmetry has a tolerance of 2%.
+
+**Open.** These files have a second, valid meaning with the same bytes, so no reader can tell:
+
+| File | Valid meaning |
+|---|---|
+| `Origin,PDX` over `SEA,174`, without a title or distances in the catalog | A cost of 174 |
+| `SEA-PDX,1873,25` under `lane,cost,volume` | 25 loads |
+| `Haulage,1500` and `Floater,520` without a shared number | Two loads |
+
+Refusing them would refuse documented forms. A stale result of another function or sheet also still counts; detecting it needs a spreadsheet engine.
+`test_untitled_one_way_distances_are_no_costs` is expected to fail.
+
+**Cost.** Whole costs before a column of small numbers may need `decimal_separator`.
+
+**Tests.** `tests/files/test_cell_values.py` and `tests/files/test_layouts.py`.
