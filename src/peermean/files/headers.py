@@ -18,6 +18,8 @@ from peermean.files.numbers import is_number, is_placeholder
 
 MAX_HEADER_ROW = 50
 
+_QUARTER = re.compile("Q[1-4]", re.I)  # `Q` is also the sign of the quetzal.
+_PERIOD_NAME = re.compile(rf"{_QUARTER.pattern}|20[0-9]{{2}}", re.I)
 _NAME_WITH_UNIT = re.compile(r"(?P<name>.+?) ?(?: in | |\(|\[)(?P<unit>[^ ()\[\]]+)[)\]]?")
 
 
@@ -45,6 +47,21 @@ class Header:
                 {index for names in self._row_names for index in _find_name(names, name)}
             )
         return indexes or [index for index, cell in self._dates if is_same_date(cell, name)]
+
+    def has_ambiguous_group(self, index: int, requested_indexes: Sequence[int]) -> bool:
+        """Whether the groups' names may be centered, so that column `index` belongs to the next group.
+
+        The sign is an earlier column of the same name that has no group, or that of a column like the lane.
+        """
+        groups, names = self._row_names[0], self._row_names[-1]
+        if len(self.rows) == 1 or not index or not groups[index] or groups[index] != groups[index - 1]:
+            return False
+        other_groups = {
+            groups[other] for other in requested_indexes if not names[other] or names.count(names[other]) == 1
+        }
+        return any(
+            names[other] == names[index] and groups[other] in {"", *other_groups} for other in range(index)
+        )
 
     @cached_property
     def _dates(self) -> list[tuple[int, DateText]]:
@@ -98,7 +115,10 @@ def _match_pair(
     upper: Sequence[Cell], lower: Row, column_lists: Sequence[Sequence[str]]
 ) -> HeaderMatch | None:
     row_number, cells = lower
-    if not any(upper) or not any(cells) or any(is_number(cell) or is_placeholder(cell) for cell in cells):
+    # A cost of 2027 has its lane beside it, so a row with years is a header only if it has nothing else.
+    has_only_periods = all(_PERIOD_NAME.fullmatch(str(cell).strip()) for cell in cells if cell)
+    values = [cell for cell in cells if not has_only_periods and not _QUARTER.fullmatch(str(cell))]
+    if not any(upper) or not any(cells) or any(is_number(cell) or is_placeholder(cell) for cell in values):
         return None
     groups: list[Cell] = []
     names: list[Cell] = []
@@ -110,9 +130,12 @@ def _match_pair(
 
 
 def _subdivides_columns(pair: HeaderMatch, upper: HeaderMatch) -> bool:
-    """Whether the row below a complete header splits its first column, or completes a preferred list."""
-    groups, index = pair.header.rows[0], upper.header.find_column(upper.columns[0])[0]
-    return pair.columns != upper.columns or groups[index] in groups[index + 1 : index + 2]
+    """Whether the row below a complete header splits a requested column, or completes a preferred list."""
+    groups = pair.header.rows[0]
+    indexes = [upper.header.find_column(column)[0] for column in upper.columns]
+    return pair.columns != upper.columns or any(
+        groups[index] in groups[index + 1 : index + 2] for index in indexes
+    )
 
 
 def _format_name(cell: Cell) -> str:

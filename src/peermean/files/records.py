@@ -1,26 +1,37 @@
 """Turns a table's rows into numeric records grouped by catalog lane. Every other row is accounted for."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from decimal import Decimal
 from typing import cast
 
 from peermean.files import totals
-from peermean.files.alignment import AlignmentChecker, describe_misaligned_row
-from peermean.files.cells import Cell, HiddenCells, Number, Record, quote_cell, quote_cells
-from peermean.files.charges import ChargeColumns
+from peermean.files.alignment import AlignmentChecker, check_quoting, describe_misaligned_row
+from peermean.files.cells import (
+    UNCALCULATED_FORMULA,
+    Cell,
+    HiddenCells,
+    Record,
+    is_merged_copy,
+    quote_cell,
+    quote_cells,
+)
+from peermean.files.charge_columns import ChargeColumns
 from peermean.files.cost_tables import CostTable
-from peermean.files.currencies import COMMON_CODES
+from peermean.files.currency_columns import CurrencyColumns
 from peermean.files.dates import DateFormatError
-from peermean.files.filters import RowFilter
+from peermean.files.filters import FilterGapChecker, RowFilter
 from peermean.files.findings import Findings
-from peermean.files.numbers import NumberFormatError, NumberParser, is_number, is_placeholder
+from peermean.files.numbers import (
+    UNCALCULATED_FORMULA_PROBLEM,
+    NumberFormatError,
+    NumberParser,
+    is_number,
+    is_placeholder,
+)
 from peermean.files.options import ReadOptions
 from peermean.statistics.spec import SessionSpec
 
-_CURRENCY_COLUMN = re.compile(
-    r"(?:.* )?(?:currency|curr?|ccy|währung|devise|moneda|waluta|valuta)(?: code| cd)?"
-)
 _NONZERO_DIGIT = re.compile("[1-9]")
 _NOTE = re.compile(
     r".*:$|(?:notes?|source|report|created|generated|printed|exported|page)(?::| [^-]*$)", re.I
@@ -62,8 +73,12 @@ class RecordReader:
             for index in range(len(table.names))
             if index not in table.indexes or index == self._charges.load_index
         ]
-        self._currency_index = self._find_currency_column()
+        self._currencies = CurrencyColumns(table, source.cost_indexes)
         self._other_header_error: str | None = None
+        self._filter_gaps = FilterGapChecker(
+            table, self.filter, self._charges.load_index if options.load_column else None
+        )
+        self._points_without_cost: dict[int, int] = {}
         self._cost_sum = Decimal(0)
         self._unit_quantity = Decimal(1)
 
@@ -75,11 +90,19 @@ class RecordReader:
                     "or set hidden_cells to keep"
                 )
         counts = self._findings.counts
-        for row_number, cells in self._table.read_rows():
+        for row_number, cells in self._table.grid.read_rows():
+            check_quoting(self._table, row_number, cells, self._lanes)
             texts = [str(cell).strip() for cell in cells]
-            if any(texts):
+            if any(texts) and row_number > self._table.header.row_number:
                 counts["row_count" if self._read_row(row_number, cells, texts) else "filtered_row_count"] += 1
         self._alignment.report_suspects()
+        self._filter_gaps.report_suspects(self._findings)
+        for lane_index, row_number in self._points_without_cost.items():
+            if lane_index in self._records:
+                self._findings.add_error(
+                    f"row {row_number}, lane {self._spec.lane_names[lane_index]!r}: a point of the curve has "
+                    "a placeholder, which may stand for 0; write 0 in a plain format, or remove the row"
+                )
 
     def _read_row(self, row_number: int, row: Sequence[Cell], texts: list[str]) -> bool:
         """Return False if the filters exclude the row."""
@@ -87,7 +110,7 @@ class RecordReader:
         texts += padding
         cells: Sequence[Cell] = texts
         if self._table.delimiter is None:
-            cells = [cell.strip() if isinstance(cell, str) else cell for cell in (*row, *padding)]
+            cells = [cell.strip() if type(cell) is str else cell for cell in (*row, *padding)]
         name = self._lanes.join_name([texts[index] for index in self._lane_indexes])
         lane_index = self._lanes.find_lane(name)
         cost_cell = cells[self._cost_indexes[0]]
@@ -96,14 +119,21 @@ class RecordReader:
             if self._other_header_error:
                 self._findings.add_error(self._other_header_error)
                 self._other_header_error = None
-        elif self._read_header_row(row_number, cells, texts):
+        elif self._reject_missing_result(row_number, cells, self._lane_indexes) or self._read_header_row(
+            row_number, cells, texts
+        ):
             return True
         elif reason := self._classify_other_row(cells, texts, name):
             self._findings.skip_row(row_number, row, reason)
             return True
         if self._table.delimiter is not None and not self._check_alignment(row_number, row):
             return True
-        if not self.filter.matches_values(cells):
+        if self._reject_missing_result(row_number, cells, self.filter.column_indexes):
+            return True
+        is_match = self.filter.matches_values(cells)
+        if self._options.filters and lane_index is not None and not _has_no_amount(cost_cell):
+            self._filter_gaps.add_row(row_number, texts, is_match)
+        if not is_match:
             return False
         label = totals.find_total_label([texts[index] for index in self._label_indexes])
         try:
@@ -118,13 +148,25 @@ class RecordReader:
             self._findings.skip_row(row_number, row, "a hidden row")
         elif lane_index is not None and (not _has_no_amount(cost_cell) or self._has_surcharge(cells)):
             self._add_record(row_number, lane_index, cells, texts, label, len(row))
-        elif cost_cell == "" and (lane_index is not None or not self._lanes.has_misplaced_lane(cells)):
+        elif cost_cell == "" and (lane_index is not None or not self._has_unassigned_value(cells)):
             self._findings.counts["empty_row_count"] += 1
         elif is_placeholder(cost_cell):
+            if self._spec.needs_curves and lane_index is not None:
+                self._points_without_cost.setdefault(lane_index, row_number)
             self._findings.skip_row(row_number, row, f"no {self._options.cost_name}")
         else:
             self._handle_unknown_lane(row_number, cells, name)
         return True
+
+    def _reject_missing_result(self, row_number: int, cells: Sequence[Cell], indexes: Iterable[int]) -> bool:
+        """Return True, after adding an error, if a row with a cost has an uncalculated cell at `indexes`."""
+        for index in indexes:
+            if cells[index] == UNCALCULATED_FORMULA and not _has_no_amount(cells[self._cost_indexes[0]]):
+                self._findings.add_error(
+                    f"row {row_number}: {self._table.names[index]} {UNCALCULATED_FORMULA_PROBLEM}"
+                )
+                return True
+        return False
 
     def _read_header_row(self, row_number: int, cells: Sequence[Cell], texts: list[str]) -> bool:
         """Return whether a row without a catalog lane is a header. No lane may follow one that differs."""
@@ -214,13 +256,12 @@ class RecordReader:
     def _parse_values(self, row_number: int, lane_index: int, cells: Sequence[Cell]) -> list[Decimal] | None:
         """A cost column other than the first may be empty, as for a load without a surcharge."""
         values: list[Decimal] = []
-        currency = self._get_row_currency(cells)
         try:
             for index in self._source.value_indexes:
-                cell = cells[index]
-                if values and isinstance(cell, Number) and cell.is_merged_copy:
+                cell, currency = cells[index], self._currencies.get_currency(cells, index)
+                is_omitted = 0 < len(values) < len(self._cost_indexes) and _is_omitted_term(cell)
+                if values and not is_omitted and is_merged_copy(cell):
                     raise NumberFormatError("is in a merged cell; give each row its own value")
-                is_omitted = 0 < len(values) < len(self._cost_indexes) and _has_no_amount(cell)
                 values.append(Decimal(0) if is_omitted else self._parser.parse_cell(cell, currency))
         except NumberFormatError as error:
             self._findings.add_error(
@@ -229,6 +270,15 @@ class RecordReader:
             )
             return None
         return values
+
+    def _has_unassigned_value(self, cells: Sequence[Cell]) -> bool:
+        """Whether a row without a catalog lane and a first cost continues a load or the header."""
+        is_subheader = not self.named_lanes and not any(cells[index] for index in self._lane_indexes)
+        return (
+            self._has_surcharge(cells)
+            or (is_subheader and is_number(cells[self._source.value_indexes[-1]]))
+            or self._lanes.has_misplaced_lane(cells)
+        )
 
     def _has_surcharge(self, cells: Sequence[Cell]) -> bool:
         return any(_NONZERO_DIGIT.search(str(cells[index])) for index in self._cost_indexes[1:])
@@ -246,7 +296,7 @@ class RecordReader:
         if values is None:
             return
         quantity = values.pop() if len(values) > len(self._cost_indexes) else self._unit_quantity
-        charge_type = self._charges.find_charge_type(texts)
+        marks = self._charges.find_marks(texts)
         record = Record(
             row_number,
             sum(values[1:], values[0]),
@@ -256,34 +306,27 @@ class RecordReader:
             cells.count(""),
             label,
             self._findings.sheet,
-            charge_type,
+            marks,
             "" if self._charges.load_index is None else texts[self._charges.load_index],
-            self._charges.parse_distance(cells, charge_type, self._parser),
+            self._charges.parse_distance(cells, marks.unit, self._parser),
             row_number in self._hidden.row_numbers,
             self._charges.get_charge_label(texts),
+            tuple(filter(None, values)) if len(values) > 1 else (),
+            is_merged_copy(cells[self._cost_indexes[0]]),
         )
         self._cost_sum += record.cost
         self._records.setdefault(lane_index, []).append(record)
         if self._table.delimiter == ",":
-            self._alignment.check_record(record, cells, row_length, self._spec.lanes[lane_index].max)
-
-    def _find_currency_column(self) -> int | None:
-        """Of several currency columns, the nearest to the cost applies."""
-        names, cost_index = self._table.names, self._cost_indexes[0]
-        indexes = [index for index, name in enumerate(names) if _CURRENCY_COLUMN.fullmatch(name)]
-        return min(indexes, key=lambda index: abs(index - cost_index - 0.1), default=None)
-
-    def _get_row_currency(self, cells: Sequence[Cell]) -> str:
-        """Without a named currency column, a code right after the cost counts as the cost's currency."""
-        if self._currency_index is not None:
-            return str(cells[self._currency_index])
-        index = self._cost_indexes[0] + 1
-        is_code = index < len(cells) and cells[index] in COMMON_CODES and index not in self._table.indexes
-        return str(cells[index]) if is_code else ""
+            self._alignment.check_record(record, cells, row_length, self._spec.lanes[lane_index])
 
 
 def _has_no_amount(cell: Cell) -> bool:
     return cell == "" or is_placeholder(cell)
+
+
+def _is_omitted_term(cell: Cell) -> bool:
+    """`#N/A` is a failed lookup, whose amount is unknown and not zero."""
+    return _has_no_amount(cell) and not str(cell).startswith("#")
 
 
 def _get_displayed_decimals(cells: Sequence[Cell], indexes: Sequence[int]) -> int | None:

@@ -3,6 +3,7 @@
 Every error names the row, the lane and the value, and all errors of a file are reported together.
 """
 
+from codecs import BOM_UTF8
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -23,6 +24,7 @@ from peermean.files.records import RecordReader
 from peermean.files.saved_options import SavedOptions, create_saved_options, describe_selection
 from peermean.files.totals import remove_subtotals
 from peermean.files.unit_rates import convert_unit_rates
+from peermean.files.unread_rows import check_rows_above_header, check_unread_worksheet
 from peermean.statistics.spec import FloatArray, SessionSpec, decode_encoded_spec
 from peermean.statistics.submission import Submission, remove_limits, replace_ranges, validate_submission
 
@@ -158,9 +160,11 @@ def _read_records(
     readers = [RecordReader(table, spec, options, parser, findings, records) for table in file.tables]
     for source, reader in zip(file.tables, readers, strict=True):
         findings.sheet = source.table.grid.title if len(readers) > 1 else None
+        check_rows_above_header(source, findings)
         reader.read_rows()
     findings.sheet = None
-    file.check_unread_worksheets(readers[0].named_lanes)
+    for grid in file.unread_worksheets:
+        check_unread_worksheet(grid, file.tables[0], readers[0].named_lanes, records, findings)
     if findings.counts["filtered_row_count"] and not any(reader.has_selected_row for reader in readers):
         findings.raise_errors()
         raise readers[0].filter.create_no_match_error()
@@ -171,7 +175,7 @@ def _select_decimal_separator(
     data: bytes, spec: SessionSpec, options: ReadOptions
 ) -> DecimalSeparator | None:
     """In an unquoted `lane,cost` file, `1.234` is a fraction if the session admits three decimals."""
-    is_plain_csv = data.startswith(b"lane,cost") and b'"' not in data
+    is_plain_csv = data.removeprefix(BOM_UTF8)[:9].lower() == b"lane,cost" and b'"' not in data
     return options.decimal_separator or ("." if is_plain_csv and spec.decimals >= 3 else None)
 
 
