@@ -180,6 +180,7 @@ def test_copied_records_expose_an_old_disk_after_every_honest_witness_has_lost_i
         replace_disk(simulation, neighbor, {})
         simulation.run_for(5)
     causes = restart_with_disk(simulation, backup)
+    simulation.run_until(lambda: get_owner(simulation).is_ready)
     assert not close_and_check_counted(session)
     assert causes == ["old-disk"]
 
